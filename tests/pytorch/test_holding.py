@@ -1,11 +1,13 @@
 """A save in the middle of a trainer's hooks holds nothing that the next launch does again."""
 
 from contextlib import suppress
+from functools import partial
 
 import lightning.pytorch as pl
 import pytest
 import torch
 import transformers
+from torchmetrics import CatMetric, MeanMetric
 
 from cotune.core.errors import CotuneError, InputError
 from cotune.lightning import Trainer
@@ -156,6 +158,52 @@ def test_an_average_that_the_script_swaps_in_to_validate_is_saved_as_such(
     stock = fit(pl.Trainer, Averaged())
     ours = fit_twice(tmp_path, monkeypatch, Averaged, "validation_step", [4], options)
     assert ours == pytest.approx(stock, abs=1e-6)
+
+
+class Tallying(Module):
+    def __init__(self, ends, prog_bar=False):
+        super().__init__()
+        self.ends, self.prog_bar = ends, prog_bar
+        self.mean, self.all, self.checked = MeanMetric(), CatMetric(), MeanMetric()
+
+    def training_step(self, batch, batch_idx):
+        loss = super().training_step(batch, batch_idx)
+        self.mean.update(loss)
+        self.all.update(loss)
+        self.log("loss", loss, on_epoch=True, prog_bar=self.prog_bar)
+        self.log("most", loss, on_step=False, on_epoch=True, reduce_fx="max")
+        self.log("mean", self.mean, on_step=False, on_epoch=True)
+        return loss
+
+    def validation_step(self, batch, batch_idx):
+        self.checked.update(self.net(batch[0]))
+
+    def on_train_epoch_end(self):
+        logged = [self.trainer.callback_metrics[name] for name in ("loss", "most", "mean")]
+        own = self.all.compute().sum(), self.checked.compute()
+        self.ends += map(float, (*logged, *own))
+
+
+@pytest.mark.parametrize(("hook", "step"), [("on_before_backward", 3), ("validation_step", 4)])
+def test_an_epochs_metrics_cover_the_launch_before(tmp_path, monkeypatch, hook, step):
+    fit(pl.Trainer, Tallying(stock := []))
+    fit_twice(tmp_path, monkeypatch, partial(Tallying, ours := []), hook, [step, step])
+    assert ours == pytest.approx(stock, abs=1e-6)
+
+
+@pytest.mark.parametrize("saves_before", [None, 4])
+def test_an_epochs_metrics_leave_out_an_aborted_step(tmp_path, saves_before):
+    fit(pl.Trainer, Tallying(stock := []))
+    with hosting.ticket(tmp_path), hosting.aborting(saves_before, aborts=4):
+        fit(Trainer, Tallying(ours := []))
+    assert ours == pytest.approx(stock, abs=1e-6)
+
+
+def test_a_relaunch_may_log_with_other_options(tmp_path, monkeypatch):
+    modules = iter([Tallying([]), Tallying(ends := [], prog_bar=True)])
+    fit_twice(tmp_path, monkeypatch, modules.__next__, "on_before_backward", [3])
+    fit(pl.Trainer, Tallying(stock := []))
+    assert ends == pytest.approx(stock[5:], abs=1e-6)
 
 
 class SavesItsScore(Module):

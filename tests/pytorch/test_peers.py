@@ -1,7 +1,9 @@
+import os
 import signal
 import time
 from contextlib import closing
 
+import pytest
 import torch
 import torch.distributed as dist
 
@@ -21,7 +23,7 @@ def one_waits_for_the_other():
     dist.init_process_group("gloo")
     signal.signal(signal.SIGHUP, _raise)
     store, heard = dist.distributed_c10d._get_default_store(), None
-    with closing(Peers()) as peers, interruptible_collectives():
+    with closing(Peers("127.0.0.1")) as peers, interruptible_collectives():
         dist.all_reduce(total := torch.ones(1))
         (dist.recv if dist.get_rank() else dist.send)(total, 1 - dist.get_rank())
         if dist.get_rank():
@@ -34,8 +36,7 @@ def one_waits_for_the_other():
         else:
             store.wait(["waits"])
             peers.tell(signal.SIGHUP)
-            while not store.check(["has left"]):  # A wait would keep the store from `peers`.
-                time.sleep(0.01)
+            store.wait(["has left"])
             dist.barrier()
     dist.barrier()
     return total.item(), heard
@@ -43,3 +44,28 @@ def one_waits_for_the_other():
 
 def test_a_rank_that_waits_in_the_process_group_gets_anothers_signal(tmp_path):
     assert Launcher(tmp_path, "ddp").run(one_waits_for_the_other) == [(2, None), (2, signal.SIGHUP)]
+
+
+def one_leaves(victim, dies):
+    dist.init_process_group("gloo")
+    heard = []
+    signal.signal(signal.SIGTERM, lambda number, _: heard.append(number))
+    with closing(Peers("127.0.0.1")) as peers:
+        if dist.get_rank() == victim and dies:
+            os.kill(os.getpid(), signal.SIGKILL)
+        while dies and not heard:
+            time.sleep(0.01)
+    peers._thread.join()
+    return heard, peers.has_lost_one
+
+
+@pytest.mark.parametrize("victim", [0, 2])
+def test_a_ranks_death_reaches_all_others_as_sigterm(tmp_path, victim):
+    launcher = Launcher(tmp_path, "ddp", workers=3)
+    workers = [launcher.start(rank, one_leaves, victim, True) for rank in range(3)]
+    workers.pop(victim)
+    assert [each.result() for each in workers] == [([signal.SIGTERM], True)] * 2
+
+
+def test_ranks_that_end_signal_nobody(tmp_path):
+    assert Launcher(tmp_path, "ddp", workers=3).run(one_leaves, 0, False) == [([], False)] * 3

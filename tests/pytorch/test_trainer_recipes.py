@@ -54,7 +54,7 @@ def test_it_trains(tmp_path, recipe, trainer):
 
 def test_kubernetes_does_not_take_a_signalled_rank_for_a_finished_one(monkeypatch):
     monkeypatch.setenv("JOB_COMPLETION_INDEX", "1")
-    assert terminated().code == 143
+    assert terminated(None).code == 143
 
 
 def test_the_manifests_stash_outlives_the_pod():

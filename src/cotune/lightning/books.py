@@ -83,7 +83,6 @@ class Books:
                 "should_stop": trainer.should_stop,
                 "epoch": (loop.open_epoch, loop.epoch_loop.has_ended_epoch),
                 "is_validating": loop.epoch_loop.is_validating,
-                "has_validated": loop.epoch_loop.has_validated,
                 # The end of an epoch may go by what was logged before the checkpoint.
                 "metrics": dict(trainer._logger_connector._callback_metrics),
             }
@@ -107,7 +106,6 @@ class Books:
             loop.epoch_loop.batch_progress.total.load_state_dict(saved["batches"])
         loop.open_epoch, loop.epoch_loop.has_ended_epoch = saved["epoch"]
         loop.epoch_loop.is_validating = saved.get("is_validating", False)
-        loop.epoch_loop.has_validated = saved.get("has_validated", True)
         # A stop was a pause, unless the run has converged and nobody asks to go on.
         stops = (_has_converged(each, saved.get("metrics", {})) for each in trainer.callbacks)
         has_converged = self._own_step is None and any(stops)

@@ -17,6 +17,7 @@ from cotune.lightning.loaders import LoaderStates, as_one
 from cotune.lightning.meeting import Meeting
 from cotune.lightning.signals import terminated
 from cotune.lightning.steps import StepLoop
+from cotune.lightning.tallies import Tallies
 from cotune.torch.holding import Options, swap_options
 from cotune.torch.hosts import Hosted, has_own_hook, refuse, require_same_workers, swapped
 
@@ -26,6 +27,7 @@ class FitLoop(_FitLoop):
 
     epoch_loop: StepLoop
     books: Books
+    tallies: Tallies
     held: ExitStack
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
@@ -57,6 +59,7 @@ class FitLoop(_FitLoop):
 
     def join(self) -> None:
         self.open_epoch, self.books = None, Books(self.trainer)
+        self.tallies = Tallies(self.trainer)
         as_written = swap_options(self.trainer.optimizers[0])
         self.job = self._make_job()
         self.job.holding.frozen = ["shared trainer"]
@@ -112,7 +115,7 @@ class FitLoop(_FitLoop):
         )
         shared: dict[str, Any] = {f"scheduler {n}": other for n, other in enumerate(others)}
         shared |= {**self._options.get("shared", {}), "trainer": self.books}
-        own: dict[str, Any] = {"trainer": self.books.asker}
+        own: dict[str, Any] = {"trainer": self.books.asker, "tallies": self.tallies}
         if any(hasattr(each, "load_state_dict") for each in self._combined_loader.flattened):
             own["loaders"] = self._loader_states = LoaderStates(self._combined_loader, self.books)
         # Where Lightning has started the processes itself, it has set no RANK.
@@ -160,14 +163,18 @@ class FitLoop(_FitLoop):
         validate = steps.val_loop.run
 
         def validate_and_report() -> None:
-            steps.has_validated = True
             held = job.holding.over_evaluation(in_step=steps.is_in_step)
             # If a signal interrupts it, the next launch begins it again.
-            with books.frozen(), held if books.is_frozen else nullcontext():
+            with (
+                books.frozen(),
+                held if books.is_frozen else nullcontext(),
+                self.tallies.over_validation(),
+            ):
                 validate()
             job.overhear(trainer.callback_metrics.get("val_loss"))
 
         self.held.enter_context(swapped(steps.val_loop, run=validate_and_report))
+        self.held.enter_context(self.tallies.running())
         self.held.enter_context(job.before_updates(steps.before_update))
         sharing = job.sharing_signals(lambda: not books.is_frozen)
         with sharing, signals.ending_all(job), self.held:
@@ -175,6 +182,7 @@ class FitLoop(_FitLoop):
             self._before_step(opens=not job.progress.step)
             while step := job.next_step(ends=self._before_step):
                 books.note_data_module()
+                self.tallies.note()
                 result = steps.train(job, step)
                 # Now, so that a checkpoint after this step holds it.
                 if result and (job.progress.epoch != result.epoch or job.progress.finished):
@@ -182,7 +190,7 @@ class FitLoop(_FitLoop):
                     books.freeze()
                 books.outdate()
                 if trainer.received_sigterm:
-                    raise terminated()
+                    raise terminated(job)
         self._end_epoch()
         self.on_run_end()
 

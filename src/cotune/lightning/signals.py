@@ -16,10 +16,10 @@ from lightning.pytorch.utilities.exceptions import SIGTERMException
 from cotune.torch.hosts import Hosted
 
 
-def terminated() -> SIGTERMException:
-    """Lightning's exits with 0, for which an Indexed Job would never start this rank again."""
-    is_indexed = "JOB_COMPLETION_INDEX" in os.environ
-    return SIGTERMException(128 + signal.SIGTERM) if is_indexed else SIGTERMException()
+def terminated(job: Hosted) -> SIGTERMException:
+    """Lightning's exits with 0, for which a launcher would never start this rank again."""
+    must_restart = "JOB_COMPLETION_INDEX" in os.environ or job.has_lost_a_worker
+    return SIGTERMException(128 + signal.SIGTERM) if must_restart else SIGTERMException()
 
 
 class Signals(_SignalConnector):
@@ -39,7 +39,7 @@ class Signals(_SignalConnector):
             job.pass_on(number)
             stock(number, frame)
             if job.must_leave:
-                raise terminated()
+                raise terminated(job)
 
         signal.signal(signal.SIGTERM, handle)
         try:

@@ -1,7 +1,7 @@
 """Lightning's hooks around one step of a job. `global_step` counts the owner's own batches."""
 
 from collections.abc import Callable
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack
 from typing import Any
 
 from lightning.pytorch import callbacks
@@ -39,8 +39,6 @@ class StepLoop(_TrainingEpochLoop):
         self.has_ended_epoch = False
         # A step is committed, and any validation that is due after it has yet to end.
         self.is_validating = False
-        # Its loop has begun since the last commit, and so has drawn its loader's seed.
-        self.has_validated = False
         self._is_committing, self._had_backward = False, True
         # The owner's steps that the latest commit has completed.
         self._passed = range(0)
@@ -102,6 +100,7 @@ class StepLoop(_TrainingEpochLoop):
                     )
             if self._result.outcome == "aborted":
                 job.holding.take_back_options()
+                trainer.fit_loop.tallies.take_back()
                 return None
             self._log_job()
             self._validate_if_due(fetcher)
@@ -140,7 +139,7 @@ class StepLoop(_TrainingEpochLoop):
         """Begins it again, if the checkpoint was taken when a signal interrupted it."""
         if self.is_validating:
             self._passed, self._first_batch = range(0), self._batches_so_far() - 1
-            with nullcontext() if self.has_validated else job.drawing_on():
+            with job.drawing_on():
                 self._validate_if_due(None)
 
     def _validate_if_due(self, fetcher: Any) -> None:
@@ -167,7 +166,7 @@ class StepLoop(_TrainingEpochLoop):
             self._result = self.step.commit()
         if self._result.outcome == "aborted":
             return
-        self.is_validating, self.has_validated = True, False
+        self.is_validating = True
         self._outdate_books()
         if not self._result.applied:
             job.fill_gradients(self._result)
@@ -230,6 +229,7 @@ class StepLoop(_TrainingEpochLoop):
 
     def _outdate_books(self) -> None:
         self.trainer.fit_loop.books.thaw()
+        self.trainer.fit_loop.tallies.go_on()
 
     def _batches_done(self, job: Hosted, epoch: int) -> int:
         if epoch == job.progress.epoch:

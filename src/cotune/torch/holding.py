@@ -58,8 +58,10 @@ class Holding:
         """If the script raises in here, all stays held for the save that follows."""
         self._lapse()
         before = dict(self._states), self._weights, list(self._options)
-        # The trainers see to the generators, and the job to the buffers of a step that it drops.
-        without = ["data", *(("model", "buffers") if in_step else ())]
+        without = [
+            "model",
+            "buffers",
+        ] * in_step  # The job takes back a dropped step's.
         self._hold(without + ["optimizer"] * is_stock(self._optimizer))
         self._options.append(swap_options(self._optimizer))
         yield

@@ -229,7 +229,7 @@ class Hosted(Stepper[Any]):
         """
         with ExitStack() as stack:
             if self.workers > 1 and dist.is_initialized():
-                self._peers = stack.enter_context(closing(Peers()))
+                self._peers = stack.enter_context(closing(Peers(self._launch.master.host)))
                 stack.enter_context(interruptible_collectives())
             if isinstance(self._running, Tuned):
                 self._running.peers, self._running.hooks_lag = self._peers, hooks_lag
@@ -241,6 +241,10 @@ class Hosted(Stepper[Any]):
         if self._peers:
             self._peers.tell(signal)
             self._peers.close()
+
+    @property
+    def has_lost_a_worker(self) -> bool:
+        return bool(self._peers and self._peers.has_lost_one)
 
     @property
     def must_leave(self) -> bool:

@@ -1,68 +1,119 @@
 """Lets a signal to one rank of a trainer reach all of them, wherever they are.
 
 A save needs every rank's thread. One that has had no signal would stay in its evaluation or its
-hook, and there wait in the process group for the rank that has stopped to save.
+hook, and there wait in the process group for the rank that has stopped to save. A rank's death is
+passed on as a signal too: the group cannot take it back, so the launcher must start all again.
 """
 
+import logging
 import os
+import secrets
+import selectors
+import signal
+import socket
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from threading import Event, Thread, current_thread, main_thread
+from threading import Thread, current_thread, main_thread
 from typing import Any
-from uuid import uuid4
 
 import torch.distributed as dist
-from torch.distributed.distributed_c10d import _get_default_store
 
-_LISTEN_S = 0.5
-# The store may live in the process that is leaving.
-_TELL_S = 2.0
+# On a line, any other byte is a signal's number.
+_GOODBYE, _DEATH = 0, 255
+_TOKEN_BYTES, _TOKEN_S, _CONNECT_S = 16, 30.0, 300.0
+# A machine that is gone closes nothing. It is given up after half an hour, as by the process group.
+_KEEPALIVE = {socket.TCP_KEEPIDLE: 30, socket.TCP_KEEPINTVL: 30, socket.TCP_KEEPCNT: 60}
 # A wait for the process group is lengthened by this share of itself, within these bounds.
 _LOOK_SHARE, _LOOK_S = 0.05, (0.00005, 0.02)
 
+_log = logging.getLogger(__name__)
+
 
 class Peers:
-    """Make it on all ranks together. They listen through the process group's store."""
+    """Make it on all ranks together. Each has a line to rank 0 at `host`, which relays."""
 
-    def __init__(self) -> None:
-        self._store, self._workers = _get_default_store(), dist.get_world_size()
-        names = [f"cotune-signal-{uuid4()}"]  # A store may outlive a launch.
-        dist.broadcast_object_list(names)
-        self._key, self._heard_key = names[0], f"{names[0]} heard"
-        self._signal, self._done = 0, Event()
+    def __init__(self, host: str) -> None:
+        self.has_lost_one = self._has_told = self._is_closed = False
+        self._pid, self._lines = os.getpid(), _connect(host)
+        for line in self._lines:
+            line.settimeout(None)
+            line.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            for option, value in _KEEPALIVE.items():
+                line.setsockopt(socket.IPPROTO_TCP, option, value)
+            line.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._thread = Thread(target=self._listen, name="cotune-signals", daemon=True)
         self._thread.start()
 
     def tell(self, number: int) -> None:
-        """Safe in a handler."""
-        self._signal = number
+        """Safe in a handler. Only the first signal is passed on."""
+        if not self._has_told:
+            self._send(number)
+            self._has_told = True
 
     def close(self) -> None:
-        """Returns once all have heard of this rank's signal, if it has had one."""
-        if self._done.is_set():
+        if self._is_closed or os.getpid() != self._pid:
             return
-        self._done.set()
-        self._thread.join(_TELL_S)
-        deadline = time.monotonic() + _TELL_S
-        with suppress(RuntimeError):  # The store has gone with its rank.
-            while self._signal and time.monotonic() < deadline:
-                if self._store.add(self._heard_key, 0) >= self._workers:
-                    return
-                time.sleep(_LISTEN_S / 5)
+        self._send(_GOODBYE)
+        self._is_closed = True
+        for line in self._lines:
+            with suppress(OSError):
+                line.shutdown(socket.SHUT_RDWR)
+
+    def _send(self, word: int) -> None:
+        for line in self._lines if os.getpid() == self._pid else ():
+            with suppress(OSError):
+                line.send(bytes([word]))
 
     def _listen(self) -> None:
-        with suppress(RuntimeError):
-            while True:
-                is_done = self._done.wait(_LISTEN_S)
-                if is_done and not self._signal:
-                    return
-                if self._signal or self._store.check([self._key]):
-                    break
-            number = int(self._store.compare_set(self._key, "", str(self._signal)))
-            self._store.add(self._heard_key, 1)
-            if not self._signal:
-                os.kill(os.getpid(), number)
+        with selectors.DefaultSelector() as selector:
+            for line in self._lines:
+                selector.register(line, selectors.EVENT_READ, line)
+            while selector.get_map():
+                for ready, _ in selector.select():
+                    word = _DEATH
+                    with suppress(OSError):
+                        word = next(iter(ready.data.recv(1)), _DEATH)
+                    if word in (_GOODBYE, _DEATH):
+                        selector.unregister(ready.data)
+                        ready.data.close()
+                    if word != _GOODBYE and not (self._has_told or self._is_closed):
+                        self._hear(word)
+
+    def _hear(self, word: int) -> None:
+        self.tell(word)
+        if word == _DEATH:
+            self.has_lost_one = True
+            _log.error("a worker has died, so the others save the job and exit: launch all again")
+        os.kill(self._pid, signal.SIGTERM if word == _DEATH else word)
+
+
+def _connect(host: str) -> list[socket.socket]:
+    """Rank 0 listens only until all have come."""
+    if dist.get_rank():
+        told: list[Any] = [None, None]
+        dist.broadcast_object_list(told)
+        port, token = told
+        line = socket.create_connection((host, port), _CONNECT_S)
+        line.sendall(token)
+        return [line]
+    both = socket.has_dualstack_ipv6()
+    family, others = socket.AF_INET6 if both else socket.AF_INET, dist.get_world_size() - 1
+    lines: list[socket.socket] = []
+    with socket.create_server(("", 0), family=family, backlog=others, dualstack_ipv6=both) as door:
+        door.settimeout(_CONNECT_S)
+        token = secrets.token_bytes(_TOKEN_BYTES)
+        dist.broadcast_object_list([door.getsockname()[1], token])
+        while len(lines) < others:
+            line, shown = door.accept()[0], b""
+            line.settimeout(_TOKEN_S)
+            with suppress(OSError):
+                shown = line.recv(_TOKEN_BYTES, socket.MSG_WAITALL)
+            if secrets.compare_digest(shown, token):
+                lines.append(line)
+            else:
+                line.close()
+    return lines
 
 
 @contextmanager

@@ -26,8 +26,6 @@ class Books:
         self.has_begun = self.was_restored = False
         # A callback has asked to stop before the last step.
         self.stops = False
-        # Any evaluation that is due has begun, and so has drawn its loader's seed.
-        self.has_drawn = True
         # For a log that a save left due: the step of the last, and this rank's loss since.
         self.unlogged: tuple[int, float] | None = None
         # Callbacks have heard it begin, but not end.
@@ -41,11 +39,7 @@ class Books:
         # A signal may fall inside an evaluation.
         requests = [name for name in REQUESTS if getattr(control, name)]
         notes = [kept, callbacks, self.stops, self.open_epoch, requests]
-        return {
-            "format": FORMAT,
-            "json": json.dumps(notes, default=_plain),
-            "drawn": self.has_drawn,
-        }
+        return {"format": FORMAT, "json": json.dumps(notes, default=_plain)}
 
     def load_state_dict(self, saved: Any) -> None:
         self.step_is_open = False  # The optimizer is back where `on_step_begin` found it.
@@ -60,7 +54,7 @@ class Books:
             return  # The script's own checkpoint is as new, and has been loaded.
         trainer.state.stateful_callbacks |= state.pop("stateful_callbacks", {})
         vars(trainer.state).update(state)
-        self.stops, self.open_epoch, self.has_drawn = stops, open_epoch, saved.get("drawn", True)
+        self.stops, self.open_epoch = stops, open_epoch
         vars(trainer.control).update({name: name in requests for name in REQUESTS})
         trainer.control.should_training_stop = trainer.control.should_epoch_stop = False
         # As after the trainer's own resume, the means of the loss and the speed begin here.

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any
 
@@ -108,7 +108,7 @@ class Loop:
             if books.unlogged:
                 trainer._globalstep_last_logged, loss = books.unlogged
                 trainer._tr_loss = torch.tensor(loss)
-            with nullcontext() if books.has_drawn else job.drawing_on():
+            with job.drawing_on():
                 self._log_evaluate_save()
                 self._note_stop()
                 if books.open_epoch != job.progress.epoch:
@@ -143,7 +143,7 @@ class Loop:
 
     def _end_epoch(self) -> None:
         if self._books.open_epoch is not None:
-            self._books.open_epoch, self._books.has_drawn = None, False
+            self._books.open_epoch = None
             self._tell("on_epoch_end")
             self._log_evaluate_save()
             self._note_stop()
@@ -174,7 +174,6 @@ class Loop:
         result = self._commit(step)
         if result.outcome == "aborted":
             return
-        self._books.has_drawn = False
         if trainer.args.include_num_input_tokens_seen != "no":
             everywhere = trainer.accelerator.gather(torch.tensor(passes.tokens))
             trainer.state.num_input_tokens_seen += int(everywhere.sum())
@@ -242,7 +241,7 @@ class Loop:
     def _log_evaluate_save(self) -> None:
         """Every evaluation and save that the trainer makes begins here, on all ranks alike."""
         trainer = self._trainer
-        logged, self._books.has_drawn = len(trainer.state.log_history), True
+        logged = len(trainer.state.log_history)
         trainer._maybe_log_save_evaluate(
             trainer._tr_loss,
             self._grad_norm,

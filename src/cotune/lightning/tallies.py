@@ -1,0 +1,150 @@
+"""What a rank has added up for the epoch's metrics, which Lightning's checkpoint leaves out.
+
+A scheduler or an early stop may go by them.
+"""
+
+import logging
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import fields
+from typing import Any
+
+from lightning.pytorch.trainer.connectors.logger_connector import result
+from torch import Tensor
+from torchmetrics import Metric
+
+from cotune.torch.hosts import swapped
+
+# Of a rank's own part of a checkpoint, which is one message. A metric may keep every prediction.
+_ROOM_BYTES, _ENTRY_BYTES = 128 * 1024, 128
+_OPTIONS = [each.name for each in fields(result._Metadata) if each.name != "_sync"]
+
+_log = logging.getLogger(__name__)
+
+
+class Tallies:
+    def __init__(self, trainer: Any) -> None:
+        self._trainer, self._results = trainer, trainer.fit_loop.epoch_loop._results
+        # As they were before the step or validation under way, which a relaunch would repeat.
+        self._noted: dict[str, Any] | None = None
+        self._metrics: dict[str, Metric] = {}
+        self._restored: set[str] = set()
+        self._has_begun = False
+
+    @contextmanager
+    def running(self) -> Iterator[None]:
+        """Lightning clears its own until training begins."""
+        modules = self._trainer.lightning_module.named_modules()
+        self._metrics = {name: each for name, each in modules if isinstance(each, Metric)}
+        self._has_begun = True
+        self.take_back()
+
+        results, replaced = self._results, {}
+        stock_log, stock_update = results.log, results.update_metrics
+
+        def log(hook: str, name: str, *others: Any, **options: Any) -> None:
+            # Lightning would refuse options other than those of the launch before.
+            if (key := f"{hook}.{name}") in self._restored:
+                self._restored.remove(key)
+                replaced[key] = results.pop(key)
+            stock_log(hook, name, *others, **options)
+
+        def update(key: str, *others: Any) -> None:
+            old, new = replaced.pop(key, None), results[key]
+            if old is not None and _kind(old) == _kind(new):
+                _fill(new, _sums(old))
+            stock_update(key, *others)
+
+        with swapped(results, log=log, update_metrics=update):
+            yield
+
+    def note(self) -> None:
+        self._noted = self._now()
+
+    def go_on(self) -> None:
+        self._noted = None
+
+    @contextmanager
+    def over_validation(self) -> Iterator[None]:
+        before, self._noted = self._noted, self._noted or self._now()
+        yield
+        self._noted = before
+
+    def take_back(self) -> None:
+        """To what was noted or loaded."""
+        if not (noted := self._noted):
+            return
+        self._noted = None
+        self._results.reset()
+        if noted["logged"]:  # Or it would take the next batch for the first, and clear them.
+            self._trainer._logger_connector._first_loop_iter = True
+        for name, metric in self._metrics.items():
+            if name in noted["metrics"]:
+                _fill(metric, noted["metrics"][name])
+        for key, (options, syncs, sums) in noted["logged"].items():
+            if sums or options["metric_attribute"] in self._metrics:
+                self._restore(key, options, syncs, sums)
+
+    def state_dict(self) -> dict[str, Any]:
+        state, room, kept = self._noted or self._now(), _ROOM_BYTES, {}
+        for name, sums in sorted(state["metrics"].items(), key=lambda each: _size(each[1])):
+            if (room := room - _size(sums)) >= 0:
+                kept[name] = sums
+        return state | {"metrics": kept, "left out": sorted(state["metrics"].keys() - kept.keys())}
+
+    def load_state_dict(self, saved: Any) -> None:
+        if saved and saved["left out"] and not self._has_begun:
+            words = "%s was too large to save, so this epoch's value covers only its rest"
+            _log.warning(words, ", ".join(saved["left out"]))
+        self._noted = saved
+        if self._has_begun:
+            self.take_back()
+
+    def _now(self) -> dict[str, Any]:
+        logged = {}
+        for key, item in self._results.items():
+            if item.meta.on_epoch and not item.has_reset:
+                options = {name: getattr(item.meta, name) for name in _OPTIONS}
+                options["reduce_fx"] = item.meta.reduce_fx.__name__
+                syncs = [item.meta.sync.should, item.meta.sync.rank_zero_only]
+                logged[key] = [options, syncs, _sums(item) if item.is_tensor else None]
+        metrics = {name: _sums(metric) for name, metric in self._metrics.items()}
+        return {"logged": logged, "metrics": metrics}
+
+    def _restore(self, key: str, options: Any, syncs: list[bool], sums: Any) -> None:
+        if key not in self._results:
+            meta = result._Metadata(**options)
+            meta.sync = result._Sync(self._trainer.strategy.reduce, *syncs)  # type: ignore[arg-type]
+            self._results[key] = result._ResultMetric(meta, is_tensor=bool(sums))
+            self._restored.add(key)
+        item = self._results[key]
+        item.has_reset = False
+        if sums:
+            _fill(item, sums)
+        else:
+            item.value, item._update_count = self._metrics[options["metric_attribute"]], 1
+
+
+def _kind(item: Any) -> object:
+    return item.is_tensor, item.meta.on_epoch, item.meta.reduce_fx
+
+
+def _sums(metric: Metric) -> dict[str, Any]:
+    return {name: _copy(getattr(metric, name)) for name in (*metric._defaults, "_update_count")}
+
+
+def _fill(metric: Metric, sums: dict[str, Any]) -> None:
+    for name, value in sums.items():
+        setattr(metric, name, _copy(value))
+    metric._computed = None
+
+
+def _copy(value: Any) -> Any:
+    if isinstance(value, Tensor):
+        return value.detach().clone()
+    return list(value) if isinstance(value, list) else value
+
+
+def _size(sums: dict[str, Any]) -> int:
+    values = (it for each in sums.values() for it in (each if isinstance(each, list) else [each]))
+    return sum(_ENTRY_BYTES + getattr(value, "nbytes", 0) for value in values)

@@ -1,0 +1,134 @@
+"""A signal to one rank of a trainer, or its death, ends all; and the next launch goes on."""
+
+import os
+import signal
+import time
+from functools import partial
+
+import lightning.pytorch as pl
+import pytest
+import transformers
+
+from cotune.lightning import Trainer
+from tests.pytorch import test_transformers
+from tests.pytorch.hosting import as_torchrun
+from tests.pytorch.launching import Launcher
+from tests.pytorch.test_holding import Average, Averaged
+from tests.pytorch.test_lightning_like_stock import QUIET
+from tests.pytorch.toys import points, weights
+
+STEP = 6
+
+
+def strike(fault, step):
+    if fault and (fault[0], STEP) == (int(os.environ["RANK"]), step):
+        os.kill(os.getpid(), fault[1])
+        while True:
+            time.sleep(0.1)
+
+
+def lightning(fault, _):
+    class Module(Averaged):
+        def on_train_start(self):
+            self.began_at = self.global_step
+
+        def validation_step(self, batch, batch_idx):
+            strike(fault, self.global_step)
+            self.log("val_loss", self.net(batch[0]).mean(), sync_dist=True)
+
+    module = Module()
+    options = {"cotune": {"pin": (32, 1), "shared": {"average": module.average}}}
+    trainer = Trainer(**QUIET, **options, devices=2, max_epochs=3)
+    pl.seed_everything(0, verbose=False)
+    trainer.fit(module, points(24), points(8))
+    return module.began_at, weights(module).tolist()
+
+
+def hugging_face(fault, folder):
+    def subclass(kind):
+        class Averaging(kind):
+            def evaluate(self, **options):
+                average.swap()
+                strike(fault, self.state.global_step)
+                metrics = super().evaluate(**options)
+                average.swap()
+                return metrics
+
+        return Averaging
+
+    class Noting(transformers.TrainerCallback):
+        def on_train_begin(self, args, state, *_, **__):
+            self.began_at = state.global_step
+
+    options = {"subclass": subclass, "cotune": {"pin": (32, 2), "shared": (shared := {})}}
+    trainer, _ = test_transformers.build(folder, after_step=lambda _: average.update(), **options)
+    shared["average"] = average = Average(trainer.model)
+    trainer.add_callback(noting := Noting())
+    trainer.train()
+    average.swap()
+    return noting.began_at, weights(trainer.model).tolist()
+
+
+@pytest.mark.parametrize(
+    ("script", "fault"),
+    [
+        (lightning, (0, signal.SIGTERM)),
+        (lightning, (1, signal.SIGTERM)),
+        (lightning, (1, signal.SIGKILL)),
+        (hugging_face, (1, signal.SIGTERM)),
+    ],
+)
+def test_a_fault_in_the_validation_of_an_average_costs_no_step(script, fault, launcher, tmp_path):
+    run = partial(as_torchrun, partial(script, None), tmp_path)
+    broken = launcher(job := f"exits-{script.__name__}-{fault[0]}-{int(fault[1])}")
+    ended(broken, partial(script, fault), tmp_path)
+    unbroken, _ = launcher(None).run(run)
+    assert launcher(job).run(run) == [(STEP, pytest.approx(unbroken[1], abs=1e-6))] * 2
+
+
+def dies_in_a_step(victim, _):
+    class Module(Averaged):
+        def on_train_start(self):
+            self.began_at = self.global_step
+
+        def on_train_batch_start(self, *_):
+            strike((victim, signal.SIGKILL), self.global_step)
+
+    trainer = Trainer(**QUIET, cotune={"pin": (32, 1)}, devices=2, max_epochs=1)
+    trainer.fit(module := Module(), points(64))
+    return module.began_at
+
+
+@pytest.mark.parametrize("victim", [0, 1])
+def test_the_others_save_and_fail_if_a_rank_dies(victim, launcher, tmp_path):
+    codes = ended(
+        launcher(job := f"exits-death-{victim}"), partial(dies_in_a_step, victim), tmp_path
+    )
+    assert codes[1 - victim] == 128 + signal.SIGTERM
+    began = launcher(job).run(as_torchrun, partial(dies_in_a_step, None), tmp_path)
+    # The death may have cut the survivor off from the last commit.
+    assert began in ([STEP] * 2, [STEP - 1] * 2)
+
+
+def ended(launcher, script, folder):
+    workers = [launcher.start(rank, as_torchrun, script, folder) for rank in range(2)]
+    try:
+        for worker in workers:
+            worker.process.join()
+        return [worker.process.exitcode for worker in workers]
+    finally:
+        for worker in workers:
+            worker.kill()
+
+
+@pytest.fixture
+def launcher(issue_ticket, tmp_path):
+    def make(job):
+        """With None, the job has no cluster."""
+        made = Launcher(tmp_path, "cotune")
+        made.environment["LOCAL_WORLD_SIZE"] = 2
+        if job:
+            issue_ticket(job, tmp_path / "ticket.json")
+        return made
+
+    return make
