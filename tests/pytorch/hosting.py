@@ -4,20 +4,23 @@ import os
 import subprocess
 import sys
 import time
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import partial
-from itertools import cycle
+from itertools import count, cycle
 from pathlib import Path
 from unittest.mock import patch
 
+import pytest
 import torch
 
-from cotune.history.events import CheckpointAcknowledged
+from cotune.history.events import CheckpointAcknowledged, RoundApplied
 from cotune.history.files import read_history
 from cotune.torch.data.batches import Batches
 from cotune.torch.engines.plain import Alone
 from cotune.torch.stepper import Stepper
+from cotune.worker.core.lead import HEALTHY_STEPS
 from cotune.worker.core.quotas import Quotas
+from cotune.worker.core.snapshots import Snapshots
 from tests.pytorch.launching import Launcher, agreed_port
 
 
@@ -48,32 +51,43 @@ def ticket(folder):
     return patch.dict(os.environ, COTUNE_TICKET=str(path))
 
 
+SAVED_STEP = 14
+
+
+def _history(kind):
+    return [it for it in read_history(Path(os.environ["COTUNE_HISTORY"])) if isinstance(it, kind)]
+
+
 def restarted(folder, job, run):
-    """`run(name, after_step, options)` crashes on both workers once it is saved, and runs again."""
+    """`run(name, after_step, options)` crashes some steps after a periodic save, and runs again."""
+    due = Snapshots.due
+
+    def is_due(snapshots, now, step, _):
+        return step == SAVED_STEP and due(snapshots, now, step, 0)
 
     def crash_once_saved(step):
-        history = read_history(Path(os.environ["COTUNE_HISTORY"]))
-        saved = torch.tensor(int(any(isinstance(e, CheckpointAcknowledged) for e in history)))
-        torch.distributed.all_reduce(saved)
-        if saved:
+        if step == SAVED_STEP + 2 * HEALTHY_STEPS:
+            while not _history(CheckpointAcknowledged):
+                time.sleep(0.05)
+            torch.distributed.barrier()
             raise Crash
-        time.sleep(0.01 * step)  # A snapshot is published only after some more steps.
 
-    often = {"pin": (32, 2), "checkpoint_every": 0.1}
-    with on_cluster(folder, job), suppress(Crash):
-        run(job, crash_once_saved, often)
+    with on_cluster(folder, job), patch.object(Snapshots, "due", is_due), pytest.raises(Crash):
+        run(job, crash_once_saved, {"pin": (32, 2)})
     with on_cluster(folder, job):
-        return run(job, int, often)
+        return run(job, int, {"pin": (32, 2)})
 
 
 def changed(folder, job, run, accumulation):
-    """An operator raises the accumulation after step 3."""
+    """An operator raises the accumulation after step 3. Steps are ever slower until that holds."""
+    waits = (min(1, 0.02 * 1.3**number) for number in count())
 
     def pin(step):
         if step == 3 and torch.distributed.get_rank() == 0:
             command = ["cotune", "pin", job, "--accumulation", str(accumulation)]
             subprocess.run([sys.executable, "-m", *command], check=True)
-        time.sleep(0.02)
+        if all(each.setting.accumulation != accumulation for each in _history(RoundApplied)):
+            time.sleep(next(waits))
 
     with on_cluster(folder, job):
         return run(job, pin, {"min_bits": 32, "max_accumulation": accumulation})

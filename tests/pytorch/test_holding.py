@@ -266,23 +266,40 @@ def test_what_hugging_faces_opening_hooks_change_counts_once(tmp_path, monkeypat
     assert with_callback(tmp_path, hook, change) == pytest.approx(stock, abs=1e-5)
 
 
+def averaging(kind, average, meanwhile=lambda trainer: None):
+    class Averaging(kind):
+        def evaluate(self, **options):
+            average.swap()
+            meanwhile(self)
+            metrics = super().evaluate(**options)
+            average.swap()
+            return metrics
+
+    return Averaging
+
+
+def with_average(folder, meanwhile, stock=False):
+    """A trainer that evaluates an average of its weights, and that average."""
+
+    def subclass(kind):
+        def make(**parts):
+            shared["average"] = Average(parts["model"])
+            return averaging(kind, shared["average"], meanwhile)(**parts)
+
+        return make
+
+    options = {"subclass": subclass, "cotune": {"pin": (32, 2), "shared": (shared := {})}}
+    trainer, _ = build(folder, "tokens", stock, lambda _: shared["average"].update(), **options)
+    return trainer, shared["average"]
+
+
 def test_an_average_that_a_subclass_evaluates_is_saved_as_such(tmp_path, monkeypatch):
     def run(leaves_at=None, stock=False):
-        def subclass(kind):
-            class Averaging(kind):
-                def evaluate(self, **options):
-                    average.swap()
-                    if self.state.global_step == leaves_at:
-                        leave(self.job, tmp_path)
-                    metrics = super().evaluate(**options)
-                    average.swap()
-                    return metrics
+        def meanwhile(trainer):
+            if trainer.state.global_step == leaves_at:
+                leave(trainer.job, tmp_path)
 
-            return Averaging
-
-        options = {"subclass": subclass, "cotune": {"pin": (32, 2), "shared": (shared := {})}}
-        trainer, _ = build(tmp_path, "still", stock, lambda _: average.update(), **options)
-        shared["average"] = average = Average(trainer.model)
+        trainer, average = with_average(tmp_path, meanwhile, stock)
         with suppress(hosting.Crash):
             trainer.train()
         average.swap()

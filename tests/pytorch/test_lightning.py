@@ -229,7 +229,7 @@ def check_uneven_workers_give_the_stock_weights(ranks):
 
 
 def check_a_restart_goes_on_from_the_clusters_checkpoint(ranks):
-    assert 0 < ranks[0]["restarted"]["heard"]["before_optimizer_step"] < 60
+    assert ranks[0]["restarted"]["heard"]["before_optimizer_step"] == 60 - hosting.SAVED_STEP
     assert_alike(ranks[0]["restarted"], ranks[0]["stock"], 1e-4)
 
 

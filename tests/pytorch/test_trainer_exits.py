@@ -10,10 +10,9 @@ import pytest
 import transformers
 
 from cotune.lightning import Trainer
-from tests.pytorch import test_transformers
 from tests.pytorch.hosting import as_torchrun
 from tests.pytorch.launching import Launcher
-from tests.pytorch.test_holding import Average, Averaged
+from tests.pytorch.test_holding import Averaged, with_average
 from tests.pytorch.test_lightning_like_stock import QUIET
 from tests.pytorch.toys import points, weights
 
@@ -45,24 +44,11 @@ def lightning(fault, _):
 
 
 def hugging_face(fault, folder):
-    def subclass(kind):
-        class Averaging(kind):
-            def evaluate(self, **options):
-                average.swap()
-                strike(fault, self.state.global_step)
-                metrics = super().evaluate(**options)
-                average.swap()
-                return metrics
-
-        return Averaging
-
     class Noting(transformers.TrainerCallback):
         def on_train_begin(self, args, state, *_, **__):
             self.began_at = state.global_step
 
-    options = {"subclass": subclass, "cotune": {"pin": (32, 2), "shared": (shared := {})}}
-    trainer, _ = test_transformers.build(folder, after_step=lambda _: average.update(), **options)
-    shared["average"] = average = Average(trainer.model)
+    trainer, average = with_average(folder, lambda it: strike(fault, it.state.global_step))
     trainer.add_callback(noting := Noting())
     trainer.train()
     average.swap()

@@ -341,7 +341,7 @@ def check_uneven_workers_give_the_stock_weights(ranks):
 
 def check_a_restart_goes_on_from_the_clusters_checkpoint(ranks):
     ours, stock = ranks[0]["restarted"], ranks[0]["stock"]
-    assert 0 < ours["heard"]["step_end"] < 60
+    assert ours["heard"]["step_end"] == 60 - hosting.SAVED_STEP
     assert_alike(ours, stock, 1e-4)
     assert [log["step"] for log in ours["logs"]] == [log["step"] for log in stock["logs"]]
 

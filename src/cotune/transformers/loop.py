@@ -273,5 +273,6 @@ class Loop:
     def _tell(self, event: str) -> None:
         trainer = self._trainer
         handle = getattr(trainer.callback_handler, event)
-        with swapped(self, _is_ending=event in ("on_step_end", "on_epoch_end")):
-            trainer.control = handle(trainer.args, trainer.state, trainer.control)
+        self._is_ending = event in ("on_step_end", "on_epoch_end")
+        trainer.control = handle(trainer.args, trainer.state, trainer.control)
+        self._is_ending = False  # Not if one has raised, as the others have then missed it.

@@ -16,6 +16,7 @@ from cotune.transformers import Trainer
 from tests.pytorch.hooks import traces
 from tests.pytorch.hooks.traces import assert_same, gradient_norm, names, preempt, weight_sum
 from tests.pytorch.hosting import Crash, on_cluster
+from tests.pytorch.test_holding import Average, averaging
 from tests.pytorch.test_transformers import model_for, summed, texts
 
 HOOKS = [name for name in vars(transformers.TrainerCallback) if name.startswith("on_")]
@@ -66,6 +67,7 @@ def draw(seed):
         "at": draws.randint(1, 4),
         "asks_to_resume": pick([False, True]),
     } | traces.later_draws(seed, draws)
+    script["averages"] = bool(script["where"])  # No checkpoint of the stock trainer holds one.
     if script["where"]:
         script["patience"], arguments["load_best_model_at_end"] = 0, False
         arguments |= {"eval_strategy": "steps", "eval_on_start": False}
@@ -145,6 +147,16 @@ class Stalling(transformers.TrainerCallback):
             traces.stall(self.victims)
 
 
+class Updating(transformers.TrainerCallback):
+    def __init__(self, average):
+        self.on_step_end = lambda *_, **__: average.update()
+
+
+class Shrinking(transformers.TrainerCallback):
+    def on_epoch_begin(self, args, state, control, model, optimizer, **_):
+        traces.shrink(model, optimizer)
+
+
 class Stock(transformers.Trainer):
     """It also saves, unheard, after each step and each whole epoch, as the cluster may."""
 
@@ -173,8 +185,14 @@ def launch(script, output, stock, how=None, at=None, resume=None, hands_over_at=
     arguments = {"use_cpu": True, "disable_tqdm": True, "per_device_train_batch_size": 2}
     arguments |= script["arguments"] | more
     pin = {"pin": (32, arguments["gradient_accumulation_steps"])}
-    recorder.trainer = trainer = (Stock if stock else Trainer)(
-        model=model_for("still"),
+    kind, model = Stock if stock else Trainer, model_for("still")
+    if script["averages"]:
+        pin["shared"] = {"average": (average := Average(model))}
+        kind, callbacks = averaging(kind, average), [*callbacks, Updating(average)]
+    if script["where"] == "in a hook":
+        callbacks.insert(1, Shrinking())
+    recorder.trainer = trainer = kind(
+        model=model,
         args=transformers.TrainingArguments(str(output), **arguments),
         train_dataset=rows,
         eval_dataset=texts(4),

@@ -202,6 +202,11 @@ class Stalling(pl.Callback):
             traces.stall(self.victims)
 
 
+class Shrinking(pl.Callback):
+    def on_train_epoch_start(self, trainer, module):
+        traces.shrink(module, trainer.optimizers[0])
+
+
 def launch(script, output, stock, how=None, resume=None):
     pl.seed_everything(0, verbose=False)
     trace, counting = [], Counting()
@@ -209,6 +214,8 @@ def launch(script, output, stock, how=None, resume=None):
     if how == "signal" and script["where"]:
         breaking = Stalling(script["where"], script["victims"])
     listed = [Recorder(trace, counting), breaking, counting]
+    if script["where"] == "in a hook":
+        listed.insert(1, Shrinking())
     listed.append(saving := callbacks.ModelCheckpoint(output, **script["saving"]))
     if script["patience"]:
         listed.append(callbacks.EarlyStopping("held_out", 9, script["patience"], strict=False))

@@ -11,32 +11,26 @@ from importlib import import_module
 import pytest
 import torch
 
-from tests.pytorch.hooks.traces import PLAIN_SEEDS, TROUBLES
+from tests.pytorch.hooks.traces import LATER_BREAKS, PLAIN_SEEDS, TROUBLES
 
 SEEDS = range(*map(int, os.environ.get("HOOK_SEEDS", "0:12").split(":")))
 
 
-def run_all(name, folder):
+def run(name, seed, folder):
     multiprocessing.set_start_method("fork", force=True)  # For loaders, as in a script.
     torch.distributed.init_process_group("gloo")
-    return {seed: import_module(name).run(folder, seed) for seed in SEEDS}
+    return import_module(name).run(folder, seed)
 
 
-@pytest.mark.timeout(120 + 20 * len(SEEDS))
+@pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize(("prefix", "name"), [("hf", "hugging_face"), ("pl", "lightning_scripts")])
-def test_hooks_see_what_the_stock_trainer_shows(prefix, name, on_two_workers):
+def test_hooks_see_what_the_stock_trainer_shows(prefix, name, seed, on_two_workers):
     scripts = import_module(f"tests.pytorch.hooks.{name}")
-    jobs, work = [f"hooks-{seed}" for seed in SEEDS], partial(run_all, scripts.__name__)
-    ranks = on_two_workers(f"{prefix}-", jobs, work)
-    failures = {}
-    for seed in SEEDS:
-        for runs in ranks:
-            try:
-                scripts.check(seed, *runs[seed])
-            except AssertionError as error:
-                failures[seed] = f"seed {seed}: {error!r}\n  in {scripts.draw(seed)}"
-    if failures:
-        pytest.fail("\n".join(failures.values()))
+    print(scripts.draw(seed))
+    for runs in on_two_workers(
+        f"{prefix}-", [f"hooks-{seed}"], partial(run, scripts.__name__, seed)
+    ):
+        scripts.check(seed, *runs)
 
 
 @pytest.mark.parametrize("name", ["hugging_face", "lightning_scripts"])
@@ -45,3 +39,4 @@ def test_the_usual_seeds_draw_every_trouble_and_a_signal_to_one_rank(name):
     assert {trouble for script in scripts for trouble in script["troubles"]} == set(TROUBLES)
     alone = {script["where"] for script in scripts if len(script["victims"]) == 1}
     assert alone >= {"in a validation", "in a hook"}
+    assert {script["where"] for script in scripts if script["averages"]} == set(LATER_BREAKS)

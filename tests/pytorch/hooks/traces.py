@@ -4,6 +4,7 @@ import os
 import signal
 import time
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 from unittest.mock import patch
 
 import pytest
@@ -11,6 +12,7 @@ import torch
 
 from cotune.torch.engines import preemption
 from cotune.worker.core.quotas import Quotas
+from cotune.worker.membership.job_lead import JobLead
 from tests.pytorch.toys import weights
 
 # The seeds below draw none of the troubles.
@@ -34,7 +36,14 @@ def later_draws(seed, draws):
 @contextmanager
 def troubled(script):
     """The lead has found rank 1 to be nine times as slow; and a signal is short of patience."""
+    end = JobLead._end_generation
+
+    def end_and_say_so(*arguments, **options):
+        end(*arguments, **options)
+        _lead_has_stopped().touch()
+
     with ExitStack() as stack:
+        stack.enter_context(patch.object(JobLead, "_end_generation", end_and_say_so))
         if "slow worker" in script["troubles"]:
             slowness = property(lambda _: {1: 9.0}, lambda *_: None)
             stack.enter_context(patch.object(Quotas, "slowness", slowness, create=True))
@@ -48,7 +57,7 @@ def stall(victims):
     """Until the signal ends it. Ranks that have had none wait for these in the process group."""
     if torch.distributed.get_rank() in victims:
         os.kill(os.getpid(), signal.SIGTERM)
-        for _ in range(600):
+        for _ in range(1200):
             time.sleep(0.1)
         raise AssertionError("the signal has not interrupted the script")
     torch.distributed.barrier(_aside[-1])
@@ -62,6 +71,13 @@ def make_group_for_stall():
     _aside.append(torch.distributed.new_group())
 
 
+def shrink(model, optimizer):
+    """For an epoch's opening hook. It would show if a relaunch did it again."""
+    optimizer.param_groups[0]["lr"] *= 0.8
+    for weight in model.parameters():
+        weight.data *= 0.95
+
+
 def weight_sum(model):
     return float(abs(weights(model)).astype(float).sum())
 
@@ -73,7 +89,12 @@ def gradient_norm(model):
 
 def preempt():
     os.kill(os.getpid(), signal.SIGTERM)
-    time.sleep(0.3)  # These scripts would be over before the lead heard of it.
+    while not _lead_has_stopped().exists():  # These scripts could be over before it heard.
+        time.sleep(0.02)
+
+
+def _lead_has_stopped():
+    return Path(f"{os.environ['COTUNE_HISTORY']}.stopped")
 
 
 def assert_same(ours, stock):

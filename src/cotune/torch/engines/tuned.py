@@ -339,7 +339,7 @@ class Tuned:
     def _may_lag(self) -> bool:
         """The script may have yet to update its objects for the last step, or to report on it."""
         has_more = self._learner.state.has_scripts_objects or self._learner.goal.script_judges
-        return self._is_between_steps and (has_more or bool(self.hooks_lag and self.hooks_lag()))
+        return self._is_between_steps and (self.hooks_lag() if self.hooks_lag else has_more)
 
     def _save(self) -> bool:
         """Away from `next_step`. False if the model holds other weights, such as an average."""
