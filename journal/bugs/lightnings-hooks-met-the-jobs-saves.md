@@ -1,12 +1,18 @@
 # Lightning's hooks met the job's saves
 
-Ids: hosts/1, hosts/2, hosts/4. State: partly fixed.
+Ids: hosts/1, hosts/2, hosts/4. State: fixed.
 
 A model found these from outside, against the stock trainer.
 
-Fixed, before any release: the job now makes Lightning's checkpoint before each validation, which crashed an `on_save_checkpoint` that reads that validation's result. If the hook raises there, the job does without that copy.
+A signal from `on_train_epoch_start` until the epoch's first commit saved what that hook had done, and the relaunch called it again. A hook that halves the rate left the weights 0.088 from stock's.
+The same held for the weights, buffers, moments and random numbers that it touched, for Hugging Face's `on_epoch_begin`, and for a rate that a step's opening hook writes.
 
-Open: a signal from `on_train_epoch_start` until the epoch's first commit saves what that hook did to the optimizer, and the relaunch calls it again. A hook that halves the rate left the weights 0.088 from stock's. The optimizer would have to be saved as it was before the hook.
-And the job notes its start before the first step, which calls `on_save_checkpoint`, so a hook that reads a metric there raises. Neither was attempted, for lack of time.
+The job now copies its parts before an epoch's hook, and until the next commit a save gives the copies of those that changed. The optimizer's options are noted before each step.
+Undoing the hook and calling it again was the other way. It would have counted twice whatever no checkpoint holds, after any aborted step.
 
-Tests: the three that follow `test_it_ends_as_the_stock_trainer` in `tests/pytorch/test_lightning_like_stock.py`, of which two are expected to fail.
+The job also calls `on_save_checkpoint` at its start, before each validation and for each save, so a hook that reads a metric raised. Now the checkpoint is made without such a hook, if nothing is lost by that:
+at step 0, or if the script has no `on_load_checkpoint`. Otherwise the error names the hook.
+
+Cost, not measured: a script with an epoch hook of its own holds one more copy of its trained weights and optimizer state during that hook. What the hook changed stays until the step's end.
+
+Tests: `tests/pytorch/test_holding.py`, and seeds 7 and 10 of `test_hooks_see_what_the_stock_trainer_shows`.

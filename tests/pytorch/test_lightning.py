@@ -383,13 +383,14 @@ def test_what_cannot_work_is_refused_by_name(tmp_path, name, options):
 
 
 def crash_before_a_validation(folder):
-    def crash(step):
-        if step == 4:
-            raise hosting.Crash
+    class Crashing(Module):
+        def on_validation_start(self):
+            if self.global_step == 4:
+                raise hosting.Crash
 
     stock = fit(folder / "stock", stock=True)
     with on_cluster(folder, "pl-crashed"), pytest.raises(hosting.Crash):
-        fit(folder / "crashed", after_batch=crash)
+        fit(folder / "crashed", kind=Crashing)
     with on_cluster(folder, "pl-crashed"):
         return fit(folder / "crashed"), stock
 

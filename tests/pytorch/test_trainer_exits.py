@@ -12,8 +12,9 @@ import transformers
 from cotune.lightning import Trainer
 from tests.pytorch.hosting import as_torchrun
 from tests.pytorch.launching import Launcher
-from tests.pytorch.test_holding import Averaged, with_average
+from tests.pytorch.test_holding import Average, Averaged, with_average
 from tests.pytorch.test_lightning_like_stock import QUIET
+from tests.pytorch.test_transformers import build
 from tests.pytorch.toys import points, weights
 
 STEP = 6
@@ -70,6 +71,39 @@ def test_a_fault_in_the_validation_of_an_average_costs_no_step(script, fault, la
     ended(broken, partial(script, fault), tmp_path)
     unbroken, _ = launcher(None).run(run)
     assert launcher(job).run(run) == [(STEP, pytest.approx(unbroken[1], abs=1e-6))] * 2
+
+
+def swaps_as_a_step_ends(fault, folder):
+    began_at = []
+
+    class Swapping(transformers.TrainerCallback):
+        def on_train_begin(self, args, state, *_, **__):
+            began_at.append(state.global_step)
+
+        def on_step_end(self, args, state, control, **_):
+            if control.should_evaluate:
+                average.swap()
+
+        def on_prediction_step(self, args, state, *_, **__):
+            strike(fault, state.global_step)
+
+        def on_evaluate(self, *_, **__):
+            average.swap()
+
+    trainer, _ = build(folder)
+    average = Average(trainer.model)
+    trainer.add_callback(Swapping())
+    trainer.train()
+    return began_at
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the swap comes before any copy")
+def test_an_average_that_is_swapped_in_as_a_step_ends_costs_no_step(launcher, tmp_path):
+    first = launcher("exits-early-swap")
+    first.environment["COTUNE_GRACE"] = 5
+    ended(first, partial(swaps_as_a_step_ends, (0, signal.SIGTERM)), tmp_path)
+    again = partial(swaps_as_a_step_ends, None)
+    assert launcher("exits-early-swap").run(as_torchrun, again, tmp_path) == [[STEP]] * 2
 
 
 def dies_in_a_step(victim, _):

@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from functools import partial
+from itertools import chain, repeat
 from types import SimpleNamespace
 
 import numpy as np
@@ -295,6 +296,19 @@ def followed_or_refused(folder):
 def test_a_gradient_or_a_buffer_of_a_workers_own_is_followed_or_refused(on_two_workers):
     for ours, stock in on_two_workers("hf-", [*FOLLOWED, *REFUSED], followed_or_refused)[0]:
         assert_alike(ours, stock)
+
+
+def with_a_late_penalty(folder):
+    sizes = chain([0.0] * 4, repeat(1e-3))
+    options = penalised(lambda values, _: Penalty.apply(values, next(sizes)), None)
+    with hosting.on_cluster(folder, "hf-late"), suppress(CotuneError):
+        return train(folder / "late", **options)["outcome"]
+    return "refused"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first pass is tried")
+def test_a_gradient_that_bypasses_the_loss_only_later_is_refused(on_two_workers):
+    assert on_two_workers("hf-", ["late"], with_a_late_penalty) == ["refused"] * 2
 
 
 def test_a_micro_batch_with_no_backward_pass_weighs_as_under_stock(tmp_path):
