@@ -48,14 +48,14 @@ class Peers:
     def tell(self, number: int) -> None:
         """Safe in a handler. Only the first signal is passed on."""
         if not self._has_told:
+            self._has_told = True  # First, as rank 0 passes it back too.
             self._send(number)
-            self._has_told = True
 
     def close(self) -> None:
         if self._is_closed or os.getpid() != self._pid:
             return
+        self._is_closed = True  # First, as the other end hangs up when it hears this.
         self._send(_GOODBYE)
-        self._is_closed = True
         for line in self._lines:
             with suppress(OSError):
                 line.shutdown(socket.SHUT_RDWR)
