@@ -73,8 +73,9 @@ def test_a_fault_in_the_validation_of_an_average_costs_no_step(script, fault, la
     assert launcher(job).run(run) == [(STEP, pytest.approx(unbroken[1], abs=1e-6))] * 2
 
 
-def swaps_as_a_step_ends(fault, folder):
-    began_at = []
+def swaps_as_a_step_ends(number, folder):
+    """Every rank stalls, as one that swapped back would save the step."""
+    began_at, fault = [], number and (int(os.environ["RANK"]), number)
 
     class Swapping(transformers.TrainerCallback):
         def on_train_begin(self, args, state, *_, **__):
@@ -101,7 +102,7 @@ def swaps_as_a_step_ends(fault, folder):
 def test_an_average_that_is_swapped_in_as_a_step_ends_costs_no_step(launcher, tmp_path):
     first = launcher("exits-early-swap")
     first.environment["COTUNE_GRACE"] = 5
-    ended(first, partial(swaps_as_a_step_ends, (0, signal.SIGTERM)), tmp_path)
+    ended(first, partial(swaps_as_a_step_ends, signal.SIGTERM), tmp_path)
     again = partial(swaps_as_a_step_ends, None)
     assert launcher("exits-early-swap").run(as_torchrun, again, tmp_path) == [[STEP]] * 2
 

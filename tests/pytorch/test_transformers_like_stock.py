@@ -299,6 +299,7 @@ def test_a_gradient_or_a_buffer_of_a_workers_own_is_followed_or_refused(on_two_w
 
 
 def with_a_late_penalty(folder):
+    torch.distributed.init_process_group("gloo")
     sizes = chain([0.0] * 4, repeat(1e-3))
     options = penalised(lambda values, _: Penalty.apply(values, next(sizes)), None)
     with hosting.on_cluster(folder, "hf-late"), suppress(CotuneError):
