@@ -88,7 +88,8 @@ class StandInJob:
     async def await_news(self):
         while True:
             try:
-                return await asyncio.wait_for(self.news.get(), 1.0)
+                async with asyncio.timeout(1.0):
+                    return await self.news.get()
             except TimeoutError:
                 self.do(self.lead.tick(time.monotonic()))
 

@@ -36,7 +36,8 @@ async def back_up(cluster: Cluster, path: Path) -> int:
     members = Members(cluster.ledger)
     try:
         # The member that answers this has applied all that was saved before.
-        await asyncio.wait_for(read_seat(members), _QUORUM_TIMEOUT_S)
+        async with asyncio.timeout(_QUORUM_TIMEOUT_S):
+            await read_seat(members)
         snapshot = members.preferred.maintenance.Snapshot
         with drafting(path) as draft, draft.open("wb") as file:
             async for part in snapshot(rpc.SnapshotRequest(), timeout=_SNAPSHOT_TIMEOUT_S):

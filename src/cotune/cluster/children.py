@@ -64,7 +64,8 @@ class Child:
         try:
             with contextlib.suppress(ProcessLookupError, TimeoutError):
                 self._process.terminate()
-                await asyncio.wait_for(self._process.wait(), grace)
+                async with asyncio.timeout(grace):
+                    await self._process.wait()
         finally:
             self.kill()
             await self.ended()

@@ -37,7 +37,8 @@ async def _is_awaited(garage: Garage, peer: str) -> bool:
     with contextlib.suppress(GarageError):
         if peer in await garage.reached():
             try:
-                await asyncio.wait_for(answers(garage, peer), garage.stretched(_GARAGE_S))
+                async with asyncio.timeout(garage.stretched(_GARAGE_S)):
+                    await answers(garage, peer)
             except TimeoutError:
                 return True
     return False

@@ -188,7 +188,8 @@ class LedgerSupervisor:
     async def _track_quorum(self) -> None:
         while True:
             try:
-                await asyncio.wait_for(self._await_quorum(), _STRANDED_AFTER_S)
+                async with asyncio.timeout(_STRANDED_AFTER_S):
+                    await self._await_quorum()
             except TimeoutError:
                 self._enter(Phase.STRANDED)
             else:

@@ -146,7 +146,8 @@ class Leader:
             findings = await self._look_before_deleting(request.job)
         elif isinstance(request, Cancel):  # After a restore, the ledger may not know it.
             with contextlib.suppress(StoreError, TimeoutError):
-                await asyncio.wait_for(self._survey(request.job), _FILING_S)
+                async with asyncio.timeout(_FILING_S):
+                    await self._survey(request.job)
         await self.confirm()
         match request:
             case Status():

@@ -92,7 +92,8 @@ async def serve_web(
         """One that has been cut off may not know that it is deposed."""
         with contextlib.suppress(TermOver, TimeoutError):
             if found := switchboard.leader:
-                await asyncio.wait_for(found.confirm(), _CONFIRMING_S)
+                async with asyncio.timeout(_CONFIRMING_S):
+                    await found.confirm()
                 return found
         return None
 

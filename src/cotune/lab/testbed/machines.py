@@ -133,7 +133,8 @@ async def _collect(channel: Channel, out: Path) -> bool:
 
 async def _receive(channel: Channel, sender: str, patience: float) -> bytes:
     try:
-        return await asyncio.wait_for(channel.receive(), patience)
+        async with asyncio.timeout(patience):
+            return await channel.receive()
     except (ChannelClosed, TimeoutError):
         raise CotuneError(f"{sender} left the run") from None
 

@@ -77,7 +77,7 @@ class Ledger:
             )
             stream = self._members.preferred.watch.Watch([rpc.WatchRequest(create_request=create)])
             try:
-                while news := await asyncio.wait_for(stream.read(), _QUIET_WATCH_S):
+                while news := await _next_news(stream):
                     if news.canceled:
                         break  # etcd has compacted that far back.
                     if items := [event.kv for event in news.events]:
@@ -99,3 +99,8 @@ class Ledger:
                 f"no majority of the ledger's replicas answered in {timeout:g} s"
                 f" ({self._members.last_error})"
             ) from None
+
+
+async def _next_news(stream: Any) -> Any:
+    async with asyncio.timeout(_QUIET_WATCH_S):
+        return await stream.read()

@@ -65,7 +65,8 @@ class Departure:
         with self._holdings.stash.claimed():
             with contextlib.suppress(TimeoutError):
                 overdue_s = OVERDUE_SHARE * self._context.placement.grace
-                await asyncio.wait_for(self._released.wait(), overdue_s)
+                async with asyncio.timeout(overdue_s):
+                    await self._released.wait()
             await self._keep_stashed(until=lambda: True)
         await self._keep_stashed(until=self._released.is_set)
         await self._holdings.stash.drop(self._saved_step)

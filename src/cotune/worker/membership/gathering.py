@@ -110,7 +110,8 @@ class Gathering:
             _log.warning("a second process wants rank %d; was the job launched twice?", hello.rank)
             channel.send(msgspec.msgpack.encode(Spare()))
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._ending.wait(), HOLDER_SILENT_S)
+                async with asyncio.timeout(HOLDER_SILENT_S):
+                    await self._ending.wait()
             if not self._ending.is_set():
                 return  # It dials again, in case the holder is about to go.
         if self._closed:
@@ -155,7 +156,8 @@ class Gathering:
         settled = self._pings.setdefault(rank, asyncio.Event())
         self.post([(rank, Ping())])
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(settled.wait(), HOLDER_SILENT_S)
+            async with asyncio.timeout(HOLDER_SILENT_S):
+                await settled.wait()
         return settled.is_set() and self._channels.get(rank) is holder
 
     def _settle_ping(self, rank: int) -> None:

@@ -32,7 +32,8 @@ async def ask_about(ticket: Ticket) -> Update | None:
     calls.start(uplink.run())
     try:
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(calls.outcome, _ANSWER_S)
+            async with asyncio.timeout(_ANSWER_S):
+                await calls.outcome
     finally:
         await calls.stop()
     return updates[0] if updates else None

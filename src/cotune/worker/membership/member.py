@@ -356,7 +356,8 @@ class Member:
                 self._cleared.clear()
                 self._send(Ping(naps))
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._cleared.wait(), TICK_S)
+                    async with asyncio.timeout(TICK_S):
+                        await self._cleared.wait()
         finally:
             self._is_unsure = False
 

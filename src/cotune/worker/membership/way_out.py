@@ -148,7 +148,8 @@ class WayOut:
         if isinstance(ending, Stop) and is_failure and self._lead.holds_generation:
             self._perform(self._lead.finish(self._clock(), Ending("failed", ending.why)))
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._recorded.wait(), LAST_WORD_S)
+                async with asyncio.timeout(LAST_WORD_S):
+                    await self._recorded.wait()
 
     @property
     def _fence(self) -> Stop | None:
