@@ -1,5 +1,7 @@
 """How a version is saved, taken, missed and deferred."""
 
+from itertools import pairwise
+
 import pytest
 from msgspec.structs import replace
 
@@ -8,8 +10,10 @@ from cotune.core.configuration import Grant
 from cotune.core.errors import InputError
 from cotune.core.messages import Update
 from cotune.core.transactions import Outcome
+from cotune.history.events import EntrySaved
+from cotune.tuning.policy import Decision
 from cotune.worker.core.lead_work import Alarm, Begin, Cut
-from tests.controller.core.world import BAD, FAST, FASTER, SAFE, World
+from tests.controller.core.world import BAD, FAST, FASTER, OPEN, SAFE, WHY, Wishful, World
 
 NAN = float("nan")
 
@@ -316,3 +320,29 @@ def test_a_slow_update_is_no_alarm_but_a_rewritten_entry_is(world):
     for forged in (replace(first, number=second.number), replace(first, number=9)):
         job.do(job.lead.receive(world.now, Update(forged)))
     assert len(job.heard_of(Alarm)) == 2
+
+
+class Hasty(Wishful):
+    """Moves one job in each pass, which is a tenth of ten."""
+
+    def plan(self, now, jobs):
+        idle = [name for name, it in jobs.items() if it.changeable and it.current.setting == SAFE]
+        return [Decision(name, FAST, OPEN, WHY) for name in idle[:1]]
+
+
+@pytest.mark.parametrize(("write_s", "next_pass_s"), [(0.0, 0.5), (0.9, 1.0), (1.2, 1.0)])
+def test_moves_are_saved_an_interval_apart_though_a_pass_is_early_or_a_write_slow(
+    write_s, next_pass_s
+):
+    world = World(make_policy=lambda: Hasty({}))
+    for number in range(10):
+        world.start(f"job-{number}")
+    began = world.now
+    passes = [(0.0, world.tick), *((next_pass_s + n, world.tick) for n in range(3))]
+    saves = [(at, world.settle) for at in (write_s, *(at for at, _ in passes if at > write_s))]
+    for at, happen in sorted(passes + saves, key=lambda each: each[0]):
+        world.now = began + at
+        happen()
+    saved = [each for each in world.history if isinstance(each, EntrySaved)]
+    times = [each.at for each in saved if each.entry.kind == "change"]
+    assert len(times) > 1 and min(later - at for at, later in pairwise(times)) >= 0.95

@@ -79,7 +79,7 @@ class Author:
         step = job.progress.earliest_step(now, write_s)
         version = _version(job, newest.generation, step, decision, grant)
         if _moves(newest, version):
-            self._turns.moved(now, spec)
+            self._turns.moved(spec)
         return _appended(job, "change", replace(version, undoes=undoes))
 
     def _generation(

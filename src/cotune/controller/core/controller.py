@@ -268,6 +268,7 @@ class Controller:
         if outcome is not Outcome.SAVED:
             return [StepDown(f"a write ended as {outcome}")]
         self._writer.saved(now)
+        self.tuner.turns.written(now)
         return self._announce(now) + self._write(now)
 
     def _send(self, job: Job, resend: bool = False, refusal: Reason | None = None) -> Send:

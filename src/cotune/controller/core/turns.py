@@ -1,4 +1,4 @@
-"""Jobs that must restart under another setting take turns, as planned moves do."""
+"""Spaces moves by when they are saved. Jobs that must restart under another setting take turns."""
 
 from collections.abc import Mapping
 from math import inf
@@ -10,36 +10,51 @@ from cotune.tuning.planning.damping import most_moves
 
 # Planned moves give way for this many intervals after a restart has taken or missed its turn.
 _GIVE_WAY = 1.5
+# A move counts for so many intervals once it is saved. The rest of one is left for its write.
+_COUNTS_FOR = 0.95
 
 
 class Turns:
     def __init__(self, jobs: Mapping[str, Job], control_interval: float) -> None:
         self._jobs, self._interval = jobs, control_interval
-        # By pod: when jobs have moved of late, and when a restart last asked to.
-        self._moves: dict[int, list[float]] = {}
+        # By pod: when moves were saved of late, and when a restart last asked to move.
+        self._saved_at: dict[int, list[float]] = {}
         self._asked_at: dict[int, float] = {}
+        # A pod for each move that is being written.
+        self._unsaved: list[int] = []
 
-    def moved(self, now: float, spec: JobSpec) -> None:
-        for pod in spine_pods(spec):
-            self._moves[pod] = [*self._recent(now, pod), now]
+    def moved(self, spec: JobSpec) -> None:
+        self._unsaved += self._limits(spec)
+
+    def written(self, now: float) -> None:
+        for pod in self._unsaved:
+            self._saved_at[pod] = [*self._recent(now, pod), now]
+        self._unsaved = []
 
     def take(self, now: float, spec: JobSpec) -> bool:
         """Whether a restart may move its job now. If so, the move is counted."""
-        running = [job.admitted for job in self._jobs.values() if job.admitted]
-        has_turn = True
-        for pod in spine_pods(spec):
-            most = most_moves(sum(pod in spine_pods(each) for each in running))
-            if most < inf:
-                self._asked_at[pod] = now
-                has_turn &= len(self._recent(now, pod)) < most
-        if has_turn:
-            self.moved(now, spec)
+        limits = self._limits(spec)
+        self._asked_at |= dict.fromkeys(limits, now)
+        if has_turn := all(self._count(now, pod) < most for pod, most in limits.items()):
+            self.moved(spec)
         return has_turn
 
     def are_taken(self, now: float, spec: JobSpec) -> bool:
-        """Whether restarts have the turns on any of a job's links."""
-        asked = (self._asked_at.get(pod, -inf) for pod in spine_pods(spec))
-        return now - max(asked, default=-inf) < _GIVE_WAY * self._interval
+        """By restarts, or by the last pass: after a stall its moves may have just been saved."""
+        return any(
+            now - self._asked_at.get(pod, -inf) < _GIVE_WAY * self._interval
+            or self._count(now, pod)
+            for pod in spine_pods(spec)
+        )
+
+    def _limits(self, spec: JobSpec) -> dict[int, float]:
+        """The most moves in an interval, on those of its links that have a limit."""
+        running = [spine_pods(job.admitted) for job in self._jobs.values() if job.admitted]
+        most = {pod: most_moves(sum(pod in each for each in running)) for pod in spine_pods(spec)}
+        return {pod: limit for pod, limit in most.items() if limit < inf}
+
+    def _count(self, now: float, pod: int) -> int:
+        return len(self._recent(now, pod)) + self._unsaved.count(pod)
 
     def _recent(self, now: float, pod: int) -> list[float]:
-        return [at for at in self._moves.get(pod, ()) if now - at < self._interval]
+        return [at for at in self._saved_at.get(pod, ()) if now - at < _COUNTS_FOR * self._interval]
