@@ -13,16 +13,14 @@ and checks the shard's hash as always. It costs 32 bytes for each 8 MB, and a re
 A shard that an earlier release wrote has no list, so a node makes one from Garage's second row. In place of a name that it lacks, it
 takes the nearest that it has of that job.
 
-One bit can also make Garage take the shard for deleted, and it frees the blocks 610 s later. Where a read spreads that, the reader now
-writes the shard again, which costs an upload in that restart.
+One bit can also make Garage take the shard for deleted, and it frees the blocks 610 s later. A read spreads that, and so does a mere
+listing. A reader that has to go by the blocks now writes the shard again. And one to two minutes after it has listed a job, the leader reads
+a byte of each kept shard, and writes again any that Garage has let go. That costs the stores one block's read for each.
 
-What is left: a listing spreads damage too, and nobody reads the shard then. With one bit of the object's time raised on one node, one
-listing had the others drop its blocks. A higher bit made that Garage panic in the listing. Two cures were weighed, and not built:
+What is left:
 
-| cure | why not |
-| --- | --- |
-| the leader probes each kept shard after it lists | the damage lands in the background, so the probe can come too early; and workers list too |
-| each node keeps a hard link to a block while the shard's list lives | it needs a second collector, whose mistakes would fill disks. It is the one to try |
+- If no leader probes the job within those 610 s, as when the replicas are down, the blocks are freed.
+- One high bit in an object's time makes Garage panic whenever it lists that job. Only Garage can mend that.
 
-Tests: `test_a_shard_is_read_though_its_row_is_damaged_on_every_node`, and the two after it, in
-tests/cluster/test_store_faults.py. The last is expected to fail.
+Tests: `test_a_shard_is_read_though_its_row_is_damaged_on_every_node` and the three after it, in tests/cluster/test_store_faults.py. The
+last is expected to fail.

@@ -1,6 +1,6 @@
 # A hung store held up the others, and read `serving`
 
-Ids: vault/3, vault/4. State: fixed.
+Ids: vault/3, vault/4. State: partly fixed.
 
 A model found these as a tester, by stopping one Garage with SIGSTOP, or cutting it off. Pre-empted jobs were not saved within their
 grace, and `status` showed nothing.
@@ -19,4 +19,4 @@ restarts its Garage, with no catching up, if one peer's supervisor is silent for
 With each of three nodes stopped in turn for 25 s, every small upload took 20 s before. After, only the first was slow: under 1, 8 and
 11 s. It costs the uploads that are under way, which begin again.
 
-Tests: tests/cluster/test_store_faults.py.
+Tests: tests/cluster/test_store_faults.py. The one that allows the first upload only 9 s is expected to fail now and then.

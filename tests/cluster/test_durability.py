@@ -12,8 +12,9 @@ from cotune.cluster.copies import Copies
 from cotune.cluster.folder import find_or_create_cluster
 from cotune.controller.core.findings import Located
 from cotune.core.entries import Shard
-from cotune.core.errors import InputError
+from cotune.core.errors import CotuneError, InputError
 from cotune.storage.checkpoints import Store
+from cotune.storage.checkpoints.failures import NoCopy
 
 
 def test_an_export_is_on_the_disk_when_it_returns(tmp_path, monkeypatch):
@@ -25,6 +26,18 @@ def test_an_export_is_on_the_disk_when_it_returns(tmp_path, monkeypatch):
     asyncio.run(jobs.export(cluster, "job", None, out := tmp_path / "new" / "out"))
     written = [out / "0.shard", out / "1.shard", out, out.parent, tmp_path]
     assert [path for path in written if path.stat().st_ino not in synced] == []
+
+
+@pytest.mark.parametrize("is_kept", [True, False])
+def test_the_store_is_not_blamed_for_a_checkpoint_that_was_let_go(tmp_path, monkeypatch, is_kept):
+    found = Located(1, 10, (Shard("first", 1, "0"),), own_step=10)
+    later = found if is_kept else InputError("it keeps steps 20, 30, 40")
+    monkeypatch.setattr(jobs, "_find", mock.AsyncMock(side_effect=[found, later]))
+    monkeypatch.setattr(Store, "get", mock.AsyncMock(side_effect=NoCopy("start any store node")))
+    with pytest.raises(CotuneError, match="start any" if is_kept else "while it was being copied"):
+        asyncio.run(
+            jobs.export(create_cluster(tmp_path / "cluster"), "job", None, tmp_path / "out")
+        )
 
 
 def test_a_restore_outranks_a_stopped_replica_that_is_ahead_of_the_clock(tmp_path, monkeypatch):

@@ -89,7 +89,7 @@ def test_a_store_whose_name_means_loopback_gives_its_peers_another_address(tmp_p
     routes = {"a": "127.0.0.1", "b": "192.0.2.1", "c": "192.0.2.1"}
     monkeypatch.setattr(garage, "address_towards", lambda peer: routes[peer.host])
     cluster = create_cluster(tmp_path, controllers=list(names), stores=list(names))
-    hidden, plain = (tomllib.loads(garage._configuration(cluster, n, True)) for n in (0, 1))
+    hidden, plain = (tomllib.loads(garage._configuration(cluster, n)) for n in (0, 1))
     for settings, listens, known_as in (
         (hidden, "0.0.0.0:", "192.0.2.1:"),
         (plain, "192.0.2.2:", "192.0.2.2:"),
@@ -106,7 +106,7 @@ def test_a_store_whose_name_means_loopback_takes_shards_on_every_address(
     monkeypatch, named, listens
 ):
     async def run():
-        async with Gate(Mock(), Address("a", 1), *[Mock()] * 4).opened("unused"):
+        async with Gate(Mock(), Address("a", 1), *[Mock()] * 4).opened(Mock()):
             assert start_server.call_args.args[1:] == (listens, 1)
 
     monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: [(socket.AF_INET, (named, 0))])

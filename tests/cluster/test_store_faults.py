@@ -25,6 +25,10 @@ from cotune.cluster.blocks import Blocks
 from cotune.cluster.calls import NodeReport
 from cotune.cluster.gate import Gate
 from cotune.cluster.store_supervisor import StoreSupervisor
+from cotune.cluster.tasks import race
+from cotune.controller import collector
+from cotune.controller.core.records import JobRecord
+from cotune.core.entries import Manifest
 from cotune.storage.checkpoints import Store
 from cotune.storage.checkpoints.bucket import Bucket
 from cotune.storage.checkpoints.contents import SYNCED
@@ -103,6 +107,24 @@ def test_a_frozen_machine_is_not_waited_for(rig):
     asyncio.run(run())
 
 
+@pytest.mark.xfail(reason="the first request waits until the others have dropped it")
+def test_a_frozen_machine_holds_up_no_upload(rig):
+    async def run():
+        access = (await issue_ticket(rig.cluster, "hurried")).store
+        store = Store(msgspec.structs.replace(access, endpoints=access.endpoints[:1]))
+        # Garage asks one peer first, and which one is its own choice.
+        for peer in rig.processes[1:]:
+            peer.pause()
+            try:
+                # Less than Garage's own timeout.
+                await asyncio.wait_for(store.put(1, 1, b"weights"), 9)
+            finally:
+                peer.resume()
+                await rig.settle()
+
+    asyncio.run(run())
+
+
 def test_a_ticket_reads_no_block_of_another_job(rig):
     async def run():
         mine, theirs = [(await issue_ticket(rig.cluster, job)).store for job in ("spy", "victim")]
@@ -158,21 +180,46 @@ def test_a_read_saves_a_shard_that_one_bit_has_marked_as_deleted(rig):
     asyncio.run(run())
 
 
-@pytest.mark.xfail(strict=True, reason="Garage takes it for a newer version, and drops the blocks")
-def test_a_listing_frees_no_shard_whose_time_is_damaged_on_one_node(rig):
-    async def run():
-        access, data = (await issue_ticket(rig.cluster, "late")).store, os.urandom(50_000)
-        await Store(access).put(1, 1, data)
-        name = block_name(data)
-        time = rb"(\xa9timestamp\xcf\0\0)\x01(.{5}\xa5state.{9,40}?FirstBlock.{20,300}?%b)"
-        row = re.compile(time % re.escape(name), re.S)
-        await damage(rig, rig.processes[:1], row, lambda found: found[1] + b"\3" + found[2])
-        async with garage_of(rig, 1) as own:
-            for _ in range(1000):
-                await Bucket(access, access.endpoints[0], None, 0).names("")
-                assert not any(use["refDeleted"] for use in await healing.uses_of(own, name.hex()))
+async def with_its_time_raised(rig, job, leading):
+    """A shard whose time, in milliseconds, begins with these bytes on the first node."""
+    access, data = (await issue_ticket(rig.cluster, job)).store, os.urandom(50_000)
+    shard, name = await Store(access).put(1, 1, data), block_name(data)
+    time = rb"(\xa9timestamp\xcf)\0\0\x01(.{5}\xa5state.{9,40}?FirstBlock.{20,300}?%b)"
+    row = re.compile(time % re.escape(name), re.S)
+    await damage(rig, rig.processes[:1], row, lambda found: found[1] + leading + found[2])
+    return Bucket(access, access.endpoints[0], None, 0), shard, name.hex()
 
+
+def test_the_leader_saves_a_shard_whose_blocks_a_listing_has_let_go(rig, monkeypatch):
+    async def run():
+        bucket, shard, name = await with_its_time_raised(rig, "late", b"\0\0\3")
+
+        async def is_in_use():
+            async with garage_of(rig, 1) as own:
+                return not all(use["refDeleted"] for use in await healing.uses_of(own, name))
+
+        async def is_let_go():
+            await bucket.names("")
+            return not await is_in_use()
+
+        await eventually(is_let_go)
+        leaders = collector.Collector(collector.Stores(rig.cluster.store_access, b"key"), Mock())
+        await leaders.survey("late", JobRecord(checkpoints=(Manifest(1, 1, (shard,)),)))
+        await race(leaders.run(), eventually(is_in_use))
+
+    monkeypatch.setattr(collector, "_SPREADING_S", 0.1)
     asyncio.run(run())
+
+
+@pytest.mark.xfail(strict=True, reason="Garage panics at a date that it cannot write")
+def test_a_time_that_is_damaged_past_any_date_stops_no_listing(tmp_path):
+    async def run(rig):
+        await rig.start()
+        bucket, shard, _ = await with_its_time_raised(rig, "timeless", b"\1\0\1")
+        assert shard.key in await bucket.names("")
+
+    with Rig(tmp_path, "store") as rig:
+        asyncio.run(run(rig))
 
 
 def test_a_node_that_reaches_no_other_does_not_read_serving(rig):

@@ -492,6 +492,22 @@ async def test_a_job_that_is_ahead_of_the_ledger_can_be_cancelled_and_deleted(ma
 
 
 @with_store
+async def test_the_cancel_of_a_job_that_never_began_spares_a_later_fork_of_its_name(make):
+    world = make()
+    world.is_cut_off = True
+    job = await world.launch("run")
+    await world.order(Cancel("run"))
+    world.kill(job)
+    world.is_cut_off = False
+    await world.rest()
+    backup = dict(world.ledger)
+    await world.delete("run")
+    await world.fork("run")
+    await world.restore(backup)
+    assert world.status("run").state == "forked"
+
+
+@with_store
 async def test_a_job_that_its_lead_vouches_for_keeps_its_earlier_checkpoints(make):
     world = make()
     (job := await world.launch("run")).step()

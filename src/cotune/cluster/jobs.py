@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import tempfile
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 from urllib.parse import quote
@@ -27,6 +27,7 @@ from cotune.core.disk import sync
 from cotune.core.errors import InputError
 from cotune.core.messages import OPERATOR
 from cotune.core.tickets import read_ticket
+from cotune.storage.checkpoints.failures import NoCopy
 from cotune.storage.checkpoints.store import PATIENCE_S, Store
 from cotune.storage.checkpoints.weights import MODEL_FILE, model_file
 
@@ -143,7 +144,8 @@ async def fork(
     except OSError as error:
         raise InputError(f"cannot write {ticket_path}: {error.strerror}") from None
     origin, target = Store(cluster.store_access(source)), Store(cluster.store_access(name))
-    copy = await target.copy_from(origin, manifest, _FORKED_GENERATION)
+    async with _copying(cluster, source, manifest):
+        copy = await target.copy_from(origin, manifest, _FORKED_GENERATION)
     await _patiently(lambda: asker.command(Seed(name, copy, manifest.own_step)))
     return Fork(name, source, manifest.own_step, str(ticket_path), manifest.acknowledged)
 
@@ -161,8 +163,9 @@ async def export(cluster: Cluster, job: str, step: int | None, destination: Path
         with tempfile.TemporaryDirectory(dir=destination.parent, prefix=".export-") as scratch:
             whole = Path(scratch, "checkpoint")
             whole.mkdir()
-            for index, shard in enumerate(manifest.shards):
-                (whole / f"{index}.shard").write_bytes(await store.get(shard))
+            async with _copying(cluster, job, manifest):
+                for index, shard in enumerate(manifest.shards):
+                    (whole / f"{index}.shard").write_bytes(await store.get(shard))
             if model := model_file(path.read_bytes() for path in whole.iterdir()):
                 (whole / MODEL_FILE).write_bytes(model)
             for path in (*whole.iterdir(), whole):
@@ -176,6 +179,21 @@ async def export(cluster: Cluster, job: str, step: int | None, destination: Path
     except OSError as error:
         raise InputError(f"cannot write {destination}: {error.strerror}") from None
     return manifest
+
+
+@contextlib.asynccontextmanager
+async def _copying(cluster: Cluster, job: str, found: Located) -> AsyncIterator[None]:
+    """A job that trains on, or is deleted, does not keep its checkpoint for a slow reader."""
+    try:
+        yield
+    except NoCopy:
+        with contextlib.suppress(InputError):
+            if (await _find(cluster, job, found.own_step)).shards == found.shards:
+                raise
+        raise InputError(
+            f"job {job!r} let go of its step {found.own_step} while it was being copied; repeat"
+            " this, after stopping the job if it saves faster than a copy takes"
+        ) from None
 
 
 async def _find(cluster: Cluster, job: str, step: int | None) -> Located:

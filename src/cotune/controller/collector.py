@@ -18,7 +18,7 @@ from cotune.controller.core import records
 from cotune.controller.core.findings import Findings
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.work import Collect
-from cotune.core.entries import Manifest
+from cotune.core.entries import Manifest, Shard
 from cotune.core.tickets import StoreAccess, derive_key
 from cotune.storage.checkpoints import StoreError, StoreRefused
 from cotune.storage.checkpoints.contents import SYNCED, Contents, Edition, hashed
@@ -33,6 +33,8 @@ _REVIEW_PAUSE_S, _REVIEW_RETRY_S = 0.05, 2.0
 _REVIEW_TURN_S = 30.0
 _MAX_RECORDS_READ = 16
 _HEADERS_S = 5.0
+# Long enough for a damaged row to spread, and far less than Garage keeps the blocks that it drops.
+_SPREADING_S = 60.0
 
 _log = structlog.get_logger()
 
@@ -89,6 +91,8 @@ class Collector:
         self._due: dict[str, Collect] = {}
         self._failed: dict[str, Collect] = {}
         self._busy: set[str] = set()
+        # The kept shards of each job that has been listed lately.
+        self._listed: dict[str, list[Shard]] = {}
         self._work = asyncio.Event()
 
     def add(self, collect: Collect) -> None:
@@ -99,6 +103,7 @@ class Collector:
         async with asyncio.TaskGroup() as tasks:
             for _ in range(_JOBS_AT_ONCE):
                 tasks.create_task(self._serve())
+            tasks.create_task(self._keep_mending())
             while True:
                 await asyncio.sleep(_RETRY_S)
                 self._due, self._failed = self._failed | self._due, {}
@@ -163,6 +168,17 @@ class Collector:
             self._failed.pop(job, None)
             await self._collect(self._due.pop(job))
             self._busy.remove(job)
+
+    async def _keep_mending(self) -> None:
+        """A listing copies one node's damaged row to all, and that may doom a shard."""
+        while True:
+            listed, self._listed = self._listed, {}
+            await asyncio.sleep(_SPREADING_S)
+            for job, shards in listed.items():
+                with contextlib.suppress(StoreError):
+                    for shard in self._listed.get(job, shards):
+                        async with self._turn(job):
+                            await self._store(job).mend(shard)
 
     async def _collect(self, collect: Collect) -> None:
         job, record = collect.job, collect.record
@@ -246,6 +262,8 @@ class Collector:
         store, (contents, _, findings) = self._store(job), look
         record, spared = findings.current(ours), set(contents.spared)
         kept = {each.position for each in record.checkpoints}
+        shards = (shard for each in record.checkpoints for shard in each.shards)
+        self._listed[job] = [shard for shard in shards if shard.key in findings.keys]
         if findings.record or not contents.records or record.may_be_behind(self._era):
             # No record is sure to be the last one, so any later snapshot may be a checkpoint.
             for position in contents.snapshots.keys() - spared:

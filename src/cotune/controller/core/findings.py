@@ -58,8 +58,11 @@ class Findings(Struct, frozen=True):
     def replaces(self, ours: JobRecord) -> bool:
         """Whether `ours` is of a job that has been deleted, and the store's of its successor."""
         theirs = self.record
-        if theirs is None or not ours.has_begun:
+        if theirs is None:
             return False
+        if not ours.has_begun:
+            # A life is the time of the fork, which cannot take the name of a cancelled job.
+            return ours.cancelled and theirs.life > ours.cancelled_at * 1e6
         if theirs.life or ours.life:
             return theirs.life > ours.life
         # Releases up to 0.3.0 gave a fork no life, so it shows only as a past that does not fit.

@@ -157,16 +157,33 @@ class Store:
         try:
             return await _verified(await bucket.get(shard.key, shard.size), shard.digest)
         except (Failure, aiohttp.ClientPayloadError) as failure:
-            # Releases up to 0.3.0 wrote no list, so a node's guess at one comes second.
-            for listing in (shard.key + SYNCED, LIST_FOLDER + shard.key) if self._witnesses else ():
-                with contextlib.suppress(Failure, aiohttp.ClientError):
-                    data = await _verified(await _get_by_blocks(bucket, listing), shard.digest)
-                    # If Garage takes the shard for deleted, it frees the blocks in ten minutes.
-                    with contextlib.suppress(Failure, aiohttp.ClientError, OSError):
-                        if isinstance(failure, Missing):
-                            await self._putter(shard.key, data)(bucket)
-                    return data
+            if data := await self._salvage(bucket, shard, rewrite=isinstance(failure, Missing)):
+                return data
             raise
+
+    async def mend(self, shard: Shard) -> None:
+        """Write it again if a damaged row has made Garage let go of its blocks."""
+
+        async def probe(bucket: Bucket) -> None:
+            try:
+                await bucket.byte_at(shard.key, shard.size - 1)
+            except Missing:
+                await self._salvage(bucket, shard, rewrite=True)
+
+        if self._witnesses:
+            await self._anywhere(f"probe {shard.key}", probe)
+
+    async def _salvage(self, bucket: Bucket, shard: Shard, rewrite: bool) -> bytes | None:
+        """From its blocks, which stay for ten minutes after Garage has let go of them."""
+        # Releases up to 0.3.0 wrote no list, so a node's guess at one comes second.
+        for listing in (shard.key + SYNCED, LIST_FOLDER + shard.key) if self._witnesses else ():
+            with contextlib.suppress(Failure, aiohttp.ClientError):
+                data = await _verified(await _get_by_blocks(bucket, listing), shard.digest)
+                if rewrite:
+                    with contextlib.suppress(Failure, aiohttp.ClientError, OSError):
+                        await self._putter(shard.key, data)(bucket)
+                return data
+        return None
 
     async def get_record(self, keys: Iterable[str]) -> bytes:
         key, digest = min(hashed(keys).items())
