@@ -12,9 +12,11 @@ Weights of a usual size can diverge too: a label of 100 for 1 made a weight of 2
 clipped gradient, leaps to ten times the usual. After a leap, a save for a signal or a second launch now waits while the job trains on, until three steps have had none. If it diverges meanwhile, it goes back as it would have
 with no signal. A periodic checkpoint waits for the same. The wait ends after a fifth of the grace; the step is then saved, unless the loss has just grown tenfold twice running, beyond any level that it had held.
 
+A model then found that a worker which left to stash its step began that wait anew each time, so the job regrouped 98 times in one grace. A worker now says that its time is up.
+
 Cost: such a save begins up to a fifth of the grace later. The factors are judgements.
 
 Open: weights that diverge with no leap before the save, or after a leap where no further step can be had, as at the job's end or in a long evaluation. No fix is possible within the promises. Only a further step can try
 weights, and it leaves new ones untried. Saving an earlier step loses committed steps at every signal, and going behind an acknowledged one breaks promise 4. So the job fails, and `cotune fork` is the remedy.
 
-Tests: `test_a_signal_just_after_a_leap_saves_only_what_further_steps_have_tried`; `tests/pytorch/test_soundness.py`, whose last is expected to fail.
+Tests: `test_a_leap_that_no_step_can_follow_is_saved_without_regrouping_over_and_over`, `test_a_signal_just_after_a_leap_saves_only_what_further_steps_have_tried`; `tests/pytorch/test_soundness.py`, whose last is expected to fail.

@@ -7,8 +7,8 @@ A model found these from outside, trying to break the fix that saves at an excep
 - A script that raises on a high loss had the wrecked weights saved. Each relaunch took a step, raised and saved, until no sound checkpoint was kept. A script that leaves by itself is now saved only after four steps, and not just after
   [a leap](a-signal-saved-ruined-weights.md). If one rank alone raised, the others still saved; it now fails the job for all.
 - An exception between a commit and what the script does for that step, such as cutting its rate, saved the step without that work, so the resume trained another model. Where the script has `state` or `shared` objects, or has written a rate, such a rank no longer makes the shard that holds
-  those, nor a stash. So the step is saved only if another rank has come through. Python tells a generator nothing of an exception in its loop, so a `break` is known by the instruction that drops the
-  iterator, and an exit by its name on the line. Cost: in such a script, an exception there on all ranks loses the steps since the checkpoint, as it did in 0.3.0.
+  those, nor a stash. So the step is saved only if another rank has come through. Python tells a generator nothing of an exception in its loop, so one is known by the instruction at which the loop's
+  frame stands, or by the interpreter's note of an uncaught error. If unsure, the job saves. Cost: in such a script, an exception there on all ranks loses the steps since the checkpoint, as it did in 0.3.0.
 - After `add_param_group`, which the job refuses, it saved an optimizer that no launch could load. It no longer does.
 - Hugging Face's evaluation that a save had left due drew its loader's seed, and the resume took that draw back, so dropout differed from an unbroken run's. The project's own test showed this once, under load. The draw now counts. The same test later showed that a log which was due there was left out; each rank now saves its loss for it.
 

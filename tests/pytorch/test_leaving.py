@@ -2,10 +2,11 @@
 
 import sys
 from contextlib import suppress
+from itertools import islice
 
 import pytest
 
-from cotune.torch.engines.leaving import is_on_purpose
+from cotune.torch.engines.leaving import is_by_error, loops_code
 
 
 def passed_on(steps):
@@ -42,26 +43,33 @@ def by_call(steps):
         int("no number")
 
 
-def by_raise_with_a_name(steps):
+def by_break_with_a_name(steps):
     named = steps()
     for _ in named:
-        raise ValueError
+        break
 
 
-ON_PURPOSE = by_break, by_return, by_exit
+def by_slice(steps):
+    for _ in islice(steps(), 1):
+        pass
+
+
+ERRORS = by_raise, by_call
+OTHERS = by_break, by_return, by_exit, by_break_with_a_name, by_slice
 
 
 @pytest.mark.parametrize("wrap", [iter, enumerate, passed_on, tqdm])
-@pytest.mark.parametrize("leave", [*ON_PURPOSE, by_raise, by_call, by_raise_with_a_name])
+@pytest.mark.parametrize("leave", ERRORS + OTHERS)
 def test_an_error_is_told_from_leaving_on_purpose(wrap, leave):
     seen = []
 
     def steps():
+        loop = loops_code()
         try:
             yield from range(3)
         finally:
-            seen.append(is_on_purpose())
+            seen.append(is_by_error(loop))
 
     with suppress(ValueError, SystemExit):
         leave(lambda: wrap(steps()))
-    assert seen == [leave in ON_PURPOSE]
+    assert seen == [leave in ERRORS]

@@ -486,3 +486,22 @@ def test_a_signal_just_after_a_leap_saves_only_what_further_steps_have_tried(
     assert saved == [] if is_ruinous else saved[0] >= 11
     first = max(saved, default=0) + 1
     assert launch.run(misread_once, tmp_path, label, 20) == [(first, "finished", True)] * 2
+
+
+def leap_and_evaluate():
+    model, job = line_job([[1]] * 5 + [[1000]] * 2, max_grad_norm=1e-6)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch) + batch[0], count=1)
+        if step.commit().step == 6:
+            signal.raise_signal(signal.SIGTERM)
+            time.sleep(600)
+
+
+def test_a_leap_that_no_step_can_follow_is_saved_without_regrouping_over_and_over(launch, tmp_path):
+    launch.workers = launch.environment["WORLD_SIZE"] = 1
+    launch.environment["COTUNE_GRACE"] = 40
+    run_out(launch, leap_and_evaluate)
+    history = read_history(tmp_path / "history")
+    (saved,) = (event for event in history if isinstance(event, CheckpointAcknowledged))
+    assert saved.step == 6 and saved.generation < 5

@@ -16,7 +16,7 @@ from cotune.core.configuration import Setting
 from cotune.core.errors import Unsound
 from cotune.core.jobs import JobSpec
 from cotune.torch.engines.exiting import at_exit
-from cotune.torch.engines.leaving import is_on_purpose
+from cotune.torch.engines.leaving import is_by_error, loops_code
 from cotune.torch.engines.posting import (
     Apply,
     Call,
@@ -71,6 +71,7 @@ class Tuned:
         self._writes_weights = False
         # It has been told of a step, and has not come back for the next.
         self._is_between_steps = False
+        self._loop_code = loops_code()
         self._applied_steps, self._groups = 0, self._groups_now()
         self._grace_s, self._keeps_checkpoints = grace_s, placement.keeps_checkpoints
         # The script's thread is in here; and the job is over for it, or it has been let go.
@@ -244,7 +245,7 @@ class Tuned:
             return None
         learner = self._learner
         has_more = learner.state.has_scripts_objects or learner.updater.schedule.was_set_by_hand
-        may_lag = self.hooks_lag() if self.hooks_lag else has_more and not is_on_purpose()
+        may_lag = self.hooks_lag() if self.hooks_lag else has_more and is_by_error(self._loop_code)
         self._trainer.has_broken_off = self._is_between_steps and may_lag
         self._save_unasked()
         return None

@@ -47,6 +47,7 @@ class Muster:
         # A further step shows whether the weights are sound, unless enough have failed to.
         self.has_diverged = len(self.setbacks) >= NON_FINITE_LIMIT
         live = inventory.live
+        has_time &= not any(each.is_overdue for each in answers.values())
         is_untried = inventory.is_in_doubt or (has_time and live and live.wants_proof)
         tries_first = is_untried and not self.has_diverged and len(answers) >= least
         # The generation is only to save the state.

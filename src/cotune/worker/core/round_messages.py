@@ -293,6 +293,8 @@ class Present(Message, frozen=True):
     # It has not trained yet, nor begun a job from a checkpoint or a stash.
     is_new: bool = False
     uploading: Uploading | None = None
+    # It is being ended, and will take no more steps before it has stashed its last.
+    is_overdue: bool = False
 
 
 class Given(Message, frozen=True):

@@ -33,7 +33,7 @@ class Departure:
         self._context, self._holdings = context, context.holdings
         self._steady, self._is_in_doubt, self._on_done = steady, is_in_doubt, on_done
         self._saved_step, self._released = 0, asyncio.Event()
-        self._has_asked_again = False
+        self._has_asked_again = self.is_overdue = False
         # The state that has been stashed, or could not be.
         self._tried: Held | None = None
         self._task = context.tasks.start(self._run())
@@ -67,6 +67,7 @@ class Departure:
                 overdue_s = OVERDUE_SHARE * self._context.placement.grace
                 async with asyncio.timeout(overdue_s):
                     await self._released.wait()
+            self.is_overdue = True
             await self._keep_stashed(until=lambda: True)
         await self._keep_stashed(until=self._released.is_set)
         await self._holdings.stash.drop(self._saved_step)

@@ -248,6 +248,7 @@ class Member:
             (unlanded.generation, unlanded.step) if unlanded else None,
             self._is_new,
             self._uploader.uploading,
+            bool(self._departure and self._departure.is_overdue),
         )
 
     async def _leave_generation(self, call: RollCall | None) -> None:
