@@ -455,7 +455,7 @@ def test_a_replacement_in_the_last_settling_gets_objects_that_have_seen_the_last
             worker.kill()
 
 
-def misread_once(folder, label, most=None):
+def misread_once(folder, label, most=None, is_signalled=True):
     """A label that is read wrongly, once, and a signal in the same step."""
     model = Line()
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
@@ -469,9 +469,9 @@ def misread_once(folder, label, most=None):
             step.backward((weight - (label if is_misread else 1)) ** 2 + weight**4 / 10, count=1)
         if (result := step.commit()).applied:
             steps.append(result.step)
-        if is_misread:
+        if is_misread and is_signalled:
             signal.raise_signal(signal.SIGTERM)
-        if len(steps) == most:
+        if len(steps) == most or (folder / "enough").exists():
             job.stop()
     return steps[0], job.outcome, abs(model.weight.item()) < 1
 
@@ -486,6 +486,18 @@ def test_a_signal_just_after_a_leap_saves_only_what_further_steps_have_tried(
     assert saved == [] if is_ruinous else saved[0] >= 11
     first = max(saved, default=0) + 1
     assert launch.run(misread_once, tmp_path, label, 20) == [(first, "finished", True)] * 2
+
+
+def test_a_rank_trains_on_if_its_lead_leaves_a_job_that_has_just_diverged(launch, tmp_path):
+    launch.environment["COTUNE_GRACE"] = 300
+    workers = [launch.start(rank, misread_once, tmp_path, 100, None, not rank) for rank in (0, 1)]
+    try:
+        workers[0].process.join(120)
+        (tmp_path / "enough").touch()
+        assert workers[1].result()[1] == "finished"
+    finally:
+        for worker in workers:
+            worker.kill()
 
 
 def leap_and_evaluate():

@@ -426,6 +426,8 @@ class Released(Message, frozen=True):
     """Those that are leaving may go. The job is saved as of this step, or could not be."""
 
     saved_step: int | None
+    # A generation that the ledger gave this crew to save in, and that it had no use for.
+    unused: int = 0
 
 
 class Ration(Message, frozen=True):

@@ -220,10 +220,10 @@ class Roster:
         self._starts = {}
         return self._to_all(self._call)
 
-    def release(self, saved_step: int | None) -> Mail:
+    def release(self, saved_step: int | None, unused: int = 0) -> Mail:
         """Nothing more can be done for those that are leaving."""
         self.leaving, self.must_save_since = {}, inf
-        mail = self._to_all(Released(saved_step))
+        mail = self._to_all(Released(saved_step, unused))
         return mail + self.end_generation("rejoined", "the job was saved for a pre-emption")
 
     def end_job(self, ending: Finished | Stop) -> Mail:

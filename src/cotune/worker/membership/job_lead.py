@@ -364,7 +364,7 @@ class JobLead:
             return self._perform(self._lead.end_generation(self._clock()))
         generation, step = begin.configuration.generation, begin.configuration.effective_step - 1
         if muster.saving and step <= self._lead.checkpoint_step:
-            return self._way_out.release(step)
+            return self._way_out.release(step, unused=generation)
         self._pods, carried = muster.pods, muster.carried(begin, self._placement.rank)
         since = carried.made_in if carried and muster.saving else 0
         self._enter(generation, step, muster.crew, muster.saving)

@@ -62,6 +62,8 @@ class Member:
         self._start: Start | None = None
         self._setback = Setback(())
         self._saved_step: int | None = None
+        # A new lead would take it for another crew's, and wait for that.
+        self._unused_generation = 0
         # The roll call heard last, and what belongs to the one answered last.
         self._call: RollCall | None = None
         self._called = asyncio.Event()
@@ -172,6 +174,7 @@ class Member:
                     self._setback = order
                 case Released():
                     self._saved_step = order.saved_step
+                    self._unused_generation = max(self._unused_generation, order.unused)
                     if self._departure and not self._departure.release(order.saved_step):
                         self._send(Leaving())
                 case Ping(nap, is_short):
@@ -212,7 +215,8 @@ class Member:
 
     @property
     def _last_generation(self) -> int:
-        return self._start.configuration.generation if self._start else 0
+        start = self._start
+        return max(start.configuration.generation, self._unused_generation) if start else 0
 
     async def _answer_calls(self) -> None:
         """Beside `_follow`, which must answer pings while a long update is being finished."""

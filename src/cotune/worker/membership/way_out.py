@@ -120,7 +120,7 @@ class WayOut:
         is_overdue = self._clock() - self._roster.must_save_since > HANDOVER_S
         return bool(is_hopeless or is_overdue) and not (self._roster.closed or self._roster.ending)
 
-    def release(self, saved_step: int | None) -> None:
+    def release(self, saved_step: int | None, unused: int = 0) -> None:
         """The job is saved as of that step, or could not be."""
         if self._fence:
             self._perform(self._lead.give_way(self._clock()))
@@ -128,7 +128,7 @@ class WayOut:
             self.end_unsaved(self.parting)
         else:
             self._tried = self._newest if saved_step is None else None
-            self._gathering.post(self._roster.release(saved_step))
+            self._gathering.post(self._roster.release(saved_step, unused))
             self._perform(self._lead.end_generation(self._clock()))
 
     def end_unsaved(self, stop: Stop) -> None:
