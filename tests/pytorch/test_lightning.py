@@ -112,19 +112,22 @@ def fit(output, case="steps", stock=False, after_batch=int, cotune=None, resume=
     }
 
 
-def beside_stock(folder):
-    runs = {}
-    for case in CASES:
-        runs[f"stock {case}"] = fit(folder / f"stock-{case}", case, stock=True)
-        with on_cluster(folder, f"pl-{case}"):
-            runs[case] = fit(folder / case, case)
-    for case in LOCAL:
+def beside_stock(case, folder):
+    runs = {f"stock {case}": fit(folder / f"stock-{case}", case, stock=True)}
+    with on_cluster(folder, f"pl-{case}"):
+        runs[case] = fit(folder / case, case)
+    if case in LOCAL:
         with on_cluster(folder, f"pl-local-{case}"):
             runs[f"local {case}"] = fit(folder / f"local-{case}", case, cotune={"pin": (32, 2, 4)})
+    return runs
+
+
+def streamed_with_hooks(folder):
+    torch.distributed.init_process_group("gloo")
+    streamed = {"pin": (0.35, 2, "split")}
     with on_cluster(folder, "pl-pruned"):
-        runs["pruned"] = fit(folder / "pruned", kind=Pruning, cotune={"pin": (0.35, 2, "split")})
+        runs = {"pruned": fit(folder / "pruned", kind=Pruning, cotune=streamed)}
     with on_cluster(folder, "pl-decayed"):
-        streamed = {"pin": (0.35, 2, "split")}
         runs["decayed"] = fit(folder / "decayed", "epochs", kind=Decaying, cotune=streamed)
     return runs
 
@@ -143,23 +146,25 @@ class Pruning(Module):
             self.trainer.optimizers[0].state.clear()
 
 
-def through_changes(folder):
-    runs = {"stock": fit(folder / "stock", stock=True, **LONG)}
+def unevenly_and_resumed(folder):
     with hosting.no_dropout():
+        runs = {"unbroken": fit(folder / "unbroken", stock=True)}
         runs["uneven"] = hosting.uneven(folder, "pl-uneven", fit)
         runs["resized"] = hosting.resized(
             folder, "pl-resized", partial(fit, cotune=hosting.RESIZING)
         )
-        runs["unbroken"] = fit(folder / "unbroken", stock=True)
         with on_cluster(folder, "pl-resumed"):
             runs["resumed"] = fit(folder / "resumed", resume=folder / "unbroken/step=10.ckpt")
+    return runs
 
+
+def through(change, folder):
     def run(name, hook, options):
         return fit(folder / name, after_batch=hook, cotune=options, **LONG)
 
-    runs["restarted"] = hosting.restarted(folder, "pl-restarted", run)
-    runs["changed"] = hosting.changed(folder, "pl-changed", run, accumulation=4)
-    return runs
+    stock = fit(folder / "stock", stock=True, **LONG)
+    make = {"restarted": hosting.restarted, "changed": partial(hosting.changed, accumulation=4)}
+    return {"stock": stock, change: make[change](folder, f"pl-{change}", run)}
 
 
 def assert_alike(ours, stock, tolerance=1e-5):
@@ -167,12 +172,16 @@ def assert_alike(ours, stock, tolerance=1e-5):
     assert ours["place"] == stock["place"]
 
 
-def test_on_two_workers_beside_the_stock_trainer(on_two_workers):
-    jobs = *CASES, "pruned", "decayed", *(f"local-{case}" for case in LOCAL)
-    ranks = on_two_workers("pl-", jobs, beside_stock)
-    for case in CASES:
-        check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
-    check_streaming_keeps_the_events_and_the_schedule(ranks)
+@pytest.mark.parametrize("case", CASES)
+def test_on_two_workers_beside_the_stock_trainer(on_two_workers, case):
+    ranks = on_two_workers("pl-", [case, f"local-{case}"], partial(beside_stock, case))
+    check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
+    if case in LOCAL:
+        check_streaming_keeps_the_events_and_the_schedule(ranks, case)
+
+
+def test_on_two_workers_streaming_follows_what_hooks_write(on_two_workers):
+    ranks = on_two_workers("pl-", ["pruned", "decayed"], streamed_with_hooks)
     first, second = (runs["pruned"]["weights"] for runs in ranks)
     assert (first == second).all()
     assert (first == 0).sum() > 64
@@ -180,12 +189,19 @@ def test_on_two_workers_beside_the_stock_trainer(on_two_workers):
     assert decayed["rate"] == 0.1 / 2 ** sum(decayed["place"])  # For each step, and each epoch.
 
 
-def test_on_two_workers_through_changes(on_two_workers):
-    jobs = "resumed", "restarted", "changed", "uneven", "resized"
-    ranks = on_two_workers("pl-", jobs, through_changes)
+def test_on_two_workers_unevenly_and_resumed(on_two_workers):
+    ranks = on_two_workers("pl-", ["resumed", "uneven", "resized"], unevenly_and_resumed)
     check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks)
-    check_a_restart_goes_on_from_the_clusters_checkpoint(ranks)
     check_uneven_workers_give_the_stock_weights(ranks)
+
+
+def test_on_two_workers_through_a_restart(on_two_workers):
+    ranks = on_two_workers("pl-", ["restarted"], partial(through, "restarted"))
+    check_a_restart_goes_on_from_the_clusters_checkpoint(ranks)
+
+
+def test_on_two_workers_through_a_change(on_two_workers):
+    ranks = on_two_workers("pl-", ["changed"], partial(through, "changed"))
     check_a_larger_accumulation_keeps_the_owners_steps_and_misses_nothing_due(ranks)
 
 
@@ -209,12 +225,11 @@ def check_it_resumes_from_a_stock_checkpoint_in_mid_epoch(ranks):
     assert_alike(ranks[0]["resumed"], ranks[0]["unbroken"])
 
 
-def check_streaming_keeps_the_events_and_the_schedule(ranks):
-    for case in LOCAL:
-        ours, stock = ranks[0][f"local {case}"], ranks[0][f"stock {case}"]
-        for what in ("heard", "saved", "place", "rate"):
-            assert ours[what] == stock[what]
-        assert (ours["weights"] == ranks[1][f"local {case}"]["weights"]).all()
+def check_streaming_keeps_the_events_and_the_schedule(ranks, case):
+    ours, stock = ranks[0][f"local {case}"], ranks[0][f"stock {case}"]
+    for what in ("heard", "saved", "place", "rate"):
+        assert ours[what] == stock[what]
+    assert (ours["weights"] == ranks[1][f"local {case}"]["weights"]).all()
 
 
 def check_uneven_workers_give_the_stock_weights(ranks):

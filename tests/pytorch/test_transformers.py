@@ -190,20 +190,22 @@ def resumed_and_streamed(folder):
     return runs
 
 
-def through_changes(folder):
-    runs = {"stock": train(folder / "stock", stock=True, **LONG)}
-    runs["stock still"] = train(folder / "stock-still", "still", stock=True)
+def unevenly(folder):
+    runs = {"stock still": train(folder / "stock-still", "still", stock=True)}
     runs["uneven"] = hosting.uneven(folder, "hf-uneven", lambda output: train(output, "still"))
     runs["resized"] = hosting.resized(
         folder, "hf-resized", lambda output: train(output, "still", cotune=hosting.RESIZING)
     )
+    return runs
 
+
+def through(change, folder):
     def run(name, hook, options):
         return train(folder / name, after_step=hook, cotune=options, **LONG)
 
-    runs["restarted"] = hosting.restarted(folder, "hf-restarted", run)
-    runs["changed"] = hosting.changed(folder, "hf-changed", run, accumulation=8)
-    return runs
+    stock = train(folder / "stock", stock=True, **LONG)
+    make = {"restarted": hosting.restarted, "changed": partial(hosting.changed, accumulation=8)}
+    return {"stock": stock, change: make[change](folder, f"hf-{change}", run)}
 
 
 def summed(outputs, labels):
@@ -262,11 +264,10 @@ def assert_alike(ours, stock, tolerance=1e-5):
 EXPORTED = "tokens", "lora"
 
 
-def test_on_two_workers_it_equals_the_stock_trainer(on_two_workers):
-    cases = [case for case in CASES if case not in EXPORTED]
-    ranks = on_two_workers("hf-", cases, partial(beside_stock, cases))
-    for case in cases:
-        check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
+@pytest.mark.parametrize("case", [case for case in CASES if case not in EXPORTED])
+def test_on_two_workers_it_equals_the_stock_trainer(on_two_workers, case):
+    ranks = on_two_workers("hf-", [case], partial(beside_stock, [case]))
+    check_weights_events_and_logs_are_the_stock_trainers(ranks, case)
 
 
 def test_on_two_workers_an_export_holds_the_stock_weights(on_two_workers, cotune, tmp_path):
@@ -284,10 +285,19 @@ def test_on_two_workers_it_resumes_and_streams(on_two_workers, tmp_path):
     check_streaming_keeps_the_events_and_saves_what_the_pods_agree_on(ranks, tmp_path / "runs")
 
 
-def test_on_two_workers_through_changes(on_two_workers):
-    ranks = on_two_workers("hf-", ("restarted", "changed", "uneven", "resized"), through_changes)
+def test_on_two_workers_unevenly(on_two_workers):
+    check_uneven_workers_give_the_stock_weights(
+        on_two_workers("hf-", ["uneven", "resized"], unevenly)
+    )
+
+
+def test_on_two_workers_through_a_restart(on_two_workers):
+    ranks = on_two_workers("hf-", ["restarted"], partial(through, "restarted"))
     check_a_restart_goes_on_from_the_clusters_checkpoint(ranks)
-    check_uneven_workers_give_the_stock_weights(ranks)
+
+
+def test_on_two_workers_through_a_change(on_two_workers):
+    ranks = on_two_workers("hf-", ["changed"], partial(through, "changed"))
     check_a_larger_accumulation_keeps_the_owners_steps_and_misses_no_evaluation(ranks)
 
 
