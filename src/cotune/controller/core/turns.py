@@ -10,8 +10,9 @@ from cotune.tuning.planning.damping import most_moves
 
 # Planned moves give way for this many intervals after a restart has taken or missed its turn.
 _GIVE_WAY = 1.5
-# A move counts for so many intervals once it is saved. The rest of one is left for its write.
-_COUNTS_FOR = 0.95
+# A pass moves no job until so many intervals after the last move was saved. The rest of one is left
+# for that move's write.
+_PASS_GAP = 0.95
 
 
 class Turns:
@@ -43,7 +44,7 @@ class Turns:
         """By restarts, or by the last pass: after a stall its moves may have just been saved."""
         return any(
             now - self._asked_at.get(pod, -inf) < _GIVE_WAY * self._interval
-            or self._count(now, pod)
+            or self._count(now, pod, _PASS_GAP)
             for pod in spine_pods(spec)
         )
 
@@ -53,8 +54,8 @@ class Turns:
         most = {pod: most_moves(sum(pod in each for each in running)) for pod in spine_pods(spec)}
         return {pod: limit for pod, limit in most.items() if limit < inf}
 
-    def _count(self, now: float, pod: int) -> int:
-        return len(self._recent(now, pod)) + self._unsaved.count(pod)
+    def _count(self, now: float, pod: int, intervals: float = 1.0) -> int:
+        return len(self._recent(now, pod, intervals)) + self._unsaved.count(pod)
 
-    def _recent(self, now: float, pod: int) -> list[float]:
-        return [at for at in self._saved_at.get(pod, ()) if now - at < _COUNTS_FOR * self._interval]
+    def _recent(self, now: float, pod: int, intervals: float = 1.0) -> list[float]:
+        return [at for at in self._saved_at.get(pod, ()) if now - at < intervals * self._interval]
