@@ -9,6 +9,15 @@ We measured only the controller's own objects, in one process with no sockets: 9
 From the 150th on, each ended job added one object of about 1.05 kB. That is its archived record, which `ended_jobs_kept` bounds.
 Nothing else there grew.
 
-That says nothing of the connections, the collector, the allocator or etcd. So it stays open until
-`benchmarks/control_plane.py --jobs 400 --pods 20 --minutes 60 --faults 3` has been run again, which needs six cores for an hour.
+Then `benchmarks/control_plane.py --jobs 120 --pods 6 --minutes 60 --faults 0` ran real replicas and stores, on two cores. It made 216 steps a second, and 736 jobs
+ended. The leader's mean resident megabytes, in each ten minutes:
+
+| | 10 | 20 | 30 | 40 | 50 | 60 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Python | 200 | 202 | 201 | 200 | 203 | 199 |
+| its etcd | 70 | 108 | 126 | 133 | 137 | 137 |
+
+So Python was flat, and etcd, on every replica alike, took 45 minutes to level off. Open files stayed under 170.
+
+400 jobs could not all start on those cores. So it stays open until the same has been run with `--jobs 400 --pods 20`, which needs six.
 No test shows it, as we could not reproduce it.
