@@ -1,6 +1,6 @@
 # Another dataset or rate was not refused
 
-Ids: job/13, trainers/14, K22. State: partly fixed.
+Ids: job/13, trainers/14, K22, proof/4. State: partly fixed.
 
 A model found it, testing from outside. A relaunch on another file of the same length, or with `lr` ten times lower, went on from the checkpoint. In cross-validation, fold 2 was
 given fold 1's finished model.
@@ -12,6 +12,7 @@ each function. Older checkpoints lack these facts, and are held to those that th
 
 A string or number that names no file, such as `split="de"`, cannot be compared by itself: such values also hold run names and temporary folders. Nor can samples, which may
 hold chance. So a relaunch is refused when both differ. The samples are read twice, seeded, in a forked copy that can change nothing. That costs one fork at each launch.
+A tester then had sound resumes refused, where a scratch folder changed together with a seed, or with the processor. A changed seed now leaves the case in doubt, samples are rounded, and most must differ.
 
 Still open: the same difference in a stream, which a read may use up; in a dataset that must connect or write to give a sample; or with another number of workers.
 `test_a_stream_that_differs_only_in_a_name_is_refused` is expected to fail.

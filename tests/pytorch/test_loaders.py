@@ -2,6 +2,7 @@
 
 import os
 import random
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -21,6 +22,8 @@ from torch.utils.data import (
 from cotune.core.errors import InputError
 from cotune.torch import Job
 from cotune.torch.data.batches import Batches
+from cotune.torch.data.generators import Generators
+from cotune.torch.data.lasting import LastingLoaders
 from tests.pytorch.launching import Launcher, agreed_port
 from tests.pytorch.toys import Line, line_updates
 
@@ -253,6 +256,14 @@ def test_set_epoch_draws_the_same_at_a_resume(tmp_path, is_in_place):
         return seen
 
     assert samples(None)[6:] == samples(tmp_path)
+
+
+def test_opening_lasting_processes_for_a_resume_leaves_the_sampler_alone():
+    sampler = Mock(__iter__=Mock(side_effect=lambda: iter(range(8))))
+    loader = Prefetching(range(8), 4, sampler=sampler, num_workers=1, persistent_workers=True)
+    LastingLoaders({"loader": loader}).resume(1, Generators({}), 0)
+    assert loader._iterator is not None and not sampler.__iter__.called
+    assert [batch.tolist() for batch in loader] == [[0, 1, 2, 3], [4, 5, 6, 7]]
 
 
 class Helper:

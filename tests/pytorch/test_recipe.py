@@ -194,6 +194,20 @@ def test_a_setting_that_is_the_launchs_own_makes_no_other_dataset(setting, make)
     assert not admit(first, lambda: second)
 
 
+def test_a_new_folder_is_not_blamed_for_what_a_new_seed_has_changed():
+    def launch(number):
+        return {"data": Lazy(lambda it, at: it.seed + at, seed=number, folder=f"job-{number}")}
+
+    assert not admit(launch(1), lambda: launch(2))
+
+
+def test_nor_for_the_last_bits_of_another_processor():
+    def launch(folder, error):
+        return {"data": Lazy(lambda *_: torch.randn(500) * (1 + error), folder=folder)}
+
+    assert not admit(launch("a", 0), lambda: launch("b", 2e-7))
+
+
 @pytest.mark.xfail(strict=True, reason="to read a stream may be to use it up")
 def test_a_stream_that_differs_only_in_a_name_is_refused():
     class Letters(IterableDataset):

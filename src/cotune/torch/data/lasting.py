@@ -4,6 +4,8 @@ Such a loader draws its processes' seed only when it first opens, and so shuffle
 """
 
 from collections.abc import Mapping
+from copy import copy
+from typing import Any
 
 from torch.utils.data import DataLoader, IterableDataset
 
@@ -27,4 +29,12 @@ class LastingLoaders:
                 loader._iterator = None
             elif loader._iterator is None:
                 with generators.seeded(seed):
-                    DataLoader.__iter__(loader)
+                    _open(loader)
+
+
+def _open(loader: DataLoader[Any]) -> None:
+    """With nothing to load, as a sampler may count the times that it is read."""
+    idle = copy(loader)
+    vars(idle).update(sampler=(), batch_sampler=None if loader.batch_sampler is None else ())
+    loader._iterator = idle._get_iterator()
+    loader._iterator._index_sampler = loader._index_sampler

@@ -6,10 +6,14 @@ and they count only if it does, as a sample may hold chance that no seed fixes.
 
 import os
 import sys
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from operator import ne
 from typing import Any, NamedTuple
 
+import numpy as np
+import torch
 import xxhash
+from torch.utils._pytree import tree_map
 from torch.utils.data import IterableDataset
 
 from cotune.torch.data import rehearsal
@@ -24,13 +28,17 @@ _OF_A_LAUNCH = "seed", "epoch"
 class Variant(NamedTuple):
     # Digests, as a string may be a password: by where each is held, and of some samples, if known.
     settings: Mapping[str, str] = {}
-    samples: str = ""
+    samples: Sequence[str] = ()
 
     def changed_setting(self, now: "Variant") -> str | None:
-        if not (self.samples and now.samples) or self.samples == now.samples:
-            return None
         kept = self.settings.items()
-        return next((where for where, was in kept if now.settings.get(where, was) != was), None)
+        changed = [where for where, was in kept if now.settings.get(where, was) != was]
+        names = [where.rpartition(".")[2].lower() for where in changed]
+        if not changed or any(word in name for name in names for word in _OF_A_LAUNCH):
+            return None
+        # One may differ by rounding alone.
+        differing = sum(map(ne, self.samples, now.samples))
+        return changed[0] if 2 * differing > len(self.samples) else None
 
 
 def variant_of(dataset: Any) -> Variant:
@@ -40,23 +48,31 @@ def variant_of(dataset: Any) -> Variant:
     settings = {
         where: xxhash.xxh32_hexdigest(str(value).encode(errors="replace"))
         for where, value in datasets.settings(dataset)
-        if not any(word in where.rpartition(".")[2].lower() for word in _OF_A_LAUNCH)
     }
     return Variant(settings, _read_in_a_copy(dataset)) if settings else Variant()
 
 
-def _read_in_a_copy(dataset: Any) -> str:
+def _read_in_a_copy(dataset: Any) -> list[str]:
     """So the script's own dataset is read only where its loop would. Empty if in doubt."""
     reader, writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
     with open(reader, "rb", buffering=0) as answer, open(writer, "wb", buffering=0) as told:
         if rehearsal.fork(_PATIENCE_S, keep=writer) is None:
             if (samples := _samples(dataset)) == _samples(dataset):
-                told.write(samples.encode())
+                told.write(" ".join(samples).encode())
             rehearsal.leave(0)
-        return (answer.read() or b"").decode()
+        return (answer.read() or b"").decode().split()
 
 
-def _samples(dataset: Any) -> str:
+def _samples(dataset: Any) -> list[str]:
     places = range(0, len(dataset), 1 + len(dataset) // _SAMPLES)
     with Generators(parts_of(dataset, "dataset")).seeded(0):
-        return datasets.digest_of_rows([dataset[at] for at in places])
+        return [datasets.digest_of_rows([tree_map(_rounded, dataset[at])]) for at in places]
+
+
+def _rounded(value: object) -> object:
+    """Processors differ in the last bits."""
+    if isinstance(value, float) or (isinstance(value, np.ndarray) and value.dtype.kind == "f"):
+        value = torch.from_numpy(np.array(value, np.float32))
+    if isinstance(value, torch.Tensor) and value.is_floating_point():
+        return value.reshape(-1).bfloat16().float()
+    return value
