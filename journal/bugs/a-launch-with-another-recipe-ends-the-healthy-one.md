@@ -1,9 +1,17 @@
-# A second launch with another recipe ends the healthy one
+# A second launch with another recipe ended the healthy one
 
-Ids: ways/7. State: open.
+Ids: ways/7. State: fixed.
 
-A model found it, testing from outside. A job was launched a second time, with another learning rate. The first launch saved and ended, and then the second was refused. No step is lost, but nothing trains until the job is launched again.
+A model found it, testing from outside. A job was launched a second time, with another learning rate. The first launch saved and ended, and then the second was refused. No step was lost, but nothing trained until the job was launched again.
 
-The recipe is kept in the checkpoint, and is checked only when that is loaded, after the first launch has made way. A fix must show it to the controller before that, which changes the protocol.
+The recipe is kept in the checkpoint, and was checked only when that was loaded, after the first launch had made way.
 
-Test, an expected failure: `test_a_second_launch_with_another_recipe_ends_only_itself`.
+Now a new crew's lead first asks the ledger for the running generation's doors, and a worker there for its recipe, its weights' shapes and the names in its `state`.
+It checks them with the code that checks a checkpoint, and only then asks for a generation. A digest in the ledger was considered. It would refuse launches
+that may resume, such as one with another number of workers and a schedule fitted to that.
+
+If no door answers the second launch, it is refused as before, once the first has saved. So it is for what only loading shows, such as a buffer of another shape.
+
+Cost: each launch makes one more connection to the leader, and waits 1 s more if a door of the last generation is silent.
+
+Tests: `test_a_second_launch_with_another_recipe_ends_only_itself`, `test_a_second_launch_that_could_not_load_the_steps_leaves_the_first_training`.

@@ -224,33 +224,37 @@ def test_a_script_that_clamps_its_weights_is_saved_in_a_long_evaluation(launch, 
     assert saved_steps(tmp_path) == [5]
 
 
-def train_until_told(rate, folder):
+def train_until_told(mistake, folder):
     model = Line()
-    job = Job(
-        model, torch.optim.SGD(model.parameters(), rate), [[1]], max_steps=10**6, sharded=False
-    )
+    if mistake == "model":
+        model.head = torch.nn.Linear(1, 1)
+    optimizer = torch.optim.SGD(model.parameters(), 0.3 if mistake == "rate" else 0.1)
+    state = {"ema": Line()} if mistake == "state" else {}
+    job = Job(model, optimizer, [[1]], max_steps=10**6, sharded=False, state=state)
     for step in job.steps():
         for batch in step:
             step.backward(model(batch), count=1)
         if step.commit().step == 5:
             (folder / "training").touch()
-        if (folder / "enough").exists() or rate != 0.1:
+        if (folder / "enough").exists() or mistake:
             job.stop()
     return job.outcome
 
 
-@pytest.mark.xfail(strict=True, reason="a recipe is checked only once the first launch has ended")
-def test_a_second_launch_with_another_recipe_ends_only_itself(launch, tmp_path):
+@pytest.mark.parametrize(
+    ("mistake", "words"), [("rate", "lr was 0.1"), ("model", "other shapes"), ("state", "no ema")]
+)
+def test_a_second_launch_with_another_recipe_ends_only_itself(launch, tmp_path, mistake, words):
     launch.workers = launch.environment["WORLD_SIZE"] = 1
-    first = launch.start(0, train_until_told, 0.1, tmp_path)
+    first = launch.start(0, train_until_told, None, tmp_path)
     try:
         while first.process.is_alive() and not (tmp_path / "training").exists():
             time.sleep(0.01)
         launch.environment |= {"MASTER_PORT": free_port(), "COTUNE_PORT": free_port()}
-        with pytest.raises(RuntimeError):
-            launch.run(train_until_told, 0.3, tmp_path)
+        with pytest.raises(RuntimeError, match=words):
+            launch.run(train_until_told, mistake, tmp_path)
         (tmp_path / "enough").touch()
-        assert first.result() == "stopped"
+        assert first.result() == "finished"
     finally:
         first.kill()
 

@@ -283,6 +283,17 @@ class HasOwnPart(Protocol):
 
 
 @runtime_checkable
+class HasRecipe(Protocol):
+    """A trainer that refuses another script's checkpoint. Neither call waits for the script."""
+
+    def recipe(self) -> bytes:
+        """What another launch must fit, to go on from this one's steps."""
+
+    def vet(self, recipe: bytes) -> None:
+        """Raises an `InputError` if `restore` would refuse that launch's checkpoint."""
+
+
+@runtime_checkable
 class ChecksState(Protocol):
     """A trainer that knows what its shards mean."""
 

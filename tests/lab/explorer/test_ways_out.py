@@ -8,10 +8,12 @@ from msgspec.structs import replace
 from cotune.controller.core.holders import LONGEST_WAIT_S
 from cotune.core.configuration import Grant, Reason, Setting
 from cotune.core.entries import GivenUp
+from cotune.core.errors import InputError
 from cotune.history.events import CheckpointAcknowledged, Regrouped, RoundApplied, StepMeasured
 from cotune.storage.checkpoints import StoreRefused
 from cotune.tuning.policy import Decision
 from rigs.explorer.cluster import Restless, Store
+from rigs.explorer.model import StreamingModel
 from rigs.explorer.network import CONTROLLER, STORE
 from rigs.explorer.schedule import Faults, judge
 from rigs.explorer.world import Worker
@@ -139,6 +141,37 @@ def test_a_second_launch_waits_for_a_first_that_only_the_controller_cannot_reach
     world.at(2 + cut_s, world.network.heal, blocks)
     world.at(4, Faults(world).relaunch)
     assert_no_step_again(world)
+
+
+class WithRecipe(StreamingModel):
+    own_recipe = b"as written"
+
+    def recipe(self):
+        return self.own_recipe
+
+    def vet(self, recipe):
+        if recipe != self.own_recipe:
+            raise InputError("the checkpoint is of another recipe")
+
+
+@pytest.mark.parametrize("cut_s", [0, 10])
+def test_a_second_launch_that_could_not_load_the_steps_leaves_the_first_training(
+    monkeypatch, cut_s
+):
+    monkeypatch.setattr("rigs.explorer.world.StreamingModel", WithRecipe)
+    world = unsaved(steps=200)
+
+    def launch():
+        second = [Worker(world, rank, 1) for rank in range(4)]
+        world.workers += second
+        for worker in second:
+            worker.model.own_recipe = b"mistyped"
+
+    world.at(3, launch)
+    world.at(2, world.cluster.fail_over, cut_s)
+    assert world.run() and len(world.of(Regrouped)) == 0
+    assert all(worker.returned for worker in world.workers[:4])
+    assert all("another recipe" in str(worker.error) for worker in world.workers[4:])
 
 
 def test_a_second_launch_takes_the_steps_of_a_first_that_has_long_waited_for_a_rank():

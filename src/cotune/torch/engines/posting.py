@@ -211,6 +211,12 @@ class PostingTrainer:
         if objection := await self._of_pod(self.soundness.objection):
             raise Unsavable(objection)
 
+    def recipe(self) -> bytes:
+        return self._learner.state.recipe()
+
+    def vet(self, recipe: bytes) -> None:
+        self._learner.state.vet(recipe)
+
     def layout_of(self, shard: bytes) -> str:
         return snapshots.layout_of(shard) or ""
 

@@ -42,6 +42,7 @@ class Recipe:
             f"{name}'s numbers": as_text(numbers_in(each)) for name, each in self._functions.items()
         }
         self._opening = self._facts()
+        self._latest = dict(self._opening)
         # Kept apart from those, by which the tuner has always known a recipe.
         functions = self._functions | {"lr": schedule.lr}
         self._forms = {_RATE: as_text(numbers_in(schedule.lr, exact=True))} | {
@@ -49,7 +50,12 @@ class Recipe:
         }
 
     def state_dict(self) -> dict[str, Any]:
-        facts = {"opening": self._opening, "latest": self._facts()}
+        self._latest = self._facts()
+        return self.as_last_saved()
+
+    def as_last_saved(self) -> dict[str, Any]:
+        """From any thread."""
+        facts = {"opening": self._opening, "latest": self._latest}
         files = {where: list(file) for where, file in self._files.items() if file.is_input}
         held = {"forms": self._forms, "tables": self._tables, "files": files}
         held["variant"] = self._variant._asdict()
@@ -65,6 +71,13 @@ class Recipe:
 
     def admit(self, saved: Mapping[str, Any], other_batch: bool) -> bool:
         """Refuses another recipe. True if the script has fitted its schedule to another batch."""
+        opening = self.vet(saved, other_batch)
+        if opening is not None:
+            self._opening = {name: opening.get(name, own) for name, own in self._opening.items()}
+        return opening is None
+
+    def vet(self, saved: Mapping[str, Any], other_batch: bool) -> Facts | None:
+        """Only refuses. Returns the saved facts that still stand, unless it has been refitted."""
         opening, latest = saved["opening"], saved["latest"]
         if saved["place"][0] != self._place[0] and not other_batch:  # A function may name its rank.
             opening = {name: was for name, was in opening.items() if name not in self._numbers}
@@ -90,9 +103,7 @@ class Recipe:
                 f"the checkpoint is of another recipe: {refused[0]}. Undo that to resume; or load "
                 "the weights from an export, and train under a new job name"
             )
-        if not refitted:
-            self._opening |= {name: opening[name] for name in self._opening.keys() & opening}
-        return bool(refitted)
+        return None if refitted else opening
 
     def _changed_forms(self, saved: Mapping[str, Any], other_batch: bool) -> Iterator[str]:
         # The numbers of `lr` may hold the batch, or the rank.

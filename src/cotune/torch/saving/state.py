@@ -2,7 +2,7 @@
 
 import logging
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal
 
@@ -115,6 +115,7 @@ class TrainingState:
         # A fault cut a settling short here, so the script saw other weights than some ranks' did.
         self.saw_unsettled = False
         self._recipe, self._buffers = recipe, buffers
+        self._shapes = sorted(tuple(each.shape) for each in weights)
         snapshots.check_storable(self._tree())
 
     def wrap_parts(self, wrap: Callable[[str, Stateful], Stateful]) -> None:
@@ -159,6 +160,27 @@ class TrainingState:
     def export(self, folder: Path) -> None:
         snapshots.write_folder(folder, *self.pack(), self.progress.step, self._rank)
 
+    def recipe(self) -> bytes:
+        """From any thread: what `vet` needs, of a checkpoint that has yet to be made."""
+        told = {"names": [*self._parts, *self.extra.objects], "shapes": self._shapes}
+        rest = {"recipe": self._recipe.as_last_saved(), "batch": self.progress.schedule_batch}
+        return snapshots.pack(told | rest)
+
+    def vet(self, recipe: bytes) -> None:
+        """From any thread. Refuses only what `load` would."""
+        told = snapshots.unpack([recipe])[0]
+        self._require_parts([*told["names"], *(f"shared {name}" for name in told["names"])])
+        if told["shapes"] != self._shapes:
+            raise InputError("the checkpoint does not fit the model: its weights have other shapes")
+        self._recipe.vet(told["recipe"], self._is_other_batch(told["batch"]))
+
+    def _require_parts(self, saved: Iterable[str]) -> None:
+        if missing := {*self._parts, *self.extra.objects}.difference(saved):
+            raise InputError(f"the checkpoint has no {', '.join(sorted(missing))}")
+
+    def _is_other_batch(self, schedule_batch: int) -> bool:
+        return schedule_batch not in (0, self._recipe.schedule.own_batch)
+
     def load(self, shards: Sequence[Blob]) -> Any:
         tree, own_parts = snapshots.unpack(shards)
         progress = msgspec.convert(tree["progress"], Progress)
@@ -166,10 +188,9 @@ class TrainingState:
         tree["parts"] = {f"shared {name}": its for name, its in tree["parts"].items()} | tree[
             "parts"
         ]
-        if missing := {*self._parts, *self.extra.objects} - tree["parts"].keys():
-            raise InputError(f"the checkpoint has no {', '.join(sorted(missing))}")
+        self._require_parts(tree["parts"])
         schedule = self._recipe.schedule
-        other_batch = progress.schedule_batch not in (0, schedule.own_batch)
+        other_batch = self._is_other_batch(progress.schedule_batch)
         extra, own_part = self.extra.choose(tree, own_parts, self.progress.step)
         own, saved = own_part["own"], tree["parts"] | extra
         progress.stopping = progress.stopping or own_part.get("word", "")

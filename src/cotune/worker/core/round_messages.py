@@ -160,6 +160,9 @@ class Whereabouts(Message, frozen=True):
     holds: Position | None = None
     # Where it looks for rank 0.
     home: Address | None = None
+    # As in `HasRecipe`; only if it is asked for, and `holds` a step.
+    asks_recipe: bool = False
+    recipe: bytes = b""
 
 
 # From any rank straight to the lead, across generations.

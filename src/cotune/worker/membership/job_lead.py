@@ -42,6 +42,7 @@ from cotune.worker.membership.departure import OVERDUE_SHARE
 from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.liaison import Liaison
 from cotune.worker.membership.vacancy import landmarks
+from cotune.worker.membership.vetting import Vetting
 from cotune.worker.membership.way_out import WayOut
 from cotune.worker.trainer import Applied, HasOwnPart, Resizes, ShowsSteps
 
@@ -91,6 +92,7 @@ class JobLead:
             context, self._lead, self._roster, self._gathering, self._perform, self._review
         )
         self.attend, self.fail = self._way_out.attend, self._way_out.fail
+        self._vetting = Vetting(context, self._review)
         self._health = Health(context.spec.default.accumulation)
         self._spine_wait, self._uploads = SpineWait(), Uploads(self._trainer.shards)
         # The ranks that could upload a snapshot.
@@ -143,6 +145,7 @@ class JobLead:
     async def close(self) -> None:
         for timer in self._timers:
             timer.cancel()
+        self._vetting.close()
         try:
             await self._way_out.see_off()
         finally:
@@ -321,6 +324,8 @@ class JobLead:
         self._way_out.turn_away_strangers()
         answers = self._roster.gathered(now)
         if not answers or place.rank not in answers or self._is_mustered():
+            return
+        if not (any(newest_of(answers)) or self._vetting.has_passed()):
             return
         if not (held := self._take_stock(answers)):
             return

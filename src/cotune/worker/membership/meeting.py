@@ -35,7 +35,9 @@ class Door:
         placement: Placement,
         own: Callable[[], Whereabouts],
         attend: Callable[[Channel, Hello], Awaitable[None]],
+        recipe: Callable[[], bytes] = bytes,
     ) -> None:
+        self._recipe = recipe
         self._placement, self._own, self._attend = placement, own, attend
         # By rank, the doors of those that lead or could.
         self.known: dict[int, Address] = {}
@@ -81,7 +83,10 @@ class Door:
         if isinstance(first, Hello):
             return await self._attend(channel, first)
         self.note(first)
-        channel.send(msgspec.msgpack.encode(self._own()))
+        own = self._own()
+        if first.asks_recipe and own.holds and own.holds[1]:
+            own = replace(own, recipe=self._recipe())
+        channel.send(msgspec.msgpack.encode(own))
 
     async def _ask(self, rank: int) -> Whereabouts | None:
         doors = [self.known[rank]] if rank else self._placement.lead_addresses
@@ -118,11 +123,11 @@ class Door:
             self._said_to_lead, self.known[other.lead[0]] = other.lead
 
 
-async def try_door(ticket: Ticket, door: Address) -> Whereabouts:
+async def try_door(ticket: Ticket, door: Address, asks_recipe: bool = False) -> Whereabouts:
     """Raises `OSError` unless one of the job's workers answers there."""
     async with asyncio.timeout(_PROBE_S):
         channel = await connect(door, ticket.job, ticket.key, dscp=ticket.dscp)
-        return await _greet(channel, Whereabouts(0, door, "waits"))
+        return await _greet(channel, Whereabouts(0, door, "waits", asks_recipe=asks_recipe))
 
 
 async def _greet(channel: Channel, own: Whereabouts) -> Whereabouts:

@@ -17,7 +17,7 @@ from cotune.worker.core.round_messages import Hello, Start, Whereabouts
 from cotune.worker.membership.inquiry import Inquiry
 from cotune.worker.membership.job_lead import REMINDER_S, JobLead
 from cotune.worker.membership.meeting import Door
-from cotune.worker.trainer import TakesRoom
+from cotune.worker.trainer import HasRecipe, TakesRoom
 
 _FIRST_PAUSE_S = 0.02
 _LONGEST_PAUSE_S = 1.0
@@ -45,7 +45,8 @@ class Succession:
         self._context, self._placement = context, context.placement
         self._fingerprint, self._doubt, self._on_resigned = fingerprint, doubt, on_resigned
         self._hears = hears
-        self.door = Door(context.placement, self._whereabouts, self._attend)
+        recipe = context.trainer.recipe if isinstance(context.trainer, HasRecipe) else bytes
+        self.door = Door(context.placement, self._whereabouts, self._attend, recipe)
         self.lead: JobLead | None = None
         self._start: Start | None = None
         # The rank and door of the lead, if one has been found; and the last that was.

@@ -51,11 +51,13 @@ def is_on_machine_of(doors: Iterable[Address], door: Address) -> bool:
     return any(each.host.rpartition(_ON)[2] == door.host.rpartition(_ON)[2] for each in doors)
 
 
-async def knock(ticket: Ticket, door: Address) -> Whereabouts | Literal["vacant", "silent"]:
+async def knock(
+    ticket: Ticket, door: Address, asks_recipe: bool = False
+) -> Whereabouts | Literal["vacant", "silent"]:
     host, _, machine = door.host.partition(_ON)
     try:
         if machine and machine != address_towards(ticket.controllers[0]):
             return "silent"
-        return await try_door(ticket, Address(host, door.port))
+        return await try_door(ticket, Address(host, door.port), asks_recipe)
     except OSError as error:
         return "vacant" if isinstance(error, ConnectionRefusedError) else "silent"
