@@ -241,6 +241,7 @@ def test_uploads_that_are_never_acknowledged_do_not_pile_up(victims):
             world.at(fault * 3.2, world.kill, rank, 0.2)
         world.at(fault * 3.2, count)
     world.run(deadline=40)
+    assert len(world.cluster.uploaded) >= 4
     if len(victims) == len(world.pods):  # Or else the survivors see some snapshots through.
         assert not world.of(CheckpointAcknowledged) and len(world.cluster.uploaded) >= 6
     assert max(map(len, held)) == 1
