@@ -199,6 +199,23 @@ def test_an_epochs_metrics_leave_out_an_aborted_step(tmp_path, saves_before):
     assert ours == pytest.approx(stock, abs=1e-6)
 
 
+@pytest.mark.parametrize("kept", [(torch.zeros(50_000), 1), object()], ids=["large", "odd"])
+def test_a_metric_that_no_checkpoint_can_hold_is_left_out_by_name(
+    tmp_path, monkeypatch, caplog, kept
+):
+    class Keeping(Tallying):
+        def on_train_batch_end(self, *_):
+            self.rows.value.append(kept)
+
+    def make():
+        (module := Keeping([])).rows = CatMetric()
+        module.cpu = lambda: module  # At its end, Lightning would move all that a metric keeps.
+        return module
+
+    fit_twice(tmp_path, monkeypatch, make, "on_before_backward", [3])
+    assert "rows could not be saved" in caplog.text
+
+
 def test_a_relaunch_may_log_with_other_options(tmp_path, monkeypatch):
     modules = iter([Tallying([]), Tallying(ends := [], prog_bar=True)])
     fit_twice(tmp_path, monkeypatch, modules.__next__, "on_before_backward", [3])

@@ -4,19 +4,23 @@ A scheduler or an early stop may go by them.
 """
 
 import logging
+import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import fields
+from itertools import accumulate
 from typing import Any
 
 from lightning.pytorch.trainer.connectors.logger_connector import result
 from torch import Tensor
 from torchmetrics import Metric
 
+from cotune.core.errors import InputError
 from cotune.torch.hosts import swapped
+from cotune.torch.saving.trees import fingerprint
 
 # Of a rank's own part of a checkpoint, which is one message. A metric may keep every prediction.
-_ROOM_BYTES, _ENTRY_BYTES = 128 * 1024, 128
+_ROOM_BYTES = 128 * 1024
 _OPTIONS = [each.name for each in fields(result._Metadata) if each.name != "_sync"]
 
 _log = logging.getLogger(__name__)
@@ -86,15 +90,17 @@ class Tallies:
                 self._restore(key, options, syncs, sums)
 
     def state_dict(self) -> dict[str, Any]:
-        state, room, kept = self._noted or self._now(), _ROOM_BYTES, {}
-        for name, sums in sorted(state["metrics"].items(), key=lambda each: _size(each[1])):
-            if (room := room - _size(sums)) >= 0:
-                kept[name] = sums
+        state, kept = self._noted or self._now(), {}
+        sizes = {name: _size(sums) for name, sums in state["metrics"].items()}
+        names = sorted(sizes, key=sizes.__getitem__)
+        for name, size in zip(names, accumulate(map(sizes.__getitem__, names)), strict=True):
+            if size <= _ROOM_BYTES:
+                kept[name] = state["metrics"][name]
         return state | {"metrics": kept, "left out": sorted(state["metrics"].keys() - kept.keys())}
 
     def load_state_dict(self, saved: Any) -> None:
         if saved and saved["left out"] and not self._has_begun:
-            words = "%s was too large to save, so this epoch's value covers only its rest"
+            words = "%s could not be saved, so this epoch's value covers only its rest"
             _log.warning(words, ", ".join(saved["left out"]))
         self._noted = saved
         if self._has_begun:
@@ -145,6 +151,8 @@ def _copy(value: Any) -> Any:
     return list(value) if isinstance(value, list) else value
 
 
-def _size(sums: dict[str, Any]) -> int:
-    values = (it for each in sums.values() for it in (each if isinstance(each, list) else [each]))
-    return sum(_ENTRY_BYTES + getattr(value, "nbytes", 0) for value in values)
+def _size(sums: dict[str, Any]) -> float:
+    try:
+        return fingerprint(sums, "metric").size
+    except InputError:  # No checkpoint can hold what it keeps.
+        return math.inf
