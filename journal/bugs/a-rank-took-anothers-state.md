@@ -8,6 +8,6 @@ A rank that lacked the last step was given a donor's part, whatever it had itsel
 part of the last checkpoint, into which the lead copies the parts of absent ranks from the one before. An out-of-date copy is wrong for an object that all ranks keep alike, such as an average. So a rank takes the donor's copy only if the donor once held just what it holds, and no two ranks have been seen to differ
 (`torch/saving/likeness.py`). The first fix went by hashes after steps 1, 2, 4, 8 and so on alone, and a model that tested it lost what rank 0 had added since the last. A stash holds all ranks' keepsakes, so one machine's is enough.
 
-Cost: a replacement reads one shard from the store, for which the job waits at most 5 s. A killed rank's `state` is as old as the last checkpoint, and is another's if there is none. Small objects are hashed after every step, unless they hold over 16 KiB outside tensors; a rank that lives then keeps its own, out of date or not.
+Cost: a replacement reads one shard from the store, for which [the job waits](a-slow-store-cost-a-rank-its-saved-state.md). A killed rank's `state` is as old as the last checkpoint, and is another's if there is none. Small objects are hashed after every step, unless they hold over 16 KiB outside tensors; a rank that lives then keeps its own, out of date or not.
 
 Tests: `tests/pytorch/test_own_state.py`, `test_a_rank_with_its_own_data_is_replaced_and_has_its_own_state_if_that_was_saved`, `test_one_ranks_stash_will_do_for_ranks_that_split_the_data_themselves`.

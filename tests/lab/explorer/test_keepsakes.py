@@ -1,12 +1,18 @@
-"""A job whose ranks split the data loses no step, though their keepsakes fill many messages."""
+"""What only one rank holds outlives it, though that fills many messages or is slow to read."""
+
+import asyncio
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from cotune.history.events import CheckpointAcknowledged, RoundApplied
+from rigs.explorer.cluster import Store
+from rigs.explorer.loop import CURRENT
 from rigs.explorer.model import StreamingModel
 from rigs.explorer.network import Channel
 from rigs.explorer.schedule import Faults
+from rigs.explorer.world import TICKET
 from tests.lab.explorer.test_stories import calm, entered, finish, no_trials  # noqa: F401
 
 WORKERS, KEEPSAKE_BYTES, MESSAGE_BYTES = 24, 50_000, 400_000
@@ -59,6 +65,56 @@ def world(monkeypatch):
     world = calm(steps=20, checkpoint_every=600)
     world.pods, world.elastic = [0] * WORKERS, False
     return world
+
+
+class Remembering(Splitting):
+    """Elastic, and with a part of its own that a replacement must read from the checkpoint."""
+
+    def keepsake(self):
+        return None
+
+    def wants_saved_part(self, is_of_same_step):
+        return True
+
+    def part_in(self, last_shard):
+        self.found_own = self.rank in parts_in(last_shard)
+
+    def carry_on(self, last_shard, earlier, ranks):
+        owners = {*parts_in(last_shard), *(rank for rank in parts_in(earlier) if rank in ranks)}
+        return self.bundle(0, {rank: [rank] for rank in owners})
+
+    async def restore(self, fetch, shards):
+        return await StreamingModel.restore(self, fetch, 2)
+
+
+@pytest.fixture
+def slow_reads(monkeypatch):
+    """A job whose second pod is far from the store, and the processes that have read from that."""
+
+    async def get(store, shard, get=Store.get):
+        readers.append(CURRENT.get().node)
+        await asyncio.sleep(12)
+        return await get(store, shard)
+
+    monkeypatch.setattr(Store, "get", get)
+    monkeypatch.setattr("rigs.explorer.world.StreamingModel", Remembering)
+    ticket, readers = replace(TICKET, store=replace(TICKET.store, pod=0)), []
+    return calm(steps=150, ticket=ticket), readers
+
+
+def test_a_replacement_waits_for_its_saved_part_and_gets_it_through_its_gateway(slow_reads):
+    world, readers = slow_reads
+    world.at(6, world.kill, 3, 0.2)
+    finish(world)
+    assert world.ranks[3].model.found_own and readers == [2]
+
+
+def test_no_checkpoint_leaves_out_the_saved_part_of_a_rank_that_is_away(slow_reads):
+    world, _ = slow_reads
+    world.at(6, world.kill, 3, 1000)
+    assert world.run()
+    last = world.cluster.entries[-1].checkpoint.shards[-1]
+    assert sorted(parts_in(world.cluster.objects[last.key][1])) == [0, 1, 2, 3]
 
 
 def last_step_before(world, time):

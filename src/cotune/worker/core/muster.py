@@ -149,6 +149,7 @@ class Muster:
                 self._source(pieces.get(rank), rank),
                 begin.life,
                 begin.upload,
+                self._source(head, rank) if (head := plan.pod(rank).head) != rank else None,
             )
 
         return {rank: start(rank) for rank in self.crew}

@@ -423,6 +423,8 @@ class Start(Message, frozen=True):
     # As in `Entry`.
     life: int = 0
     upload: Position | None = None
+    # Reads the checkpoint's own parts for the receiver, within the grant; None for that worker.
+    gateway: Source | None = None
 
 
 class Released(Message, frozen=True):

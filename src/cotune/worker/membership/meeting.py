@@ -18,7 +18,7 @@ from cotune.transport import Channel, Refused, Server, connect, serve
 from cotune.transport.channel import Handler
 from cotune.transport.hosts import EVERYWHERE
 from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, PortInUse
-from cotune.worker.core.round_messages import Hello, Start, Whereabouts
+from cotune.worker.core.round_messages import Hello, Source, Start, Whereabouts
 from cotune.worker.placement import Placement
 
 # A program that is not cotune may never answer, nor may a lost machine.
@@ -142,14 +142,16 @@ def seen_from(first: Address, address: Address) -> Address:
 
 
 def as_seen_from_here(start: Start, first: Address) -> Start:
+    def seen(source: Source | None) -> Source | None:
+        return source and replace(source, relay=seen_from(first, source.relay))
+
     return replace(
         start,
         addresses={peer: seen_from(first, at) for peer, at in start.addresses.items()},
         in_pod={peer: seen_from(first, at) for peer, at in start.in_pod.items()},
-        sources=tuple(
-            source and replace(source, relay=seen_from(first, source.relay))
-            for source in start.sources
-        ),
+        sources=tuple(map(seen, start.sources)),
+        landing=seen(start.landing),
+        gateway=seen(start.gateway),
     )
 
 

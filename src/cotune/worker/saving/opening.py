@@ -38,6 +38,8 @@ class Opening:
         resumed, pieces = asyncio.Event(), len(start.sources)
 
         async def read(index: int) -> Sequence[Blob]:
+            if index > pieces:
+                return [await shards.saved_parts()]
             if index == pieces:
                 assert landed
                 return [landing.pack(landed[1])]
@@ -52,7 +54,8 @@ class Opening:
                 return [await self._make(index, carried.position)]
             return await self._lend(index, carried.position, stays_apart)
 
-        self.relay.start((*start.sources, start.landing), read, stored, pacer)
+        gateway = start.gateway if self._placement.is_far_from_store else None
+        self.relay.start((*start.sources, start.landing, gateway), read, stored, pacer)
         await catch_up(landing.unpack(await self.relay.get(pieces)) if start.lands else None)
         live, is_live = self._holdings.live, carried and carried.shards is None
         holds_it = carried and is_live and live and live.position == carried.position
@@ -65,7 +68,7 @@ class Opening:
         resumed.set()
         if holds_it and not (unites or any(start.sources)):
             return digest
-        self._own_shards = await self._find_own_parts(start, shards)
+        self._own_shards = await self._find_own_parts(start)
         self._restoring, self._start, self._holdings.landed = True, start, None
         count = len(start.sources) + len(self._own_shards)
         digest = await self._trainer.restore(self._fetch if count else None, count)
@@ -75,7 +78,7 @@ class Opening:
             self._holdings.drop_copy()
         return digest
 
-    async def _find_own_parts(self, start: Start, shards: Shards) -> list[bytes]:
+    async def _find_own_parts(self, start: Start) -> list[bytes]:
         """What exists of this rank's own, beside a state that is another's."""
         trainer, rank, saved = self._trainer, self._placement.rank, start.checkpoint
         if not isinstance(trainer, HasOwnPart):
@@ -85,9 +88,9 @@ class Opening:
             found.append(trainer.bundle(ANY_STEP, {rank: start.keepsake}))
         if not (start.carried and saved and start.sources[-1]) or self._holdings.live:
             return found
-        is_wanted = trainer.wants_saved_part(saved.step == start.carried.position[1])
-        if is_wanted and (last := await shards.saved_parts()) and (part := trainer.part_in(last)):
-            found.append(part)
+        if trainer.wants_saved_part(saved.step == start.carried.position[1]):
+            last = bytes(await self.relay.get(len(start.sources) + 1))
+            found += filter(None, [last and trainer.part_in(last)])
         return found
 
     def opened(self, keeps_copy: bool) -> None:

@@ -8,15 +8,12 @@ from functools import cached_property
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
 from cotune.core.entries import Shard
-from cotune.storage.checkpoints import Pacer, Store, StoreError
+from cotune.storage.checkpoints import NoCopy, Pacer, Store, StoreError
 from cotune.worker.context import Context
 from cotune.worker.core.handover import uploaders
 from cotune.worker.core.round_messages import OwnPart, Start, Uploaded
 from cotune.worker.saving.uploader import Uploader, Weighted, open_store
 from cotune.worker.trainer import ChecksState, HasOwnPart, Unsavable
-
-# The whole job, or a signal's save, waits while own parts are read from the store.
-_OWN_PARTS_S = 5.0
 
 _log = logging.getLogger(__name__)
 
@@ -56,16 +53,17 @@ class Shards:
     async def download(self, shard: Shard) -> bytes:
         return await self._source.get(shard)
 
-    async def saved_parts(self) -> bytes | None:
-        """The last shard of the checkpoint that this generation began with, if it can be had."""
+    async def saved_parts(self) -> bytes:
+        """The last shard of the checkpoint that this generation began with; empty if it is gone.
+
+        A slow or absent store is waited for, as the next checkpoint would lose what is left out.
+        """
         if self._checkpoint and self._saved_parts is None:
             try:
-                async with asyncio.timeout(_OWN_PARTS_S):
-                    self._saved_parts = await self.download(self._checkpoint.shards[-1])
-            except (TimeoutError, StoreError) as error:
-                why = str(error) or f"the store took over {_OWN_PARTS_S:g} s"
-                _log.error("going on without the ranks' own parts of the checkpoint: %s", why)
-        return self._saved_parts
+                self._saved_parts = await self.download(self._checkpoint.shards[-1])
+            except NoCopy as error:
+                _log.error("going on without the ranks' own parts of the checkpoint: %s", error)
+        return self._saved_parts or b""
 
     def candidacy(self) -> bytes | None:
         """An offer to make shard 0, which has the script's objects, in a generation that saves."""
@@ -113,9 +111,13 @@ class Shards:
         """A rank that is away keeps the part that it had in the checkpoint before."""
         trainer, away = self._trainer, set(range(self._placement.workers)) - set(self._crew)
         assert isinstance(trainer, HasOwnPart)
-        if away and trainer.wants_saved_part(False) and (earlier := await self.saved_parts()):
-            last = trainer.carry_on(last, earlier, away)
-        self.uploader.add(position, {trainer.shards - 1: last}, own_step)
+        index = trainer.shards - 1
+        try:
+            if away and trainer.wants_saved_part(False) and (earlier := await self.saved_parts()):
+                last = trainer.carry_on(last, earlier, away)
+        except StoreError as error:
+            return self.uploader.report(Uploaded(*position, index, None, str(error)))
+        self.uploader.add(position, {index: last}, own_step)
 
     def _stop_bundling(self) -> None:
         if self._bundling:

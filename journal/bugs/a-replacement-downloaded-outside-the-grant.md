@@ -1,0 +1,14 @@
+# A replacement downloaded outside the grant
+
+Ids: ledger/2. State: fixed.
+
+A model found it, testing from outside. Two ranks of the pod that is far from the store were replaced, in a job of twelve with 200 kB of `state` each. The store's
+link carried 3.4 to 4.5 times the job's ceiling for 3 s.
+
+Each replacement read the checkpoint's last shard by itself, and only gateways have a pacer.
+
+Now the pod's head reads it, once and within the grant, and hands it on inside the pod.
+
+Cost: the read takes as long as the grant demands, and [the job waits for it](a-slow-store-cost-a-rank-its-saved-state.md).
+
+Test: `test_a_replacement_waits_for_its_saved_part_and_gets_it_through_its_gateway`.

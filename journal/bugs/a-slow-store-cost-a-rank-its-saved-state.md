@@ -1,0 +1,15 @@
+# A slow store cost a rank its saved `state`
+
+Ids: ledger/3. State: fixed.
+
+A model found it, testing from outside. One rank was killed and started again, under a grant of 2 Mb/s or with the stores away for 12 s. It trained on with
+another rank's `state`, though its own was in the checkpoint, and the next checkpoint overwrote its own.
+
+The read of the checkpoint's own parts was given up after 5 s, and that was taken for "none". The lead made the same read for ranks that are away, and so could
+save a checkpoint without them.
+
+The limit is gone. Both wait for the store as any other read does, and a snapshot whose read fails is not published. Only a shard of which the store has no copy is done without.
+
+Cost: a job with `state` stands still while a replacement's part is read, and so for as long as the store is away. A signal's save may then be stashed. Not timed.
+
+Tests: `test_a_replacement_waits_for_its_saved_part_and_gets_it_through_its_gateway`, `test_no_checkpoint_leaves_out_the_saved_part_of_a_rank_that_is_away`.
