@@ -99,7 +99,7 @@ def test_a_frozen_machine_is_not_waited_for(rig):
             async with asyncio.timeout(45):
                 for number in (0, 1):
                     await eventually(partial(is_dropped_by, number))
-            await store.put(1, 1, b"weights")
+                await store.put(1, 1, b"weights")
         finally:
             rig[2].resume()
             await rig.settle()

@@ -381,7 +381,7 @@ async def test_a_killed_job_is_as_old_as_its_exit(make, then):
     assert world.names == {"good"}
 
 
-@pytest.mark.parametrize("then", ["cancel", "a failed launch"])
+@pytest.mark.parametrize("then", ["nothing", "a launch", "failed launches"])
 @with_store
 async def test_a_stopped_job_is_kept_until_it_ends_and_is_new_then(make, then):
     await exit_early(world := make(kept=1), "stopped", is_saved=True)
@@ -391,13 +391,31 @@ async def test_a_stopped_job_is_kept_until_it_ends_and_is_new_then(make, then):
     await world.train("second")
     await world.fail_over()
     assert world.names == {"stopped", "second"}
-    assert world.status("stopped").state == "stopped"
-    if then == "cancel":
-        await world.order(Cancel("stopped"))
-    else:
-        (await world.launch("stopped")).finish("failed")
+    for _ in range(2 * (then == "failed launches")):
+        (job := await world.launch("stopped")).finish("failed")
+        await wait(world, 1)
+        world.kill(job)
+    assert (world.status("stopped").state, world.names) == ("stopped", {"stopped", "second"})
+    if then == "a launch":
+        await world.launch("stopped")
+    await world.order(Cancel("stopped"))
     await wait(world, 1)
     assert world.names == {"stopped"}
+
+
+@pytest.mark.parametrize("waited", [0, FORSAKEN_AFTER_S + 1])
+@with_store
+async def test_a_restore_does_not_renew_the_cancel_of_a_stopped_job(make, waited):
+    await exit_early(world := make(kept=2), "old", is_saved=True)
+    await wait(world, waited)
+    newer = await world.launch("newer")
+    backup = dict(world.ledger)
+    await world.order(Cancel("old"))
+    await world.checkpoint(newer, 10)
+    await world.end(newer)
+    await world.restore(backup)
+    await world.train("last")
+    assert world.names == {"newer", "last"}
 
 
 @with_store

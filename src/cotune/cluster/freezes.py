@@ -5,6 +5,8 @@ Garage would wait ten seconds for it in each request, for a minute, and has no c
 
 import asyncio
 import contextlib
+import math
+import time
 
 from cotune.cluster.calls import NodeReport, Unreachable, gather_reports
 from cotune.cluster.garage import Garage, GarageError
@@ -12,21 +14,40 @@ from cotune.cluster.healing import answers
 from cotune.cluster.model import Cluster, Node
 
 _POLL_S = 1.0
+_FIRST_REST_S = 600.0
 _SUPERVISOR_S, _GARAGE_S = 3.0, 2.0
 
 
-async def await_freeze(cluster: Cluster, garage: Garage, peers: dict[Node, str]) -> Node:
-    """The one peer, of these with their IDs, that is silent though Garage still counts on it.
+class Freezes:
+    """`peers` are the other two store nodes, each with its Garage's ID."""
 
-    If only its Garage hangs, its own supervisor ends that. If both peers are silent, the fault is
-    likely to be here.
-    """
-    while True:
-        await asyncio.sleep(_POLL_S)
-        reports = dict(zip(peers, await gather_reports(cluster, peers, _SUPERVISOR_S), strict=True))
-        match [node for node, report in reports.items() if not isinstance(report, NodeReport)]:
-            case [node] if _is_silent(reports[node]) and await _is_awaited(garage, peers[node]):
-                return node
+    def __init__(self, cluster: Cluster, peers: dict[Node, str]) -> None:
+        self._cluster, self._peers = cluster, peers
+        self._rest_s, self._rested_at = 0.0, -math.inf
+
+    async def await_next(self, garage: Garage) -> Node:
+        """Each costs the uploads under way, so a peer that keeps stalling is heeded ever less."""
+        await asyncio.sleep(max(0.0, self._rested_at - time.monotonic()))
+        node = await self._await_frozen(garage)
+        is_again = time.monotonic() < self._rested_at + self._rest_s
+        self._rest_s = 2 * self._rest_s if is_again else _FIRST_REST_S
+        self._rested_at = time.monotonic() + self._rest_s
+        return node
+
+    async def _await_frozen(self, garage: Garage) -> Node:
+        """The one peer that is silent, though Garage still counts on it.
+
+        If only its Garage hangs, its own supervisor ends that. If both peers are silent, the fault
+        is likely to be here.
+        """
+        peers = self._peers
+        while True:
+            await asyncio.sleep(_POLL_S)
+            answered = await gather_reports(self._cluster, peers, _SUPERVISOR_S)
+            reports = dict(zip(peers, answered, strict=True))
+            match [node for node, report in reports.items() if not isinstance(report, NodeReport)]:
+                case [node] if _is_silent(reports[node]) and await _is_awaited(garage, peers[node]):
+                    return node
 
 
 def _is_silent(report: NodeReport | Unreachable) -> bool:

@@ -20,7 +20,7 @@ from cotune.cluster.buckets import (
 )
 from cotune.cluster.calls import Admit, Excuse, NodeReport, Request, gather_reports
 from cotune.cluster.files import make_folder, write_private
-from cotune.cluster.freezes import await_freeze
+from cotune.cluster.freezes import Freezes
 from cotune.cluster.garage import (
     STARTING_FACTOR,
     Garage,
@@ -81,6 +81,7 @@ class StoreSupervisor:
         self._nodes = cluster.nodes_of("store")
         self._peers = [node for node in self._nodes if node.number != number]
         self._ids = [node_id(cluster, node.number) for node in self._nodes]
+        self._freezes = Freezes(cluster, {node: self._ids[node.number] for node in self._peers})
         self._layout_file = layout_file(cluster, number)
         self._disk = cluster.disk(Node("store", number))
         make_folder(self._disk)
@@ -156,8 +157,7 @@ class StoreSupervisor:
 
     async def _end_at_a_freeze(self, garage: Garage) -> None:
         """Started again, Garage has no connection to the peer, and so does not wait for it."""
-        peers = {node: self._ids[node.number] for node in self._peers}
-        frozen = await await_freeze(self._cluster, garage, peers)
+        frozen = await self._freezes.await_next(garage)
         _log.warning("peer_frozen", peer=str(frozen))
 
     async def answer(self, request: Request) -> NodeReport:

@@ -483,7 +483,7 @@ class Job:
     def generation_opened(self, now: float, step: int) -> None:
         self.left_at, self._has_rounds = -inf, not (self.request and self.request.only_saves)
         if self.ending or (self.number and not self.live):
-            self.concluded = None if self.is_stopped else self.ending or Ending("finished")
+            self.concluded = EXITED if self.is_stopped else self.ending or Ending("finished")
         self._ask(None)
         self.decision = self.lapsed = None
         self.rations = self.rations.widened()

@@ -139,14 +139,19 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         ending = self.entry.ending if self.entry else None
         if self.is_live:
             return self.lapsed == "exited" and not success_in(self.concluded)
-        return bool(ending and ending.is_presumed)
+        # A launch that fails before its first step changes nothing.
+        return any(each and each.is_presumed for each in (ending, self.concluded))
+
+    @property
+    def is_saved(self) -> bool:
+        """Its last step is in a checkpoint. Needs its account."""
+        _, step = (self.account or Account()).position
+        return any(each.step >= step for each in self.checkpoints)
 
     @property
     def is_stopped(self) -> bool:
-        """As by a signal: nothing is lost, and it waits to be launched again. Needs its account."""
-        _, step = (self.account or Account()).position
-        is_saved = any(each.step >= step for each in self.checkpoints)
-        return self.has_exited and is_saved and not self.cancelled
+        """As by a signal: nothing is lost, and it waits to be launched again."""
+        return self.has_exited and self.is_saved and not self.cancelled
 
     @property
     def is_forking(self) -> bool:

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from cotune.controller.core.job import Job
+from cotune.controller.core.job import EXITED, Job
 from cotune.controller.core.records import JobRecord
 
 _LEAST_GAP_S = 1e-3
@@ -38,8 +38,11 @@ class Stamps:
         before, entry, theirs = job.latest, record.entry, job.findings.record
         fresh = max(now, self._last_end + _LEAST_GAP_S)
         last_age = before.age if before.has_ended else before.ended_at
-        if record.cancelled and job.is_stopped:  # Only now does it end.
-            return fresh
+        is_theirs = entry and theirs and entry is theirs.entry
+        had_exited = before.has_exited or job.concluded == EXITED
+        is_cancel = record.cancelled and not before.cancelled and not is_theirs
+        if is_cancel and had_exited and job.with_account(before).is_saved:  # It had only stopped.
+            return record.cancelled_at if is_found else fresh
         if job.concluded and last_age and not is_found:  # It has trained no step since.
             return last_age
         if job.lapsed == "exited" and (before.is_live or record.is_live):
@@ -49,5 +52,4 @@ class Stamps:
             return 0.0
         had_ended = before.has_ended and entry is before.entry
         is_dated = record.ended_at and not before.is_live
-        is_theirs = entry and theirs and entry is theirs.entry
         return record.age if is_dated or had_ended or is_theirs else fresh
