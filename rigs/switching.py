@@ -101,6 +101,8 @@ def unruly_network(placement: Placement) -> Iterator[None]:
             later(LONGEST_ECHO_S, call)
         if draw() < ABORTS_PER_STEP / (2 * placement.workers):
             arrivals.on_break(peer, "the test says so")
+            # As after a real break. A link that stayed down would leave only pings to vouch for it.
+            arrivals.on_link(peer)
 
     def message(*arguments: Any) -> None:
         deliver(partial(on_message, *arguments))
