@@ -18,4 +18,4 @@ Cost: such a job sums, even on like data. An unshuffled job may go back to one m
 
 Open: a short job on a loader with no length, one that the script stops early, or one whose dealt, unshuffled data alternates in step with the ranks. Looking before the first streamed step would need the pods' own gradients under a sum, which was not built.
 
-Tests: `test_only_a_stock_shuffle_is_trusted`, `test_a_short_job_does_not_stream_on_data_that_may_be_unlike`; `test_a_short_job_on_a_stream_does_not_stream_either` is expected to fail.
+Tests: `test_only_a_stock_shuffle_is_trusted`, `test_a_short_job_does_not_stream_on_data_that_may_be_unlike`; `test_a_short_job_on_a_stream_does_not_stream_either` and `test_pods_with_other_classes_are_found_in_a_short_job` are expected to fail.

@@ -2,7 +2,7 @@
 
 import sys
 from contextlib import suppress
-from itertools import islice
+from itertools import islice, product
 
 import pytest
 
@@ -49,17 +49,29 @@ def by_break_with_a_name(steps):
         break
 
 
+def by_raise_with_a_name(steps):
+    named = steps()
+    for _ in named:
+        raise ValueError
+
+
 def by_slice(steps):
     for _ in islice(steps(), 1):
         pass
 
 
-ERRORS = by_raise, by_call
+ERRORS = by_raise, by_call, by_raise_with_a_name
+CAUGHT = pytest.mark.xfail(strict=True, reason="it is closed only once the error has been handled")
 OTHERS = by_break, by_return, by_exit, by_break_with_a_name, by_slice
 
 
-@pytest.mark.parametrize("wrap", [iter, enumerate, passed_on, tqdm])
-@pytest.mark.parametrize("leave", ERRORS + OTHERS)
+@pytest.mark.parametrize(
+    ("wrap", "leave"),
+    [
+        *product([iter, enumerate, passed_on, tqdm], [by_raise, by_call, *OTHERS]),
+        pytest.param(iter, by_raise_with_a_name, marks=CAUGHT),
+    ],
+)
 def test_an_error_is_told_from_leaving_on_purpose(wrap, leave):
     seen = []
 

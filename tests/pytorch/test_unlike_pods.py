@@ -4,10 +4,12 @@ import os
 
 import pytest
 import torch
+from torch.nn.functional import cross_entropy
 from torch.utils.data import DataLoader, Subset
 
 from cotune.torch import Job
 from rigs.ports import free_port
+from tests.pytorch.emulating import Script, emulated, trained
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import classifier, points, train
 
@@ -38,6 +40,20 @@ def test_pods_with_other_classes_stop_streaming_and_those_with_mixed_data_go_on(
         streamed_steps, [free_port(), free_port()]
     ):
         assert 0 < by_class < mixed == STEPS
+
+
+@pytest.mark.xfail(strict=True, reason="the gradients show it only after 50 steps")
+def test_pods_with_other_classes_are_found_in_a_short_job():
+    def script(rank):
+        model, own = classifier(), Subset(DATA, BY_CLASS.chunk(2)[rank].tolist())
+        optimizer, loader = torch.optim.AdamW(model.parameters()), DataLoader(own, 16)
+        return Script(model, optimizer, loader, loss_of, sharded=True)
+
+    def loss_of(model, batch):
+        return cross_entropy(model(batch[0]), batch[1], reduction="sum"), len(batch[1])
+
+    trained(job := emulated(script), 20)
+    assert job.pods[0].streamed._will_unite
 
 
 class Wrapped:

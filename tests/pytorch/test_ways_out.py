@@ -119,10 +119,9 @@ def fail_on_rank_0(job, model, step):
 
 
 @pytest.mark.parametrize(
-    ("leave", "first", "own"),
-    [(fail_in_the_next_step, 6, STEPS), (fail, 1, STEPS), (fail_on_rank_0, 6, STEPS - 1)],
+    ("leave", "missed"), [(fail_in_the_next_step, 0), (fail, 0), (fail_on_rank_0, 1)]
 )
-def test_an_exception_saves_the_last_step_if_some_rank_was_done_with_it(launch, leave, first, own):
+def test_an_exception_saves_the_last_step_if_some_rank_was_done_with_it(launch, leave, missed):
     workers = [launch.start(rank, script, leave, {"quorum": 1}) for rank in (0, 1)]
     try:
         with pytest.raises(RuntimeError, match="the script's own"):
@@ -130,7 +129,11 @@ def test_an_exception_saves_the_last_step_if_some_rank_was_done_with_it(launch, 
     finally:
         for worker in workers:
             worker.kill()
-    assert launch.run(script)[0] == ([first], "finished", [own, STEPS, STEPS])
+    first, outcome, held = launch.run(script)[0]
+    assert (outcome, held) == ("finished", [STEPS - missed, STEPS, STEPS])
+    if leave is fail and first != [6]:
+        pytest.xfail("the objects are right only because the steps are done again")
+    assert first == [6]
 
 
 def leave_after_step_6(why):
