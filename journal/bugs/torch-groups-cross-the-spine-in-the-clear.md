@@ -6,14 +6,16 @@ A model found it by reading, and a packet tap showed it. What a script or a trai
 
 The group's sockets are PyTorch's own, and are opened before cotune is called. PyTorch's wheels have no TLS for gloo, and refusing such groups would refuse both trainers.
 
-So the payloads are sealed instead (torch/groups.py). Once a `Job` or `Trainer` has a ticket for a cluster of several pods, each collective that Python calls is made of gloo's broadcast, gather or exchange of AES-256-GCM records, under a key derived from the ticket's. A reduction is done by the ranks, a slice each.
+So the payloads are sealed instead (torch/groups.py). Once a `Job` or `Trainer` has a ticket for a cluster of several pods, each function of `torch.distributed` is made of gloo's broadcast, gather or exchange of AES-256-GCM records, under a key derived from the ticket's. A reduction is done by the ranks, a slice each.
 
-The cost, not measured: a few copies of each tensor, and two exchanges for a reduction. A collective with `async_op` has ended when it returns, so ranks must start theirs in one order across groups. Sums of three or more floats may round otherwise than gloo's.
+The cost, not measured: a few copies of each tensor, and two exchanges for a reduction. A collective with `async_op` has ended when it returns, so ranks must start theirs in one order across groups. Sums of three or more floats may round otherwise than gloo's, a maximum keeps a NaN, and a sparse sum drops rows of zeros.
+
+A model that tested the first version found that it broke calls that had worked: a reduction under autocast, a future's value (so DDP's hooks), DDP's `join`, and `group.allreduce`. Autocast is now off inside, the work is a real `Work` with its results, and a call on the group object is left alone, as it may pair with one from C++.
 
 Open:
 
 - The bytes are outside the grant. Only gateways have a pacer, and any rank may send.
-- The group's store, collectives before the job or trainer is made, and those that C++ calls are not sealed.
+- The group's store, collectives before the job or trainer is made, and those that C++ calls, or that a script calls on the group object, are not sealed.
 - A record cannot be read or forged, but one of the same job could be played again in another's place.
 
 Tests: `test_a_torch_group_between_pods_is_encrypted`, and tests/pytorch/test_groups.py. Expected to fail: `test_a_torch_group_counts_against_the_grant`.

@@ -5,6 +5,7 @@ import os
 import pytest
 import torch
 import torch.distributed as dist
+from torch.distributed.algorithms.ddp_comm_hooks import default_hooks
 
 from cotune.core.tickets import Ticket
 from cotune.torch import groups
@@ -39,6 +40,11 @@ def reductions():
     yield after(dist.reduce, own(4), 1) * (dist.get_rank() == 1)
     dist.all_reduce(later := own(2), async_op=True).wait()
     yield later
+    yield dist.all_reduce(own(2), async_op=True).get_future().wait()[0]
+    with torch.autocast("cpu", torch.bfloat16):
+        yield after(dist.all_reduce, own(4, dtype=torch.float16))
+    dist.group.WORLD.allreduce([direct := own(2)]).wait()
+    yield direct
     if (pair := dist.new_group([0, 2])) != dist.GroupMember.NON_GROUP_MEMBER:
         yield after(dist.broadcast, after(dist.all_reduce, own(3), group=pair), 2, group=pair)
 
@@ -60,12 +66,26 @@ def exchanges():
     yield received
 
 
+def stock_ddp():
+    for hook in None, default_hooks.fp16_compress_hook:
+        model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(2, 1, bias=False))
+        if hook:
+            model.register_comm_hook(None, hook)
+        with model.join(enable=not hook):
+            for _ in range(2 if hook else 2 + dist.get_rank()):
+                model(3 * own(1, 2)).sum().backward()
+        yield model.module.weight.grad
+
+
 def before_and_after_sealing():
     dist.init_process_group("gloo")
-    stock = [*reductions(), *exchanges()]
+    stock = [*reductions(), *exchanges(), *stock_ddp()]
     groups._RECORD_BYTES = 24
     groups.seal_groups(Ticket(job="job", key=b"shared"))
-    return [[each.tolist() for each in run] for run in (stock, [*reductions(), *exchanges()])]
+    return [
+        [each.tolist() for each in run]
+        for run in (stock, [*reductions(), *exchanges(), *stock_ddp()])
+    ]
 
 
 def test_encrypted_collectives_give_what_gloos_own_do(tmp_path):

@@ -1,10 +1,11 @@
 """Encrypts what a script, or its trainer, sends through its own `torch.distributed` groups.
 
 Gloo has no TLS in PyTorch's wheels, and its sockets are open before a job is made. So each
-collective that Python calls is made of gloo's own, on bytes that are sealed under the ticket's key.
+of its functions is made of gloo's own, on bytes that are sealed under the ticket's key.
 """
 
 import os
+import sys
 from collections.abc import Callable, Sequence
 from functools import reduce
 from typing import Any
@@ -15,6 +16,7 @@ import torch.distributed as dist
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from torch import Tensor
+from torch.utils._pytree import tree_leaves
 
 from cotune.core.tickets import Ticket, derive_key
 
@@ -50,20 +52,28 @@ def seal_groups(ticket: Ticket) -> None:
         return
     cipher = AESGCM(derive_key(ticket.key, "torch groups"))
 
-    def method(name: str) -> Callable[..., Any]:
+    def method(name: str, own: str) -> Callable[..., Any]:
         def call(group: dist.ProcessGroup, *arguments: Any, **options: Any) -> Any:
-            work = getattr(_Sealed(group, cipher), name)(*arguments, **options)
-            return work or _Done()
+            # A call on the group itself may pair with one from C++, as in DDP's `join`.
+            if sys._getframe(1).f_globals.get("__name__") != dist.all_reduce.__module__:
+                return _STOCK[name].__get__(group)(*arguments, **options)
+            with torch.autocast("cpu", enabled=False):
+                work = getattr(_Sealed(group, cipher), own)(*arguments, **options)
+            return work or _Done(arguments[0])
 
         return call
 
     for name in _STOCK:
         if not (own := _OLDER_NAMES.get(name, name)).startswith("_") and hasattr(_Sealed, own):
-            setattr(dist.ProcessGroup, name, method(own))
+            setattr(dist.ProcessGroup, name, method(name, own))
 
 
-class _Done:
-    """Stands for the work of a collective, which has ended by the time that it returns."""
+class _Done(dist.Work):
+    """The work of a collective, which has ended by the time that it returns."""
+
+    def __init__(self, outputs: Tensor | Tensors | Sequence[Tensors]) -> None:
+        super().__init__()
+        self._outputs = tree_leaves(outputs)
 
     def wait(self, *_: Any, **__: Any) -> bool:
         return True
@@ -71,9 +81,12 @@ class _Done:
     def is_completed(self) -> bool:
         return True
 
-    def get_future(self) -> torch.futures.Future[None]:
-        future: torch.futures.Future[None] = torch.futures.Future()
-        future.set_result(None)
+    def result(self) -> list[Tensor]:
+        return self._outputs
+
+    def get_future(self) -> torch.futures.Future[list[Tensor]]:
+        future: torch.futures.Future[list[Tensor]] = torch.futures.Future()
+        future.set_result(self._outputs)
         return future
 
 

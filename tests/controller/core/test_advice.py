@@ -6,7 +6,8 @@ import msgspec
 import pytest
 
 from cotune.cli.operate_views import show_explanation
-from cotune.controller.core.advice import options_for
+from cotune.controller.core import status
+from cotune.controller.core.advice import advise, options_for
 from cotune.controller.core.status import explain
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Measurement, Parts, Signals, Transfer
@@ -78,6 +79,13 @@ def test_no_figure_is_shown_for_an_option_that_has_not_run(capsys):
     told, text = explained(capsys)
     assert told.advice and b"gain" not in msgspec.json.encode(told.advice)
     assert not any("%" in line for line in text.splitlines() if line.startswith("  min_bits"))
+
+
+def test_no_gain_is_forecast_beyond_what_computing_leaves(capsys, monkeypatch):
+    forecast = []
+    monkeypatch.setattr(status, "advise", lambda *it: forecast.extend(advise(*it)) or forecast)
+    explained(capsys, parts=(1.2, 0, 0, 0, 4.8, 0))
+    assert [each.most_gain for each in forecast] == pytest.approx([0.8, 0.8])
 
 
 def test_no_option_is_advised_where_computing_leaves_it_nothing_to_gain(capsys):
