@@ -106,6 +106,15 @@ def test_an_error_on_one_rank_ends_the_others_and_is_named():
     assert all("rank 2 failed: ZeroDivisionError" in str(error) for error in others)
 
 
+def test_one_ranks_refusal_is_an_input_error_on_all():
+    class Refusing(Toy):
+        async def compute(self, step):
+            raise InputError("no such epoch")
+
+    errors = run_all(places([0, 0]), [Toy(0, 2, 5), Refusing(1, 2, 5)])
+    assert all(isinstance(error, InputError) and "no such epoch" in str(error) for error in errors)
+
+
 def test_divergence_is_an_error_where_no_controller_could_change_anything():
     trainers = [Toy(rank, 2, 50) for rank in range(2)]
     for trainer in trainers:

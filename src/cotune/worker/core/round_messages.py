@@ -344,6 +344,8 @@ class Stop(Message, frozen=True):
     is_newcomers: bool = False
     # Some worker's weights are wrong, so none are saved.
     is_unsound: bool = False
+    # A rank has refused what it was given, as the others may be about to.
+    is_of_input: bool = False
 
 
 class Ping(Message, frozen=True):

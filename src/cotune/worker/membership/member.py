@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 import msgspec
 from msgspec.structs import replace
 
-from cotune.core.errors import CotuneError, Unsound
+from cotune.core.errors import CotuneError, InputError, Unsound
 from cotune.core.messages import ORIGIN
 from cotune.storage.checkpoints import StoreError
 from cotune.transport import Channel, ChannelClosed, Refused
@@ -93,7 +93,12 @@ class Member:
     async def fail(self, error: Exception) -> None:
         """Tells the others. The trainer is whole only after an error that came from outside it."""
         why = f"rank {self._placement.rank} failed: {type(error).__name__}: {error}"
-        failure = Stop(why, is_newcomers=self._is_new, is_unsound=isinstance(error, Unsound))
+        failure = Stop(
+            why,
+            is_newcomers=self._is_new,
+            is_unsound=isinstance(error, Unsound),
+            is_of_input=isinstance(error, InputError),
+        )
         if lead := self._succession.lead:
             lead.fail(failure)
         self._send(failure)
@@ -121,7 +126,8 @@ class Member:
         self._send(ending)
         if isinstance(ending, Stop):
             await self._part(ending.saved_step)
-            raise CotuneError(f"job {self._placement.ticket.job}: {ending.why}")
+            kind = InputError if ending.is_of_input else CotuneError
+            raise kind(f"job {self._placement.ticket.job}: {ending.why}")
         await self._holdings.stash.drop()
         self._context.tasks.settle()
 
