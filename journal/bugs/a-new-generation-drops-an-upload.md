@@ -16,6 +16,8 @@ A new lead begins the upload again; a restarted rank 0 does not take the lead ba
 
 Standing still until the upload is done was considered, and not built: it would stop training for an upload's time at each fault.
 
+On real processes, four workers had 800 kB to upload over a spine capped at 0.5 Mb/s, and one was killed every 6 s. A checkpoint was acknowledged after 27 s, in one run.
+
 Cost: one more field in each entry. After a loss, fewer workers pack and upload the next snapshot; that was not timed.
 
 Tests: `tests/lab/explorer/test_slow_uploads.py`, and `test_an_upload_sends_nothing_between_generations_and_then_uses_the_new_ones_grant`.

@@ -10,6 +10,8 @@ save a checkpoint without them.
 
 The limit is gone. Both wait for the store as any other read does, and a snapshot whose read fails is not published. Only a shard of which the store has no copy is done without.
 
+The tester's script now passes with either trigger, in one run each.
+
 Cost: a job with `state` stands still while a replacement's part is read, and so for as long as the store is away. A signal's save may then be stashed. Not timed.
 
 Tests: `test_a_replacement_waits_for_its_saved_part_and_gets_it_through_its_gateway`, `test_no_checkpoint_leaves_out_the_saved_part_of_a_rank_that_is_away`.

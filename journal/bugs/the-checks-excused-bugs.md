@@ -11,3 +11,6 @@ A model found these by reading the checks' history. The audit, the explorer and 
 | K51, `cotune check` | evidence no longer excuses a harmful setting of a job with a budget. It looks for every skipped version, and compares the weights of every restart. It [asks for evidence of a withdrawal](the-check-believes-any-withdrawal.md), and holds a version to a lowered ceiling |
 | K52, limits | herding is back at 0.1, and a cut shard has one try. The sparse sum must now be exact at 32 and 16 bits, keep every zero, and at 8 bits be within 0.02 of its norm. Its first limit, 0.1 for each value, was wrong for a rung that bounds only the norm: 3 values of 45,248 pass it. The hindsight rival is back at 0.7 for both knobs, on a recording with no streaming; with streaming one knob alone comes within 4% of the best fixed setting, so there it must match that setting |
 | K53, long runs | the audit on several machines, and ten runs of `./cotune-test` in a row, have not been made |
+
+The explorer now also accepts a signalled worker's stash if the job goes on from it, or if the lead's own error left nobody to record the step, as promise 4 allows.
+With that, seeds 300000 to 300399, chosen beforehand, showed no breach. One of them met the ruinous last save.
