@@ -107,29 +107,26 @@ class Store:
     async def _put(self, folder: str, data: bytes, tag: str = "") -> Shard:
         digest = await _digest(data)
         shard = Shard(f"{self._folder}/{folder}/{tag}{digest}", len(data), digest)
-        await self._anywhere(f"save {shard.key}", self._putter(shard.key, data))
-        return shard
-
-    def _putter(self, key: str, data: bytes) -> Callable[[Bucket], Awaitable[None]]:
         naming = self._witnesses and asyncio.create_task(asyncio.to_thread(block_names, data))
 
         async def put_durably(bucket: Bucket) -> None:
             try:
-                await bucket.put(key, data)
+                await bucket.put(shard.key, data)
             except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError, ConnectionError):
                 # An endpoint may hang up on a large body that it refuses. With none, it says why.
-                await bucket.put(key + SYNCED, b"")
+                await bucket.put(shard.key + SYNCED, b"")
                 raise
             # Garage's database syncs a commit's last page only with the next commit, so a power cut
             # could undo the newest write of all. Let that be one that is only a spare.
             names = await naming if naming else []
-            await bucket.put(key + SYNCED, b"".join(names))
+            await bucket.put(shard.key + SYNCED, b"".join(names))
             if self._witnesses and names:
                 await self._witnesses.prove(names)
-            elif data and await bucket.byte_at(key, len(data) - 1) != data[-1:]:
+            elif data and await bucket.byte_at(shard.key, len(data) - 1) != data[-1:]:
                 raise Failure("it could not read back what it acknowledged")
 
-        return put_durably
+        await self._anywhere(f"save {shard.key}", put_durably)
+        return shard
 
     async def check(self) -> None:
         """Raise unless the key may write and read. Generation and step 0 are no checkpoint's."""
@@ -181,7 +178,7 @@ class Store:
                 data = await _verified(await _get_by_blocks(bucket, listing), shard.digest)
                 if rewrite:
                     with contextlib.suppress(Failure, aiohttp.ClientError, OSError):
-                        await self._putter(shard.key, data)(bucket)
+                        await bucket.put(shard.key, data)  # Its list stays as it is.
                 return data
         return None
 
