@@ -1,6 +1,6 @@
 # Lightning's hooks met the job's saves
 
-Ids: hosts/1, hosts/2, hosts/4. State: fixed.
+Ids: hosts/1, hosts/2, hosts/4. State: partly fixed.
 
 A model found these from outside, against the stock trainer.
 
@@ -12,6 +12,9 @@ Undoing the hook and calling it again was the other way. It would have counted t
 
 The job also calls `on_save_checkpoint` at its start, before each validation and for each save, so a hook that reads a metric raised. Now the checkpoint is made without such a hook, if nothing is lost by that:
 at step 0, or if the script has no `on_load_checkpoint`. Otherwise the error names the hook.
+
+Open: an exception on all ranks in a hook that ends a step [saves nothing](saving-on-every-way-out-saved-too-much.md), as later hooks have missed that step. One case of
+`test_a_validation_that_a_crash_left_due_draws_as_in_an_unbroken_run` is expected to fail.
 
 Cost, not measured: a script with an epoch hook of its own holds one more copy of its trained weights and optimizer state during that hook. What the hook changed stays until the step's end.
 

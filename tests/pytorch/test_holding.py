@@ -1,6 +1,7 @@
 """A save in the middle of a trainer's hooks holds nothing that the next launch does again."""
 
 from contextlib import suppress
+from copy import deepcopy
 from functools import partial
 
 import lightning.pytorch as pl
@@ -123,6 +124,27 @@ def test_it_also_counts_once_if_the_epochs_first_step_is_aborted(tmp_path, hook,
     for saves_before in 3, None:
         with hosting.ticket(tmp_path), hosting.aborting(saves_before, aborts=3):
             assert fit(Trainer, Changing(hook, change)) == pytest.approx(stock, abs=1e-6)
+
+
+class Taught(Module):
+    def __init__(self):
+        super().__init__()
+        self.teacher = deepcopy(self.net).requires_grad_(False)
+
+    def on_train_batch_end(self, *_):
+        for own, taught in zip(self.teacher.parameters(), self.net.parameters(), strict=True):
+            own.data.lerp_(taught.data, 0.1)
+
+
+EARLIER_BATCHES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="heard of twice")
+
+
+@pytest.mark.parametrize("accumulation", [1, pytest.param(2, marks=EARLIER_BATCHES)])
+def test_an_aborted_step_does_not_move_a_teacher(tmp_path, accumulation):
+    stock = fit(pl.Trainer, Taught(), accumulate_grad_batches=accumulation)
+    with hosting.ticket(tmp_path), hosting.aborting(None, aborts=2):
+        ours = fit(Trainer, Taught(), accumulate_grad_batches=accumulation)
+    assert ours == pytest.approx(stock, abs=1e-6)
 
 
 def test_a_rate_that_a_batchs_hook_changes_counts_once(tmp_path, monkeypatch):
@@ -281,6 +303,52 @@ def test_what_hugging_faces_opening_hooks_change_counts_once(tmp_path, monkeypat
         with_callback(tmp_path, hook, change, leaves_at=7)
     monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
     assert with_callback(tmp_path, hook, change) == pytest.approx(stock, abs=1e-5)
+
+
+class Noisy(torch.utils.data.TensorDataset):
+    def __getitem__(self, index):
+        inputs, label = super().__getitem__(index)
+        return inputs + torch.randn_like(inputs), label
+
+
+OTHER_NUMBERS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they start anew")
+
+
+@pytest.mark.parametrize("limit", [None, pytest.param(2, marks=OTHER_NUMBERS)])
+def test_lasting_loader_processes_draw_on_under_lightning(tmp_path, monkeypatch, limit):
+    def run(leaves_at=None):
+        module, rows = Module(), Noisy(*points(12).dataset.tensors)
+        module.on_before_backward = lambda _: (
+            module.global_step == leaves_at and leave(module.trainer.job, tmp_path)
+        )
+        loader = torch.utils.data.DataLoader(rows, 4, num_workers=1, persistent_workers=True)
+        with suppress(hosting.Crash):
+            Trainer(**QUIET, max_epochs=2, limit_train_batches=limit).fit(module, loader)
+        return weights(module).tolist()
+
+    with hosting.ticket(tmp_path):
+        unbroken, _ = run(), run(leaves_at=3)
+    monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
+    assert run() == pytest.approx(unbroken, abs=1e-6)
+
+
+@pytest.mark.parametrize("evaluation", ["no", pytest.param("steps", marks=OTHER_NUMBERS)])
+def test_lasting_loader_processes_draw_on_under_hugging_face(tmp_path, monkeypatch, evaluation):
+    def run(leaves_at=None):
+        lasting = {"dataloader_num_workers": 1, "dataloader_persistent_workers": True}
+        trainer, _ = build(
+            tmp_path,
+            after_step=lambda step: step == leaves_at and leave(trainer.job, tmp_path),
+            **lasting | {"eval_strategy": evaluation, "max_steps": 7},
+        )
+        with suppress(hosting.Crash):
+            trainer.train()
+        return weights(trainer.model).tolist()
+
+    with hosting.ticket(tmp_path):
+        unbroken, _ = run(), run(leaves_at=4)
+    monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
+    assert run() == pytest.approx(unbroken, abs=1e-6)
 
 
 def averaging(kind, average, meanwhile=lambda trainer: None):

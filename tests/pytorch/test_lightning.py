@@ -397,20 +397,25 @@ def test_what_cannot_work_is_refused_by_name(tmp_path, name, options):
         fit(tmp_path, "early", **options)
 
 
-def crash_before_a_validation(folder):
-    class Crashing(Module):
-        def on_validation_start(self):
-            if self.global_step == 4:
-                raise hosting.Crash
+def crash_before_a_validation(hook, folder):
+    def crash(module, *_):
+        if module.global_step == 4:
+            raise hosting.Crash
 
-    stock = fit(folder / "stock", stock=True)
-    with on_cluster(folder, "pl-crashed"), pytest.raises(hosting.Crash):
-        fit(folder / "crashed", kind=Crashing)
-    with on_cluster(folder, "pl-crashed"):
+    stock, job = fit(folder / "stock", stock=True), f"pl-{hook}"
+    with on_cluster(folder, job), pytest.raises(hosting.Crash):
+        fit(folder / "crashed", kind=type("Crashing", (Module,), {hook: crash}))
+    with on_cluster(folder, job):
         return fit(folder / "crashed"), stock
 
 
-def test_a_validation_that_a_crash_left_due_draws_as_in_an_unbroken_run(on_two_workers):
-    (ours, stock), _ = on_two_workers("pl-", ["crashed"], crash_before_a_validation)
+HALF_DONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the step is not saved")
+
+
+@pytest.mark.parametrize(
+    "hook", ["on_validation_start", pytest.param("on_train_batch_end", marks=HALF_DONE)]
+)
+def test_a_validation_that_a_crash_left_due_draws_as_in_an_unbroken_run(on_two_workers, hook):
+    (ours, stock), _ = on_two_workers("pl-", [hook], partial(crash_before_a_validation, hook))
     assert ours["heard"]["before_optimizer_step"] == 8
     assert_alike(ours, stock)

@@ -22,6 +22,10 @@ _AVERAGING: Any = getattr(callbacks, "WeightAveraging", ())
 _HEAR_EVERY_STEP: tuple[Any, ...] = Checkpoint, Timer, _AVERAGING
 
 
+class _Aborted(Exception):
+    """Passes over `on_train_batch_end`, which would move an average for a step that is not kept."""
+
+
 class StepLoop(_TrainingEpochLoop):
     """The stock `advance` runs each micro-batch. The last one of a step commits it."""
 
@@ -79,6 +83,8 @@ class StepLoop(_TrainingEpochLoop):
             while step.has_more:
                 try:
                     self.advance(fetcher)
+                except _Aborted:
+                    break
                 except StopIteration:
                     raise InputError("on_train_batch_start cannot end an epoch of a job") from None
                 if is_in_step and step.has_more and self._should_check_val_fx(fetcher):
@@ -125,6 +131,8 @@ class StepLoop(_TrainingEpochLoop):
             self._job.pass_over(count=1)
         with swapped(self, _had_backward=has_loss):
             self.commit_if_whole()
+        if self.step.committed and self._result.outcome == "aborted":
+            raise _Aborted
 
     def _batches_in_own_step(self) -> int:
         """Of the owner's step that holds the present batch."""
