@@ -10,6 +10,7 @@ from torch.utils.data import DataLoader
 
 from cotune.core.errors import InputError
 from cotune.torch import Job
+from cotune.torch.update.optimizers import holds_weights
 from tests.pytorch import hosting, test_lightning, test_transformers
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import Line, line_job
@@ -115,3 +116,36 @@ def test_both_trainers_take_the_terms(on_two_workers):
 def test_lightning_refuses_extra_training_under_a_schedule_by_epochs(tmp_path):
     with hosting.ticket(tmp_path), pytest.raises(InputError, match="epochs pass sooner"):
         test_lightning.fit(tmp_path, "epochs", cotune={"extra_training": 0.1})
+
+
+class OwnRule(torch.optim.Optimizer):
+    def __init__(self, parameters):
+        super().__init__(parameters, {"lr": 0.1})
+
+    def step(self):
+        for weight in self.param_groups[0]["params"]:
+            self.state[weight]["preconditioner"] = torch.eye(len(weight), dtype=torch.float64)
+            weight.data -= 0.1 * weight.grad
+
+
+@pytest.mark.parametrize(
+    ("kind", "options", "fewest"),
+    [
+        (torch.optim.AdamW, {}, 16),
+        (OwnRule, {}, 32),
+        (OwnRule, {"tolerance": 0.02}, 16),
+        (OwnRule, {"min_bits": 8}, 8),
+    ],
+)
+def test_an_optimizer_that_may_magnify_rounding_gets_exact_sums_by_default(kind, options, fewest):
+    model = Line()
+    spec = Job(model, kind(model.parameters()), DataLoader(range(8)), epochs=1, **options)._spec
+    assert min(each.bits for each in spec.harmless if not each.streams) == fewest
+
+
+def test_an_optimizer_may_keep_its_state_in_float64():
+    model = torch.nn.Linear(2, 2)
+    optimizer = OwnRule(model.parameters())
+    model(torch.ones(2)).sum().backward()
+    optimizer.step()
+    assert not holds_weights(optimizer, list(model.parameters()))

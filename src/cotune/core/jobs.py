@@ -118,10 +118,16 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         keeps_batch = setting.accumulation == self.default.accumulation
         return warrant == "evidence" and not self.finite and (keeps_batch or not self.fixed_batch)
 
-    def vouched(self, min_bits: float | None, frees_batch: bool, local_steps: int = 1) -> "JobSpec":
+    def vouched(
+        self,
+        min_bits: float | None,
+        frees_batch: bool,
+        local_steps: int = 1,
+        is_exact: bool = False,
+    ) -> "JobSpec":
         """With what is harmless. A limit that the owner gave is their word for all within it."""
         own = self.default
-        unasked = HARMLESS_BITS if self.finite else MILD_BITS
+        unasked = (FULL_BITS if is_exact else HARMLESS_BITS) if self.finite else MILD_BITS
         least = min(unasked, own.bits) if min_bits is None else min_bits
         # A count of local steps lowers a floor, but is no word for streaming.
         spread = 1 if self.finite and min_bits is None else local_steps

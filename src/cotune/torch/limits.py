@@ -70,7 +70,7 @@ class Limits:
         allowed = (way for way in ways if way.bits >= least)
         return tuple(replace(way, accumulation=n) for way in allowed for n in sorted(accumulations))
 
-    def vouch(self, spec: JobSpec) -> JobSpec:
+    def vouch(self, spec: JobSpec, magnifies_rounding: bool = False) -> JobSpec:
         spec = _sendable(spec)
         frees_batch = self.max_accumulation is not None or self.max_global_batch is not None
         if self.extra_training and not spec.length:
@@ -83,7 +83,8 @@ class Limits:
             spec = replace(spec, tolerance=0.0)
         if self.tolerance is not None:
             spec = replace(spec, tolerance=float(self.tolerance))
-        return spec.vouched(self.min_bits, frees_batch, self.max_local_steps or 1)
+        is_exact = magnifies_rounding and not (spec.tolerance or spec.extra_training)
+        return spec.vouched(self.min_bits, frees_batch, self.max_local_steps or 1, is_exact)
 
     def length(
         self,

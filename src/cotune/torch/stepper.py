@@ -55,7 +55,7 @@ from cotune.torch.support import (
 from cotune.torch.update.buffers import Buffers
 from cotune.torch.update.gradients import Gradients
 from cotune.torch.update.loss_scale import LossScale
-from cotune.torch.update.optimizers import is_stock, may_stream
+from cotune.torch.update.optimizers import is_stock, may_magnify_rounding, may_stream
 from cotune.torch.update.schedule import Scaling, Schedule
 from cotune.torch.update.updater import Goal, StepResult, Updater
 from cotune.worker.placement import QUORUM
@@ -208,7 +208,7 @@ class Stepper(Generic[Batch]):
             has_stock_optimizer=is_stock(optimizer),
             target_is_held_out=held_out_target is not None,
         )
-        self._spec = limits.vouch(spec)
+        self._spec = limits.vouch(spec, may_magnify_rounding(optimizer))
         if extra_training:
             # The data then passes sooner than the schedule, so the budget is counted in steps.
             goal = self._learner.goal

@@ -20,6 +20,12 @@ def is_stock(optimizer: Optimizer) -> bool:
     )
 
 
+def may_magnify_rounding(optimizer: Optimizer) -> bool:
+    """One that whitens a matrix's gradient gives its rounding error the weight of a signal."""
+    home = getattr(type(optimizer).step, "__module__", None) or ""
+    return not home.startswith("torch.optim.") or home.endswith("muon")
+
+
 def may_stream(optimizer: Optimizer) -> bool:
     # Rprop shrinks its steps whenever a sign flips, which a pod's noise makes more frequent.
     return not (isinstance(optimizer, optim.Rprop) or _has_own_code(optimizer))
@@ -92,7 +98,8 @@ def _longer_memory(optimizer: Optimizer, group: Mapping[str, Any], by: float) ->
 
 
 def _length(tensor: Tensor) -> float:
-    return float(torch.linalg.vector_norm(tensor, dtype=torch.float32))
+    wide = torch.promote_types(tensor.dtype, torch.float32)
+    return float(torch.linalg.vector_norm(tensor, dtype=wide))
 
 
 def tensors_in(tree: object) -> Iterator[Tensor]:
