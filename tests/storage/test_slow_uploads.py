@@ -2,9 +2,12 @@
 
 import asyncio
 import socket
+from unittest.mock import AsyncMock
+
+import pytest
 
 from cotune.core.tickets import StoreAccess
-from cotune.storage.checkpoints import bucket
+from cotune.storage.checkpoints import Store, bucket
 
 SIZE, SIP = 1 << 20, 8 << 10
 
@@ -31,4 +34,20 @@ def test_an_upload_goes_on_while_its_last_piece_trickles_out(monkeypatch):
             assert await asyncio.gather(putting, sip(listener)) == [None, SIZE]
 
     monkeypatch.setattr(bucket, "SILENCE_S", 3.0)
+    asyncio.run(run())
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only silence ends an upload")
+def test_an_endpoint_that_crawls_is_left_for_a_quick_one():
+    async def crawl(*_):
+        await asyncio.Event().wait()
+
+    async def run():
+        access = StoreAccess(endpoints=(), bucket="b", region="r", key_id="i", secret="s")
+        store, quick = Store(access), AsyncMock()
+        quick.byte_at.return_value = b"s"
+        store._buckets = [AsyncMock(put=crawl), quick]
+        async with asyncio.timeout(5):
+            await store.put(1, 1, b"weights")
+
     asyncio.run(run())
