@@ -25,3 +25,17 @@ The own-share race, in turns with 0.3.0 (`--contenders joint joint@FOLDER`):
 | the first whole version | 2.3 (1.3 to 4.1) | 1.02 to 1.38 |
 
 A first run of `losses.py minutely --torchrun`, on a busy machine's 4 cores, gave 1.16.
+
+## The promises
+
+| kind | command | result |
+| --- | --- | --- |
+| simulated | `python benchmarks/explore.py --first 200000 --schedules 12000` | no wrong result or passed grant in 425,000 rounds, with half of the jobs free to stream. Once, a second launch came just as pods united, and three steps were done again. Once, a replaced process waited out its patience after the job's end |
+| live training | `python -m benchmarks.audit host`, on ten machines, three seeds | no mixed round, wrong sum, unsaved version, restart behind a checkpoint or passed grant in 24,000 rounds and 560 faults. **One run passed and two failed;** see below |
+| live replay | `cotune run scenarios/live/full-size.toml --workers-per-process 1 --scale 300 --machines ...`, on nine machines | 10,240 workers, 73% of steps streamed, no breach; a configuration saved 0.55 s after the leader was killed |
+| live replay | `python benchmarks/control_plane.py --jobs 400 --pods 20 --minutes 60`, first 49 minutes | the leading replica and its etcd grew from 453 to 494 MB, and were still growing by 0.6 MB a minute |
+| live replay | `python benchmarks/live_soak.py`, first 54 minutes | the largest controller grew from 98 to 113 MB, and by 5 MB in the second half |
+
+The live runs are of `e5d86d8`; [another page](independent-check.md#the-fourth-check-on-e5d86d8) has each. In one failed audit two of the three stores lost
+their disks, and a checkpoint with them. In the other, a relaunched job opened at a setting that had diverged, a store could not start on a full disk,
+and one job never got its ticket.

@@ -13,4 +13,7 @@ A model found these by reading the checks' history. The audit, the explorer and 
 | K53, long runs | the audit on several machines, and ten runs of `./cotune-test` in a row, have not been made |
 
 The explorer now also accepts a signalled worker's stash if the job goes on from it, or if the lead's own error left nobody to record the step, as promise 4 allows.
-With that, seeds 300000 to 300399, chosen beforehand, showed no breach. One of them met the ruinous last save.
+With that, seeds 300000 to 300399, chosen beforehand, showed no breach. One of them met the ruinous last save. [A longer campaign](four-schedules-in-a-thousand-breached.md) had four.
+
+A model that wrote none of these reviewed them, and found two still too lenient. The explorer's excuse for a lead's error lasts for the rest of a schedule, even once that lead has a successor.
+`benchmarks/savings.py` accepts any gain from advice, since `explain` shows no range.

@@ -7,4 +7,4 @@ A model that listed the promises found 20 places where two documents said differ
 The product now keeps the stronger statement on signals, second launches, a rank's own `state`, the halving of a cut-off job, and the default's harm. Where it cannot, the README has a known issue: the time on an idle link, a streaming pod's unlanded
 progress, and `torch.distributed` groups. The runbook, the tuner's page, `--help` and the README no longer claim more than the pages that they disagreed with.
 
-Still to do: `docs/figures.md` keeps past runs that belong in the journal, and its figures predate the fixes. No test shows this.
+Still to do: most figures of `docs/figures.md` predate the fixes. No test shows this.

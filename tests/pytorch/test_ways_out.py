@@ -231,6 +231,8 @@ def train_until_told(mistake, folder):
     model = Line()
     if mistake == "model":
         model.head = torch.nn.Linear(1, 1)
+    if mistake == "names":
+        model = torch.nn.Sequential(model)
     optimizer = torch.optim.SGD(model.parameters(), 0.3 if mistake == "rate" else 0.1)
     state = {"ema": Line()} if mistake == "state" else {}
     job = Job(model, optimizer, [[1]], max_steps=10**6, sharded=False, state=state)
@@ -245,7 +247,17 @@ def train_until_told(mistake, folder):
 
 
 @pytest.mark.parametrize(
-    ("mistake", "words"), [("rate", "lr was 0.1"), ("model", "other shapes"), ("state", "no ema")]
+    ("mistake", "words"),
+    [
+        ("rate", "lr was 0.1"),
+        ("model", "other shapes"),
+        ("state", "no ema"),
+        pytest.param(
+            "names",
+            "does not fit",
+            marks=pytest.mark.xfail(strict=True, reason="only loading shows it"),
+        ),
+    ],
 )
 def test_a_second_launch_with_another_recipe_ends_only_itself(launch, tmp_path, mistake, words):
     launch.workers = launch.environment["WORLD_SIZE"] = 1

@@ -24,6 +24,12 @@ def test_no_schedule_breaks_a_promise_or_hangs():
     assert all(seen[f"generations: {cause}"] >= 10 for cause in (*causes, "united"))
 
 
+@pytest.mark.xfail(reason="unexplained; any change to the workers gives a seed another schedule")
+@pytest.mark.parametrize("seed", [400596, 400701, 400836, 400975])
+def test_no_schedule_of_a_longer_campaign_breaks_a_promise(seed):
+    assert explore(seed).breaches == []
+
+
 def test_racing_launches_give_up_no_step_whose_holders_are_in_reach():
     assert explore(27, ("relaunch",)).breaches == []
 
