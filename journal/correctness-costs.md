@@ -14,5 +14,10 @@ Each bug's file in [bugs/](bugs) has its own cost. These are the largest. No ben
 | silence frees no share | machines that die unseen strand half their job's share until `release`; capped jobs run at half rate while the controllers are stopped | by design |
 | stores keep a reserve, and compare every row | 5% of the disk, at most 128 MiB; up to 5% of a node's time | their limits |
 | an aborted step's batches are kept | a stream's batches are copied once | not timed |
+| sums are exact by default under Muon or another's optimizer | twice the bytes on a slow link | by arithmetic |
+| a rank's saved `state` is waited for | a replacement stops its job for as long as the store is away | seen for 120 s |
+| a save after a leap waits for further steps | up to a fifth of the grace | its limit |
+| `torch.distributed` collectives are encrypted | they are no longer asynchronous | not timed |
+| a stopped job is never deleted for its age | its checkpoints stay until it is cancelled or deleted | by design |
 
 The protocol's number went from 3 to 4, so a cluster is upgraded all at once. Every new field of stored data is optional.
