@@ -1,6 +1,6 @@
 # Streamed samples counted twice, or never
 
-Ids: K11, K12, K13, record/6, loops/7. State: fixed, but for what no living worker holds.
+Ids: K11, K12, K13, record/6, loops/7. State: partly fixed, but for what no living worker holds.
 
 Models found these, by reading and by testing from outside, with a weight for each sample. After a restart one sample had counted twice and one never. A pause of one pod lost a sample.
 A resume at another size lost half of an aborted step.
