@@ -236,3 +236,24 @@ def test_a_small_jobs_round_trips_do_not_make_an_idle_link_look_slow(sent_bytes,
         bench.policy.plan(step, bench.views)
     bench.policy.admit(31.0, spec("large", gradient_bytes=42_000_000), None)
     assert bench.policy.start(31.0, "large", "first", 0, bench.views).setting == own
+
+
+@pytest.mark.parametrize("pinned", [Setting(0.5, 2), Setting(0.25, 1, landing="late")])
+def test_a_job_whose_exchange_was_free_goes_back_to_its_own_setting_when_a_pin_diverges(pinned):
+    bench, own = Bench(spec(gradient_bytes=4_000_000)), Setting(32.0, 1)
+
+    def run(steps, setting, loss):
+        for step in steps:  # A busy machine holds up every other round.
+            sent, step_s = (Transfer(0, 4_000_000, 0.002),), 0.1 + 0.05 * (step % 2)
+            measured = Measurement("job", 1, step, 1, setting, step_s, 0.1, 0, sent, Signals(loss))
+            bench.policy.observe_step(step, measured)
+            assert setting == pinned or not moves(step)
+
+    def moves(step):
+        return [each for each in bench.policy.plan(step, bench.views) if each.setting != own]
+
+    run(range(1, 31), own, 5.0)
+    run(range(31, 41), pinned, 5.0)
+    run(range(41, 45), pinned, math.nan)
+    assert bench.policy.start(45.0, "job", "diverged", 30, bench.views).setting == own
+    run(range(31, 60), own, 5.0)

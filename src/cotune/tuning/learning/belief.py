@@ -72,9 +72,11 @@ class Belief:
 
     @property
     def has_free_exchange(self) -> bool:
-        """It runs as written, nothing has failed, and a recent round's exchange cost no time."""
-        failures = self.hazards.failures or self.family.heritage.failures
-        return self.timing.patience.value > 0 and not failures
+        """It runs as written, or could restart so, and its exchange has lately cost no time."""
+        own = self.spec.default
+        failures = *self.hazards.failures, *self.family.heritage.failures
+        is_sound = all(each.setting != own for each in failures)
+        return self.timing.patience.value > 0 and self.memory.setting in (None, own) and is_sound
 
     def observe(self, step: Measurement) -> None:
         memory, index = self.memory, self.grid.index.get(step.setting)

@@ -57,7 +57,7 @@ class Timing(Struct, array_like=True):
     slack_s: tuple[Mean, Mean] = field(default_factory=lambda: (Mean(), Mean()))
     # Of late: a round's time, its crossing's, and its bytes.
     latest: tuple[Mean, Mean, Mean] = field(default_factory=lambda: (Mean(), Mean(), Mean()))
-    # The share that is left. A round at the owner's setting whose exchange costs no time renews it.
+    # The share that was left after the last round at the owner's setting. A free one renews it.
     patience: Mean = field(default_factory=Mean)
     # The mean worker's time for each micro-batch.
     usual_micro_batch_s: Mean = field(default_factory=Mean)
@@ -89,8 +89,9 @@ class Timing(Struct, array_like=True):
         sent = max([transfer.sent_bytes for transfer in step.transfers], default=0)
         for mean, value in zip(self.latest, (step.step_s, busy_s, sent), strict=True):
             mean.add(value, 2)
-        left = self._patience_after(step.step_s, parts.pod_s + parts.coding_s + parts.spine_s)
-        self.patience = Mean(left * (setting == spec.default), 1)
+        if setting == spec.default:
+            waited_s = parts.pod_s + parts.coding_s + parts.spine_s
+            self.patience = Mean(self._patience_after(step.step_s, waited_s), 1)
         batches = setting.accumulation * (1 + spec.terms.make_up(setting))
         _add(self.micro_batch_s, setting.accumulation, step.compute_s / batches)
         _warmly(self.usual_micro_batch_s, parts.compute_s / batches)
