@@ -52,11 +52,11 @@ def cotune(*arguments):
 
 
 @contextmanager
-def cluster(cap):
+def cluster(cap, history=None):
     """Gives a function from a job's name to the variables that make it join."""
     links = tuple(replace(link, fleet_cap=cap) for link in DEFAULT_FLEET.links)
     with tempfile.TemporaryDirectory() as folder:
-        create_cluster(Path(folder), replace(DEFAULT_FLEET, links=links))
+        create_cluster(Path(folder), replace(DEFAULT_FLEET, links=links), history=history)
 
         def admit(job):
             cotune("ticket", job, "--out", Path(folder, job), "--cluster", folder)

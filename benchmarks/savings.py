@@ -18,14 +18,14 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 from statistics import median
+from tempfile import TemporaryDirectory
 from unittest import mock
 
-import msgspec
 import no_harm
 from msgspec.structs import replace
 
-from cotune.controller.core.status import Explanation
 from cotune.history.events import JobAccounted
+from cotune.history.files import read_history
 from cotune.lab.scenario.loading import load
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.simulator.simulation import Simulation
@@ -91,9 +91,6 @@ def launch(admit, job, name, options):
     ]
     if [rank.wait() for rank in ranks] != [0, 0]:
         raise no_harm.RunFailed(f"{name} failed with {options}")
-    folder = Path(variables["COTUNE_TICKET"]).parent
-    ask = [sys.executable, "-m", "cotune", "explain", job, "--json", "--cluster", folder]
-    return msgspec.json.decode(subprocess.check_output(ask), type=Explanation)
 
 
 def live(name):
@@ -103,19 +100,24 @@ def live(name):
     gradient_bytes = 4 * sum(each.numel() for each in parameters if each.requires_grad)
 
     def run(options):
-        """A cluster of its own, so that no run learns from another."""
-        with no_harm.cluster(gradient_bytes / CROSSING_S) as admit:
-            word = {} if "extra_training" in options else {"tolerance": 0.02}
-            return launch(admit, "job", name, word | options)
+        """The job's last account, in a cluster of its own so that no run learns from another."""
+        word = {} if "extra_training" in options else {"tolerance": 0.02}
+        with TemporaryDirectory() as history:
+            with no_harm.cluster(gradient_bytes / CROSSING_S, Path(history)) as admit:
+                launch(admit, "job", name, word | options)
+            events = read_history(Path(history))
+        return [event.account for event in events if isinstance(event, JobAccounted)][-1]
 
     tuned = run({})
-    found = list(claims(name, tuned.job.totals, run({"mode": "observe"}).job.totals))
+    found = list(claims(name, tuned.totals, run({"mode": "observe"}).totals))
     for advice in tuned.advice:
         pairs = (each.split("=") for each in advice.option.split(", "))
         advised = run({option: json.loads(value) for option, value in pairs})
-        gain = 1 - advised.job.totals.seconds / tuned.job.totals.seconds
-        took = f"{advice.option} ({advised.job.current.setting})"
-        found.append((f"{name} {took}", "percent gained", 100 * gain, 0, 100))
+        gain = 1 - advised.totals.seconds / tuned.totals.seconds
+        # `explain` does not show this range, but chooses its advice by it.
+        shares = (100 * each for each in (gain, advice.least_gain, advice.most_gain))
+        took = f"{advice.option} ({advised.stay[0]})"
+        found.append((f"{name} {took}", "percent advised", *shares))
     return found
 
 

@@ -228,22 +228,23 @@ def test_a_worker_that_is_killed_more_often_than_checkpoints_come_costs_under_ha
     assert entered(world)[-1] * world.step_s >= 30 / 2
 
 
-@pytest.mark.parametrize("victims", [[0], [0, 1, 2, 3]])
-def test_uploads_that_are_never_acknowledged_do_not_pile_up(victims):
+@pytest.mark.parametrize(("victims", "faults"), [([0], 24), ([0, 1, 2, 3], 12)])
+def test_uploads_that_are_never_acknowledged_do_not_pile_up(victims, faults):
+    """Survivors see an upload through several faults, so six of them take more."""
     world, held = calm(steps=1000, step_s=1.0, checkpoint_every=0.1), []
 
     def count():
         saved = {entry.checkpoint.position for entry in world.cluster.entries if entry.checkpoint}
         held.append({at for at, _ in world.cluster.objects.values()} - saved)
 
-    for fault in range(1, 13):
+    for fault in range(1, faults + 1):
         for rank in victims:
             world.at(fault * 3.2, world.kill, rank, 0.2)
         world.at(fault * 3.2, count)
-    world.run(deadline=40)
-    assert len(world.cluster.uploaded) >= 4
-    if len(victims) == len(world.pods):  # Or else the survivors see some snapshots through.
-        assert not world.of(CheckpointAcknowledged) and len(world.cluster.uploaded) >= 6
+    world.run(deadline=(faults + 0.5) * 3.2)
+    assert len(world.cluster.uploaded) >= 6
+    if len(victims) == len(world.pods):
+        assert not world.of(CheckpointAcknowledged)
     assert max(map(len, held)) == 1
 
 
