@@ -16,4 +16,3 @@ The explorer now also accepts a signalled worker's stash if the job goes on from
 With that, seeds 300000 to 300399, chosen beforehand, showed no breach. One of them met the ruinous last save. [A longer campaign](four-schedules-in-a-thousand-breached.md) had four.
 
 A model that wrote none of these reviewed them, and found two still too lenient. The explorer's excuse for a lead's error lasts for the rest of a schedule, even once that lead has a successor.
-`benchmarks/savings.py` accepts any gain from advice, since `explain` shows no range.

@@ -9,6 +9,8 @@ Leads reported durations, and the leader dated them by their arrival, on its own
 
 Now a lead stamps each step and each report with its steady clock, and the leader converts that by the quickest report of the generation. A lead also gives the time since its last step, which times a restart whatever the leaders' clocks say. A span keeps its last eight stays, and earlier ones are not drawn. The cost is 18 bytes a measurement.
 
-Open: if the lead is new too, no one clock has seen both ends of the restart, and a skew cannot be told from an outage. Counting only from the new leader's start would hide real outages, which are commoner.
+If the lead is new too, its machine's time of day is a second witness: the account keeps how far that was from the leader's. On the same machine it decides. On another, the shorter of the two possible times counts, so one wrong clock never adds time. That costs 9 bytes a report.
 
-Tests: the last two of `tests/controller/test_recent.py`, and `test_a_restart_that_one_lead_has_timed_is_booked_whatever_the_leaders_clocks_say`. Expected to fail: `test_a_leader_whose_clock_is_ahead_books_no_time_to_faults`.
+Open: with a new leader and a lead on another machine, a clock that is behind by less than the stop hides that much of it. Nothing shows which pair of clocks disagrees. Replicas would have to measure each other's while they stand by.
+
+Tests: the last two of `tests/controller/test_recent.py`, and those on clocks in `tests/controller/core/test_accounts.py`. Expected to fail: `test_a_clock_that_is_a_little_behind_hides_no_part_of_a_stop`.

@@ -102,3 +102,14 @@ def test_two_pods_pool_what_each_has_seen_of_a_tables_rows():
         (state,) = each.script.optimizer.state.values()
         first, second, unseen = state["exp_avg_sq"][:3].mean(1).tolist()
         assert (first, unseen) == (pytest.approx(second, rel=0.4), 0)
+
+
+@pytest.mark.parametrize(("rows", "is_sparse"), [(2, True), (256, False)])
+def test_a_streamed_step_tells_whether_a_sum_would_have_left_out_zeros(rows, is_sparse):
+    def script(rank):
+        table, batches = nn.Embedding(256, 32), [torch.arange(rows)] * 2
+        optimizer = torch.optim.Adam(table.parameters())
+        return Script(table, optimizer, batches, lambda it, row: (it(row).sum(), 1), sharded=True)
+
+    trained(job := emulated(script), 1)
+    assert job.signals.is_sparse == is_sparse

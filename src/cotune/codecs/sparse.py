@@ -8,6 +8,7 @@ from math import prod
 
 import numpy as np
 
+from cotune.codecs.chunks import MOST_FLOATS
 from cotune.codecs.codec import Bytes, Codec, Into, write
 from cotune.codecs.factored import Factored
 from cotune.codecs.parts import Part, flat_codec, layout_for, spans
@@ -29,6 +30,8 @@ FINER_BITS = (8, 4, 2)
 GLANCE_STRIDE = 1021
 # A glance at so many tells the live share to about a sixth of `MOST_PACKED_SHARE_OF_FLOATS`.
 SURE_GLANCE = 256
+# The least stretches of a gradient that are judged, and the values of each.
+_GLANCED = 64
 
 
 def needs_patterns(part: Part, values: Floats) -> bool:
@@ -38,6 +41,15 @@ def needs_patterns(part: Part, values: Floats) -> bool:
     if len(glance) < SURE_GLANCE and _live_share(glance) <= MOST_PACKED_SHARE:
         glance = values
     return _live_share(glance) < MOST_PACKED_SHARE_OF_FLOATS
+
+
+def is_sparse(gradient: Floats) -> bool:
+    """Whether a sum of floats might leave out a tenth of it. In doubt, it might."""
+    stretches = max(_GLANCED, 2 * len(gradient) // MOST_FLOATS)
+    glance = gradient[:: len(gradient) // (stretches * _GLANCED) | 1] != 0
+    each = min(_GLANCED, len(glance))
+    live = glance[len(glance) % each :].reshape(-1, each).mean(axis=1)
+    return bool((live < 2 * MOST_PACKED_SHARE_OF_FLOATS).mean() > 0.1)
 
 
 def _live_share(values: Floats) -> float:

@@ -17,6 +17,7 @@ from cotune.core.measurements import Measurement
 from cotune.core.odometer import Odometer
 
 _KEPT_HOLDS = 8
+_SAME_EPOCH_S = 0.1
 # A tuned job too makes these at its own setting, before a change can land.
 _OPENING_STEPS = 2
 # The factors by which a predicted time may be off: for a round, and further for another batch,
@@ -151,6 +152,13 @@ class Hold(NamedTuple):
     cause: str = ""
 
 
+class LeadClock(NamedTuple):
+    # As in `Report`. It also tells one machine from another.
+    epoch: float
+    # How far that machine's time of day is ahead of the leader's.
+    ahead_s: float
+
+
 class Account(Struct, omit_defaults=True):
     """Times of day are the leader's, or a history's."""
 
@@ -178,6 +186,10 @@ class Account(Struct, omit_defaults=True):
     advice: tuple[Advice, ...] = ()
     # As in `Signals`.
     dropped_distances: int = 0
+    # So the bytes that a sum sends of its gradient have been measured.
+    has_summed: bool = False
+    # Of the machine that led the last step.
+    lead_clock: LeadClock | None = None
 
     def __post_init__(self) -> None:
         race, forecast = self.race, self.forecast
@@ -223,9 +235,21 @@ class Account(Struct, omit_defaults=True):
         if (slowdown := step.signals.slowdown) is not None and abs(slowdown) < 100:
             totals.measured_batches += batches
             totals.measured_extra_batches += batches * (1 - exp(-slowdown))
-        if self.quote:
+        self.has_summed |= not step.setting.streams
+        if self.quote and (self.has_summed or not step.signals.is_sparse):
             self._run(self.quote, step, seconds, sent, batches)
         self._settle()
+
+    def redate(self, clock: LeadClock, began_at: float) -> None:
+        """Another leader dated the last step, so the workers' clocks time the stop since then too.
+
+        If they are two machines', either pair may disagree. The shorter time then counts.
+        """
+        if before := self.lead_clock:
+            by_workers = self.ended_at + before.ahead_s - clock.ahead_s
+            is_one_machine = abs(before.epoch - clock.epoch) < _SAME_EPOCH_S
+            possible = [at for at in (self.ended_at, by_workers) if at <= began_at]
+            self.ended_at = by_workers if is_one_machine else max(possible, default=began_at)
 
     def stalled(self) -> None:
         """Its last setting made no progress for part of its stay: say half, and at worst all."""

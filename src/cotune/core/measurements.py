@@ -45,6 +45,8 @@ class Signals(Struct, frozen=True, array_like=True):
     unproven: bool = False
     # How often, so far, what a streaming pod had not landed could not be kept.
     dropped_distances: int = 0
+    # Of a streamed step: a sum would have left zeros out, and only a sum can show how many.
+    is_sparse: bool = False
 
 
 class Parts(Struct, frozen=True, array_like=True):

@@ -117,6 +117,8 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     inquires: bool = False
     # The lead's steady clock, against which its measurements have an age.
     clock: float = 0.0
+    # Its machine's time of day when that clock read zero.
+    epoch: float = 0.0
 
 
 class Update(Struct, frozen=True, tag=True, omit_defaults=True):

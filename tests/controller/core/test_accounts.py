@@ -1,14 +1,17 @@
 """A job's account: sums that can be worked out by hand, and what they outlast."""
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from cotune.controller.core import retention
+from cotune.controller.core.bookkeeper import Bookkeeper
 from cotune.controller.core.status import fleet_status, job_status
 from cotune.controller.live import Recent
 from cotune.core.accounts import Account, Price, Quote
-from cotune.core.configuration import Reason
+from cotune.core.configuration import Reason, Setting
 from cotune.core.measurements import Measurement, Parts, Signals, Transfer
+from cotune.core.messages import Report
 from cotune.history.report import savings
 from cotune.tuning.policy import Assessment, Decision
 from tests.controller.core.world import FAST, OPEN, SAFE, Wishful, World
@@ -90,10 +93,42 @@ def test_a_restart_that_one_lead_has_timed_is_booked_whatever_the_leaders_clocks
     assert run(account, [11], generation=2, gap=4 + skew, since_s=5.0).faults_s == pytest.approx(4)
 
 
-@pytest.mark.xfail(strict=True, reason="with a new lead too, only two leaders' clocks time a hold")
-def test_a_leader_whose_clock_is_ahead_books_no_time_to_faults():
-    run(account := tuned(), range(1, 11))
-    assert run(account, range(11, 21), generation=2, gap=4 + (skew := 3600)).faults_s < skew
+def stop_booked(leaders_skew, machines_skew=0.0, uptime_s=0.0):
+    """Of a stop of 40 s, in which the job gets a new lead and the cluster a new leader."""
+    account = Account()
+    terms = (1, 100.0, 0.0, 0.0, 0.0), (2, 141.0, leaders_skew, machines_skew, uptime_s)
+    for number, at, leader_ahead_s, machine_ahead_s, up_s in terms:
+        books, clock, epoch = Bookkeeper(account), at + up_s, 1e9 + machine_ahead_s - up_s
+        step = Measurement("job", number, number, 1, SAFE, 1.0, 0.5, 0.0, (), Signals(1.0))
+        step = replace(step, clock=clock)
+        report = Report(generation=number, measurements=(step,), clock=clock, epoch=epoch)
+        books.add(step, *books.ends(1e9 + at + leader_ahead_s, report), None, ())
+        account = msgpack.decode(msgpack.encode(account), type=Account)
+    return account.totals.faults_s
+
+
+@pytest.mark.parametrize("skew", [3600, 10, -10, -3600])
+def test_a_relaunch_on_the_same_machine_is_timed_whatever_the_leaders_clocks_say(skew):
+    assert stop_booked(skew) == pytest.approx(40)
+
+
+@pytest.mark.parametrize("skews", [(3600, 0), (10, 0), (-3600, 0), (0, 3600), (0, -3600)])
+def test_a_leader_or_lead_whose_clock_is_off_books_no_time_to_faults(skews):
+    assert stop_booked(*skews, uptime_s=5000.0) == pytest.approx(40)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing shows which of two pairs of clocks disagrees")
+def test_a_clock_that_is_a_little_behind_hides_no_part_of_a_stop():
+    assert stop_booked(-10, uptime_s=5000.0) == pytest.approx(40)
+
+
+def test_no_saving_is_claimed_for_sparse_gradients_until_a_sum_has_shown_their_size():
+    streamed = TUNED._replace(setting=Setting(0.35, 1, landing="split"))
+    account, sparse = Account(quote=Quote(OWN, streamed, False)), Signals(1.0, is_sparse=True)
+    totals = run(account, range(1, 11), streamed, signals=sparse)
+    assert (totals.most_saved_s, totals.saved_bytes, totals.unpriced_s) == pytest.approx((0, 0, 10))
+    run(account, [11], OWN)
+    assert run(account, range(12, 22), streamed, signals=sparse).least_saved_s > 0
 
 
 def test_a_retried_round_is_a_fault():

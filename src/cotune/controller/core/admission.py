@@ -88,7 +88,8 @@ def report_fault(job: str, report: Report) -> str | None:
         counts += (saved.generation, saved.version, saved.effective_step)
         manifests += [entry.checkpoint] if entry.checkpoint else []
     counts += (manifest.step for manifest in manifests)
-    if not all(0 <= count < _MAX_COUNT for count in (*counts, abs(report.clock))):
+    clocks = abs(report.clock), abs(report.epoch)
+    if not all(0 <= count < _MAX_COUNT for count in (*counts, *clocks)):
         return "a count is out of range"
     if any(len(text) > _MAX_REASON for text in texts):
         return f"it has a text of over {_MAX_REASON} characters"

@@ -7,7 +7,7 @@ from math import inf
 from msgspec.structs import replace
 
 from cotune.controller.core.advice import advise, price_of
-from cotune.core.accounts import Account, Quote
+from cotune.core.accounts import Account, LeadClock, Quote
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.entries import Manifest
 from cotune.core.jobs import JobSpec, StartCause
@@ -42,6 +42,10 @@ class Bookkeeper:
             ahead_s = inf
         ahead_s = min(now - report.clock, ahead_s + _DRIFT * (now - seen_at))
         self._clocks = report.generation, ahead_s, now
+        clock, first = LeadClock(report.epoch, report.epoch - ahead_s), report.measurements[0]
+        if not generation:  # The first that this leader dates.
+            self.account.redate(clock, (first.clock or report.clock) + ahead_s)
+        self.account.lead_clock = clock
         ends, last = [], self.account.ended_at or now
         for step in report.measurements:
             # One that a lost lead timed is taken to have followed the step before it.

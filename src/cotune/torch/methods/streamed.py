@@ -14,6 +14,7 @@ from typing import Any
 import msgspec
 from torch import Tensor
 
+from cotune.codecs.sparse import is_sparse
 from cotune.codecs.streaming import Match, Piece, Stream
 from cotune.collective import cores
 from cotune.core.configuration import FULL_BITS, Setting
@@ -57,7 +58,7 @@ class Streamed:
         optimizer = learner.updater.schedule.optimizer
         self._moments, self._pods = moments.Moments(learner.gradients.parameters, optimizer), 0
         self._debt: Debt | None = None
-        self._drops_told = 0
+        self._drops_told, self._is_sparse = 0, False
         self.reset()
 
     def reset(self) -> None:
@@ -102,6 +103,8 @@ class Streamed:
         if not update.applied:
             offer.buffers = {}
         has_gradient = update.applied and not is_redone
+        if has_gradient and learner.leads:
+            self._is_sparse = is_sparse(gradients.total)
         pieces = self._code(sending, gradients.total if has_gradient else None, step)
         on_time, _ = apart([piece for piece in pieces if not piece.late])
         self._posted = Posted([*self._in_flight, *on_time], sending.shards)
@@ -141,7 +144,7 @@ class Streamed:
         # Pods that wait to unite settle at each step, and must do so before the script writes.
         self.owes_settling = learner.has_ended or (was_to_unite and needs_one_model)
         return result, Applied(
-            signals,
+            msgspec.structs.replace(signals, is_sparse=self._is_sparse),
             self._compared_digest(needs_one_model),
             learner.has_ended,
             learner.reached_target,

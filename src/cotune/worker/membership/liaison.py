@@ -3,7 +3,10 @@
 import asyncio
 import contextlib
 import math
+import time
 from collections.abc import Callable, Iterable
+
+from msgspec.structs import replace
 
 from cotune.core.messages import Report, Update
 from cotune.core.tickets import Ticket
@@ -17,6 +20,7 @@ from cotune.worker.tasks import Tasks
 # A lead that was cut off is back for this long before it counts on not having been replaced.
 _HEARING_S = 2.0
 _ANSWER_S = 3.0
+_EPOCH = time.time() - time.monotonic()
 
 
 async def ask_about(ticket: Ticket) -> Update | None:
@@ -48,7 +52,6 @@ class Liaison:
         self._ticket, self._lead, self._perform = context.placement.ticket, lead, perform
         self._clock = asyncio.get_running_loop().time
         self._uplink = Uplink.of_job(self._ticket, self._on_leader, self._on_update)
-        self.send = self._uplink.send
         self._cut_off_at = -math.inf
         self._calls = Tasks()
         self._calls.outcome.add_done_callback(lambda done: context.tasks.settle(done.exception()))
@@ -58,6 +61,9 @@ class Liaison:
     @property
     def lacks_leader(self) -> bool:
         return bool(self._ticket.controllers) and not self._uplink.connected
+
+    def send(self, report: Report) -> None:
+        self._uplink.send(replace(report, epoch=_EPOCH))
 
     def share(self) -> float:
         """Of its grant, that the job may use now. Call at each tick of a pulse."""
