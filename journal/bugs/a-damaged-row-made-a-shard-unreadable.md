@@ -5,7 +5,7 @@ Ids: ops/2. State: partly fixed.
 A model found this as a tester, by flipping a bit of a block's name in one node's database. After one read, no node could serve the
 shard, though all three had its blocks.
 
-Garage's rows have no checksum, and a read merges them and writes the result to all. We cannot stop that from outside.
+Garage does not check its rows, and a read merges them and writes the result to all.
 
 The small object that follows each shard now lists its blocks. If a read fails, the client fetches those straight from a node's disk,
 and checks the shard's hash as always. It costs 32 bytes for each 8 MB, and a request or two more in a read that fails.
@@ -17,10 +17,16 @@ One bit can also make Garage take the shard for deleted, and it frees the blocks
 listing. A reader that has to go by the blocks now writes the shard again. And one to two minutes after it has listed a job, the leader reads
 a byte of each kept shard, and writes again any that Garage has let go. That costs the stores one block's read for each.
 
-What is left:
+It turned out that Garage does keep each row's hash, in the Merkle tree by which nodes compare. So before Garage starts, the node now reads
+the database's file and checks every row. If one is wrong, it waits for both other nodes, puts the file aside as `data.damaged`, and catches
+up as an empty disk does. If one of those fails too, or is overridden, it runs on what it has. That costs a pass over the file at each start,
+and service while a second node is away.
 
-- If no leader probes the job within those 610 s, as when the replicas are down, the blocks are freed.
-- One high bit in an object's time makes Garage panic whenever it lists that job. Only Garage can mend that.
+One high bit in an object's time makes Garage panic whenever it lists that job. In a trial the row had spread first, and two Garages
+restarted a dozen times in 45 s. A node now clears those bits before it starts, in the row and in its hash. The same trial then listed and
+read the shard after 4.5 s.
 
-Tests: `test_a_shard_is_read_though_its_row_is_damaged_on_every_node` and the three after it, in tests/cluster/test_store_faults.py. The
-last is expected to fail.
+What is left: a row that goes bad while its node runs can still spread, and then costs the shard if no leader probes the job within 610 s.
+The file cannot be read safely beside a running Garage without LMDB's own locks, and a check each minute would still race with a listing.
+
+Tests: tests/cluster/test_damaged_rows.py. `test_a_row_that_is_damaged_while_its_node_runs_lets_no_block_go` is expected to fail.

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import re
 import signal
 from functools import partial
 from types import SimpleNamespace
@@ -25,15 +24,11 @@ from cotune.cluster.blocks import Blocks
 from cotune.cluster.calls import NodeReport
 from cotune.cluster.gate import Gate
 from cotune.cluster.store_supervisor import StoreSupervisor
-from cotune.cluster.tasks import race
-from cotune.controller import collector
-from cotune.controller.core.records import JobRecord
-from cotune.core.entries import Manifest
 from cotune.storage.checkpoints import Store
 from cotune.storage.checkpoints.bucket import Bucket
 from cotune.storage.checkpoints.contents import SYNCED
 from cotune.storage.checkpoints.failures import Missing
-from cotune.storage.checkpoints.witnesses import BLOCK_FOLDER, LIST_FOLDER, block_name, block_names
+from cotune.storage.checkpoints.witnesses import BLOCK_FOLDER, LIST_FOLDER, block_name
 from rigs.cluster import Rig, eventually, is_alive
 from tests.cluster.test_stores import block_file, cut_short, garage_of
 
@@ -139,87 +134,6 @@ def test_a_ticket_reads_no_block_of_another_job(rig):
                 await spy.get(key, 0)
 
     asyncio.run(run())
-
-
-async def damage(rig, processes, row, change):
-    files = [each.disk / "metadata" / "db.lmdb" / "data.mdb" for each in processes]
-    await eventually(lambda: asyncio.sleep(0, all(row.search(f.read_bytes()) for f in files)))
-    for process, file in zip(processes, files, strict=True):
-        process.kill()
-        file.write_bytes(row.sub(change, file.read_bytes()))
-    await rig.start()
-
-
-@pytest.mark.parametrize(("is_listed", "block"), [(True, 0), (False, 0), (False, 1)])
-def test_a_shard_is_read_though_its_row_is_damaged_on_every_node(rig, is_listed, block):
-    """The object's row names the first block, and its version's row names them all."""
-
-    async def run():
-        access, data = (await issue_ticket(rig.cluster, "damaged")).store, os.urandom(8_050_000)
-        shard, name = await Store(access).put(1, 1, data), block_names(data)[block]
-        if not is_listed:
-            await Store(access).delete([shard.key + SYNCED])
-        before = rb"\xa4hash" if block else rb"FirstBlock.{20,300}?"
-        row = re.compile(rb"(%b\xc4\x20)%b" % (before, re.escape(name)), re.S)
-        bad = name[:-1] + bytes([name[-1] ^ 1]) if block else bytes(32)
-        await damage(rig, rig.processes, row, lambda found: found[1] + bad)
-        assert await Store(access, patience=0).get(shard) == data
-
-    asyncio.run(run())
-
-
-def test_a_read_saves_a_shard_that_one_bit_has_marked_as_deleted(rig):
-    async def run():
-        access, data = (await issue_ticket(rig.cluster, "marked")).store, os.urandom(8_050_000)
-        shard, name = await Store(access).put(1, 1, data), re.escape(block_names(data)[0])
-        row = re.compile(rb"\xa7deleted\xc2(\xa6blocks.{20,80}?%b)" % name, re.S)
-        await damage(rig, rig.processes, row, lambda found: b"\xa7deleted\xc3" + found[1])
-        assert await Store(access).get(shard) == data
-        assert await Bucket(access, access.endpoints[0], None, 0).get(shard.key, 0) == data
-
-    asyncio.run(run())
-
-
-async def with_its_time_raised(rig, job, leading):
-    """A shard whose time, in milliseconds, begins with these bytes on the first node."""
-    access, data = (await issue_ticket(rig.cluster, job)).store, os.urandom(50_000)
-    shard, name = await Store(access).put(1, 1, data), block_name(data)
-    time = rb"(\xa9timestamp\xcf)\0\0\x01(.{5}\xa5state.{9,40}?FirstBlock.{20,300}?%b)"
-    row = re.compile(time % re.escape(name), re.S)
-    await damage(rig, rig.processes[:1], row, lambda found: found[1] + leading + found[2])
-    return Bucket(access, access.endpoints[0], None, 0), shard, name.hex()
-
-
-def test_the_leader_saves_a_shard_whose_blocks_a_listing_has_let_go(rig, monkeypatch):
-    async def run():
-        bucket, shard, name = await with_its_time_raised(rig, "late", b"\0\0\3")
-
-        async def is_in_use():
-            async with garage_of(rig, 1) as own:
-                return not all(use["refDeleted"] for use in await healing.uses_of(own, name))
-
-        async def is_let_go():
-            await bucket.names("")
-            return not await is_in_use()
-
-        await eventually(is_let_go)
-        leaders = collector.Collector(collector.Stores(rig.cluster.store_access, b"key"), Mock())
-        await leaders.survey("late", JobRecord(checkpoints=(Manifest(1, 1, (shard,)),)))
-        await race(leaders.run(), eventually(is_in_use))
-
-    monkeypatch.setattr(collector, "_SPREADING_S", 0.1)
-    asyncio.run(run())
-
-
-@pytest.mark.xfail(strict=True, reason="Garage panics at a date that it cannot write")
-def test_a_time_that_is_damaged_past_any_date_stops_no_listing(tmp_path):
-    async def run(rig):
-        await rig.start()
-        bucket, shard, _ = await with_its_time_raised(rig, "timeless", b"\1\0\1")
-        assert shard.key in await bucket.names("")
-
-    with Rig(tmp_path, "store") as rig:
-        asyncio.run(run(rig))
 
 
 def test_a_node_that_reaches_no_other_does_not_read_serving(rig):

@@ -125,6 +125,10 @@ def layout_file(cluster: Cluster, number: int) -> Path:
     return cluster.disk(Node("store", number)) / "metadata" / "cluster_layout"
 
 
+def database_file(cluster: Cluster, number: int) -> Path:
+    return layout_file(cluster, number).with_name("db.lmdb") / "data.mdb"
+
+
 def mark_block_folder(cluster: Cluster, number: int) -> None:
     """Garage syncs neither its marker nor its note of it, and does not start if they differ.
 
@@ -140,8 +144,7 @@ def mark_block_folder(cluster: Cluster, number: int) -> None:
 
 def sync_database_folder(cluster: Cluster, number: int) -> None:
     """Garage syncs its database's file, but not the names that lead to it."""
-    metadata = layout_file(cluster, number).parent
-    for folder in (metadata / "db.lmdb", metadata):
+    for folder in database_file(cluster, number).parents[:2]:
         sync(folder)
 
 

@@ -27,6 +27,7 @@ from cotune.cluster.garage import (
     GarageError,
     Hung,
     block_folder,
+    database_file,
     layout_file,
     node_id,
     peers_address,
@@ -48,6 +49,7 @@ from cotune.cluster.healing import (
 from cotune.cluster.layout import applied_layout, keep_layout, kept_layout
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.room import Room
+from cotune.cluster.rows import damage_in, mend_times
 from cotune.cluster.tasks import race
 from cotune.core.backoff import pauses
 from cotune.core.errors import CotuneError
@@ -131,6 +133,8 @@ class StoreSupervisor:
         hung_at = -math.inf
         while True:
             try:
+                if not self._caught_up:
+                    await self._drop_damaged_rows()
                 await self._install_layout()
                 async with run_garage(self._cluster, self._number) as garage:
                     await self._connected_while(garage, self._catch_up_and_serve(garage))
@@ -147,6 +151,28 @@ class StoreSupervisor:
                 self._failure = str(error)
                 _log.warning("garage_stopped", why=self._failure)
                 await asyncio.sleep(_RETRY_S)
+
+    async def _drop_damaged_rows(self) -> None:
+        """A saved row is also on one of the other two, so it takes both to replace ours.
+
+        If one cannot serve, damaged rows are better than none.
+        """
+        database = database_file(self._cluster, self._number)
+        await asyncio.to_thread(mend_times, database)
+        if not (damage := await asyncio.to_thread(damage_in, database)):
+            return
+        _log.warning("database_damaged", why=damage)
+        self._failure = f"its database is damaged, and it waits to copy the others': {damage}"
+        while self._excused.isdisjoint(node.number for node in self._peers):
+            reports = await gather_reports(self._cluster, self._peers)
+            states = {getattr(report, "state", None) for report in reports}
+            if states == {"serving"}:
+                database.replace(database.with_suffix(".damaged"))
+                self._jobs_from = {self._number}
+            if states == {"serving"} or "failing" in states:
+                break
+            await asyncio.sleep(_RETRY_S)
+        self._failure = ""
 
     async def _catch_up_and_serve(self, garage: Garage) -> None:
         await self._catch_up(garage)
