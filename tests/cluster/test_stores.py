@@ -122,13 +122,18 @@ def test_a_block_that_a_full_disk_left_empty_on_two_disks_does_not_count_as_save
         through_third = msgspec.structs.replace(access, endpoints=access.endpoints[2:])
         store = Store(through_third, patience=0)
         store._witnesses = Witnesses(access, None, 0)
-        with pytest.raises(StoreError, match=r"fewer than two disks hold it whole.*disk is full"):
-            for _ in range(3):
-                data = os.urandom(8_050_000)
-                cut_short(rig.processes[:2], tail := data[BLOCK_BYTES:])
+
+        async def refused_as_full():
+            """A supervisor's own sweep may remove the damage before or after the block comes."""
+            cut_short(rig.processes[:2], tail := (data := os.urandom(8_050_000))[BLOCK_BYTES:])
+            try:
                 await store.put(2, 1, data)
-                # A supervisor's own sweep has removed the damage before the block came.
-                assert sum(bool(copies_on(each, tail)) for each in rig) >= 2
+            except StoreError as error:
+                assert "fewer than two disks hold it whole" in str(error)
+                return "disk is full" in str(error) and data
+            assert sum(bool(copies_on(each, tail)) for each in rig) >= 2
+
+        data = await eventually(refused_as_full, timeout=300)
         assert await Store(access).get(await store.put(2, 1, data)) == data
 
     asyncio.run(run())
