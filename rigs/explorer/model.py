@@ -42,7 +42,7 @@ class Model(Toy):
         # The first step that it applied after each long pause, and when it had woken.
         self.on_waking: dict[float, Position] = {}
         self._began, self.has_joined = 0.0, False
-        self.cannot_load = self._crashes = self.has_crashed = self.has_stepped = False
+        self.cannot_load = self._crashes = self.has_stepped = False
 
     def crash(self) -> None:
         """The script raises in its next step."""
@@ -72,7 +72,6 @@ class Model(Toy):
     async def compute(self, step: int) -> None:
         world = self._world
         if self._crashes:
-            self.has_crashed = True
             raise ScriptError(BUG)
         world.front = max(world.front, (self.configuration.generation, step))
         seconds = world.long_steps.pop((self.rank, step), world.step_s)

@@ -5,12 +5,13 @@ import random
 import re
 from collections import Counter
 from collections.abc import Sequence
+from itertools import pairwise
 from math import inf
 from typing import NamedTuple
 
 from cotune.core.errors import CotuneError
 from cotune.history.check import check
-from cotune.history.events import Regrouped, RoundAborted, RoundApplied, StepMeasured
+from cotune.history.events import EntrySaved, Regrouped, RoundAborted, RoundApplied, StepMeasured
 from cotune.worker.core.lead import HEALTHY_STEPS
 from rigs.explorer.losses import judge_losses, late_landings
 from rigs.explorer.model import BUG, MISSING_FILE
@@ -258,7 +259,9 @@ def _is_fair(world: World, worker: Worker, first_return: float | None, unsaved: 
     # Nobody starts the other ranks of a launch that was replaced, or of a job that has ended.
     ended_at = inf if first_return is None else first_return
     is_stranded = worker.launch < world.launch or ended_at <= worker.ended_at
-    begun = (event.at for event in world.of(Regrouped) if event.cause == "first")
+    begun = [event.at for event in world.of(Regrouped) if event.cause == "first"]
+    # One that loses a rank as it is let start has a generation in the ledger alone.
+    begun += (it.at for was, it in pairwise(world.of(EntrySaved)) if was.entry.kind == "finish")
     is_relaunch = any(worker.born_at < at and ended_at - 1 < at for at in begun)
     may_not_know = is_relaunch or worker.ended_at < ended_at + LEARNING_S
     waits = unsaved or (is_stranded and not worker.model.has_joined and may_not_know)

@@ -32,7 +32,7 @@ from cotune.worker.saving.stash import Label
 from rigs.explorer.cluster import Cluster, Folder, Relay, Store, Uplink
 from rigs.explorer.exchange import Exchange
 from rigs.explorer.loop import Process, VirtualLoop
-from rigs.explorer.model import BUG, StreamingModel
+from rigs.explorer.model import StreamingModel
 from rigs.explorer.network import SPARE_PORTS_APART, Network
 from rigs.toy import JOB, toy_spec
 
@@ -144,8 +144,6 @@ class Worker:
         step = self.model.applied[1] if self.model.applied else 0
         # Its last step is in the store, or on its disk.
         self.left_it = step <= world.saved_step or self._has_on_disk(step)
-        if self.left_it and BUG in str(self.error) and world.has_lost_lead_to_error:
-            self.unsaved = 0  # No lead was left to record the step, signal or none.
         self.process.kill()
         world.exited(self)
 
@@ -229,11 +227,6 @@ class World:
     def saved_step(self) -> int:
         checkpoint = self.cluster.entries[-1].checkpoint if self.cluster.entries else None
         return checkpoint.step if checkpoint else 0
-
-    @property
-    def has_lost_lead_to_error(self) -> bool:
-        models = (each.model for each in self.workers)
-        return any(it.has_crashed and it.rank == it.shift.crew[0] for it in models)
 
     def may_not_save(self, held: Position) -> bool:
         """Whether that step may have been given up for a reason."""

@@ -83,6 +83,22 @@ def test_an_exception_in_the_loop_saves_the_last_step(launch):
     assert launch.run(script, None, {"state": {}})[0][0] == [6]
 
 
+def fail_in_the_leads_save(job, model, step):
+    def run_out_of_memory(*_, **__):
+        raise MemoryError
+
+    if step == 5 and job.rank == 0:
+        job._learner.state.own_part = run_out_of_memory
+        fail(job, model, step)
+
+
+def test_the_others_save_the_step_of_a_lead_that_fails_in_saving_it(launch, tmp_path):
+    launch.environment["COTUNE_GRACE"] = 50
+    run_out(launch, script, fail_in_the_leads_save, {"state": {}})
+    launch.environment["COTUNE_STASH"] = tmp_path / "another machine"
+    assert launch.run(script, None, {"state": {}})[0][0] == [6]
+
+
 def cut_the_rate(at, fails):
     model, job = line_job([[1]] * 9)
     (group,) = job._learner.updater.schedule.optimizer.param_groups

@@ -24,8 +24,7 @@ def test_no_schedule_breaks_a_promise_or_hangs():
     assert all(seen[f"generations: {cause}"] >= 10 for cause in (*causes, "united"))
 
 
-@pytest.mark.xfail(reason="unexplained; any change to the workers gives a seed another schedule")
-@pytest.mark.parametrize("seed", [400596, 400701, 400836, 400975])
+@pytest.mark.parametrize("seed", [400596, 400701, 400836, 400975, 501145, 501227, 501526, 501782])
 def test_no_schedule_of_a_longer_campaign_breaks_a_promise(seed):
     assert explore(seed).breaches == []
 

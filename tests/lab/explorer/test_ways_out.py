@@ -2,6 +2,7 @@
 
 from itertools import pairwise
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -12,9 +13,11 @@ from cotune.core.errors import InputError
 from cotune.history.events import CheckpointAcknowledged, Regrouped, RoundApplied, StepMeasured
 from cotune.storage.checkpoints import StoreRefused
 from cotune.tuning.policy import Decision
+from cotune.worker.core.round_messages import Setback
+from cotune.worker.placement import GRACE_S
 from rigs.explorer.cluster import Restless, Store
 from rigs.explorer.model import StreamingModel
-from rigs.explorer.network import CONTROLLER, STORE
+from rigs.explorer.network import CONTROLLER, STORE, Channel
 from rigs.explorer.schedule import Faults, judge
 from rigs.explorer.world import Worker
 from rigs.toy import JOB
@@ -212,8 +215,90 @@ def test_one_ranks_error_fails_the_job_once_the_others_have_saved(quorum):
     assert "rank 3 failed" in world.cluster.entries[-1].ending.why
 
 
-@pytest.mark.parametrize("trouble", ["the lead fails", "no controller", "the key is refused"])
-def test_a_job_that_fails_and_cannot_save_leaves_its_step_on_disk(monkeypatch, trouble):
+@pytest.mark.parametrize("streams", [False, True])
+@pytest.mark.parametrize("quorum", [0.5, 1])
+@pytest.mark.parametrize("signalled", [False, True])
+def test_the_leads_error_fails_the_job_once_the_others_have_saved(
+    monkeypatch, streams, quorum, signalled
+):
+    world = unsaved(monkeypatch if streams else None)
+    world.quorum = quorum
+    world.at(3, lambda: world.ranks[0].model.crash())
+    if signalled:  # As by torchrun.
+        when(
+            world,
+            lambda: world.loop.time() > 3 and world.ranks[0].error,
+            Faults(world).pre_empt_all,
+        )
+    world.run(deadline=8)
+    assert world.saved_step == last_step(world) and not stashed(world)
+    if not signalled:
+        assert all("rank 0 failed" in str(worker.error) for worker in world.workers[1:])
+        assert world.cluster.entries[-1].ending.why.startswith("rank 0 failed")
+
+
+@pytest.mark.parametrize("rank", [0, 3])
+def test_a_job_that_fails_in_a_failover_is_saved(rank):
+    world = unsaved()
+    world.at(2.9, world.cluster.fail_over, 6)
+    world.at(3, lambda: world.ranks[rank].model.crash())
+    assert world.run()
+    assert world.saved_step == last_step(world)
+
+
+def test_a_failing_job_that_is_signalled_waits_for_a_leader_through_its_grace():
+    world = unsaved()
+    cut_off(world, CONTROLLER, 2.9, 20)
+    world.at(3, lambda: world.ranks[3].model.crash())
+    world.at(3.5, lambda: [world.ranks[rank].pre_empt() for rank in range(3)])
+    world.run(deadline=24)
+    assert world.saved_step == last_step(world)
+
+
+@pytest.mark.parametrize("has_leader", [False, True])
+def test_a_worker_that_has_not_heard_that_a_bad_batch_is_past_keeps_its_step(
+    monkeypatch, has_leader
+):
+    def send(channel, message, send=Channel.send):
+        if message != msgspec.msgpack.encode(Setback(())):
+            send(channel, message)
+
+    monkeypatch.setattr(Channel, "send", send)
+    world = unsaved()
+    world.bad_batches.add((0, 10))
+    world.long_steps[0, 12] = 1000
+    if not has_leader:
+        cut_off(world, CONTROLLER, 1, 1000)
+    when(world, lambda: world.front[1] == 12, Faults(world).pre_empt_all)
+    world.run(deadline=20)
+    if has_leader:
+        assert world.of(CheckpointAcknowledged)[0].step == 11
+    else:
+        assert all(worker._has_on_disk(11) for worker in world.workers)
+
+
+@pytest.mark.parametrize("is_in_reach", [False, True])
+def test_a_save_waits_for_a_side_that_has_trained_on_where_no_leader_hears_it(is_in_reach):
+    """Rank 1 was left behind, and is asked to save for a new launch."""
+    world = unsaved(steps=300)
+    world.pods, world.quorum = [0, 1], 0.5
+    world.at(2, world.network.cut, parted := lambda *ends: {*ends} == {0, 1})
+    world.at(30, world.network.heal, parted)
+
+    def cut_the_winner_off():
+        winner = 1 - world.of(Regrouped)[0].absent[0]
+        blocks = lambda *ends: winner in ends and (CONTROLLER in ends or not is_in_reach)  # noqa: E731
+        world.network.cut(blocks)
+        world.at(50, world.network.heal, blocks)
+
+    when(world, lambda: world.of(Regrouped), cut_the_winner_off)
+    world.at(20, Faults(world).relaunch)
+    assert_no_step_again(world)
+
+
+@pytest.mark.parametrize("trouble", ["no controller", "the key is refused"])
+@pytest.mark.parametrize("rank", [0, 3])
+def test_a_job_that_fails_and_cannot_save_leaves_its_step_on_disk(monkeypatch, trouble, rank):
     async def refuse(*_):
         raise StoreRefused("403 Forbidden")
 
@@ -222,8 +307,8 @@ def test_a_job_that_fails_and_cannot_save_leaves_its_step_on_disk(monkeypatch, t
         cut_off(world, CONTROLLER, 2, 1000)
     elif trouble == "the key is refused":
         monkeypatch.setattr(Store, "put", refuse)
-    world.at(3, lambda: world.ranks[0 if trouble == "the lead fails" else 3].model.crash())
-    assert world.run(deadline=20)
+    world.at(3, lambda: world.ranks[rank].model.crash())
+    assert world.run(deadline=20 if rank else 3 + GRACE_S + 3)
     assert last_step(world) in stashed(world)
 
 

@@ -69,14 +69,17 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
     claimed = (it for it in job.holders.claimed(now) if it[1] > reach and _leads_to(it, job))
     if claim := max(claimed, default=None):
         return claim
-    if request.live and front[1] <= reach:
+    doors, spec = job.latest.doors, job.latest.spec
+    # A generation that had none of this crew may have taken steps that no leader has heard of.
+    has_missed_it = request.live and request.live[0] < job.generation
+    is_level = front[1] <= reach and not (has_missed_it and set(doors).isdisjoint(request.doors))
+    if request.live and is_level:
         return None
     if job.trains_on(now):
         return front
-    doors, spec = job.latest.doors, job.latest.spec
     if not (job.live and doors and spec):
         return None
-    wait_s = 0.0 if goes_back or front[1] <= reach else _worth_s(job, request, front[1] - reach)
+    wait_s = 0.0 if goes_back or is_level else _worth_s(job, request, max(front[1] - reach, 0))
     if job.holders.are_gone(request, job.generation):
         if not wait_s or len(doors) >= spec.workers:
             return None

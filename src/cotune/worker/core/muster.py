@@ -43,10 +43,10 @@ class Muster:
         self.after, self.launch = newest_of(answers)
         self.launch = self.launch or launch
         newest = (each for each in answers.values() if each.last_generation == self.after)
-        self.setbacks = max((each.setbacks for each in newest), key=len)
+        live, setbacks = inventory.live, max((each.setbacks for each in newest), key=len)
+        self.setbacks = () if live and live.has_outlived(setbacks) else setbacks
         # A further step shows whether the weights are sound, unless enough have failed to.
         self.has_diverged = len(self.setbacks) >= NON_FINITE_LIMIT
-        live = inventory.live
         has_time &= not any(each.is_overdue for each in answers.values())
         is_untried = inventory.is_in_doubt or (has_time and live and live.wants_proof)
         tries_first = is_untried and not self.has_diverged and len(answers) >= least

@@ -1,5 +1,6 @@
 """What a job's workers say to each other, besides gradient data."""
 
+from collections.abc import Sequence
 from typing import Literal
 
 from msgspec import Struct
@@ -240,6 +241,10 @@ class Held(Struct, frozen=True, array_like=True):
     def wants_proof(self) -> bool:
         return self.unproven and not self.finished
 
+    def has_outlived(self, setbacks: Sequence[Measurement]) -> bool:
+        """Whether a finite loss has followed them. The lead's news of that may be late, or lost."""
+        return not self.in_doubt and all(each.step < self.position[1] for each in setbacks)
+
     @property
     def made_in(self) -> int:
         """0 for a copy, as a job that takes one up leaves the path that it was on."""
@@ -346,6 +351,8 @@ class Stop(Message, frozen=True):
     is_unsound: bool = False
     # A rank has refused what it was given, as the others may be about to.
     is_of_input: bool = False
+    # It is the lead's own, so those with unsaved steps first save them under another.
+    is_handed_on: bool = False
 
 
 class Ping(Message, frozen=True):

@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
+from cotune.core.measurements import Measurement
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Held
 from cotune.worker.saving.opening import Opening
@@ -27,11 +28,11 @@ class Departure:
         self,
         context: Context,
         steady: Callable[[], Held | None],
-        is_in_doubt: Callable[[], bool],
+        setbacks: Callable[[], Sequence[Measurement]],
         on_done: Callable[[], None],
     ) -> None:
         self._context, self._holdings = context, context.holdings
-        self._steady, self._is_in_doubt, self._on_done = steady, is_in_doubt, on_done
+        self._steady, self._setbacks, self._on_done = steady, setbacks, on_done
         self._saved_step, self._released = 0, asyncio.Event()
         self._has_asked_again = self.is_overdue = False
         # The state that has been stashed, or could not be.
@@ -88,7 +89,7 @@ class Departure:
 
     async def _stash(self, live: Held) -> None:
         step, path = live.position[1], self._holdings.stash.path
-        if live.in_doubt or self._is_in_doubt():
+        if not live.has_outlived(self._setbacks()):
             self._tried = live
             return _log.error("step %d is not saved, as its loss was not finite", step)
         try:

@@ -469,7 +469,8 @@ class JobLead:
             elif not roster.running and (
                 why_not := self._lead.superseded(*newest_of(roster.answers))
             ):
-                self._way_out.dismiss(why_not)
+                if not (why_not.code == "failed" and roster.is_asked_to_save):
+                    self._way_out.dismiss(why_not)
             if now >= remind_at:
                 remind_at = now + REMINDER_S
                 self._say_what_is_awaited(missing if now - self._whole_at > REMINDER_S / 2 else [])

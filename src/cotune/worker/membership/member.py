@@ -43,6 +43,8 @@ from cotune.worker.saving.uploader import Uploader
 from cotune.worker.steps import Generation
 
 _LOOK_AGAIN_S = 1.0
+# For a lead that has failed to close its door.
+_LEAD_GOES_S = 0.2
 
 _decode = msgspec.msgpack.Decoder(FromLead).decode
 _log = logging.getLogger(__name__)
@@ -78,6 +80,8 @@ class Member:
         self._is_led = False
         self._departure: Departure | None = None
         self._has_trained = False
+        # A lead's own failure, for which this worker ends once another lead has saved its steps.
+        self._inherited: Stop | None = None
         notice.on_change = self._on_notice
 
     @contextlib.asynccontextmanager
@@ -93,16 +97,17 @@ class Member:
     async def fail(self, error: Exception) -> None:
         """Tells the others. The trainer is whole only after an error that came from outside it."""
         why = f"rank {self._placement.rank} failed: {type(error).__name__}: {error}"
-        failure = Stop(
+        failure = self._inherited or Stop(
             why,
             is_newcomers=self._is_new,
             is_unsound=isinstance(error, Unsound),
             is_of_input=isinstance(error, InputError),
         )
+        is_of_cluster = isinstance(error, StoreError | Refused)
         if lead := self._succession.lead:
-            lead.fail(failure)
+            lead.fail(failure, others_can_save=not (is_of_cluster or self._inherited))
         self._send(failure)
-        if isinstance(error, StoreError | Refused):
+        if is_of_cluster:
             await self._part(self._checkpoint_step)
 
     def close(self) -> None:
@@ -117,12 +122,9 @@ class Member:
         """Settles the tasks' outcome when the job ends."""
         await self._holdings.stash.load()
         self._context.tasks.start(self._look_for_stash())
-        ending: Finished | Stop | None = None
-        while ending is None:
-            self._channel, self._is_led = None, False
-            self._doubting.set()
-            self._channel = await self._succession.reach()
-            ending = await self._follow(self._channel) if self._channel else self._give_up()
+        ending = await self._follow_leads()
+        if isinstance(ending, Stop) and ending.is_handed_on:
+            ending = await self._save_after(ending)
         self._send(ending)
         if isinstance(ending, Stop):
             await self._part(ending.saved_step)
@@ -130,6 +132,47 @@ class Member:
             raise kind(f"job {self._placement.ticket.job}: {ending.why}")
         await self._holdings.stash.drop()
         self._context.tasks.settle()
+
+    async def _follow_leads(self) -> Finished | Stop:
+        ending: Finished | Stop | None = None
+        while ending is None:
+            self._channel, self._is_led = None, False
+            self._doubting.set()
+            self._channel = await self._succession.reach()
+            ending = await self._follow(self._channel) if self._channel else self._give_up()
+        return ending
+
+    async def _save_after(self, failure: Stop) -> Stop:
+        """The lead has failed. This worker leaves as for a signal, and in the same time."""
+        failure, live = replace(failure, is_handed_on=False), self._holdings.live
+        saved_step = failure.saved_step or 0
+        if self._is_new or self._is_let_go or not live or live.position[1] <= saved_step:
+            return failure
+        self._inherited = failure
+        self._depart()
+        following = self._context.tasks.start(self._follow_heirs(failure))
+        await asyncio.wait([following], timeout=self._placement.grace)
+        while self._notice.waits and not following.done():  # A signal has its own grace.
+            await asyncio.wait([following], timeout=TICK_S)
+        ending = None if following.cancel() else following.result()
+        if isinstance(ending, Stop) and ending.is_unsound:
+            return ending
+        told = ending.saved_step if isinstance(ending, Stop) else None
+        return replace(failure, saved_step=max(saved_step, told or 0, self._checkpoint_step))
+
+    async def _follow_heirs(self, failure: Stop) -> Finished | Stop:
+        while True:
+            await self._leave_lead(failure, _LEAD_GOES_S)
+            ending = await self._follow_leads()
+            if not (isinstance(ending, Stop) and ending.is_handed_on):
+                return ending
+
+    async def _leave_lead(self, stop: Stop, pause_s: float) -> None:
+        assert self._channel
+        self._send(stop)
+        self._channel.close()
+        await self._succession.resign()
+        await asyncio.sleep(pause_s)
 
     async def _part(self, saved_step: int | None) -> None:
         """The one way out for a worker that may hold later steps than `saved_step`."""
@@ -140,7 +183,7 @@ class Member:
 
     def _depart(self) -> Departure:
         self._departure = self._departure or Departure(
-            self._context, self._steady, lambda: bool(self._setback.steps), self._notice.release
+            self._context, self._steady, lambda: self._setback.steps, self._notice.release
         )
         return self._departure
 
@@ -151,7 +194,7 @@ class Member:
         self._send(replace(self._hello, last_generation=last, launch=launch, call=call))
         for uploaded in self._uploader.reports:
             self._send(uploaded)
-        if self._notice.waits and not self._is_let_go:
+        if self._is_leaving and not self._is_let_go:
             self._send(Leaving())
         self._doubting.set()
         while True:
@@ -183,6 +226,8 @@ class Member:
                     self._unused_generation = max(self._unused_generation, order.unused)
                     if self._departure and not self._departure.release(order.saved_step):
                         self._send(Leaving())
+                    elif self._inherited:
+                        return self._inherited
                 case Ping(nap, is_short):
                     self._crew_is_short = is_short
                     self._send(Pong(nap))
@@ -192,10 +237,7 @@ class Member:
                         self._naps_cleared = nap
                         self._cleared.set()
                 case Stop() if self._is_for_others(order):
-                    self._send(order)
-                    channel.close()
-                    await self._succession.resign()
-                    await asyncio.sleep(_LOOK_AGAIN_S)
+                    await self._leave_lead(order, _LOOK_AGAIN_S)
                     return None
                 case Stop(finished_in=last) if last and last == self._last_generation:
                     return Finished()
@@ -298,7 +340,7 @@ class Member:
             self._context.tasks.settle(self._notice.error)
         if self._notice.error or self._succession.is_parting:
             return
-        if self._departure and not self._notice.given:
+        if self._departure and not (self._notice.given or self._inherited):
             self._departure.cancel()
             self._departure = None
         if self._notice.waits:
@@ -312,11 +354,15 @@ class Member:
                 self._depart()
             else:
                 self._notice.release()
-        elif not self._notice.given:
+        elif not (self._notice.given or self._inherited):
             self._send(Leaving(False))
         self._doubting.set()
         if self._call:  # A roll call goes unanswered while it is let go.
             self._called.set()
+
+    @property
+    def _is_leaving(self) -> bool:
+        return self._notice.waits or self._inherited is not None
 
     @property
     def _is_let_go(self) -> bool:
@@ -373,7 +419,7 @@ class Member:
             self._is_unsure = False
 
     def _doubt(self) -> Doubt:
-        if self._is_unsure or (self._notice.waits and not self._generation):
+        if self._is_unsure or (self._is_leaving and not self._generation):
             return Doubt.TROUBLE
         if self._generation and self._generation.training:
             return self._generation.doubt
@@ -385,7 +431,7 @@ class Member:
     async def _watch_lead(self) -> None:
         """Hangs up on a silent lead if the job could go on without it, and spares the spine."""
         while True:
-            could = self._context.least < self._placement.workers or self._notice.waits
+            could = self._context.least < self._placement.workers or self._is_leaving
             could = could and not self._succession.lead
             doubt = self._doubt()
             doubt = doubt if could or doubt is Doubt.TROUBLE else Doubt.NONE

@@ -22,6 +22,8 @@ from cotune.worker.membership.gathering import Gathering
 LAST_WORD_S = 2.0
 # How long a launch that is to end may take to save. Its workers then stash their step.
 HANDOVER_S = 120.0
+# How long a job that has failed does without a leader, before they do so.
+FAILOVER_S = 10.0
 
 _log = logging.getLogger(__name__)
 
@@ -47,7 +49,7 @@ class WayOut:
         self._tried: Held | None = None
         # Some worker has trained, so a new one's error is only its own.
         self.has_veterans = False
-        self._recorded = asyncio.Event()
+        self._recorded, self._led_at = asyncio.Event(), self._clock()
 
     def offer_newest(self) -> None:
         """Lets the controller know which step another crew must wait for."""
@@ -70,10 +72,13 @@ class WayOut:
                 if not its.last_generation and rank != self._placement.rank:
                     self._gathering.turn_away(rank, fence)
 
-    def fail(self, failure: Stop) -> None:
-        """Its own worker has failed, so only the others' stashes are left."""
-        is_first = not self.parting or self._fence or failure.is_unsound
-        self.end_unsaved(failure if is_first else self.parting or failure)
+    def fail(self, failure: Stop, others_can_save: bool) -> None:
+        """Its own worker has failed, so it can lead no save."""
+        if self.parting and not (self._fence or failure.is_unsound):
+            failure = self.parting
+        is_handed_on = others_can_save and self._placement.keeps_checkpoints
+        is_handed_on &= not (failure.is_unsound or self._roster.closed)
+        self.end_unsaved(replace(failure, is_handed_on=is_handed_on))
 
     def on_failed(self, failure: Stop) -> None:
         if self._roster.closed or failure.is_unsound:
@@ -116,7 +121,10 @@ class WayOut:
             self.release(None)
 
     def is_past_saving(self, lacks_leader: bool) -> bool:
-        is_hopeless = self.parting and not self._fence and lacks_leader
+        """Call at each tick. A worker that is being ended has its own limit, the grace."""
+        self._led_at = self._led_at if lacks_leader else self._clock()
+        is_unled = self._clock() - self._led_at > FAILOVER_S and not self._roster.leaving
+        is_hopeless = self.parting and not self._fence and is_unled
         is_overdue = self._clock() - self._roster.must_save_since > HANDOVER_S
         return bool(is_hopeless or is_overdue) and not (self._roster.closed or self._roster.ending)
 
