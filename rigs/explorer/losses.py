@@ -117,8 +117,7 @@ def _evictions(world: World) -> list[str]:
         for generation, step in (
             it.model.applied for it in world.workers if it.error and it.model.applied
         )
-        if (generation + 1, step) not in saved
-        and not any(its == generation and last >= step for its, last in saved)
+        if not any(its in (generation, generation + 1) and last >= step for its, last in saved)
     ]
 
 
