@@ -30,6 +30,7 @@ from cotune.worker.membership.job_lead import JobLead
 from cotune.worker.rounds import Rounds
 from cotune.worker.saving.landing import land
 from cotune.worker.saving.opening import Opening
+from cotune.worker.saving.saved_parts import SavedParts
 from cotune.worker.saving.shards import Shards
 from cotune.worker.saving.uploader import Uploader
 from cotune.worker.streaming import Streaming
@@ -103,7 +104,9 @@ class Generation:
         in_pod = self._streaming.in_pod.exchange.address if self._streaming else None
         return Ports(self._rounds.exchange.address, self._opening.relay.listen(), door, in_pod)
 
-    def start(self, start: Start, lead: JobLead | None, uploader: Uploader) -> None:
+    def start(
+        self, start: Start, lead: JobLead | None, uploader: Uploader, parts: SavedParts
+    ) -> None:
         """`lead` is given on the worker that leads."""
         plan = self._plan = Plan(start.pods, self._context.spec.gradient_bytes, start.crew)
         self._lead, rank = lead, self._placement.rank
@@ -111,7 +114,9 @@ class Generation:
         self._rounds.join(start, plan, lead.decide if lead else None)
         if self._streaming:
             self._streaming.join(start, plan, lead.decide if lead else None)
-        self._shards = Shards(self._context, plan, start, self._rounds.exchange.pacer, uploader)
+        self._shards = Shards(
+            self._context, plan, start, self._rounds.exchange.pacer, uploader, parts
+        )
         if lead:
             lead.relay_cuts(self._rounds.cut)
         self.training = self._context.tasks.start(self._train(start, self._shards))

@@ -1,6 +1,7 @@
 """What only one rank holds outlives it, though that fills many messages or is slow to read."""
 
 import asyncio
+from itertools import pairwise
 
 import msgspec
 import pytest
@@ -10,10 +11,10 @@ from cotune.history.events import CheckpointAcknowledged, RoundApplied
 from rigs.explorer.cluster import Store
 from rigs.explorer.loop import CURRENT
 from rigs.explorer.model import StreamingModel
-from rigs.explorer.network import Channel
+from rigs.explorer.network import STORE, Channel
 from rigs.explorer.schedule import Faults
 from rigs.explorer.world import TICKET
-from tests.lab.explorer.test_stories import calm, entered, finish, no_trials  # noqa: F401
+from tests.lab.explorer.test_stories import calm, cut_off, entered, finish, no_trials  # noqa: F401
 
 WORKERS, KEEPSAKE_BYTES, MESSAGE_BYTES = 24, 50_000, 400_000
 
@@ -102,11 +103,41 @@ def slow_reads(monkeypatch):
     return calm(steps=150, ticket=ticket), readers
 
 
-def test_a_replacement_waits_for_its_saved_part_and_gets_it_through_its_gateway(slow_reads):
+def test_a_replacement_gets_its_saved_part_from_the_lead_which_uploaded_it(slow_reads):
     world, readers = slow_reads
     world.at(6, world.kill, 3, 0.2)
     finish(world)
-    assert world.ranks[3].model.found_own and readers == [2]
+    assert world.ranks[3].model.found_own and not readers
+
+
+def test_a_new_lead_reads_the_saved_parts_once_however_many_generations_that_takes(slow_reads):
+    world, readers = slow_reads
+    world.at(6, world.kill, 0, 3)
+    world.at(12, world.kill, 3, 3)
+    finish(world)
+    assert all(world.ranks[rank].model.found_own for rank in (0, 3)) and len(readers) == 1
+
+
+@pytest.mark.parametrize("rank", [0, 3])
+def test_a_job_trains_on_while_its_replacement_waits_for_the_store(slow_reads, caplog, rank):
+    world, _ = slow_reads
+    world.steps = 400
+    cut_off(world, STORE, 5.9, 40)
+    world.at(6, world.kill, rank, 3)
+    finish(world)
+    ends = [each.at for each in world.of(RoundApplied) if each.at < 70]
+    assert max(later - earlier for earlier, later in pairwise(ends)) < 3
+    assert world.ranks[rank].model.found_own
+    assert ("rank 0 waits to join" in caplog.text) == (rank == 0)
+
+
+def test_a_job_that_cannot_do_without_that_replacement_says_what_it_waits_for(slow_reads, caplog):
+    world, _ = slow_reads
+    world.quorum = 1
+    cut_off(world, STORE, 5.9, 40)
+    world.at(6, world.kill, 0, 3)
+    finish(world)
+    assert world.ranks[0].model.found_own and "waiting for the store" in caplog.text
 
 
 def test_no_checkpoint_leaves_out_the_saved_part_of_a_rank_that_is_away(slow_reads):

@@ -126,6 +126,10 @@ class Lead:
         return checkpoint_step_of(self._entry) if self._entry else 0
 
     @property
+    def checkpoint(self) -> Manifest | None:
+        return self._entry.checkpoint if self._entry else None
+
+    @property
     def doors(self) -> tuple[Address, ...]:
         return self._doors
 

@@ -149,10 +149,15 @@ class Muster:
                 self._source(pieces.get(rank), rank),
                 begin.life,
                 begin.upload,
-                self._source(head, rank) if (head := plan.pod(rank).head) != rank else None,
+                self._source(self._above(rank), rank),
             )
 
         return {rank: start(rank) for rank in self.crew}
+
+    def _above(self, rank: int) -> int | None:
+        """Its pod's head, and above that the lead."""
+        head, lead = self.plan.pod(rank).head, self.plan.lead
+        return None if rank == lead else lead if rank == head else head
 
     def _source(self, giver: int | None, rank: int) -> Source | None:
         if giver is None:

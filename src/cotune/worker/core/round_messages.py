@@ -432,8 +432,8 @@ class Start(Message, frozen=True):
     # As in `Entry`.
     life: int = 0
     upload: Position | None = None
-    # Reads the checkpoint's own parts for the receiver, within the grant; None for that worker.
-    gateway: Source | None = None
+    # Hands on the checkpoint's own parts, which the lead has or reads; None for the lead.
+    saved_parts: Source | None = None
 
 
 class Released(Message, frozen=True):
@@ -454,6 +454,11 @@ class Spare(Message, frozen=True):
     """Another process holds this rank, and answers."""
 
 
-FromLead = (
-    RollCall | Wanted | Setback | Ration | Spare | Start | Released | Finished | Stop | Ping | Pong
-)
+class Kept(Message, frozen=True):
+    """Why the receiver has not been let in yet."""
+
+    why: str
+
+
+_News = Setback | Ration | Spare | Kept | Released
+FromLead = RollCall | Wanted | Start | _News | Finished | Stop | Ping | Pong

@@ -13,6 +13,7 @@ from cotune.core.jobs import StartCause
 from cotune.core.measurements import Measurement
 from cotune.core.messages import ORIGIN, TOKEN_BITS, Report
 from cotune.history.events import CheckpointAcknowledged, GenerationAsked, RecipeDeclared, Regrouped
+from cotune.transport import Channel
 from cotune.worker.context import Context
 from cotune.worker.core import lead_work as ledger_side
 from cotune.worker.core.handover import Inventory, uploaders
@@ -24,6 +25,7 @@ from cotune.worker.core.round_health import NON_FINITE_LIMIT, Health
 from cotune.worker.core.round_messages import (
     Cut,
     Finished,
+    Hello,
     Objection,
     Orders,
     Present,
@@ -41,9 +43,11 @@ from cotune.worker.core.steering import Steering
 from cotune.worker.membership.departure import OVERDUE_SHARE
 from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.liaison import Liaison
+from cotune.worker.membership.porch import Porch
 from cotune.worker.membership.vacancy import landmarks
 from cotune.worker.membership.vetting import Vetting
 from cotune.worker.membership.way_out import WayOut
+from cotune.worker.saving.saved_parts import SavedParts
 from cotune.worker.trainer import Applied, HasOwnPart, Resizes, ShowsSteps
 
 # How often a job that cannot go on says what it is waiting for.
@@ -61,6 +65,7 @@ class JobLead:
         self,
         context: Context,
         fingerprint: int,
+        saved_parts: SavedParts,
         last: Start | None,
         doubt: Callable[[], Doubt],
         hears: Callable[[int], bool],
@@ -91,7 +96,8 @@ class JobLead:
         self._way_out = WayOut(
             context, self._lead, self._roster, self._gathering, self._perform, self._review
         )
-        self.attend, self.fail = self._way_out.attend, self._way_out.fail
+        self.fail = self._way_out.fail
+        self._porch = Porch(context, self._roster, saved_parts, lambda: self._way_out.has_veterans)
         self._vetting = Vetting(context, self._review)
         self._health = Health(context.spec.default.accumulation)
         self._spine_wait, self._uploads = SpineWait(), Uploads(self._trainer.shards)
@@ -141,6 +147,10 @@ class JobLead:
     def _save_can_wait(self) -> bool:
         """After that, a worker that is being ended leaves the generation to stash its step."""
         return self._roster.leaving_for(self._clock()) < OVERDUE_SHARE * self._placement.grace
+
+    async def attend(self, channel: Channel, hello: Hello) -> None:
+        await self._porch.hold(channel, hello, self._lead.checkpoint)
+        await self._way_out.attend(channel, hello)
 
     async def close(self) -> None:
         for timer in self._timers:
@@ -466,11 +476,8 @@ class JobLead:
             elif not roster.closed and now - self._whole_at > patience:
                 why = f"ranks {missing} have been out of reach for {patience:g} s"
                 self._way_out.wind_up(Stop(why))
-            elif not roster.running and (
-                why_not := self._lead.superseded(*newest_of(roster.answers))
-            ):
-                if not (why_not.code == "failed" and roster.is_asked_to_save):
-                    self._way_out.dismiss(why_not)
+            elif not roster.running:
+                self._way_out.end_if_superseded()
             if now >= remind_at:
                 remind_at = now + REMINDER_S
                 self._say_what_is_awaited(missing if now - self._whole_at > REMINDER_S / 2 else [])
@@ -509,6 +516,7 @@ class JobLead:
                     self._recorder.record(
                         CheckpointAcknowledged, manifest.generation, manifest.step
                     )
+                    self._porch.note(manifest)
                     if self._saving and self._roster.running:
                         self._way_out.release(manifest.step)
                 case ledger_side.Dismissed(reason):

@@ -151,7 +151,7 @@ def as_seen_from_here(start: Start, first: Address) -> Start:
         in_pod={peer: seen_from(first, at) for peer, at in start.in_pod.items()},
         sources=tuple(map(seen, start.sources)),
         landing=seen(start.landing),
-        gateway=seen(start.gateway),
+        saved_parts=seen(start.saved_parts),
     )
 
 

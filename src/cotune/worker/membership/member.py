@@ -21,6 +21,7 @@ from cotune.worker.core.round_messages import (
     Given,
     Held,
     Hello,
+    Kept,
     Leaving,
     Ping,
     Pong,
@@ -39,6 +40,7 @@ from cotune.worker.membership.departure import Departure
 from cotune.worker.membership.meeting import as_seen_from_here
 from cotune.worker.membership.notice import Notice
 from cotune.worker.membership.succession import Succession
+from cotune.worker.saving.saved_parts import SavedParts
 from cotune.worker.saving.uploader import Uploader
 from cotune.worker.steps import Generation
 
@@ -55,8 +57,15 @@ class Member:
         self._context, self._placement = context, context.placement
         self._holdings = context.holdings
         self._hello, self._notice = hello, notice
+        self._uploader = Uploader(context, self._send)
+        self._saved_parts = SavedParts(context, self._uploader)
         self._succession = Succession(
-            context, hello.fingerprint, self._doubt, self._hears, self._on_resigned
+            context,
+            hello.fingerprint,
+            self._saved_parts,
+            self._doubt,
+            self._hears,
+            self._on_resigned,
         )
         self._channel: Channel | None = None
         self._pulse, self._doubting = Pulse(self._succession.hears_lead), asyncio.Event()
@@ -71,7 +80,6 @@ class Member:
         self._called = asyncio.Event()
         self._present: Present | None = None
         self._generation: Generation | None = None
-        self._uploader = Uploader(context, self._send)
         self._clock = asyncio.get_running_loop().time
         # Its naps, and how many it had taken when its generation was last known to stand.
         self._naps, self._naps_cleared, self._cleared = Naps(self._clock()), 0, asyncio.Event()
@@ -219,6 +227,8 @@ class Member:
                     return None
                 case Spare():
                     self._hello = replace(self._hello, is_spare=not self._start)
+                case Kept(why):
+                    _log.warning("%s", why)
                 case Setback():
                     self._setback = order
                 case Released():
@@ -327,7 +337,7 @@ class Member:
             self._hello = replace(self._hello, is_spare=False)
             self._succession.started(start)
             here = as_seen_from_here(start, self._placement.lead)
-            generation.start(here, self._succession.lead, self._uploader)
+            generation.start(here, self._succession.lead, self._uploader, self._saved_parts)
             if start.carried:  # The others can go on without a process that has only just come.
                 self._doubting.set()
 

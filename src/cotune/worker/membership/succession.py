@@ -17,6 +17,7 @@ from cotune.worker.core.round_messages import Hello, Start, Whereabouts
 from cotune.worker.membership.inquiry import Inquiry
 from cotune.worker.membership.job_lead import REMINDER_S, JobLead
 from cotune.worker.membership.meeting import Door
+from cotune.worker.saving.saved_parts import SavedParts
 from cotune.worker.trainer import HasRecipe, TakesRoom
 
 _FIRST_PAUSE_S = 0.02
@@ -38,13 +39,14 @@ class Succession:
         self,
         context: Context,
         fingerprint: int,
+        saved_parts: SavedParts,
         doubt: Callable[[], Doubt],
         hears: Callable[[int], bool],
         on_resigned: Callable[[], None],
     ) -> None:
         self._context, self._placement = context, context.placement
         self._fingerprint, self._doubt, self._on_resigned = fingerprint, doubt, on_resigned
-        self._hears = hears
+        self._hears, self._saved_parts = hears, saved_parts
         recipe = context.trainer.recipe if isinstance(context.trainer, HasRecipe) else bytes
         self.door = Door(context.placement, self._whereabouts, self._attend, recipe)
         self.lead: JobLead | None = None
@@ -154,7 +156,14 @@ class Succession:
     def _take_the_lead(self) -> None:
         if self._start:
             _log.warning("rank %d takes the lead from rank %d", self._placement.rank, self._last)
-        self.lead = JobLead(self._context, self._fingerprint, self._start, self._doubt, self._hears)
+        self.lead = JobLead(
+            self._context,
+            self._fingerprint,
+            self._saved_parts,
+            self._start,
+            self._doubt,
+            self._hears,
+        )
         self._context.tasks.start(self._lead_until_outdone(self.lead))
 
     async def _lead_until_outdone(self, lead: JobLead) -> None:

@@ -14,6 +14,7 @@ from cotune.transport import Channel
 from cotune.worker.context import Context
 from cotune.worker.core.lead import REPLACED, Lead
 from cotune.worker.core.lead_work import Work
+from cotune.worker.core.muster import newest_of
 from cotune.worker.core.round_messages import Finished, Held, Hello, Stop
 from cotune.worker.core.round_roster import Roster
 from cotune.worker.membership.gathering import Gathering
@@ -103,6 +104,12 @@ class WayOut:
             self.wind_up(Stop(REPLACED.text, is_fenced=True))
         elif self._roster.missing(self._clock()):  # Or else it goes on, and the others join it.
             self._save()
+
+    def end_if_superseded(self) -> None:
+        """A job that has failed may still be saved, as for a lead whose own error that was."""
+        reason = self._lead.superseded(*newest_of(self._roster.answers))
+        if reason and not (reason.code == "failed" and self._roster.is_asked_to_save):
+            self.dismiss(reason)
 
     def dismiss(self, reason: Reason) -> None:
         self._recorded.set()

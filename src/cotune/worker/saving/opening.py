@@ -54,8 +54,7 @@ class Opening:
                 return [await self._make(index, carried.position)]
             return await self._lend(index, carried.position, stays_apart)
 
-        gateway = start.gateway if self._placement.is_far_from_store else None
-        self.relay.start((*start.sources, start.landing, gateway), read, stored, pacer)
+        self.relay.start((*start.sources, start.landing, start.saved_parts), read, stored, pacer)
         await catch_up(landing.unpack(await self.relay.get(pieces)) if start.lands else None)
         live, is_live = self._holdings.live, carried and carried.shards is None
         holds_it = carried and is_live and live and live.position == carried.position

@@ -1,21 +1,19 @@
 """Which shards one worker reads from the store, or makes for it, in one generation."""
 
 import asyncio
-import logging
 from collections.abc import Sequence
 from functools import cached_property
 
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
 from cotune.core.entries import Shard
-from cotune.storage.checkpoints import NoCopy, Pacer, Store, StoreError
+from cotune.storage.checkpoints import Pacer, Store, StoreError
 from cotune.worker.context import Context
 from cotune.worker.core.handover import uploaders
 from cotune.worker.core.round_messages import OwnPart, Start, Uploaded
+from cotune.worker.saving.saved_parts import SavedParts
 from cotune.worker.saving.uploader import Uploader, Weighted, open_store
 from cotune.worker.trainer import ChecksState, HasOwnPart, Unsavable
-
-_log = logging.getLogger(__name__)
 
 
 def download_weight(plan: Plan, rank: int, store_pod: int | None) -> float:
@@ -31,6 +29,7 @@ class Shards:
         start: Start,
         pacer: Pacer | None,
         uploader: Uploader,
+        parts: SavedParts,
     ) -> None:
         self._crew, self._checkpoint = plan.ranks, start.checkpoint
         self._saved_parts: bytes | None = None
@@ -42,6 +41,8 @@ class Shards:
         self._gathered: dict[tuple[int, int], dict[int, bytes]] = {}
         self._plan, self._store_pod = plan, self._placement.store_pod
         self._weight = download_weight(plan, self._placement.rank, self._store_pod)
+        self._parts = parts
+        parts.allowance.follow(pacer and Weighted(pacer, self._weight))
         self._checks = self._trainer if isinstance(self._trainer, ChecksState) else None
         # The rank that is to make shard 0, if one has been chosen.
         self._first: int | None = None
@@ -54,15 +55,9 @@ class Shards:
         return await self._source.get(shard)
 
     async def saved_parts(self) -> bytes:
-        """The last shard of the checkpoint that this generation began with; empty if it is gone.
-
-        A slow or absent store is waited for, as the next checkpoint would lose what is left out.
-        """
+        """On the lead: of the checkpoint that this generation began with."""
         if self._checkpoint and self._saved_parts is None:
-            try:
-                self._saved_parts = await self.download(self._checkpoint.shards[-1])
-            except NoCopy as error:
-                _log.error("going on without the ranks' own parts of the checkpoint: %s", error)
+            self._saved_parts = await self._parts.get(self._checkpoint.shards[-1])
         return self._saved_parts or b""
 
     def candidacy(self) -> bytes | None:
@@ -126,3 +121,4 @@ class Shards:
     def close(self) -> None:
         self._stop_bundling()
         self.uploader.leave()
+        self._parts.allowance.follow(None)

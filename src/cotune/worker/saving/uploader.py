@@ -50,13 +50,16 @@ class Allowance:
         else:
             self._is_granted.clear()
 
+    async def granted(self) -> None:
+        await self._is_granted.wait()
+
     @property
     def quantum(self) -> int:
         return self._pacer.quantum
 
     async def spend(self, nbytes: int, /) -> None:
         while nbytes > 0:  # In pieces, as a generation ends at a trickle.
-            await self._is_granted.wait()
+            await self.granted()
             nbytes -= (piece := min(nbytes, max(self.quantum, 1)))
             await self._pacer.spend(piece)
 
@@ -91,6 +94,8 @@ class Uploader:
         self._uploads: list[asyncio.Task[None]] = []
         # To be repeated on each new connection to the lead.
         self.reports: list[Uploaded] = []
+        # On the lead: the last shard that it has stored.
+        self.own_parts: tuple[Shard, bytes] | None = None
 
     @cached_property
     def _store(self) -> Store:
@@ -151,7 +156,7 @@ class Uploader:
         for index in list(shards):
             layout = self._checks.layout_of(shards[index]) if self._checks else ""
             try:
-                shard = await self._put(snapshot, shards.pop(index))
+                shard = await self._put(snapshot, data := shards.pop(index))
             except StoreRefused as error:
                 step = snapshot[1]
                 raise StoreRefused(f"step {step} is not saved, nor can any be: {error}") from None
@@ -160,4 +165,6 @@ class Uploader:
                 await self._store.discard(snapshot)
                 self._unfinished -= shards.keys()
                 return self.report(Uploaded(*snapshot, index, None, str(error)))
+            if own_step is not None:
+                self.own_parts = shard, data
             self.report(Uploaded(*snapshot, index, shard, "", layout, own_step))
