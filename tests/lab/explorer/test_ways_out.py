@@ -1,5 +1,6 @@
 """Whatever ends a launch, it saves first; and a job goes back only by a decision that it names."""
 
+import asyncio
 from itertools import pairwise
 
 import msgspec
@@ -15,7 +16,7 @@ from cotune.storage.checkpoints import StoreRefused
 from cotune.tuning.policy import Decision
 from cotune.worker.core.round_messages import Setback
 from cotune.worker.placement import GRACE_S
-from rigs.explorer.cluster import Restless, Store
+from rigs.explorer.cluster import Relay, Restless, Store
 from rigs.explorer.model import StreamingModel
 from rigs.explorer.network import CONTROLLER, STORE, Channel
 from rigs.explorer.schedule import Faults, judge
@@ -327,6 +328,49 @@ def test_a_trial_that_is_undone_while_a_failing_job_saves_is_not_kept(monkeypatc
     assert world.run(deadline=30)
     assert [each.cause for each in given_up(world)] == ["undone"]
     assert 0 < world.saved_step < last_step(world)
+
+
+def with_slow_transfers(monkeypatch, streams=False):
+    """Two pods of one worker, between which the state takes longer than a signal's grace."""
+
+    async def take(relay, source, shard, take=Relay._take):
+        await asyncio.sleep(GRACE_S + 10)
+        return await take(relay, source, shard)
+
+    monkeypatch.setattr(Relay, "_take", take)
+    world = unsaved(monkeypatch if streams else None, steps=200)
+    world.pods = [0, 1]
+    return world
+
+
+@pytest.mark.parametrize("streams", [False, True])
+@pytest.mark.parametrize("signalled", [(0,), (0, 1)])
+@pytest.mark.parametrize("comer", ["a replacement", "one that was cut off"])
+def test_a_save_does_not_wait_for_a_rank_that_is_fetching_the_state(
+    monkeypatch, streams, signalled, comer
+):
+    world = with_slow_transfers(monkeypatch, streams)
+    if comer == "a replacement":
+        world.at(2, world.kill, 1, 15)
+    else:
+        cut_off(world, 1, 2, 15)
+    world.at(22, lambda: [world.ranks[rank].pre_empt() for rank in signalled])
+    finish(world)
+    saved = world.of(CheckpointAcknowledged)[0]
+    assert saved.at < (23 if comer == "a replacement" else 29) and not given_up(world)
+    assert saved.step == world.workers[0].model.applied[1]
+
+
+def test_a_replacement_that_never_got_the_state_does_not_go_on_alone(monkeypatch):
+    world = with_slow_transfers(monkeypatch)
+    world.at(2, world.kill, 1, 3)
+    cut_off(world, STORE, 7, 30)
+    world.at(8, lambda: world.ranks[0].pre_empt())
+    monkeypatch.setattr(
+        world, "restart", lambda worker, _, restart=world.restart: restart(worker, 5)
+    )
+    finish(world)
+    assert not given_up(world)
 
 
 def test_a_job_that_gives_up_on_a_rank_saves_first():

@@ -29,6 +29,7 @@ class Inventory:
         keepsakes: Iterable[OwnPart] = (),
     ) -> None:
         self._answers, self._shards, self._own_shard = answers, shards, own_shard
+        self._workers, self._personal = workers, personal
         everyone = set(range(workers))
         offered = (part for answer in answers.values() for part in answer.keepsakes)
         self._keepsakes = newest_by_rank([*keepsakes, *offered]) if personal else {}
@@ -57,6 +58,16 @@ class Inventory:
             self._copy = {}
         self._stashes = {rank: its.stashed for rank, its in answers.items() if its.stashed}
         self.stashed = self._best_stash(everyone if personal else set())
+
+    @property
+    def behind(self) -> set[int]:
+        """The ranks that would have to fetch the last step, if that is in the others' memory."""
+        return self._answers.keys() - self._live.keys() if self.live and not self.stashed else set()
+
+    def of(self, answers: Mapping[int, Present]) -> "Inventory":
+        """Of a part of the crew."""
+        rest = self._own_shard, self._personal, self._keepsakes.values()
+        return Inventory(answers, self._workers, self._shards, *rest)
 
     def _best_stash(self, needed: set[int]) -> Stashed | None:
         best = max(self._stashes.values(), key=lambda each: each.merit, default=None)

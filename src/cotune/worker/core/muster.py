@@ -32,14 +32,7 @@ class Muster:
         least: int,
         has_time: bool,
     ) -> None:
-        self.answers, self.is_asked_to_save, self._inventory = answers, is_asked_to_save, inventory
-        self.crew = (lead, *(rank for rank in answers if rank != lead))
-        self.pods = tuple(answers[r].pod if r in answers else pod for r, pod in enumerate(pods))
-        self._old_pods = set(pods)
-        self.absent = tuple(rank for rank in range(len(pods)) if rank not in answers)
-        # With the absent ranks, so that the tuner sees the same job through a fault.
-        self.spec = spec.placed(dict(Counter(pod for pod in self.pods if pod != UNKNOWN_POD)))
-        self.plan = Plan(self.pods, self.spec.gradient_bytes, self.crew)
+        self.gathered, self.is_asked_to_save = answers, is_asked_to_save
         self.after, self.launch = newest_of(answers)
         self.launch = self.launch or launch
         newest = (each for each in answers.values() if each.last_generation == self.after)
@@ -52,6 +45,21 @@ class Muster:
         tries_first = is_untried and not self.has_diverged and len(answers) >= least
         # The generation is only to save the state.
         self.saving = is_asked_to_save and not tries_first
+        # A transfer may outlast a signal's grace. So a save waits for one only for a while, and only
+        # if the rank has a part of its own to add.
+        behind = inventory.behind - {lead} if self.saving else set()
+        self.awaited = {rank for rank in behind if has_time and answers[rank].live}
+        self.pods = tuple(answers[r].pod if r in answers else pod for r, pod in enumerate(pods))
+        self._old_pods = set(pods)
+        if left_out := behind - self.awaited:
+            answers = {rank: its for rank, its in answers.items() if rank not in left_out}
+            inventory = inventory.of(answers)
+        self.answers, self._inventory = answers, inventory
+        self.crew = (lead, *(rank for rank in answers if rank != lead))
+        self.absent = tuple(rank for rank in range(len(pods)) if rank not in answers)
+        # With the absent ranks, so that the tuner sees the same job through a fault.
+        self.spec = spec.placed(dict(Counter(pod for pod in self.pods if pod != UNKNOWN_POD)))
+        self.plan = Plan(self.pods, self.spec.gradient_bytes, self.crew)
 
     @property
     def held(self) -> tuple[Position | None, Position | None]:

@@ -1,6 +1,6 @@
 """The lead's list of the job's processes, and so the start and end of generations.
 
-A generation ends with a roll call. The next has a crew of all ranks that answer it, and starts once
+A generation ends with a roll call. The next has a crew of the ranks that answer it, and starts once
 the rest are lost. If too few would be left, silence ends no generation: waiting for a paused or
 cut-off worker is then never slower than starting again with it.
 """
@@ -132,7 +132,9 @@ class Roster:
         absent = self._workers - len(self._present)
         if self._starts or self.ending or len(self._lost(now)) < absent:
             return None
-        has_run = any(answer.last_generation for answer in self._present.values())
+        # One that never got the state must not go back alone, as another's stash may hold it.
+        entered = (its for its in self._present.values() if its.last_generation)
+        has_run = any(its.live or not its.is_new or self.is_asked_to_save for its in entered)
         if absent and not (has_run and self._suffice(now, self._present)):
             return None
         return dict(sorted(self._present.items()))
@@ -205,7 +207,7 @@ class Roster:
         return []
 
     def start(self, starts: Mapping[int, Start]) -> Mail:
-        assert starts.keys() == self._present.keys(), "a generation needs all that have answered"
+        assert starts.keys() <= self._present.keys(), "a generation needs its crew's answers"
         self._starts, self._senders, self.recovery = starts, set(starts), Recovery()
         return [*(self.share(self._ration) if self._ration.share < 1 else ()), *starts.items()]
 

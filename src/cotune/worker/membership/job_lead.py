@@ -125,6 +125,8 @@ class JobLead:
         self._trained = self._all_trained = self._reached = False
         self._last_step = 0
         self._wants_proof = False
+        # It only saves, and has yet to open, as some ranks are fetching the state.
+        self._awaits_transfer = bool(self._muster and self._muster.awaited)
 
     @property
     def running(self) -> int:
@@ -183,6 +185,7 @@ class JobLead:
                 self._way_out.end_job(Stop(why))
             return Objection(vote.stamp, why)
         if opening and (self._saving or self._trained):
+            self._awaits_transfer = False
             unsaved = self._placement.keeps_checkpoints and step > self._lead.checkpoint_step
             following = self._lead.announce(step + 1)
             orders = Orders(last=self._saving, settle=self._can_settle(following.grant))
@@ -285,6 +288,8 @@ class JobLead:
         self._gathering.post(roster.review(self._clock()))
         if not roster.running:
             return self._request_generation()
+        if self._awaits_transfer and not self._save_can_wait:
+            return self._end_generation("pre-empted", "the save cannot wait for ranks that lag")
         if self._trained and not (roster.leaving or roster.joiners or self.lacks_ranks):
             return  # Its last step is being saved already.
         if roster.is_asked_to_save and not (self._saving or roster.closed):
@@ -311,7 +316,7 @@ class JobLead:
         muster, answers = self._muster, self._roster.gathered(self._clock())
         return bool(
             muster
-            and muster.answers == answers
+            and muster.gathered == answers
             and muster.is_asked_to_save == self._roster.is_asked_to_save
         )
 
@@ -355,7 +360,7 @@ class JobLead:
             return self._way_out.release(None)
         token = muster.launch << TOKEN_BITS
         token |= self._randomness.getrandbits(TOKEN_BITS)
-        unopposed, whole = self._roster.is_unopposed(answers), not muster.absent
+        unopposed, whole = self._roster.is_unopposed(answers), len(answers) == place.workers
         senders = muster.senders(place.store_pod)
         crew = (
             muster.after,
