@@ -1,14 +1,15 @@
 # A replacement stops its job while the store is away
 
-Ids: last/2. State: open.
+Ids: last/2. State: fixed.
 
 A model found it, trying to break [the fix for a rank's saved `state`](a-slow-store-cost-a-rank-its-saved-state.md). With the stores cut off, one rank of a job with `state` was replaced. The whole job then made no
 step for the 120 s that the tester waited, in two runs of two, and no log said why. No step was lost, and a signal meanwhile stashed the last one.
 
-The replacement reads its part only once the new generation has begun, so all wait for it. Before that fix it took another rank's `state` after 5 s, which is worse, so the fix stays.
-Reading the part before it asks to join should cure this. That was not tried.
+The replacement's part was read only once the new generation had begun, so all waited for it. It cannot read that itself beforehand, as it has no grant.
 
-The same tester saw two more things, once each. With 200 kB of `state` at 2 Mb/s, a rank away and frequent kills, no checkpoint came for 72 s; that is older than the fix. And with 1,504
-parameter groups, an evicted worker raised an error about a message's size.
+Now the lead keeps the last shard that it has uploaded, and hands it on, so mostly the store is not asked at all. A lead that lacks it reads it once, through any number of
+generations, while the replacement waits outside the job. Both log that after 5 s. Only a job that has no quorum without the replacement, or whose lead is the replacement, still waits for the store, and says so.
 
-No test shows these yet.
+Cost: the lead holds up to two such shards, of up to 256 KiB a rank. If it is far from the store, what it reads crosses the spine twice.
+
+Tests, in tests/lab/explorer/test_keepsakes.py: `test_a_job_trains_on_while_its_replacement_waits_for_the_store`, and the three around it.

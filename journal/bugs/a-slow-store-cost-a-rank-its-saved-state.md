@@ -12,6 +12,6 @@ The limit is gone. Both wait for the store as any other read does, and a snapsho
 
 The tester's script now passes with either trigger, in one run each.
 
-Cost: a job with `state` stands still while a replacement's part is read, and so for as long as the store is away. A signal's save may then be stashed. Not timed.
+Cost: a job with `state` stood still while a replacement's part was read, which is [mended](a-replacement-stops-its-job-while-the-store-is-away.md).
 
-Tests: `test_a_replacement_waits_for_its_saved_part_and_gets_it_through_its_gateway`, `test_no_checkpoint_leaves_out_the_saved_part_of_a_rank_that_is_away`.
+Tests: `test_a_new_lead_reads_the_saved_parts_once_however_many_generations_that_takes`, `test_no_checkpoint_leaves_out_the_saved_part_of_a_rank_that_is_away`.

@@ -1,14 +1,22 @@
 # Four schedules in a thousand breached
 
-Ids: none. State: open.
+Ids: none. State: fixed.
 
-A model found them with the explorer, at seeds 400000 to 400999, which were fixed beforehand. None has been shown on real processes, and no cause is known.
+A model found them with the explorer, at seeds 400000 to 400999. Seeds 500000 to 501999 then had six more. Behind them lay four faults of the product and two of the judge.
 
-| seed | the judge says | the ledger shows |
+| seeds | cause | fix |
 | --- | --- | --- |
-| 400596, 400701, 400975 | a worker was let go with its step not saved | no checkpoint of that step, but the next launch went on from it, so it was in a stash. Each had a signal while the store was away |
-| 400836 | a generation has no rank of the one before | rank 2 had gone on alone from step 7. A generation that only saved, of rank 1 alone, then recorded step 6, and the job went on from there |
+| 400836, and two more with its verdict | A crew that had missed a generation went by the last step that the leader had heard of. If the other side had trained on unheard, it saved behind that, and the steps were given up in silence. In the seed their only holder was dead, so the judge was wrong there; with a live one they were lost | if the newest generation has none of the crew's doors, those are tried, and a silent one is waited for |
+| 400596, 501227 | The lead tells all of a bad batch, and later that it is past. A worker that lacked the second word refused to stash a sound step, and could keep the crew from saving it | such news counts only until a finite loss has followed it, which each worker sees for itself |
+| 400975, 400701, 501526 | A failing job gave its save up at the first tick without a leader, even in a failover of seconds, and even with a signal's grace to spare | it waits 10 s, and for as long as any worker has grace left |
+| 501145 | After the lead's own error the others only stashed. A relaunch on other machines lost every step since the checkpoint | they choose a new lead, save as for a signal, and then fail with the first error |
+| 501782 | the judge took a relaunch whose generation stayed unused for none | it reads the ledger |
 
-The first three may be the judge's fault. The last may give up committed steps. No result was wrong.
+Cost: after a lead's error the others end up to `COTUNE_GRACE` later, and the ledger records the failure twice, around the save. With no leader a failing job ends 10 s later.
+A crew that was left behind may wait 120 s for a silent side that took no step.
 
-Test, expected to fail: `test_no_schedule_of_a_longer_campaign_breaks_a_promise` in tests/lab/explorer/test_schedules.py.
+Steps of which no living process knows, as when their only holder dies during a failover, cannot be named.
+
+Tests, in tests/lab/explorer/test_ways_out.py: `test_a_save_waits_for_a_side_that_has_trained_on_where_no_leader_hears_it`, `test_a_worker_that_has_not_heard_that_a_bad_batch_is_past_keeps_its_step`,
+`test_a_job_that_fails_in_a_failover_is_saved`, `test_a_failing_job_that_is_signalled_waits_for_a_leader_through_its_grace`, `test_the_leads_error_fails_the_job_once_the_others_have_saved`.
+On real processes only the lead's error was shown: `test_the_others_save_the_step_of_a_lead_that_fails_in_saving_it`.

@@ -268,11 +268,7 @@ def train_until_told(mistake, folder):
         ("rate", "lr was 0.1"),
         ("model", "other shapes"),
         ("state", "no ema"),
-        pytest.param(
-            "names",
-            "does not fit",
-            marks=pytest.mark.xfail(strict=True, reason="only loading shows it"),
-        ),
+        ("names", "does not fit"),
     ],
 )
 def test_a_second_launch_with_another_recipe_ends_only_itself(launch, tmp_path, mistake, words):

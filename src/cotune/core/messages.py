@@ -121,6 +121,17 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     epoch: float = 0.0
 
 
+class Launches(Struct, frozen=True):
+    """How a job's launches stand. None of this is saved."""
+
+    # The newest generation that has taken a step.
+    stepped_in: int
+    # The newest generation has ended the job, or its lead has exited.
+    has_ended: bool
+    # Some lead waits for a generation.
+    is_asking: bool
+
+
 class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     """From the controller to a lead. All that it says of the ledger is saved."""
 
@@ -149,6 +160,8 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     asker: int | None = None
     # It waits for the lead that `holds` this to go on from there, or to save it.
     awaited: Position | None = None
+    # Only in answer to an inquiry.
+    launches: Launches | None = None
 
 
 class Presence(Struct, frozen=True, tag=True):

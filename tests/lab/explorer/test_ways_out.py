@@ -11,10 +11,13 @@ from cotune.controller.core.holders import LONGEST_WAIT_S
 from cotune.core.configuration import Grant, Reason, Setting
 from cotune.core.entries import GivenUp
 from cotune.core.errors import InputError
+from cotune.history.check import check
 from cotune.history.events import CheckpointAcknowledged, Regrouped, RoundApplied, StepMeasured
+from cotune.history.results.regroups import regroups
 from cotune.storage.checkpoints import StoreRefused
 from cotune.tuning.policy import Decision
 from cotune.worker.core.round_messages import Setback
+from cotune.worker.membership.understudy import FIRST_STEP_S
 from cotune.worker.placement import GRACE_S
 from rigs.explorer.cluster import Relay, Restless, Store
 from rigs.explorer.model import StreamingModel
@@ -176,6 +179,42 @@ def test_a_second_launch_that_could_not_load_the_steps_leaves_the_first_training
     assert world.run() and len(world.of(Regrouped)) == 0
     assert all(worker.returned for worker in world.workers[:4])
     assert all("another recipe" in str(worker.error) for worker in world.workers[4:])
+
+
+@pytest.mark.parametrize("streams", [False, True])
+@pytest.mark.parametrize("end", ["cannot load", "raises", "is killed", "is killed as it waits"])
+def test_a_second_launch_that_never_takes_a_step_leaves_the_job_to_the_first(
+    monkeypatch, streams, end
+):
+    world = unsaved(monkeypatch if streams else None, steps=200)
+
+    def launch():
+        second = [Worker(world, rank, 1) for rank in range(4)]
+        world.workers += second
+        second[2].model.cannot_load = end == "cannot load"
+        if end == "raises":
+            second[2].model.crash()
+        elif end != "cannot load":
+            count = 2 if end == "is killed" else 1
+            kill = lambda: [worker.process.kill() for worker in second]  # noqa: E731
+            when(world, lambda: len(world.of(Regrouped)) == count, kill)
+
+    world.at(3, launch)
+    world.run(deadline=80)
+    assert all(worker.returned for worker in world.workers[:4])
+    assert not (given_up(world) or check(world.events).violations)
+    assert not any(it.steps_done_again for it in regroups(world.events))
+
+
+@pytest.mark.parametrize("first_step_s", [0.2, 20, 1000])
+def test_the_first_launch_ends_once_the_second_trains_or_has_had_the_time(first_step_s):
+    world = unsaved(steps=1000)
+    world.at(3, Faults(world).relaunch)
+    slow = lambda: world.long_steps.update({(0, world.saved_step + 1): first_step_s})  # noqa: E731
+    when(world, lambda: world.saved_step, slow)
+    world.run(deadline=min(first_step_s * 1.5, FIRST_STEP_S) + 6)
+    assert all("takes its place" in str(worker.error) for worker in world.workers[:4])
+    assert not any(worker.error for worker in world.workers[4:])
 
 
 def test_a_second_launch_takes_the_steps_of_a_first_that_has_long_waited_for_a_rank():

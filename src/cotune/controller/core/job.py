@@ -22,7 +22,7 @@ from cotune.core.configuration import Configuration, Position, Reason, Setting
 from cotune.core.entries import Ending, JobOutcome, Manifest
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
-from cotune.core.messages import ORIGIN, GenerationRequest, Report, Update
+from cotune.core.messages import ORIGIN, GenerationRequest, Launches, Report, Update
 from cotune.tuning.policy import Decision, JobView
 
 # Until then, a lead that only seemed to have exited may still come back and go on.
@@ -257,6 +257,10 @@ class Job:
             asker=self.request.token if self.request and evicts else None,
             awaited=self._awaited if evicts else None,
         )
+
+    def answer_inquiry(self) -> Update:
+        launches = Launches(self.trace.position[0], bool(self.ending), bool(self.request))
+        return replace(self.update(), doors=self.saved.doors, launches=launches)
 
     # What its leads do.
 

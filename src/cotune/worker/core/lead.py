@@ -82,6 +82,8 @@ class Lead:
         # The newest entry seen. Its number never decreases.
         self._entry: Entry | None = None
         self._generation = self._left = self._vacated = 0
+        # The last generation of a launch that was to take this one's place, and never trained.
+        self._outlived = 0
         # Of all the requests that it has made.
         self._tokens: set[int | None] = set()
         # Of the request that began the generation of `_entry`.
@@ -132,6 +134,11 @@ class Lead:
     @property
     def doors(self) -> tuple[Address, ...]:
         return self._doors
+
+    @property
+    def generation(self) -> int:
+        """The last that it was given."""
+        return self._generation
 
     @property
     def holds_generation(self) -> bool:
@@ -207,6 +214,8 @@ class Lead:
         generation = entry.configuration.generation if entry else 0
         if not (entry and token and launch and 0 < after <= generation) or token in self._tokens:
             return None
+        if generation <= self._outlived:
+            return None
         if token >> TOKEN_BITS != launch and after < generation:
             return Reason("fenced", f"another lead has begun generation {generation} of this job")
         ending = entry.ending
@@ -223,7 +232,8 @@ class Lead:
         if request and entry and entry.configuration.generation > request.after:
             if reason := self.superseded(self._left, self._launch):
                 return self._stop(reason)
-            if now >= self._overrules_at or self._token in self._tokens:
+            is_void = entry.configuration.generation <= self._outlived
+            if now >= self._overrules_at or self._token in self._tokens or is_void:
                 self._request = replace(request, after=entry.configuration.generation)
         return []
 
@@ -403,6 +413,9 @@ class Lead:
     def give_way(self, now: float) -> list[Work]:
         self._offers = False
         return self.end_generation(now) + self._stop(REPLACED)
+
+    def outlive(self, generation: int) -> None:
+        self._outlived = generation
 
     def found(self, now: float, knock: Knock, holds: Position | None) -> list[Work]:
         """What the process at a door holds; nothing, also if there is none."""

@@ -45,8 +45,8 @@ class Muster:
         tries_first = is_untried and not self.has_diverged and len(answers) >= least
         # The generation is only to save the state.
         self.saving = is_asked_to_save and not tries_first
-        # A transfer may outlast a signal's grace. So a save waits for one only for a while, and only
-        # if the rank has a part of its own to add.
+        # A transfer may outlast a signal's grace. So a save waits for one only for a while, and
+        # only if the rank has a part of its own to add.
         behind = inventory.behind - {lead} if self.saving else set()
         self.awaited = {rank for rank in behind if has_time and answers[rank].live}
         self.pods = tuple(answers[r].pod if r in answers else pod for r, pod in enumerate(pods))

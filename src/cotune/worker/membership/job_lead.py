@@ -158,6 +158,7 @@ class JobLead:
         for timer in self._timers:
             timer.cancel()
         self._vetting.close()
+        self._way_out.close()
         try:
             await self._way_out.see_off()
         finally:
@@ -337,6 +338,8 @@ class JobLead:
     def _request_generation(self) -> None:
         now, place = self._clock(), self._placement
         self._way_out.turn_away_strangers()
+        if self._way_out.understudy:
+            return self._way_out.give_way() if self._roster.leaving and not self.is_ending else None
         answers = self._roster.gathered(now)
         if not answers or place.rank not in answers or self._is_mustered():
             return
@@ -492,7 +495,7 @@ class JobLead:
             _log.warning("waiting for a controller to record the job's end")
         elif ranks:
             _log.warning("waiting for ranks %s", ranks)
-        elif self._roster.gathered(self._clock()):
+        elif self._roster.gathered(self._clock()) and not self._way_out.understudy:
             _log.warning("waiting for a controller to let the job start; see `cotune status`")
 
     def _perform(self, work: Iterable[ledger_side.Work]) -> None:

@@ -18,6 +18,7 @@ from cotune.worker.core.muster import newest_of
 from cotune.worker.core.round_messages import Finished, Held, Hello, Stop
 from cotune.worker.core.round_roster import Roster
 from cotune.worker.membership.gathering import Gathering
+from cotune.worker.membership.understudy import outlived
 
 # How long a job that has failed waits for the ledger to record that.
 LAST_WORD_S = 2.0
@@ -42,6 +43,7 @@ class WayOut:
         review: Callable[[], None],
     ) -> None:
         self._placement, self._holdings = context.placement, context.holdings
+        self._tasks = context.tasks
         self._lead, self._roster, self._gathering = lead, roster, gathering
         self._perform, self._review = perform, review
         self._clock = asyncio.get_running_loop().time
@@ -50,6 +52,8 @@ class WayOut:
         self._tried: Held | None = None
         # Some worker has trained, so a new one's error is only its own.
         self.has_veterans = False
+        # Set while it has saved for another launch, and waits to see whether that one trains.
+        self.understudy: asyncio.Task[None] | None = None
         self._recorded, self._led_at = asyncio.Event(), self._clock()
 
     def offer_newest(self) -> None:
@@ -86,6 +90,8 @@ class WayOut:
             self.end_unsaved(failure)
         elif self._spares_the_job(failure) and not self._roster.ending:
             _log.warning("the job goes on without a new worker: %s", failure.why)
+        elif self.understudy:
+            self.give_way()
         else:
             self.wind_up(failure)
 
@@ -108,7 +114,8 @@ class WayOut:
     def end_if_superseded(self) -> None:
         """A job that has failed may still be saved, as for a lead whose own error that was."""
         reason = self._lead.superseded(*newest_of(self._roster.answers))
-        if reason and not (reason.code == "failed" and self._roster.is_asked_to_save):
+        may_save = reason and reason.code == "failed" and self._roster.is_asked_to_save
+        if reason and not (may_save or self.understudy):
             self.dismiss(reason)
 
     def dismiss(self, reason: Reason) -> None:
@@ -137,8 +144,12 @@ class WayOut:
 
     def release(self, saved_step: int | None, unused: int = 0) -> None:
         """The job is saved as of that step, or could not be."""
-        if self._fence:
-            self._perform(self._lead.give_way(self._clock()))
+        if self._fence and self._could_go_on:
+            self.understudy = self._tasks.start(self._stand_by())
+            self._gathering.post(self._roster.release(self._lead.checkpoint_step, unused))
+            self._perform(self._lead.end_generation(self._clock()))
+        elif self._fence:
+            self.give_way()
         elif self.parting:
             self.end_unsaved(self.parting)
         else:
@@ -146,14 +157,41 @@ class WayOut:
             self._gathering.post(self._roster.release(saved_step, unused))
             self._perform(self._lead.end_generation(self._clock()))
 
+    def give_way(self) -> None:
+        self._perform(self._lead.give_way(self._clock()))
+
+    async def _stand_by(self) -> None:
+        lead, words = self._lead, "step %d is saved for another launch; this ends once that trains"
+        _log.warning(words, lead.checkpoint_step)
+        generation = await outlived(self._placement.ticket, lead.generation, lead.checkpoint)
+        if generation is None:
+            return self.give_way()
+        _log.warning("the other launch has ended without a step, so this one goes on")
+        lead.outlive(generation)
+        self.parting = self.understudy = None
+        self._review()
+
+    @property
+    def _could_go_on(self) -> bool:
+        """Its last step is saved, and it has the workers."""
+        roster, live = self._roster, self._newest
+        is_saved = live and 0 < live.position[1] <= self._lead.checkpoint_step
+        is_able = len(roster.connected) >= roster.least and not roster.leaving
+        return bool(is_saved and is_able and self._lead.holds_generation)
+
     def end_unsaved(self, stop: Stop) -> None:
         """Each worker stashes what the store lacks."""
         saved_step = None if stop.is_unsound else self._lead.checkpoint_step
         self.end_job(replace(stop, saved_step=saved_step))
 
     def end_job(self, ending: Finished | Stop) -> None:
+        self.close()
         self._gathering.post(self._roster.end_job(ending))
         self._perform(self._lead.hold(self._clock(), None))
+
+    def close(self) -> None:
+        if self.understudy:
+            self.understudy.cancel()
 
     async def see_off(self) -> None:
         """Waits for the ranks to hear of the end, and for the ledger to record a failure."""

@@ -1,0 +1,38 @@
+"""A launch that has saved for another stays until that one trains, as it may fail instead."""
+
+import asyncio
+from math import inf
+
+from cotune.core.entries import Manifest
+from cotune.core.tickets import Ticket
+from cotune.worker.membership.liaison import ask_about
+
+# For the other launch to load the checkpoint and take a step.
+FIRST_STEP_S = 120.0
+# A lead that has lost its connection, or has an heir, is heard again well within this.
+_GONE_S = 5.0
+_POLL_S = 0.5
+
+
+async def outlived(ticket: Ticket, own: int, saved: Manifest | None) -> int | None:
+    """The newest generation, if no launch has gone on from `saved` or is about to; else None.
+
+    `own` is this launch's last generation.
+    """
+    clock = asyncio.get_running_loop().time
+    deadline, gone_at = clock() + FIRST_STEP_S, inf
+    while clock() < deadline:
+        await asyncio.sleep(_POLL_S)
+        update = await ask_about(ticket)
+        if not (update and (entry := update.entry) and (launches := update.launches)):
+            gone_at = inf
+            continue
+        has_ended_well = entry.ending and entry.ending.outcome != "failed"
+        if launches.stepped_in > own or entry.checkpoint != saved or has_ended_well:
+            return None
+        generation = entry.configuration.generation
+        is_gone = (generation == own or launches.has_ended) and not launches.is_asking
+        gone_at = min(gone_at, clock()) if is_gone else inf
+        if clock() - gone_at >= _GONE_S:
+            return generation
+    return None
