@@ -71,6 +71,8 @@ def world(monkeypatch):
 class Remembering(Splitting):
     """Elastic, and with a part of its own that a replacement must read from the checkpoint."""
 
+    found_own = False
+
     def keepsake(self):
         return None
 
@@ -78,7 +80,7 @@ class Remembering(Splitting):
         return True
 
     def part_in(self, last_shard):
-        self.found_own = self.rank in parts_in(last_shard)
+        self.found_own |= self.rank in parts_in(last_shard)
 
     def carry_on(self, last_shard, earlier, ranks):
         owners = {*parts_in(last_shard), *(rank for rank in parts_in(earlier) if rank in ranks)}
@@ -146,6 +148,16 @@ def test_no_checkpoint_leaves_out_the_saved_part_of_a_rank_that_is_away(slow_rea
     assert world.run()
     last = world.cluster.entries[-1].checkpoint.shards[-1]
     assert sorted(parts_in(world.cluster.objects[last.key][1])) == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("missed_s", [0, 12])
+def test_a_rank_that_was_cut_off_from_a_save_finds_its_own_part_in_its_stash(slow_reads, missed_s):
+    world, _ = slow_reads
+    world.checkpoint_every, world.quorum = 600, 0.75
+    cut_off(world, 3, 5, 30 + missed_s)
+    world.at(5 + missed_s, Faults(world).pre_empt_all)
+    finish(world)
+    assert world.ranks[3].model.found_own
 
 
 def last_step_before(world, time):

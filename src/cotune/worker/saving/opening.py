@@ -85,12 +85,27 @@ class Opening:
         found = []
         if start.keepsake:
             found.append(trainer.bundle(ANY_STEP, {rank: start.keepsake}))
-        if not (start.carried and saved and start.sources[-1]) or self._holdings.live:
+        if self._holdings.live:
             return found
-        if trainer.wants_saved_part(saved.step == start.carried.position[1]):
-            last = bytes(await self.relay.get(len(start.sources) + 1))
-            found += filter(None, [last and trainer.part_in(last)])
-        return found
+        lasts, carried = [], start.carried
+        is_of_same_step = bool(carried and saved and saved.step == carried.position[1])
+        if carried and saved and start.sources[-1] and trainer.wants_saved_part(is_of_same_step):
+            lasts.append(bytes(await self.relay.get(len(start.sources) + 1)))
+        lasts.append(self._stashed_parts(trainer, start))
+        return [*found, *filter(None, (last and trainer.part_in(last) for last in lasts))]
+
+    def _stashed_parts(self, trainer: HasOwnPart, start: Start) -> bytes:
+        """A rank that was cut off from a save has stashed its part, of that step or an earlier."""
+        stash, carried, saved = self._holdings.stash, start.carried, start.checkpoint
+        own = stash.found if stash.has_own_part else None
+        progress = (
+            carried.progress if carried else saved and (saved.since or saved.generation, saved.step)
+        )
+        if not (own and progress and own.life == start.life):
+            return b""
+        is_earlier = own.progress < progress and own.progress[1] < progress[1]
+        is_of_use = own.progress == progress or (is_earlier and trainer.wants_saved_part(False))
+        return stash.shards[-1] if is_of_use else b""
 
     def opened(self, keeps_copy: bool) -> None:
         """Every worker holds the state."""
