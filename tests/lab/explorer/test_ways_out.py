@@ -400,6 +400,26 @@ def test_a_save_does_not_wait_for_a_rank_that_is_fetching_the_state(
     assert saved.step == world.workers[0].model.applied[1]
 
 
+def test_a_lead_that_is_fetching_the_state_leaves_the_save_to_another(monkeypatch):
+    world = with_slow_transfers(monkeypatch)
+    world.quorum = 1
+    world.at(2, lambda: world.ranks[1].process.pause())
+    world.at(2.1, world.kill, 0, 0.1)
+    world.at(3, lambda: world.ranks[1].process.resume())
+    world.at(8, Faults(world).pre_empt_all)
+    world.run(deadline=8 + GRACE_S)
+    assert world.of(CheckpointAcknowledged)[0].step == world.workers[1].model.applied[1]
+
+
+@pytest.mark.xfail(strict=True, reason="only a leader can acknowledge a checkpoint")
+def test_a_step_is_not_only_stashed_while_the_store_is_in_reach():
+    world = unsaved()
+    cut_off(world, CONTROLLER, 2, 1000)
+    world.at(3, Faults(world).pre_empt_all)
+    world.run(deadline=3 + GRACE_S)
+    assert any(step == last_step(world) for _, step in world.cluster.uploaded)
+
+
 def test_a_replacement_that_never_got_the_state_does_not_go_on_alone(monkeypatch):
     world = with_slow_transfers(monkeypatch)
     world.at(2, world.kill, 1, 3)
@@ -555,6 +575,26 @@ def cut_at_a_commit(seed, isolates=False):
     when(world, lambda: any(event.stamp.step == 10 for event in world.of(RoundApplied)), part)
     finish(world)
     return world
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_relaunch_waits_for_a_pod_that_applied_a_step_alone_if_the_other_side_has_died(seed):
+    world = unsaved(steps=30, seed=seed)
+    world.pods, world.network.latency = [0, 1], 0.05
+
+    def part():
+        first = world.of(RoundApplied)[-1].rank
+        world.network.cut(blocks := lambda *ends: first in ends)
+        when(world, lambda: world.of(Regrouped), lambda: start_anew(first, blocks))
+
+    def start_anew(first, blocks):
+        world.kill(1 - first, 1000)
+        world.network.heal(blocks)
+        world.at(1, Faults(world).relaunch)
+
+    when(world, lambda: any(event.stamp.step == 10 for event in world.of(RoundApplied)), part)
+    finish(world)
+    assert min(entered(world)[1:]) >= 9
 
 
 @pytest.mark.xfail(strict=True, reason="one pod can apply a last step that the other does again")

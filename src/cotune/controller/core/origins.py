@@ -66,7 +66,9 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
         return None
     own = request.holds[1] if request.holds else 0
     reach = max(origin.step, own) + REDONE_STEPS * bool(origin.carried or own)
-    claimed = (it for it in job.holders.claimed(now) if it[1] > reach and _leads_to(it, job))
+    # One that has applied a last step alone still holds all before it.
+    claims = (it for it in job.holders.claimed(now) if it[1] > reach)
+    claimed = (it for it in claims if _leads_to((it[0], it[1] - REDONE_STEPS), job))
     if claim := max(claimed, default=None):
         return claim
     doors, spec = job.latest.doors, job.latest.spec

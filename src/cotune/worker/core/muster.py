@@ -47,8 +47,8 @@ class Muster:
         self.saving = is_asked_to_save and not tries_first
         # A transfer may outlast a signal's grace. So a save waits for one only for a while, and
         # only if the rank has a part of its own to add.
-        behind = inventory.behind - {lead} if self.saving else set()
-        self.awaited = {rank for rank in behind if has_time and answers[rank].live}
+        behind = inventory.behind if self.saving else set()
+        self.awaited = {r for r in behind if r == lead or (has_time and answers[r].live)}
         self.pods = tuple(answers[r].pod if r in answers else pod for r, pod in enumerate(pods))
         self._old_pods = set(pods)
         if left_out := behind - self.awaited:

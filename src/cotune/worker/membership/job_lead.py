@@ -125,8 +125,8 @@ class JobLead:
         self._trained = self._all_trained = self._reached = False
         self._last_step = 0
         self._wants_proof = False
-        # It only saves, and has yet to open, as some ranks are fetching the state.
-        self._awaits_transfer = bool(self._muster and self._muster.awaited)
+        # The ranks that keep a generation which only saves from opening.
+        self._fetching = self._muster.awaited if self._muster else set[int]()
 
     @property
     def running(self) -> int:
@@ -144,6 +144,12 @@ class JobLead:
     @property
     def is_ending(self) -> bool:
         return self._roster.closed or self._roster.ending is not None
+
+    @property
+    def holds_up_save(self) -> bool:
+        """Its own worker is still fetching the state, so one that has it should lead."""
+        is_fetching = self.running and self._placement.rank in self._fetching
+        return bool(is_fetching) and not self._save_can_wait
 
     @property
     def _save_can_wait(self) -> bool:
@@ -186,7 +192,7 @@ class JobLead:
                 self._way_out.end_job(Stop(why))
             return Objection(vote.stamp, why)
         if opening and (self._saving or self._trained):
-            self._awaits_transfer = False
+            self._fetching = set()
             unsaved = self._placement.keeps_checkpoints and step > self._lead.checkpoint_step
             following = self._lead.announce(step + 1)
             orders = Orders(last=self._saving, settle=self._can_settle(following.grant))
@@ -289,7 +295,7 @@ class JobLead:
         self._gathering.post(roster.review(self._clock()))
         if not roster.running:
             return self._request_generation()
-        if self._awaits_transfer and not self._save_can_wait:
+        if self._fetching and not (self._save_can_wait or self.holds_up_save):
             return self._end_generation("pre-empted", "the save cannot wait for ranks that lag")
         if self._trained and not (roster.leaving or roster.joiners or self.lacks_ranks):
             return  # Its last step is being saved already.

@@ -26,6 +26,8 @@ _LONGEST_PAUSE_S = 1.0
 _LOOK_AROUND_S = 1.0
 # How long a worker whose rank a new process has taken stays away, to save what it holds.
 _APART_S = 30.0
+# How long one that has held up a save lets the others find another lead.
+_ABSTAINS_S = 10.0
 # A worker that finds no heir leads itself after this, and a second more for every eight workers.
 _STRANDED_S, _WORKERS_A_SECOND = 2.0, 8
 
@@ -61,6 +63,8 @@ class Succession:
         self._apart: tuple[Address | None, float] = None, -math.inf
         # It has been told to end, so nobody is to wait for its steps.
         self.is_parting = False
+        # Until when it leaves the lead to others.
+        self._abstains = -math.inf
         self._inquiry: asyncio.Task[None] | None = None
 
     @contextlib.asynccontextmanager
@@ -147,7 +151,7 @@ class Succession:
             return replace(own, role="follows", lead=self._followed)
         may_lead = self._is_stranded or self._shunned
         is_heir = rank == 0 or (self._start and (rank in self._start.heirs or may_lead))
-        return replace(own, role="seeks") if is_heir else own
+        return replace(own, role="seeks") if is_heir and self._clock() > self._abstains else own
 
     async def _attend(self, channel: Channel, hello: Hello) -> None:
         if self.lead:
@@ -170,6 +174,9 @@ class Succession:
         chosen = None
         while not (chosen and chosen.role == "leads" and chosen.door != self.door.address):
             await asyncio.sleep(_LOOK_AROUND_S)
+            if self.lead is lead and lead.holds_up_save:
+                self._abstains = self._clock() + _ABSTAINS_S
+                return await self.resign()
             chosen = await self.door.choose(skip=lead.connected, shunned=self._shunned)
             if self.lead is not lead:
                 return
