@@ -7,7 +7,7 @@ stashed. The replacement then led, and trained alone from the checkpoint, so eve
 
 A generation that only saves had every rank that answered in its crew, and each had to take up the whole state first. And a rank counted towards a quorum once it had been told to start, whether or not the state had reached it.
 
-A save now leaves out a rank that holds no state. One that holds an earlier step has a part of its own to add, so it gets a fifth of the grace. So does a lead that is fetching, which then gives way to another. Ranks that never got the state wait for all the others, as a new launch does.
+A save now leaves out a rank that holds no state. One that holds an earlier step has a part of its own to add, so it gets a fifth of the grace. So does a lead that is fetching, which then gives way to another. Ranks that never got the state give the others two minutes to come back with a stash.
 
 Cost: a lagging rank that is left out resumes with its `state` of the checkpoint before.
 

@@ -31,6 +31,8 @@ LOST_AFTER_S = 1.0
 FINDING_S = 3.0
 # Too few to train may still save. But if the others are enough, they get this long to go on.
 MINORITY_WAITS_S = 10.0
+# Those that never got the state give a lost rank this long to come back, as it may have stashed it.
+RESTART_S = 120.0
 TOO_LATE = Stop("the job has already finished")
 
 # (rank, message). Mail for a rank that is not connected may be dropped: see `Roster.hello`.
@@ -52,8 +54,9 @@ class Roster:
         first_call: int,
         gone: Collection[int] = (),
         committed: Position = ORIGIN,
+        restart_s: float = RESTART_S,
     ) -> None:
-        self._workers, self.least = workers, least
+        self._workers, self.least, self._restart_s = workers, least, restart_s
         self._fingerprint = fingerprint
         # The newest step that is known to have committed.
         self.committed = committed
@@ -132,9 +135,10 @@ class Roster:
         absent = self._workers - len(self._present)
         if self._starts or self.ending or len(self._lost(now)) < absent:
             return None
-        # One that never got the state must not go back alone, as another's stash may hold it.
-        entered = (its for its in self._present.values() if its.last_generation)
-        has_run = any(its.live or not its.is_new or self.is_asked_to_save for its in entered)
+        entered = [its for its in self._present.values() if its.last_generation]
+        has_waited = now - max(self._lost_at.values(), default=now) >= self._restart_s
+        may_go_back = has_waited or self.is_asked_to_save
+        has_run = any(its.live or not its.is_new or may_go_back for its in entered)
         if absent and not (has_run and self._suffice(now, self._present)):
             return None
         return dict(sorted(self._present.items()))

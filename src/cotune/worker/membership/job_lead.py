@@ -35,7 +35,7 @@ from cotune.worker.core.round_messages import (
     Stop,
     Uploaded,
 )
-from cotune.worker.core.round_roster import Roster
+from cotune.worker.core.round_roster import RESTART_S, Roster
 from cotune.worker.core.round_uploads import Uploads
 from cotune.worker.core.solo_lead import SoloLead
 from cotune.worker.core.spine_wait import SpineWait
@@ -89,6 +89,7 @@ class JobLead:
             self._randomness.getrandbits(62),
             gone=set(range(workers)) - {place.rank, *last.crew[1:]} if last else (),
             committed=live.position if live else ORIGIN,
+            restart_s=min(RESTART_S, place.patience / 2),
         )
         self._gathering = Gathering(
             self._roster, place.rank, self._review, self._on_uploaded, self._on_failed, hears
@@ -143,7 +144,7 @@ class JobLead:
 
     @property
     def is_ending(self) -> bool:
-        return self._roster.closed or self._roster.ending is not None
+        return bool(self._roster.closed or self._roster.ending or self._way_out.understudy)
 
     @property
     def holds_up_save(self) -> bool:
@@ -345,7 +346,7 @@ class JobLead:
         now, place = self._clock(), self._placement
         self._way_out.turn_away_strangers()
         if self._way_out.understudy:
-            return self._way_out.give_way() if self._roster.leaving and not self.is_ending else None
+            return self._way_out.give_way() if self._roster.leaving else None
         answers = self._roster.gathered(now)
         if not answers or place.rank not in answers or self._is_mustered():
             return

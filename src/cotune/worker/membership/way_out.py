@@ -66,6 +66,8 @@ class WayOut:
 
     async def attend(self, channel: Channel, hello: Hello) -> None:
         if (fence := self._fence) and not hello.last_generation:
+            if self.understudy:  # The other launch looks for its lead here, so both cannot stay.
+                self.give_way()
             return channel.send(msgspec.msgpack.encode(fence))
         reason = self._lead.superseded(hello.last_generation, hello.launch)
         await self._gathering.attend(channel, hello, self._stop_for(reason) if reason else None)
@@ -158,7 +160,8 @@ class WayOut:
             self._perform(self._lead.end_generation(self._clock()))
 
     def give_way(self) -> None:
-        self._perform(self._lead.give_way(self._clock()))
+        if not self._roster.ending:
+            self._perform(self._lead.give_way(self._clock()))
 
     async def _stand_by(self) -> None:
         lead, words = self._lead, "step %d is saved for another launch; this ends once that trains"
