@@ -220,44 +220,6 @@ def test_a_wrapped_loader_whose_processes_last_resumes_with_the_same_samples(tmp
     assert samples(None)[saved_after:] == samples(tmp_path / "export")
 
 
-class Reordered:
-    """It shuffles itself when it is told the epoch."""
-
-    def __init__(self, is_in_place):
-        self.order, self.is_in_place = list(range(16)), is_in_place
-
-    def set_epoch(self, epoch):
-        self.order = self.order if self.is_in_place else sorted(self.order)
-        random.shuffle(self.order)
-
-    def __len__(self):
-        return len(self.order)
-
-    def __getitem__(self, index):
-        return self.order[index]
-
-
-IN_PLACE = pytest.mark.xfail(strict=True, reason="the earlier epochs' shuffles are not repeated")
-
-
-@pytest.mark.parametrize("is_in_place", [False, pytest.param(True, marks=IN_PLACE)])
-def test_set_epoch_draws_the_same_at_a_resume(tmp_path, is_in_place):
-    def samples(resume):
-        model, loader = Line(), DataLoader(Reordered(is_in_place), 4)
-        optimizer = torch.optim.SGD(model.parameters())
-        job, seen = Job(model, optimizer, loader, epochs=3, seed=0, resume=resume), []
-        for step in job.steps():
-            for batch in step:
-                seen.append((batch.tolist(), random.random()))
-                step.backward(model(batch), count=1)
-            step.commit()
-            if not resume and len(seen) == 6:
-                job.export(tmp_path)
-        return seen
-
-    assert samples(None)[6:] == samples(tmp_path)
-
-
 def test_opening_lasting_processes_for_a_resume_leaves_the_sampler_alone():
     sampler = Mock(__iter__=Mock(side_effect=lambda: iter(range(8))))
     loader = Prefetching(range(8), 4, sampler=sampler, num_workers=1, persistent_workers=True)

@@ -19,12 +19,13 @@ from cotune.torch.data.attributes import Attributes, Changes
 from cotune.torch.data.bookmark import Bookmark, Layout, format_1_draws, refuse_mid_epoch
 from cotune.torch.data.generators import Generators, States, helpers_of, mix, parts_of
 from cotune.torch.data.lasting import LastingLoaders
-from cotune.torch.data.loading import Loading, Processes, counting
+from cotune.torch.data.loading import Loading, Processes, counting, fetch
 from cotune.torch.data.order import SAMPLED_INDICES, Draws, Loaded, Order
 from cotune.torch.data.places import Places
 from cotune.torch.data.refit import Refit
 from cotune.torch.data.sameness import OTHER_DATA, UNSPLIT_DATA, digest_dataset, digest_whole
 from cotune.torch.data.tape import Tape
+from cotune.torch.data.telling import Telling, is_dataset
 
 Batch = TypeVar("Batch")
 
@@ -74,6 +75,7 @@ class Batches(Generic[Batch]):
 
         dataset = self._loader.dataset if self._indexed else None
         self._attributes = Attributes([p for p in anatomy.direct_parts(loader) if p is not dataset])
+        self._telling = Telling(self._generators, self._find_generators)
         # Those that are also told the epoch. A stock trainer tells none of them.
         self.inner_parts = anatomy.inner_parts(parts)
         # Makes an epoch of what a loader gives: its batches, or their indices.
@@ -163,9 +165,7 @@ class Batches(Generic[Batch]):
 
     def whole_and_parts(self, whole: int, part: int) -> list[Batch]:
         """Some of the next samples as one batch, and as two. Call it in a copy of the process."""
-        dataset, indices = self._loader.dataset, list(islice(cycle(self._ahead[0]), whole))
-        fetch = getattr(dataset, "__getitems__", None)
-        samples = fetch(indices) if fetch else [dataset[index] for index in indices]
+        samples = fetch(self._loader.dataset, list(islice(cycle(self._ahead[0]), whole)))
         cuts = samples, samples[:part], samples[part:]
         return [self._loader.collate_fn(deepcopy(each)) for each in cuts]
 
@@ -272,6 +272,7 @@ class Batches(Generic[Batch]):
             self._loading.processes if self._loading else Processes(),
             self._attributes.changes(),
             self._at_opening,
+            self._telling.log,
         )
 
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
@@ -346,6 +347,7 @@ class Batches(Generic[Batch]):
     def _take_up(self, mark: Bookmark | None, epoch: int, position: int) -> int:
         has_run, self._loaded_is_own = self._epoch is not None, False
         self._loaded = self._epoch = self._data_digest = self._refit = None
+        self._telling.log = mark.told if mark else []
         if mark is None:
             return self._take_up_format_1(epoch, position)
         apart = set()
@@ -405,6 +407,9 @@ class Batches(Generic[Batch]):
         if saved:
             self._lasting.resume(epoch, self._generators, mix(epoch, position, self._rank))
         before, self._at_opening = self._generators.capture(), self._attributes.changes()
+        if self._telling.catch_up(self._told_datasets(), epoch):
+            self._generators.restore((saved.generators if saved else {}) | before)
+            before = self._generators.capture()
         if position and self._draws:
             self._generators.restore(self._draws.told)
         self._tell_epoch(epoch)
@@ -433,13 +438,26 @@ class Batches(Generic[Batch]):
             self._tape.read_to(self._draws.reads - 1)
             self._attributes.restore(saved.set_by_script(self._attributes.changes()))
 
-    def _tell_epoch(self, epoch: int) -> None:
+    def _told_parts(self) -> list[Any]:
         parts = *anatomy.direct_parts(self._loader), *self.inner_parts
-        told = [part for part in parts if hasattr(part, "set_epoch")]
+        return [part for part in parts if hasattr(part, "set_epoch")]
+
+    def _told_datasets(self) -> list[Any]:
+        return [it for it in self._told_parts() if is_dataset(it) and it not in self._attributes]
+
+    def _tell_epoch(self, epoch: int) -> None:
+        told, datasets = self._told_parts(), self._told_datasets()
+        together = set(map(id, datasets))
         for part in told:
-            part.set_epoch(epoch)
+            if id(part) not in together:
+                part.set_epoch(epoch)
+            elif part is datasets[0]:
+                self._telling.tell(datasets, epoch)
         if any(not type(part).__module__.startswith("torch.") for part in told):
-            self._generators.add(parts_of(self._loader, "loader"))  # It may have made new ones.
+            self._find_generators()  # It may have made new ones.
+
+    def _find_generators(self) -> None:
+        self._generators.add(parts_of(self._loader, "loader"))
 
     def _done(self, position: int) -> int:
         """Of the order that this worker reads."""

@@ -11,6 +11,7 @@ from cotune.torch.data.attributes import Changes
 from cotune.torch.data.generators import Generators, States, mix
 from cotune.torch.data.loading import Processes
 from cotune.torch.data.order import MOST_JUMPS, Draws
+from cotune.torch.data.telling import Told
 
 
 class Layout(msgspec.Struct, frozen=True):
@@ -36,6 +37,7 @@ class Bookmark(msgspec.Struct):
     # Now, and when the epoch under way began.
     attributes: Changes
     attributes_at_opening: Changes
+    told: list[Told] = []
 
     def freeze(self) -> Callable[[], bytes]:
         """Packs it as it is now, but does the costly part only if that is called."""

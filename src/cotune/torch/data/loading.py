@@ -1,6 +1,6 @@
 """Runs a copy of the script's DataLoader, whose processes draw on after a restart as they would."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from copy import copy
 from dataclasses import dataclass
 from functools import partial
@@ -40,6 +40,14 @@ def _count(collate: Callable[[Any], Any], is_batched: bool, samples: Any) -> tup
     return len(samples) if is_batched else None, collate(samples)
 
 
+def fetch(dataset: Any, key: Any, is_batched: bool = True) -> Any:
+    """What PyTorch would give to the collate function."""
+    if not is_batched:
+        return dataset[key]
+    fetch_all = getattr(dataset, "__getitems__", None)
+    return fetch_all(key) if fetch_all else [dataset[index] for index in key]
+
+
 class Loading:
     def __init__(self, loader: DataLoader[Any]) -> None:
         self.processes = Processes()
@@ -72,7 +80,7 @@ class Loading:
 
     def stream(self) -> Iterator[Any]:
         """An IterableDataset's batches, from the start of the epoch, as `counting` gives them."""
-        return self._batches({"batch_size": self._user_loader.batch_size}, 0)
+        return self._batches({"batch_size": self._user_loader.batch_size}, 0, [])
 
     def indexed(self, indices: Iterator[Any]) -> Iterator[Any]:
         # PyTorch begins with process 0, so those whose turn is past first load a batch to drop.
@@ -80,12 +88,12 @@ class Loading:
         decoys = first * (self.processes.turn % max(self._user_loader.num_workers, 1))
         self._feed.indices = chain(decoys, first, indices)
         if self._user_loader.batch_sampler is None:
-            return self._batches({"sampler": self._feed, "batch_size": None}, len(decoys))
-        return self._batches({"batch_sampler": self._feed}, len(decoys))
+            return self._batches({"sampler": self._feed, "batch_size": None}, len(decoys), first)
+        return self._batches({"batch_sampler": self._feed}, len(decoys), first)
 
-    def _batches(self, order: dict[str, Any], decoys: int) -> Iterator[Any]:
+    def _batches(self, order: dict[str, Any], decoys: int, first: list[Any]) -> Iterator[Any]:
         if self._loader is None:
-            self._loader = self._copy(order, decoys)
+            self._loader = self._copy(order, decoys, first)
         batches = islice(self._loader, decoys, None)
         return map(self._note_process, batches) if self._loader.num_workers else batches
 
@@ -94,12 +102,13 @@ class Loading:
         self.processes.turn = process + 1
         return batch
 
-    def _copy(self, order: dict[str, Any], decoys: int) -> DataLoader[Any]:
+    def _copy(self, order: dict[str, Any], decoys: int, first: list[Any]) -> DataLoader[Any]:
         loader, processes = self._user_loader, self.processes
         streams = "batch_sampler" not in order and "sampler" not in order
         states = processes.at_opening if streams else processes.states
         collate = (counting(loader) if streams else loader).collate_fn
         hooks = _InProcess(loader.worker_init_fn, loader.collate_fn, collate, dict(states), decoys)
+        hooks.first, hooks.is_batched = first, loader.batch_sampler is not None
         seeding = processes.seeding or raw(self.seeder.get_state())
         generator = torch.Generator()
         generator.set_state(torch.frombuffer(bytearray(seeding), dtype=torch.uint8))
@@ -135,20 +144,32 @@ class _InProcess:
     make_batch: Callable[[Any], Any]
     states: dict[int, States]
     decoys: int
+    # The indices of a batch, if there is one.
+    first: Sequence[Any] = ()
+    is_batched: bool = False
 
     def start(self, process: int) -> None:
         if self.user_start:
             self.user_start(process)
         info = get_worker_info()
         assert info is not None
-        self._process = process
-        self._generators = Generators(parts_of((info.dataset, self.user_collate), "process"))
-        self._after_decoy = self._generators.capture() | self.states.get(process, {})
+        self._process, self._dataset, self._batches = process, info.dataset, 0
+        self._generators, saved = Generators({}), self.states.get(process, {})
+        self._find_generators()
+        if self.first and saved.keys() - self._generators.capture().keys():
+            self.make_batch(fetch(info.dataset, self.first[0], self.is_batched))  # It makes them.
+            self._find_generators()
+        self._after_decoy = self._generators.capture() | saved
         self._generators.restore(self._after_decoy)
 
     def collate(self, samples: Any) -> tuple[int, States, Any]:
-        batch = self.make_batch(samples)
+        batch, self._batches = self.make_batch(samples), self._batches + 1
+        if self._batches.bit_count() == 1:  # Ever more seldom. Most come with the first sample.
+            self._find_generators()
         if self._process < self.decoys:
             self._generators.restore(self._after_decoy)
             self.decoys = 0
         return self._process, self._generators.capture(), batch
+
+    def _find_generators(self) -> None:
+        self._generators.add(parts_of((self._dataset, self.user_collate), "process"))

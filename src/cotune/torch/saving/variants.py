@@ -57,13 +57,14 @@ def _read_in_a_copy(dataset: Any) -> list[str]:
     reader, writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
     with open(reader, "rb", buffering=0) as answer, open(writer, "wb", buffering=0) as told:
         if rehearsal.fork(_PATIENCE_S, keep=writer) is None:
-            if (samples := _samples(dataset)) == _samples(dataset):
+            if (samples := samples_of(dataset)) == samples_of(dataset):
                 told.write(" ".join(samples).encode())
             rehearsal.leave(0)
         return (answer.read() or b"").decode().split()
 
 
-def _samples(dataset: Any) -> list[str]:
+def samples_of(dataset: Any) -> list[str]:
+    """Call it in a copy of the process."""
     places = range(0, len(dataset), 1 + len(dataset) // _SAMPLES)
     with Generators(parts_of(dataset, "dataset")).seeded(0):
         return [datasets.digest_of_rows([tree_map(_rounded, dataset[at])]) for at in places]

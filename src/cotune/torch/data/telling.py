@@ -1,0 +1,159 @@
+"""Datasets whose `set_epoch` builds on what it did before, as a shuffle in place does.
+
+A resume tells them every earlier epoch again, so their own code puts all of their parts in order.
+"""
+
+import sys
+from collections.abc import Callable, Iterator, Sequence
+from copy import copy
+from typing import Any, NamedTuple
+
+import numpy as np
+from torch import Tensor
+from torch.utils.data import Dataset, IterableDataset
+
+from cotune.core.errors import InputError
+from cotune.torch.data import rehearsal
+from cotune.torch.data.generators import Generators, States, mix, parts_of
+from cotune.torch.saving import datasets, variants
+
+# Of the generators' states in a log, which is in each bookmark: about 64 epochs' worth.
+MOST_BYTES = 200_000
+# A larger array is not copied, so a process cannot take back a shuffle of it.
+_LARGEST_COPY = 1 << 28
+_PATIENCE_S = 15.0
+_BUILDS_ON = 2
+
+
+class Told(NamedTuple):
+    epoch: int
+    # The generators that `set_epoch` moved, as it found them.
+    generators: States
+
+
+def is_dataset(part: object) -> bool:
+    return hasattr(type(part), "__getitem__") and not isinstance(part, IterableDataset)
+
+
+class Telling:
+    """`find_generators` notes any that a dataset has made or replaced."""
+
+    def __init__(self, generators: Generators, find_generators: Callable[[], None]) -> None:
+        self._generators, self._find_generators = generators, find_generators
+        # For a bookmark, and from one. It stays empty for datasets that forget earlier epochs.
+        self.log: list[Told] = []
+        # What this process's datasets have heard, and where the last of it left the generators.
+        self._heard: list[Told] = []
+        self._left: States = {}
+        self._first: _Arrangement | None = None
+        self._is_tried = False
+
+    def catch_up(self, parts: Sequence[Any], epoch: int) -> bool:
+        """Call it before `tell`. True if it may have moved the generators, or found more."""
+        if not self._is_tried and parts:
+            self._is_tried = True
+            if self.log or _builds_on(parts, epoch, self._generators):
+                self._first = _Arrangement(parts)
+        if not self._first:
+            return False
+        earlier = [it for it in self.log if it.epoch < epoch]
+        wanted = [*(it.epoch for it in earlier), epoch]
+        if [it.epoch for it in self._heard] != wanted[: len(self._heard)]:
+            self._first.restore()
+            self._heard = []
+            self._find_generators()
+        for told in earlier[len(self._heard) :]:
+            self._generators.restore(told.generators)
+            self.tell(parts, told.epoch)
+            self._find_generators()
+        return True
+
+    def tell(self, parts: Sequence[Any], epoch: int) -> None:
+        if not self._first:
+            return _tell(parts, epoch)
+        if self._heard and self._heard[-1].epoch == epoch:
+            self._generators.restore(self._left)
+        elif sum(len(state) for it in self._heard for state in it.generators.values()) > MOST_BYTES:
+            last = next(it for it in reversed(self._heard) if it.generators)
+            with self._generators.seeded(mix(sorted(last.generators.items()), epoch)):
+                _tell(parts, epoch)
+            self._heard, self._left = [*self._heard, Told(epoch, {})], {}
+        else:
+            before = self._generators.capture()
+            _tell(parts, epoch)
+            after = self._generators.capture().items()
+            self._left = {name: state for name, state in after if state != before[name]}
+            self._heard = [*self._heard, Told(epoch, {name: before[name] for name in self._left})]
+        self.log = self._heard
+
+
+def _tell(parts: Sequence[Any], epoch: int) -> None:
+    for part in parts:
+        part.set_epoch(epoch)
+
+
+def _builds_on(parts: Sequence[Any], epoch: int, generators: Generators) -> bool:
+    """A copy of the process tells that epoch before and after the next. False if in doubt."""
+    if sys.platform != "linux":
+        return False
+    if (code := rehearsal.fork(_PATIENCE_S)) is not None:
+        return code == _BUILDS_ON
+
+    def after(*epochs: int) -> None:
+        for each in epochs:
+            with generators.seeded(each):
+                _tell(parts, each)
+
+    # What they hold comes first, as reading a sample may end the copy.
+    for look in _held, lambda parts: list(map(variants.samples_of, parts)):
+        after(epoch)
+        if (first := look(parts)) == look(parts):
+            after(epoch + 1, epoch)
+            if look(parts) != first:
+                rehearsal.leave(_BUILDS_ON)
+    rehearsal.leave(0)
+
+
+def _held(parts: Sequence[Any]) -> object:
+    return [(datasets.digest(part), datasets.others(part)) for part in parts]
+
+
+class _Arrangement:
+    """What the datasets held at first, for a job that goes back to an earlier epoch."""
+
+    def __init__(self, parts: Sequence[Any]) -> None:
+        self._parts, self._digest = parts, _held(parts)
+        self._kept = [(vars(it), {*vars(it)}, dict(_copies(vars(it)))) for it in _holders(parts)]
+
+    def restore(self) -> None:
+        for attributes, names, kept in self._kept:
+            for name in attributes.keys() - names:
+                del attributes[name]
+            for name, (value, items) in kept.items():
+                attributes[name] = value
+                if items is not None:
+                    value[:] = items
+        if _held(self._parts) != self._digest:
+            raise InputError(
+                "the job must go back to an earlier epoch, but cannot undo what the dataset's "
+                "set_epoch has done since; launch it again"
+            )
+
+
+def _holders(parts: Sequence[Any]) -> list[object]:
+    inner = (it for part in parts for it in parts_of(part, "").values() if isinstance(it, Dataset))
+    return list({id(it): it for it in (*parts, *inner) if hasattr(it, "__dict__")}.values())
+
+
+def _copies(attributes: dict[str, Any]) -> Iterator[tuple[str, tuple[Any, Any]]]:
+    """Each value, and a copy of its items if those could be moved."""
+    for name, value in attributes.items():
+        if isinstance(value, Tensor) and value.ndim and not value.is_sparse:
+            if value.nbytes <= _LARGEST_COPY:
+                is_free = value.is_contiguous() and not value.requires_grad
+                yield name, (value, value.clone() if is_free else None)
+        elif type(value) is np.ndarray and value.ndim and value.flags.writeable:
+            if value.nbytes <= _LARGEST_COPY:
+                yield name, (value, value.copy())
+        else:
+            yield name, (value, copy(value) if isinstance(value, list) else None)

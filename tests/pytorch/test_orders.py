@@ -1,0 +1,203 @@
+"""Datasets and samplers that carry their order, or a generator, from one epoch to the next."""
+
+import random
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+from torch.utils.data import DataLoader, IterableDataset, Subset
+
+from cotune.core.errors import InputError
+from cotune.torch import Job
+from cotune.torch.data import telling
+from cotune.torch.data.batches import Batches
+from tests.pytorch.test_loaders import rest
+from tests.pytorch.toys import Line
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*fork")
+
+
+def assert_resumes(folder, make_loader, saved_after, epochs=4):
+    """Returns the unbroken run's batches, each with a number that the script drew."""
+
+    def samples(resume):
+        model = Line()
+        optimizer = torch.optim.SGD(model.parameters())
+        job, seen = Job(model, optimizer, make_loader(), epochs=epochs, seed=0, resume=resume), []
+        for step in job.steps():
+            for batch in step:
+                seen.append((batch.tolist(), random.random()))
+                step.backward(model(batch), count=1)
+            step.commit()
+            if not resume and len(seen) == saved_after:
+                job.export(folder)
+        return seen
+
+    unbroken = samples(None)
+    assert unbroken[saved_after:] == samples(folder)
+    return unbroken
+
+
+class Reordered:
+    def __init__(self, how):
+        self.how, self.told = how, 0
+        self.items = [SimpleNamespace(number=number) for number in range(16)]
+        self.labels = np.arange(16)
+
+    def set_epoch(self, epoch):
+        self.told += 1
+        self.how(self, epoch)
+
+    def __len__(self):
+        return 16
+
+    def __getitem__(self, index):
+        return 100 * self.items[index].number + int(self.labels[index])
+
+
+def anew(data, epoch):
+    data.labels = np.random.permutation(16)
+
+
+def in_place(data, epoch):
+    random.shuffle(data.items)
+
+
+def by_the_epoch(data, epoch):
+    np.random.default_rng(epoch).shuffle(data.labels)
+
+
+def together(data, epoch):
+    if epoch:
+        order = torch.randperm(16).tolist()
+        data.items, data.labels = [data.items[at] for at in order], data.labels[order]
+
+
+SHUFFLES = [anew, in_place, by_the_epoch, together]
+
+
+@pytest.mark.parametrize("saved_after", [8, 10])
+@pytest.mark.parametrize("how", SHUFFLES)
+def test_set_epoch_gives_a_plain_loops_order_and_the_same_at_a_resume(tmp_path, how, saved_after):
+    seen = assert_resumes(tmp_path, lambda: DataLoader(Reordered(how), 4), saved_after)
+    for seed in random.seed, np.random.seed, torch.manual_seed:
+        seed(0)
+    plain, loader = [], DataLoader(Reordered(how), 4)
+    for epoch in range(4):
+        loader.dataset.set_epoch(epoch)
+        plain += [(batch.tolist(), random.random()) for batch in loader]
+    assert seen == plain
+
+
+def test_so_does_a_dataset_further_in(tmp_path):
+    assert_resumes(tmp_path, lambda: DataLoader(Subset(Reordered(in_place), range(16)), 4), 10)
+
+
+def test_a_dataset_that_forgets_earlier_epochs_does_not_hear_of_them_again(tmp_path):
+    made = []
+    assert_resumes(tmp_path, lambda: DataLoader(made.append(Reordered(anew)) or made[-1], 4), 10)
+    assert [data.told for data in made] == [4, 2]
+
+
+def test_a_log_of_very_many_epochs_stays_short(tmp_path):
+    seen = assert_resumes(tmp_path, lambda: DataLoader(Reordered(in_place), 8), 291, epochs=150)
+    assert len({tuple(batch) for batch, _ in seen}) == 300
+    assert sum(it.stat().st_size for it in tmp_path.glob("rank-*")) < 1.2 * telling.MOST_BYTES
+
+
+def gone_back(how, epoch):
+    """The rest of epoch 1: at first, and from a later point of the same process."""
+    batches = Batches(DataLoader(Reordered(how), 4, collate_fn=list), 0, 1, 0, None)
+    rest(batches)
+    batches.seek(1, 0)
+    assert batches.more and batches.take()
+    saved, first = batches.state_dict(), rest(batches, 1, 4)
+    for later in range(2, epoch + 1):
+        rest(batches, later)
+    batches.load_state_dict(saved)
+    return first, rest(batches, 1, 4)
+
+
+@pytest.mark.parametrize("epoch", [1, 3])
+@pytest.mark.parametrize("how", SHUFFLES)
+def test_a_process_that_goes_back_has_the_order_that_it_had(how, epoch):
+    first, again = gone_back(how, epoch)
+    assert first == again
+
+
+def test_one_that_cannot_says_so(monkeypatch):
+    monkeypatch.setattr(telling, "_LARGEST_COPY", 8)
+    with pytest.raises(InputError, match="cannot undo"):
+        gone_back(by_the_epoch, 3)
+
+
+class Shuffling:
+    def __init__(self, order):
+        self.order = order
+
+    def __iter__(self):
+        if isinstance(self.order, torch.Tensor):
+            self.order = self.order[torch.randperm(16)]
+        else:
+            np.random.shuffle(self.order)
+        return iter(list(self.order))
+
+
+SAMPLERS = {
+    "array": lambda: {"sampler": Shuffling(np.arange(16)), "batch_size": 4},
+    "tensor": lambda: {"sampler": Shuffling(torch.arange(16)), "batch_size": 4},
+    "batches": lambda: {"batch_sampler": Shuffling(np.arange(16).reshape(4, 4).tolist())},
+}
+
+
+@pytest.mark.parametrize("saved_after", [8, 10])
+@pytest.mark.parametrize("kind", SAMPLERS)
+def test_a_sampler_that_shuffles_its_last_order_resumes(tmp_path, kind, saved_after):
+    assert_resumes(tmp_path, lambda: DataLoader(torch.arange(16), **SAMPLERS[kind]()), saved_after)
+
+
+class Labelled(IterableDataset):
+    def __init__(self, kind):
+        self.samples, self.labels = torch.arange(16.0), kind(range(16))
+
+    def __iter__(self):
+        order = torch.randperm(16)
+        labels = [int(self.labels[at]) for at in order]
+        self.samples, self.labels[:] = self.samples[order], labels
+        return zip(self.samples.tolist(), labels, strict=True)
+
+
+@pytest.mark.parametrize("kind", [list, np.array])
+def test_a_resume_never_parts_a_streams_labels_from_its_samples(kind):
+    first, second = (Batches(DataLoader(Labelled(kind), 4), 0, 1, None, None) for _ in range(2))
+    rest(first)
+    second.load_state_dict(first.state_dict())
+    assert all(samples.tolist() == labels.tolist() for (samples, labels), _ in rest(second, 1))
+
+
+class Late:
+    """As a dataset or as a collate function, it makes its generator in the loader's process."""
+
+    generator = None
+
+    def __len__(self):
+        return 24
+
+    def __getitem__(self, index):
+        self.generator = self.generator or np.random.default_rng(torch.initial_seed())
+        return self.generator.random()
+
+    def __call__(self, samples):
+        return torch.tensor([self[index] for index in samples])
+
+
+@pytest.mark.parametrize("saved_after", [1, 9])
+@pytest.mark.parametrize("lasts", [False, True])
+@pytest.mark.parametrize("holder", ["dataset", "collate_fn"])
+def test_a_generator_that_a_loaders_process_makes_is_resumed(tmp_path, holder, lasts, saved_after):
+    def loader():
+        parts = {"dataset": range(24), holder: Late(), "multiprocessing_context": "fork"}
+        return DataLoader(**parts, batch_size=4, num_workers=2, persistent_workers=lasts)
+
+    assert_resumes(tmp_path, loader, saved_after, epochs=2)
