@@ -1,6 +1,8 @@
 import logging
 import os
-from contextlib import nullcontext
+import socket
+import sqlite3
+from contextlib import closing, nullcontext
 from types import SimpleNamespace
 
 import pytest
@@ -13,6 +15,7 @@ from cotune.core.errors import InputError
 from cotune.torch import Job
 from cotune.torch.saving.recipe import Recipe
 from cotune.torch.update.schedule import Schedule
+from cotune.transport.frames import MAX_MESSAGE_BYTES
 from tests.pytorch.toys import classifier, points
 
 
@@ -208,17 +211,73 @@ def test_nor_for_the_last_bits_of_another_processor():
     assert not admit(launch("a", 0), lambda: launch("b", 2e-7))
 
 
-@pytest.mark.xfail(strict=True, reason="to read a stream may be to use it up")
+class Stream(IterableDataset):
+    def __init__(self, make, **settings):
+        self.make = make
+        vars(self).update(settings)
+
+    def __iter__(self):
+        return iter(self.make(self))
+
+
 def test_a_stream_that_differs_only_in_a_name_is_refused():
-    class Letters(IterableDataset):
-        def __init__(self, word):
-            self.word = word
+    def launch(word, run):
+        return {"data": Stream(lambda it: it.word, word=word, run=run)}
 
-        def __iter__(self):
-            return iter(self.word)
+    assert not admit(launch("english", 1), lambda: launch("english", 2))
+    with pytest.raises(InputError, match=r"dataset\.word has changed"):
+        admit(launch("english", 1), lambda: launch("german", 1))
 
-    with pytest.raises(InputError):
-        admit({"data": Letters("english")}, lambda: {"data": Letters("german")})
+
+@pytest.mark.parametrize(("text", "same"), [("one", True), ("another", False)])
+def test_a_folder_that_has_only_moved_may_list_its_files_in_another_order(tmp_path, text, same):
+    def launch(name, text, order):
+        (folder := tmp_path / name).mkdir()
+        (folder / "part").write_text(text)
+        return {"data": Stream(lambda _: order, folder=str(folder))}
+
+    with nullcontext() if same else pytest.raises(InputError, match="folder has changed"):
+        assert not admit(launch("a", "one", "abcd"), lambda: launch("b", text, "dcba"))
+
+
+def test_a_stream_that_takes_from_a_queue_loses_nothing_to_being_told_apart(tmp_path):
+    def rows(stream):
+        with closing(sqlite3.connect(stream.path)) as queue, queue:
+            queue.execute("delete from queue")
+        return range(9)
+
+    with closing(sqlite3.connect(path := tmp_path / "queue")) as queue:
+        queue.executescript("create table queue (row); insert into queue values (1);")
+        admit({"data": Stream(rows, path=path)}, lambda: {"data": Stream(rows, path=path)})
+        assert queue.execute("select * from queue").fetchall() == [(1,)]
+
+
+def test_nor_does_one_that_reads_a_named_pipe(tmp_path):
+    os.mkfifo(path := tmp_path / "pipe")
+    with open(path, "r+b", buffering=0) as pipe:
+        pipe.write(b"abcd")
+        stream = {"data": Stream(lambda it: os.read(os.open(it.path, os.O_RDONLY), 1), path=path)}
+        admit(stream, lambda: stream)
+        pipe.write(b"e")
+        assert pipe.read(9) == b"abcde"
+
+
+@pytest.mark.xfail(strict=True, reason="a copy that could connect could also use the data up")
+def test_a_dataset_on_a_server_that_differs_only_in_a_name_is_refused():
+    def fetched(data, index):
+        socket.create_connection(server.getsockname()).close()
+        return f"{data.split} {index}"
+
+    with socket.create_server(("127.0.0.1", 0)) as server, pytest.raises(InputError):
+        admit({"data": Lazy(fetched, split="en")}, lambda: {"data": Lazy(fetched, split="de")})
+
+
+def test_a_ranks_own_part_fits_in_a_message_though_there_are_very_many_groups():
+    model = nn.ParameterList(torch.zeros(1) for _ in range(3000))
+    optimizer = torch.optim.AdamW([{"params": [each], "lr": 0.1} for each in model])
+    state = Job(model, optimizer, [0], scheduler=LambdaLR(optimizer, lambda _: 1))._learner.state
+    assert max(len(state.own_part()), len(state.recipe())) < MAX_MESSAGE_BYTES / 4
+    state.vet(state.recipe())
 
 
 def test_telling_datasets_apart_leaves_no_trace(tmp_path):

@@ -236,11 +236,23 @@ def clamp_and_evaluate(job, model, step):
         time.sleep(600)
 
 
-@pytest.mark.xfail(strict=True, reason="a write to the weights cannot be told from a swap")
 def test_a_script_that_clamps_its_weights_is_saved_in_a_long_evaluation(launch, tmp_path):
     launch.environment["COTUNE_GRACE"] = 4
     run_out(launch, script, clamp_and_evaluate)
     assert saved_steps(tmp_path) == [5]
+
+
+def clamp_and_evaluate_an_average(job, model, step):
+    if step == 5:
+        for weight in model.parameters():
+            weight.data.lerp_(torch.ones_like(weight), 0.001)
+    clamp_and_evaluate(job, model, step)
+
+
+def test_but_not_with_an_average_in_their_place(launch, tmp_path):
+    launch.environment["COTUNE_GRACE"] = 4
+    run_out(launch, script, clamp_and_evaluate_an_average)
+    assert saved_steps(tmp_path) == []
 
 
 def train_until_told(mistake, folder):

@@ -30,6 +30,7 @@ from cotune.torch.engines.preemption import Preemption
 from cotune.torch.engines.shared_loop import SharedLoop
 from cotune.torch.learner import Learner
 from cotune.torch.peers import Peers
+from cotune.torch.saving.clamps import CommittedWeights
 from cotune.torch.saving.hashed import glimpse
 from cotune.torch.update.updater import StepResult
 from cotune.worker import run_worker
@@ -69,6 +70,7 @@ class Tuned:
         self._glimpse: int | None = None
         # The script changes them between steps, as by clamping.
         self._writes_weights = False
+        self._committed = CommittedWeights(learner.gradients.parameters)
         # It has been told of a step, and has not come back for the next.
         self._is_between_steps = False
         self._loop_code = loops_code()
@@ -149,7 +151,9 @@ class Tuned:
     def _holds_its_weights(self) -> bool:
         if self._digest is None:
             return self._glimpse in (None, glimpse(self._learner.gradients.parameters))
-        return self._digest == self._learner.state.digest()
+        if self._digest == self._learner.state.digest():
+            return True
+        return self._is_between_steps and self._committed.are_only_bounded
 
     def begin(self, setting: Setting) -> None:
         if setting.streams:
@@ -188,6 +192,8 @@ class Tuned:
             if self._streamed.owes_settling and isinstance(self._unserved, Ended):
                 self._end(self._unserved)
             self._is_between_steps = bool(result)
+            if result and self._writes_weights and self._keeps_checkpoints:
+                self._committed.note()
             self._learner.state.saw_unsettled = self._streamed.owes_settling
             if result and result.applied:
                 self._applied_steps += 1

@@ -1,10 +1,12 @@
 """What a script asks for that a checkpoint would overrule, so that no change to it goes unheard."""
 
+import zlib
 from collections.abc import Iterator, Mapping
 from functools import partial
 from types import FunctionType
 from typing import Any
 
+import msgspec
 import xxhash
 from torch import nn
 from torch.utils.data import DataLoader, IterableDataset
@@ -55,11 +57,13 @@ class Recipe:
 
     def as_last_saved(self) -> dict[str, Any]:
         """From any thread."""
-        facts = {"opening": self._opening, "latest": self._latest}
+        # A dozen for each parameter group, and a rank's own part must fit in one message.
+        later = {name: it for name, it in self._latest.items() if it != self._opening.get(name)}
+        facts = zlib.compress(msgspec.msgpack.encode((self._opening, later)))
         files = {where: list(file) for where, file in self._files.items() if file.is_input}
         held = {"forms": self._forms, "tables": self._tables, "files": files}
         held["variant"] = self._variant._asdict()
-        return {"place": self._place, "data": self._data, **facts, **held}
+        return {"place": self._place, "data": self._data, "facts": facts, **held}
 
     def digest(self, model: nn.Module, max_grad_norm: float | None) -> str:
         """Equal for jobs that differ only in their seed, which may also draw or split the data."""
@@ -78,7 +82,7 @@ class Recipe:
 
     def vet(self, saved: Mapping[str, Any], other_batch: bool) -> Facts | None:
         """Only refuses. Returns the saved facts that still stand, unless it has been refitted."""
-        opening, latest = saved["opening"], saved["latest"]
+        opening, latest = _facts_in(saved)
         if saved["place"][0] != self._place[0] and not other_batch:  # A function may name its rank.
             opening = {name: was for name, was in opening.items() if name not in self._numbers}
         # A script that makes a second Job from the same optimizer brings the latest values.
@@ -147,6 +151,14 @@ class Recipe:
         if scheduler:
             facts |= _leaves("the scheduler", scheduler.state_dict())
         return facts | self._numbers
+
+
+def _facts_in(saved: Mapping[str, Any]) -> tuple[Facts, Facts]:
+    """At the opening, and the latest. Up to 0.3.0 they were not packed."""
+    if "facts" not in saved:
+        return saved["opening"], saved["latest"]
+    opening, later = msgspec.msgpack.decode(zlib.decompress(saved["facts"]))
+    return opening, opening | later
 
 
 def _leaves(name: str, value: object) -> Iterator[tuple[str, str]]:

@@ -6,7 +6,8 @@ and they count only if it does, as a sample may hold chance that no seed fixes.
 
 import os
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import islice
 from operator import ne
 from typing import Any, NamedTuple
 
@@ -20,19 +21,22 @@ from cotune.torch.data import rehearsal
 from cotune.torch.data.generators import Generators, parts_of
 from cotune.torch.saving import datasets
 
-_SAMPLES, _PATIENCE_S = 4, 5.0
+_SAMPLES, _PATIENCE_S, _LISTED = 4, 5.0, 4096
 # These change the samples of one and the same dataset.
-_OF_A_LAUNCH = "seed", "epoch"
+_OF_A_LAUNCH = "seed", "epoch", "random", "rng"
 
 
 class Variant(NamedTuple):
     # Digests, as a string may be a password: by where each is held, and of some samples, if known.
     settings: Mapping[str, str] = {}
     samples: Sequence[str] = ()
+    # Of the files in each folder that a setting names. A copy may list them in another order.
+    folders: Mapping[str, str] = {}
 
     def changed_setting(self, now: "Variant") -> str | None:
-        kept = self.settings.items()
+        kept, moved = self.settings.items(), dict(self.folders.items() & now.folders.items())
         changed = [where for where, was in kept if now.settings.get(where, was) != was]
+        changed = [it for it in changed if it not in moved]
         names = [where.rpartition(".")[2].lower() for where in changed]
         if not changed or any(word in name for name in names for word in _OF_A_LAUNCH):
             return None
@@ -42,14 +46,28 @@ class Variant(NamedTuple):
 
 
 def variant_of(dataset: Any) -> Variant:
-    """A stream is not read, as that may use it up."""
-    if isinstance(dataset, IterableDataset) or sys.platform != "linux":
+    if sys.platform != "linux" or not (found := dict(datasets.settings(dataset))):
         return Variant()
-    settings = {
-        where: xxhash.xxh32_hexdigest(str(value).encode(errors="replace"))
-        for where, value in datasets.settings(dataset)
-    }
-    return Variant(settings, _read_in_a_copy(dataset)) if settings else Variant()
+    settings = {where: _digest(value) for where, value in found.items()}
+    folders = {where: files for where, value in found.items() if (files := _listing(value))}
+    return Variant(settings, _read_in_a_copy(dataset), folders)
+
+
+def _digest(value: object) -> str:
+    return xxhash.xxh32_hexdigest(str(value).encode(errors="replace"))
+
+
+def _listing(folder: object) -> str | None:
+    """Names and sizes. None if it is no folder, holds no file, or holds very many."""
+    if not isinstance(folder, str | os.PathLike):
+        return None
+    try:
+        with os.scandir(folder) as entries:
+            some = list(islice(entries, _LISTED))
+        files = sorted((it.name, it.stat().st_size) for it in some if it.is_file())
+    except (OSError, ValueError):
+        return None
+    return _digest(files) if files and len(some) < _LISTED else None
 
 
 def _read_in_a_copy(dataset: Any) -> list[str]:
@@ -65,9 +83,14 @@ def _read_in_a_copy(dataset: Any) -> list[str]:
 
 def samples_of(dataset: Any) -> list[str]:
     """Call it in a copy of the process."""
-    places = range(0, len(dataset), 1 + len(dataset) // _SAMPLES)
     with Generators(parts_of(dataset, "dataset")).seeded(0):
-        return [datasets.digest_of_rows([tree_map(_rounded, dataset[at])]) for at in places]
+        if isinstance(dataset, IterableDataset):
+            rehearsal.consume_nothing()
+            samples: Iterable[Any] = islice(dataset, _SAMPLES)
+        else:
+            places = range(0, len(dataset), 1 + len(dataset) // _SAMPLES)
+            samples = (dataset[at] for at in places)
+        return [datasets.digest_of_rows([tree_map(_rounded, sample)]) for sample in samples]
 
 
 def _rounded(value: object) -> object:
