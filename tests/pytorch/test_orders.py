@@ -1,12 +1,13 @@
 """Datasets and samplers that carry their order, or a generator, from one epoch to the next."""
 
 import random
+from itertools import product
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import torch
-from torch.utils.data import DataLoader, IterableDataset, Subset
+from torch.utils.data import DataLoader, IterableDataset, Subset, get_worker_info
 
 from cotune.core.errors import InputError
 from cotune.torch import Job
@@ -201,3 +202,33 @@ def test_a_generator_that_a_loaders_process_makes_is_resumed(tmp_path, holder, l
         return DataLoader(**parts, batch_size=4, num_workers=2, persistent_workers=lasts)
 
     assert_resumes(tmp_path, loader, saved_after, epochs=2)
+
+
+class ByItsEpoch(IterableDataset):
+    def __init__(self, counts):
+        self.counts, self.epoch, self.passes = counts, 0, 0
+
+    def set_epoch(self, epoch):
+        self.epoch = epoch
+
+    def __iter__(self):
+        order = random.Random(self.epoch + self.passes).sample(range(24), 24)
+        self.passes += self.counts == "first"
+        yield from order[get_worker_info().id :: 2]
+        self.passes += self.counts == "last"
+
+
+UNSEEN = pytest.mark.xfail(strict=True, reason="no batch follows the count, to carry it")
+
+
+@pytest.mark.parametrize(
+    ("counts", "saved_after"),
+    [
+        *product(["never", "first"], [6, 9]),
+        ("last", 9),
+        pytest.param("last", 6, marks=UNSEEN),
+    ],
+)
+def test_a_process_that_lasts_resumes_with_its_own_count_of_epochs(tmp_path, counts, saved_after):
+    options = {"num_workers": 2, "persistent_workers": True, "multiprocessing_context": "fork"}
+    assert_resumes(tmp_path, lambda: DataLoader(ByItsEpoch(counts), 4, **options), saved_after, 3)

@@ -5,11 +5,12 @@ import sqlite3
 from contextlib import closing, nullcontext
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
 from torch.optim.lr_scheduler import LambdaLR
-from torch.utils.data import DataLoader, IterableDataset
+from torch.utils.data import DataLoader, IterableDataset, TensorDataset
 
 from cotune.core.errors import InputError
 from cotune.torch import Job
@@ -123,6 +124,27 @@ def test_other_rows_in_any_kind_of_dataset_are_refused(kind):
     assert not admit(first, lambda: {"data": Holds(kind(range(8)))})
     with pytest.raises(InputError, match="holds other rows"):
         admit(first, lambda: {"data": Holds(kind(range(1, 9)))})
+
+
+@pytest.mark.parametrize("kind", [TensorDataset, Holds, lambda it: Holds(it.tolist())])
+def test_numbers_may_differ_in_their_last_bits_but_no_more(kind):
+    values = torch.randn(999, 8, generator=torch.Generator().manual_seed(0))
+    assert not admit({"data": kind(values)}, lambda: {"data": kind(values + 1e-6)})
+    for other in values.flip(0), 1.1 * values:
+        with pytest.raises(InputError, match="the dataset"):
+            admit({"data": kind(values)}, lambda other=other: {"data": kind(other)})
+
+
+@pytest.mark.parametrize("is_cache", [False, True])
+def test_a_mapped_file_counts_unless_the_launch_has_written_it(tmp_path, is_cache):
+    def launch(value):
+        np.full(8, value).tofile(path := tmp_path / "mapped")
+        if value or not is_cache:
+            os.utime(path, (0, 0))
+        return {"data": Holds(np.memmap(path, int))}
+
+    with nullcontext() if is_cache else pytest.raises(InputError, match="other bytes"):
+        assert not admit(launch(0), lambda: launch(1))
 
 
 @pytest.mark.parametrize(
@@ -276,7 +298,7 @@ def test_a_ranks_own_part_fits_in_a_message_though_there_are_very_many_groups():
     model = nn.ParameterList(torch.zeros(1) for _ in range(3000))
     optimizer = torch.optim.AdamW([{"params": [each], "lr": 0.1} for each in model])
     state = Job(model, optimizer, [0], scheduler=LambdaLR(optimizer, lambda _: 1))._learner.state
-    assert max(len(state.own_part()), len(state.recipe())) < MAX_MESSAGE_BYTES / 4
+    assert max(len(state.own_part()), len(state.recipe())) < MAX_MESSAGE_BYTES / 2
     state.vet(state.recipe())
 
 

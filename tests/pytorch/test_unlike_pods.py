@@ -5,7 +5,7 @@ import os
 import pytest
 import torch
 from torch.nn.functional import cross_entropy
-from torch.utils.data import DataLoader, Subset
+from torch.utils.data import DataLoader, DistributedSampler, Subset
 
 from cotune.torch import Job
 from rigs.ports import free_port
@@ -104,6 +104,12 @@ def test_only_a_stock_shuffle_is_trusted(monkeypatch, loader, options, is_doubte
     assert job_on(classifier(), loader, **options)._learner.doubts_split == is_doubted
 
 
-@pytest.mark.xfail(strict=True, reason="a stream's length is known only once it has ended")
 def test_a_short_job_on_a_stream_does_not_stream_either(monkeypatch, tmp_path):
     assert not may_stream(monkeypatch, tmp_path, Wrapped(points()), epochs=1)
+    assert may_stream(monkeypatch, tmp_path, Wrapped(points()), max_steps=400)
+    assert may_stream(monkeypatch, tmp_path, Wrapped(points()), target_loss=0.1)
+
+
+def test_nor_does_one_whose_samples_may_alternate_with_the_ranks(monkeypatch, tmp_path):
+    loader = DataLoader(DATA, 4, sampler=DistributedSampler(DATA, 2, 0, shuffle=False))
+    assert not may_stream(monkeypatch, tmp_path, loader, max_steps=20)

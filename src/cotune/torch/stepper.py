@@ -220,12 +220,12 @@ class Stepper(Generic[Batch]):
             self._learner.terms = self._spec.terms
         if share_memory(gradients.parameters) or have_extremes(gradients.parameters):
             self._spec = self._spec.as_one_model()
-        is_short = spec.length is not None and spec.length < STEPS_TO_RECOVER
+        may_be_short = spec.finite and (spec.length or 0) < STEPS_TO_RECOVER
         would_stream = codes and (tolerance or extra_training) and self._spec.may_stream
-        if would_stream and is_short and self._learner.doubts_split and not batches.elastic:
+        if would_stream and may_be_short and self._learner.doubts_split and not batches.is_dealt:
             self._spec = self._spec.as_one_model()
             if self.rank == 0:
-                words = "the job is too short to find out whether its pods' data is alike"
+                words = "the job may be too short to find out whether its pods' data is alike"
                 _log.warning("%s, so it does not stream: pass min_bits if it is", words)
         self._learner.updater.could_stream = bool(codes) and self._spec.may_stream
         self._started = False

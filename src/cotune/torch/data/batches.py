@@ -127,6 +127,10 @@ class Batches(Generic[Batch]):
         self._batches: Iterator[Batch] = iter(())
 
     @property
+    def is_dealt(self) -> bool:
+        return self._dealt
+
+    @property
     def per_epoch(self) -> int | None:
         """The micro-batches that a worker takes in an epoch, if the loader tells."""
         try:

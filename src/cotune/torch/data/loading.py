@@ -1,5 +1,6 @@
 """Runs a copy of the script's DataLoader, whose processes draw on after a restart as they would."""
 
+import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from copy import copy
 from dataclasses import dataclass
@@ -9,10 +10,14 @@ from typing import Any
 
 import msgspec
 import torch
-from torch.utils.data import DataLoader, get_worker_info
+from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
 from cotune.torch.contents import raw
 from cotune.torch.data.generators import Generators, States, parts_of
+
+# Among a process's states, this holds the counts of its own copy of the dataset.
+_COUNTS = "counts"
+_EPOCH = re.compile(r"_*(cur(rent)?_)?epoch(_?(count|counter|idx|index))?")
 
 
 class Processes(msgspec.Struct):
@@ -97,8 +102,10 @@ class Loading:
         batches = islice(self._loader, decoys, None)
         return map(self._note_process, batches) if self._loader.num_workers else batches
 
-    def _note_process(self, loaded: tuple[int, States, Any]) -> Any:
-        process, self.processes.states[loaded[0]], batch = loaded
+    def _note_process(self, loaded: tuple[int, States, States | None, Any]) -> Any:
+        process, self.processes.states[loaded[0]], at_opening, batch = loaded
+        if at_opening:
+            self.processes.at_opening[process] = at_opening
         self.processes.turn = process + 1
         return batch
 
@@ -109,6 +116,7 @@ class Loading:
         collate = (counting(loader) if streams else loader).collate_fn
         hooks = _InProcess(loader.worker_init_fn, loader.collate_fn, collate, dict(states), decoys)
         hooks.first, hooks.is_batched = first, loader.batch_sampler is not None
+        hooks.lasts = loader.persistent_workers
         seeding = processes.seeding or raw(self.seeder.get_state())
         generator = torch.Generator()
         generator.set_state(torch.frombuffer(bytearray(seeding), dtype=torch.uint8))
@@ -147,6 +155,8 @@ class _InProcess:
     # The indices of a batch, if there is one.
     first: Sequence[Any] = ()
     is_batched: bool = False
+    # The process outlives the epoch, so no `set_epoch` reaches it, and it may count them itself.
+    lasts: bool = False
 
     def start(self, process: int) -> None:
         if self.user_start:
@@ -156,20 +166,53 @@ class _InProcess:
         self._process, self._dataset, self._batches = process, info.dataset, 0
         self._generators, saved = Generators({}), self.states.get(process, {})
         self._find_generators()
-        if self.first and saved.keys() - self._generators.capture().keys():
+        if self.first and saved.keys() - {_COUNTS, *self._generators.capture()}:
             self.make_batch(fetch(info.dataset, self.first[0], self.is_batched))  # It makes them.
             self._find_generators()
         self._after_decoy = self._generators.capture() | saved
         self._generators.restore(self._after_decoy)
+        self._at_opening: States | None = None
+        self._first_counts = _counts(info.dataset)
+        for name, count in msgspec.json.decode(saved.get(_COUNTS, b"{}")).items():
+            setattr(info.dataset, name, count)
+        if self.lasts and isinstance(info.dataset, IterableDataset):
+            self._watch_openings()
 
-    def collate(self, samples: Any) -> tuple[int, States, Any]:
+    def _watch_openings(self) -> None:
+        """A stream may count, or draw, after its last batch. Only this process's class changes."""
+        kind: Any = type(self._dataset)
+        opens = kind.__iter__
+
+        def noting(stream: object) -> Any:
+            if stream is self._dataset:
+                self._at_opening = self._states()
+            return opens(stream)
+
+        kind.__iter__ = noting
+
+    def _states(self) -> States:
+        states = self._generators.capture()
+        if self.lasts:
+            counts, is_stream = _counts(self._dataset), isinstance(self._dataset, IterableDataset)
+            # Any other number may be its rank, or a descriptor that was -1.
+            moved = {n for n, it in self._first_counts.items() if 0 <= it != counts.get(n)}
+            kept = (n for n in counts if _EPOCH.fullmatch(n) or (is_stream and n in moved))
+            states[_COUNTS] = msgspec.json.encode({name: counts[name] for name in kept})
+        return states
+
+    def collate(self, samples: Any) -> tuple[int, States, States | None, Any]:
         batch, self._batches = self.make_batch(samples), self._batches + 1
         if self._batches.bit_count() == 1:  # Ever more seldom. Most come with the first sample.
             self._find_generators()
         if self._process < self.decoys:
             self._generators.restore(self._after_decoy)
             self.decoys = 0
-        return self._process, self._generators.capture(), batch
+        at_opening, self._at_opening = self._at_opening, None
+        return self._process, self._states(), at_opening, batch
 
     def _find_generators(self) -> None:
         self._generators.add(parts_of((self._dataset, self.user_collate), "process"))
+
+
+def _counts(dataset: object) -> dict[str, int]:
+    return {name: it for name, it in getattr(dataset, "__dict__", {}).items() if type(it) is int}

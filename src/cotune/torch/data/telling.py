@@ -115,7 +115,7 @@ def _builds_on(parts: Sequence[Any], epoch: int, generators: Generators) -> bool
 
 
 def _held(parts: Sequence[Any]) -> object:
-    return [(datasets.digest(part), datasets.others(part)) for part in parts]
+    return list(map(datasets.marks, parts))
 
 
 class _Arrangement:

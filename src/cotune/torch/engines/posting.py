@@ -59,6 +59,8 @@ class Call:
     work: Callable[[], Any]
     shift: Shift
     answer: Future[Any]
+    # It makes a copy of the script's objects.
+    packs: bool = False
 
 
 @dataclass(frozen=True)
@@ -96,7 +98,7 @@ class PostingTrainer:
         # The step after which the generation began.
         self.opened_at = 0
         # The script has failed between two steps. A resume would skip what it had yet to do there.
-        self.has_broken_off = False
+        self.has_broken_off = self._is_fetching = False
 
     @property
     def gradient(self) -> Floats:
@@ -149,17 +151,18 @@ class PostingTrainer:
 
     async def snapshot(self, shard: int) -> bytes:
         pack = self._learner.state.shared_shard
-        return await self._of_pod(lambda: pack(shard, self._shared_shards))
+        return await self._of_pod(lambda: pack(shard, self._shared_shards), packs=True)
 
     async def lend(self, shard: int, apart: bool) -> Sequence[Blob]:
         lend, stream = self._learner.state.lend, self.streamed.state if apart else lambda: None
-        return await self._call(lambda: lend(shard, self._shared_shards, stream()))
+        return await self._call(lambda: lend(shard, self._shared_shards, stream()), packs=True)
 
     async def pod_digest(self) -> int:
         return await self._of_pod(self._learner.state.digest)
 
     async def own_part(self) -> bytes:
-        self._part_step, self.own_step, part = await self._call(self._own_part)
+        packs = not self._is_fetching  # Or else it is for its own restore.
+        self._part_step, self.own_step, part = await self._call(self._own_part, packs)
         return part
 
     def _own_part(self) -> tuple[int, int, bytes]:
@@ -244,7 +247,11 @@ class PostingTrainer:
         if fetch is None:
             packed = await asyncio.to_thread((await self._call(self.note_start)).read)
         else:
-            packed = await asyncio.gather(*map(fetch, range(shards)))
+            self._is_fetching = True
+            try:
+                packed = await asyncio.gather(*map(fetch, range(shards)))
+            finally:
+                self._is_fetching = False
         await self._call(lambda: self._load(packed))
         return await self._call(self._learner.state.digest)
 
@@ -268,16 +275,16 @@ class PostingTrainer:
         self.requests.put(Apply(work, answer))
         return await answer
 
-    async def _of_pod(self, work: Callable[[], T]) -> T:
+    async def _of_pod(self, work: Callable[[], T], packs: bool = False) -> T:
         def with_its_weights() -> T:
             with self.streamed.pod_weights():
                 return work()
 
-        return await self._call(with_its_weights)
+        return await self._call(with_its_weights, packs)
 
-    async def _call(self, work: Callable[[], T]) -> T:
+    async def _call(self, work: Callable[[], T], packs: bool = False) -> T:
         answer: Future[T] = Future()
-        self.requests.put(Call(work, self._shift, answer))
+        self.requests.put(Call(work, self._shift, answer, packs))
         return await answer
 
 

@@ -183,12 +183,14 @@ class Tuned:
                 self._unserved = request
                 self._streamed.drop_step()
             # A script that saves its model after the last step must get the mean of the pods'.
+            self._learner.state.awaits_script = bool(result)
             while self._streamed.owes_settling and not self._unserved:
                 request = self._next_request()
                 if isinstance(request, Call) and not (result and self._hands_on(request)):
                     self._serve(request)
                 else:
                     self._unserved = request
+            self._learner.state.awaits_script = False
             if self._streamed.owes_settling and isinstance(self._unserved, Ended):
                 self._end(self._unserved)
             self._is_between_steps = bool(result)
@@ -202,7 +204,8 @@ class Tuned:
 
     def _hands_on(self, call: Call) -> bool:
         """A new generation may pass on the script's objects, which must first count the step."""
-        return call.work == self._trainer.stand_by and self._learner.state.has_scripts_objects
+        may_do_so = call.packs if self._learner.has_ended else call.work == self._trainer.stand_by
+        return may_do_so and self._learner.state.has_scripts_objects
 
     def _end(self, ended: Ended) -> None:
         self._over = True

@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path
@@ -21,8 +21,11 @@ from cotune.torch.saving.functions import as_text
 # attributes of each object, and bytes from each of `_ITEMS` places in a file.
 _VALUES, _ITEMS, _ATTRIBUTES, _BYTES = 256, 8, 64, 4096
 _DEPTH = 4
+_DIRECTIONS, _ROUNDING = (1.0, 2.1, 3.3), 1e-3
 # A process's start is known to this.
 _TICK_S = 0.01
+# In place of a path.
+OF_ALL = "all"
 
 
 class File(NamedTuple):
@@ -47,6 +50,27 @@ class File(NamedTuple):
             return False
 
 
+class Mark(NamedTuple):
+    """Of some data, whose real numbers may differ in their last bits by machine, or by threads."""
+
+    digest: str
+    # Their length as a vector, and their shadows on some fixed directions.
+    reals: Sequence[float]
+
+    @classmethod
+    def of(cls, data: object, depth: int, in_rows: bool = False) -> "Mark":
+        found: list[Any] = []
+        parts = b"".join(_contents(data, depth, in_rows, found))
+        values = np.arcsinh(np.nan_to_num(np.concatenate([[], *found]), posinf=0, neginf=0))
+        directions = np.cos(np.outer(_DIRECTIONS, np.arange(len(values)) ** 2))
+        reals = [float(np.linalg.norm(values)), *(directions @ values).tolist()]
+        return cls(xxhash.xxh32_hexdigest(parts) if parts else "", reals)
+
+    def differs(self, now: "Mark") -> bool:
+        is_near = np.allclose(self.reals, now.reals, 0, _ROUNDING * self.reals[0])
+        return self.digest != now.digest or not is_near
+
+
 def size(data: Any) -> str:
     try:
         return f"{len(data):,} items"
@@ -59,20 +83,20 @@ def digest(data: object) -> str:
     return xxhash.xxh32_hexdigest(b"".join(_contents(data, _DEPTH)))
 
 
-def others(data: object) -> dict[str, str]:
-    """By where they are held: digests of tables, and of what any other kind of dataset holds."""
+def marks(data: object) -> dict[str, Mark]:
+    """Of the same; and by where they are held, of tables and of any other kind of dataset."""
     held = list(_held("", None, data, _DEPTH))
     # What lies beside a table describes it, and a mapping is more often a cache or options.
     have_tables = {id(holder) for _, holder, value in held if _is_table(value)}
-    found = {}
+    found = {OF_ALL: Mark.of(data, _DEPTH)}
     for path, holder, value in held:
         is_known = holder is None or isinstance(holder, Dataset) or id(holder) in have_tables
         if _is_table(value):
             value = _rows(value)
         elif is_known or isinstance(value, Mapping):
             continue
-        if rows := digest_of_rows(value):
-            found[path] = rows
+        if (mark := Mark.of(value, 2 * _DEPTH, in_rows=True)).digest:
+            found[path] = mark
     return found
 
 
@@ -93,6 +117,8 @@ def files(data: object) -> dict[str, File]:
     """Those that it names, by where it does."""
     found = {}
     for path, _, value in _held("", None, data, _DEPTH):
+        if _may_be_cache(value):
+            value = value.filename
         if isinstance(value, str | os.PathLike):
             with suppress(OSError, ValueError):  # Most strings name no file.
                 if (file := Path(value)).is_file() and (length := file.stat().st_size):
@@ -131,6 +157,11 @@ def _is_dataset(value: object) -> bool:
     return is_data and hasattr(value, "__dict__")
 
 
+def _may_be_cache(value: object) -> bool:
+    """It is known by its file alone, which counts only if the launch does not write to it."""
+    return isinstance(value, np.memmap) and value.flags.writeable and value.mode != "c"
+
+
 def _is_table(value: object) -> bool:
     return hasattr(type(value), "iloc") or hasattr(type(value), "to_pylist")
 
@@ -143,25 +174,41 @@ def _rows(table: Any) -> list[Any]:
     return [table.slice(at, 1).to_pylist() for at in places]
 
 
-def _contents(value: object, depth: int, in_rows: bool = False) -> Iterator[bytes]:
+def _contents(
+    value: object, depth: int, in_rows: bool = False, reals: list[Any] | None = None
+) -> Iterator[bytes]:
+    """If `reals` is given, such numbers go there."""
     match value:
+        case _ if reals is not None and _may_be_cache(value):
+            pass
         case Tensor() if value.layout == torch.strided and value.ndim and not value.is_meta:
             rows = value.detach()[:: 1 + len(value) // _ITEMS].flatten()
-            yield as_text(rows[:: 1 + len(rows) // _VALUES]).encode()
+            rows = rows[:: 1 + len(rows) // _VALUES]
+            yield _aside(rows.tolist(), reals) or as_text(rows).encode()
         case np.ndarray() if value.dtype.kind in "biuf":
-            yield value.flat[:: 1 + value.size // _VALUES].tobytes()
+            some = value.flat[:: 1 + value.size // _VALUES]
+            yield _aside(some.tolist(), reals) or some.tobytes()
         case range():
             yield repr(value).encode()
         case Mapping() if in_rows and depth:
             for item in value.values():
-                yield from _contents([item], depth - 1, in_rows)
+                yield from _contents([item], depth - 1, in_rows, reals)
         case Dataset() | Mapping() if depth:
             held = value if isinstance(value, Mapping) else vars(value)
             for item in islice(held.values(), _ATTRIBUTES):
-                yield from _contents(item, depth - 1)
+                yield from _contents(item, depth - 1, False, reals)
         case list() | tuple() if depth:
             for item in value[:: 1 + len(value) // _ITEMS]:
                 if isinstance(item, str | int | float):
                     # Of a path, only the name: its folder may differ between machines.
-                    yield as_text(item).rpartition("/")[2].encode(errors="replace")
-                yield from _contents(item, depth - 1, in_rows)
+                    name = as_text(item).rpartition("/")[2]
+                    yield _aside([item], reals) or name.encode(errors="replace")
+                yield from _contents(item, depth - 1, in_rows, reals)
+
+
+def _aside(values: list[Any], reals: list[Any] | None) -> bytes:
+    """What stands for them, if they are real numbers and have been put there."""
+    if reals is None or not (values and isinstance(values[0], float)):
+        return b""
+    reals.append(values)
+    return b"real"

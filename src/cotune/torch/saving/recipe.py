@@ -33,7 +33,7 @@ class Recipe:
         data = loader.dataset if isinstance(loader, DataLoader) else loader
         self._size = datasets.size(data)
         self._data = f"{self._size} with hash {datasets.digest(data)}"
-        self._tables, self._files = datasets.others(data), datasets.files(data)
+        self._marks, self._files = datasets.marks(data), datasets.files(data)
         self._variant = Variant() if data is loader else variant_of(data)
         self._data_is_whole = data is not loader and not (
             sharded or isinstance(data, IterableDataset)
@@ -61,7 +61,8 @@ class Recipe:
         later = {name: it for name, it in self._latest.items() if it != self._opening.get(name)}
         facts = zlib.compress(msgspec.msgpack.encode((self._opening, later)))
         files = {where: list(file) for where, file in self._files.items() if file.is_input}
-        held = {"forms": self._forms, "tables": self._tables, "files": files}
+        marks = {where: list(mark) for where, mark in self._marks.items()}
+        held = {"forms": self._forms, "marks": marks, "files": files}
         held["variant"] = self._variant._asdict()
         return {"place": self._place, "data": self._data, "facts": facts, **held}
 
@@ -117,11 +118,13 @@ class Recipe:
                 yield f"{name} was {was}, and is now {now}"
 
     def _changed_data(self, saved: Mapping[str, Any]) -> Iterator[str]:
-        if saved["data"] != self._data:
+        marks = {where: datasets.Mark(*it) for where, it in saved.get("marks", {}).items()}
+        others = [where for where, it in marks.items() if it.differs(self._marks.get(where, it))]
+        # Up to 0.3.0 there was only the hash, which any last bit changes.
+        is_alike = marks and datasets.OF_ALL not in others and saved["data"].startswith(self._size)
+        if saved["data"] != self._data and not is_alike:
             yield f"the dataset was {saved['data']}, and is now {self._data}"
-        for where, was in saved.get("tables", {}).items():
-            if self._tables.get(where, was) != was:
-                yield f"the dataset{where} holds other rows"
+        yield from (f"the dataset{it} holds other rows" for it in others if it != datasets.OF_ALL)
         for where, values in saved.get("files", {}).items():
             file = datasets.File(*values)
             if file.differs(now := self._files.get(where, file)):

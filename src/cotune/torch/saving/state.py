@@ -112,6 +112,8 @@ class TrainingState:
         )
         # It has been stopped there.
         self.is_interrupted = False
+        # It is still in that commit, so a peer's objects of the same step would count it twice.
+        self.awaits_script = False
         # A fault cut a settling short here, so the script saw other weights than some ranks' did.
         self.saw_unsettled = False
         self._recipe, self._buffers = recipe, buffers
@@ -149,8 +151,8 @@ class TrainingState:
         own = {name: part.state_dict() for name, part in self.own.items()}
         own["recipe"] = self._recipe.state_dict()
         facts = {"own": own, "word": word, "interrupted": self.is_interrupted}
-        facts["unsettled"] = self.saw_unsettled
-        return snapshots.pack(facts | self.extra.saved(room))
+        facts["unsettled"] = self.saw_unsettled or self.awaits_script
+        return snapshots.pack(facts | self.extra.saved(0 if self.awaits_script else room))
 
     def pack(self) -> tuple[bytes, bytes]:
         """A checkpoint with this rank's own part alone."""
@@ -205,6 +207,8 @@ class TrainingState:
         refitted = "recipe" in own and self._recipe.admit(own["recipe"], other_batch)
         for name, part in parts.items():
             if name in extra or (name.startswith("shared ") and name != _TRAINERS):
+                if self.awaits_script and progress.step == self.progress.step:
+                    continue
                 saved[name] = with_factories(saved[name], part.state_dict())
             _load(name, part, saved)
         self._buffers.load_state_dict(tree.get("buffers", {}))

@@ -62,7 +62,7 @@ def _listing(folder: object) -> str | None:
     if not isinstance(folder, str | os.PathLike):
         return None
     try:
-        with os.scandir(folder) as entries:
+        with os.scandir(str(folder)) as entries:
             some = list(islice(entries, _LISTED))
         files = sorted((it.name, it.stat().st_size) for it in some if it.is_file())
     except (OSError, ValueError):
