@@ -301,6 +301,22 @@ def test_a_schedule_keeps_its_course_at_another_size(tmp_path, workers, batch):
         assert [resumed[name][at] for at in both] == pytest.approx([whole[name][at] for at in both])
 
 
+@pytest.mark.parametrize("cut_at", [4, 6])
+def test_a_rate_that_the_script_has_cut_stays_so_at_another_size(tmp_path, cut_at):
+    def cut(result):
+        if result.step == cut_at:
+            optimizer.param_groups[0]["lr"] /= 10
+        if result.step == 6:
+            job.export(tmp_path)
+
+    for size, resume in (4, None), (8, tmp_path):
+        model, loader = classifier(), DataLoader(points(96).dataset, size)
+        optimizer = optim.SGD(model.parameters(), 0.1)
+        warm_up = optim.lr_scheduler.LinearLR(optimizer, total_iters=8 // size)
+        job = Job(model, optimizer, loader, scheduler=warm_up, epochs=1, resume=resume)
+        assert train(job, model, cut)[-1].lr == pytest.approx(0.01)
+
+
 @pytest.mark.parametrize("batch", [2, 8])
 @pytest.mark.parametrize(
     "budget",

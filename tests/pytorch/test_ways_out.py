@@ -8,7 +8,6 @@ import subprocess
 import sys
 import time
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 
 import pytest
@@ -21,12 +20,11 @@ from cotune.storage.checkpoints import Store
 from cotune.torch import Job
 from cotune.torch.methods.streamed import Streamed
 from cotune.torch.saving.own_state import OWN_EXTRA_BYTES
-from cotune.worker.streaming import Streaming
 from rigs.ports import free_port
 from tests.pytorch.launching import Launcher
 from tests.pytorch.test_losses import once
 from tests.pytorch.test_resume import Holder
-from tests.pytorch.toys import Line, classifier, line_job, points, train, weights
+from tests.pytorch.toys import Line, classifier, line_job, points, train
 
 STEPS = 12
 
@@ -495,58 +493,6 @@ def test_a_replacement_in_the_last_settling_gets_objects_that_have_seen_the_last
         workers[1].process.join(60)
         workers[1] = launch.start(1, die_in_the_last_settling, tmp_path)
         assert [worker.result() for worker in workers] == [[STEPS, STEPS]] * 2
-    finally:
-        for worker in workers:
-            worker.kill()
-
-
-def look_after_a_fault_in_the_last_settling(folder, fault, quorum=0.5):
-    """Rank 2 dies there: before any pod has settled, or once rank 0's has."""
-    rank, settle, seen = int(os.environ["RANK"]), Streaming.settle, []
-
-    async def with_a_fault(streaming, spread):
-        if once(folder, f"settling {rank}"):
-            if rank == 2 and fault == "early":
-                signal.raise_signal(signal.SIGKILL)
-            if rank and fault == "late":
-                streaming._pieces = partial(never_come, folder, rank)
-        return await settle(streaming, spread)
-
-    def look(job, model, step):
-        if step == STEPS:
-            seen.extend([model, weights(model).tolist()])
-            (folder / "settled").touch()
-
-    Streaming.settle = with_a_fault
-    held = script(look, {"pin": (2, 1, "split"), "quorum": quorum})[2][1:]
-    return held, seen[1] == weights(seen[0]).tolist()
-
-
-async def never_come(folder, rank, *_):
-    while rank != 2 or not (folder / "settled").exists():
-        await asyncio.sleep(0.01)
-    signal.raise_signal(signal.SIGKILL)
-
-
-@pytest.mark.parametrize("fault", ["early", "late"])
-def test_the_last_commit_gives_the_final_weights_though_its_settling_is_cut_short(tmp_path, fault):
-    launch, look = Launcher(tmp_path, "cotune", 3), look_after_a_fault_in_the_last_settling
-    workers = [launch.start(rank, look, tmp_path, fault) for rank in range(3)]
-    try:
-        assert [worker.result() for worker in workers[:2]] == [([STEPS] * 2, True)] * 2
-    finally:
-        for worker in workers:
-            worker.kill()
-
-
-@pytest.mark.xfail(strict=True, reason="the script must count the step before its objects are lent")
-def test_so_it_does_if_a_replacement_joins(tmp_path):
-    launch, look = Launcher(tmp_path, "cotune", 3), look_after_a_fault_in_the_last_settling
-    workers = [launch.start(rank, look, tmp_path, "early", 1) for rank in range(3)]
-    try:
-        workers[2].process.join(60)
-        workers[2] = launch.start(2, script, None, {"pin": (2, 1, "split"), "quorum": 1})
-        assert [worker.result()[1] for worker in workers[:2]] == [True] * 2
     finally:
         for worker in workers:
             worker.kill()

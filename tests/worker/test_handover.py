@@ -6,16 +6,21 @@ from cotune.worker.core.handover import Inventory
 from cotune.worker.core.round_messages import Held, Present
 
 
-def givers(*revised):
-    """Each rank is a pod, and holds step 9. `revised` is the generation in which it settled."""
-    held = (Held((1, 9), apart=True, revised=each) for each in revised)
-    answers = {rank: Present(1, rank, None, 1, live=its) for rank, its in enumerate(held)}
-    return Inventory(answers, len(answers), 1, False, False).holders((1, 9), stay_apart=True)
+def keeps_its_own(*revised):
+    """Of pod 1, which has all ranks but 0. Each has settled in that generation, or is new."""
+    held = (None if it is None else Held((1, 9), apart=True, revised=it) for it in revised)
+    answers = {rank: Present(1, rank, None, min(rank, 1), live=it) for rank, it in enumerate(held)}
+    inventory = Inventory(answers, len(answers), 1, False, False)
+    (givers,) = inventory.holders((1, 9), stay_apart=True)
+    return bool(givers - {0}) or inventory.carried((1, 9), True, 2, pod=1).keeps_optimizer
 
 
-LOST = pytest.mark.xfail(strict=True, reason="a settling's pieces are not kept for the next crew")
+LOST = pytest.mark.xfail(strict=True, reason="one that joins takes a whole state from one giver")
 
 
-@pytest.mark.parametrize("revised", [(0, 0), (1, 1), pytest.param((1, 0), marks=LOST)])
-def test_each_pod_keeps_its_own_state_whether_or_not_it_has_settled(revised):
-    assert givers(*revised) == [{0, 1}]
+@pytest.mark.parametrize(
+    "revised",
+    [(0, 0), (1, 1), (1, 0), (1, 0, 0), (1, 1, None), pytest.param((1, 0, None), marks=LOST)],
+)
+def test_each_pod_keeps_its_own_optimizer_whether_or_not_it_has_settled(revised):
+    assert keeps_its_own(*revised)

@@ -204,6 +204,9 @@ class Streams(Protocol):
         While pods are `apart`, it has all that a worker needs to stream on in this one's place.
         """
 
+    def keep_optimizer(self, is_so: bool) -> None:
+        """Whether the next `restore` leaves the optimizer's committed state as it is."""
+
     async def pod_digest(self) -> int:
         """Of the weights in a `snapshot`."""
 

@@ -115,6 +115,9 @@ class ReplayTrainer:
         """A recording knows nothing of pods, so all have the same weights."""
         return self._digest
 
+    def keep_optimizer(self, is_so: bool) -> None:
+        """A recording has none."""
+
     async def pod_digest(self) -> int:
         return self._digest
 

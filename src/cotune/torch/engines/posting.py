@@ -3,6 +3,7 @@
 import asyncio
 from asyncio import Future
 from collections.abc import Callable, Collection, Mapping, Sequence
+from copy import deepcopy
 from dataclasses import dataclass
 from functools import partial
 from queue import SimpleQueue
@@ -98,7 +99,8 @@ class PostingTrainer:
         # The step after which the generation began.
         self.opened_at = 0
         # The script has failed between two steps. A resume would skip what it had yet to do there.
-        self.has_broken_off = self._is_fetching = False
+        self.has_broken_off = False
+        self._is_fetching = self._keeps_optimizer = False
 
     @property
     def gradient(self) -> Floats:
@@ -156,6 +158,9 @@ class PostingTrainer:
     async def lend(self, shard: int, apart: bool) -> Sequence[Blob]:
         lend, stream = self._learner.state.lend, self.streamed.state if apart else lambda: None
         return await self._call(lambda: lend(shard, self._shared_shards, stream()), packs=True)
+
+    def keep_optimizer(self, is_so: bool) -> None:
+        self._keeps_optimizer = is_so
 
     async def pod_digest(self) -> int:
         return await self._of_pod(self._learner.state.digest)
@@ -238,7 +243,12 @@ class PostingTrainer:
 
     def _load(self, shards: Sequence[Blob]) -> None:
         self.streamed.reset()
+        optimizer = self._learner.optimizer_part
+        own = deepcopy(optimizer.state_dict()) if self._keeps_optimizer else None
         self.streamed.load(self._learner.restore(shards))
+        if own:
+            optimizer.load_state_dict(own)
+            self._learner.updater.reset()
         self.opened_at = self._learner.state.progress.step
         self.soundness.trust()
 

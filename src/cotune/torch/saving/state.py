@@ -70,6 +70,8 @@ class Progress(msgspec.Struct):
     dropped_distances: int = 0
     # Up to 0.3.0 a loss scale was for a micro-batch's sum.
     scales_means: bool = False
+    # By the script, between two updates.
+    rate_was_written: bool = False
     calm: Calm = msgspec.field(default_factory=Calm)
 
     @property
@@ -221,7 +223,9 @@ class TrainingState:
             if schedule.batch_is_in_samples:  # An epoch's short last batch was counted as whole.
                 progress.batches_seen = progress.samples / schedule.own_batch
             progress.schedule_batch = schedule.own_batch
-            schedule.replay(progress.batches_seen)
+            schedule.replay(
+                progress.batches_seen, progress.rate_was_written or progress.counts_steps
+            )
         self.progress = progress
         for name, part in self.own.items():
             part.load_state_dict(own.get(name))

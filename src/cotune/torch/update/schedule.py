@@ -167,15 +167,23 @@ class Schedule:
             self._position = getattr(self.scheduler, "last_epoch", None)
             self._leave_rates()
 
-    def replay(self, batches: float) -> None:
-        """Drops a checkpoint's schedule for the script's own, as it stands after `batches`."""
+    def replay(self, batches: float, was_written: bool) -> None:
+        """Drops a checkpoint's schedule for the script's own, as it stands after `batches`.
+
+        Rates that something else has cut stay as they are, as no replay would cut them.
+        """
         assert self.scheduler is not None
+        rates = [group["lr"] for group in self._groups]
+        left = zip(rates, getattr(self.scheduler, "_last_lr", ()), strict=False)
+        was_written |= any(float(now) != float(then) for now, then in left)
         state, groups = deepcopy(self._as_written)
         self.scheduler.load_state_dict(state)
         for group, options in zip(self.optimizer.param_groups, groups, strict=True):
             group.update(options)
         with warnings.catch_warnings(action="ignore"):  # That the optimizer has not stepped.
             self.advance(0, batches, may_overrun=True)
+        for group, rate in zip(self._groups, rates if was_written else (), strict=False):
+            group["lr"] = rate
 
     def note_position(self) -> None:
         """Call it once the schedule has been put elsewhere, as by a restore."""

@@ -142,6 +142,7 @@ class Updater:
         with schedule.applied(progress.samples_seen - progress.extra_seen, factor, match) as lr:
             yield lr, factor
         progress.rate_has_fallen |= schedule.has_fallen
+        progress.rate_was_written |= schedule.was_set_by_hand
         progress.writes_own_rate |= schedule.was_written_in_step
 
     def _step(self, setting: Setting, step: int) -> None:

@@ -126,11 +126,15 @@ class Inventory:
         if not (live and live.position == position):
             assert self.copy
             return self.copy
+        live = replace(live, keeps_optimizer=False)
         if not (stay_apart and live.apart):
             revised = generation if live.apart else live.revised
             return replace(live, apart=False, updated=0, revised=revised, spread=None)
-        there = (rank for rank in self._donors(True) if self._answers[rank].pod == pod)
-        return replace(live, updated=max((self._live[r].updated for r in there), default=0))
+        ranks = {rank for rank, answer in self._answers.items() if answer.pod == pod}
+        if there := ranks & self._donors(True):
+            return replace(live, updated=max(self._live[rank].updated for rank in there))
+        # One that joins could only have another pod's, and a pod's workers must hold the same.
+        return replace(live, updated=0, keeps_optimizer=ranks <= self._live.keys())
 
     def _donors(self, stay_apart: bool) -> set[int]:
         assert self.live

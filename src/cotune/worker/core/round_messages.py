@@ -231,6 +231,8 @@ class Held(Struct, frozen=True, array_like=True):
     in_doubt: bool = False
     # As in `Signals`. It is saved only if no more steps can be had.
     unproven: bool = False
+    # In a `Start`: all of this pod holds the step, and lacks only another pod's settled weights.
+    keeps_optimizer: bool = False
 
     @property
     def progress(self) -> Position:

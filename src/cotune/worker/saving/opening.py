@@ -68,6 +68,8 @@ class Opening:
         if holds_it and not (unites or any(start.sources)):
             return digest
         self._own_shards = await self._find_own_parts(start)
+        if isinstance(self._trainer, Streams):
+            self._trainer.keep_optimizer(bool(stays_apart and carried and carried.keeps_optimizer))
         self._restoring, self._start, self._holdings.landed = True, start, None
         count = len(start.sources) + len(self._own_shards)
         digest = await self._trainer.restore(self._fetch if count else None, count)
