@@ -197,6 +197,9 @@ class Tuned:
             if result and self._writes_weights and self._keeps_checkpoints:
                 self._committed.note()
             self._learner.state.saw_unsettled = self._streamed.owes_settling
+            if self._learner.has_ended and self._streamed.is_unsettled and result:
+                words = "rank %d holds the final weights only once its loop has ended"
+                _log.warning(words, self._learner.rank)
             if result and result.applied:
                 self._applied_steps += 1
                 self._trainer.soundness.confirm(result.lr, result.grad_norm)

@@ -266,6 +266,10 @@ class Streamed:
             self._learner.updater.reset()
 
     @property
+    def is_unsettled(self) -> bool:
+        return bool(self._earners())
+
+    @property
     def _step(self) -> int:
         """The last that has ended."""
         return self._learner.state.progress.step
