@@ -1,6 +1,7 @@
 """The owner's terms, in `Job` and both trainers: a tolerance, extra training, a held-out target."""
 
 import math
+from functools import partial
 
 import pytest
 import torch
@@ -141,6 +142,25 @@ def test_an_optimizer_that_may_magnify_rounding_gets_exact_sums_by_default(kind,
     model = Line()
     spec = Job(model, kind(model.parameters()), DataLoader(range(8)), epochs=1, **options)._spec
     assert min(each.bits for each in spec.harmless if not each.streams) == fewest
+
+
+def fewest_bits_with_a_hook(is_late):
+    model = Line()
+    optimizer = torch.optim.SGD(model.parameters())
+    make_job = partial(Job, model, optimizer, DataLoader(range(8)), epochs=1)
+    job = make_job() if is_late else None
+    optimizer.register_step_pre_hook(lambda *_: None)
+    job = job or make_job()
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+        step.commit()
+    return min(each.bits for each in job._spec.harmless)
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_so_does_one_with_a_step_hook(tmp_path, is_late):
+    assert Launcher(tmp_path, "cotune").run(fewest_bits_with_a_hook, is_late) == [32] * 2
 
 
 def test_an_optimizer_may_keep_its_state_in_float64():

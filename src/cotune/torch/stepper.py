@@ -208,7 +208,7 @@ class Stepper(Generic[Batch]):
             has_stock_optimizer=is_stock(optimizer),
             target_is_held_out=held_out_target is not None,
         )
-        self._spec = limits.vouch(spec, may_magnify_rounding(optimizer))
+        self._limits, self._spec = limits, limits.vouch(spec, may_magnify_rounding(optimizer))
         if extra_training:
             # The data then passes sooner than the schedule, so the budget is counted in steps.
             goal = self._learner.goal
@@ -350,7 +350,10 @@ class Stepper(Generic[Batch]):
         stack.enter_context(learner.gradients.collected_during_backward())
         if self._placement is None:
             return Alone(learner, default)
-        if not may_stream(learner.updater.schedule.optimizer):
+        optimizer = learner.updater.schedule.optimizer
+        if may_magnify_rounding(optimizer):  # It may have been given a hook since the job was made.
+            self._spec = self._limits.vouch(self._spec, magnifies_rounding=True)
+        if not may_stream(optimizer):
             self._spec = self._spec.as_one_model()
         return Tuned(learner, self._placement, self._spec, self._launch.grace_s)
 

@@ -109,9 +109,7 @@ class TrainingState:
         self._parts, self._weights, self._rank = parts, Hashed(weights), rank
         self.extra = OwnState(extra, rank)
         # The script may have objects to update between a commit and the next step.
-        self.has_scripts_objects = bool(extra) or any(
-            name.startswith("shared ") and name != _TRAINERS for name in parts
-        )
+        self.has_scripts_objects = bool(self.scripts_objects())
         # It has been stopped there.
         self.is_interrupted = False
         # It is still in that commit, so a peer's objects of the same step would count it twice.
@@ -121,6 +119,10 @@ class TrainingState:
         self._recipe, self._buffers = recipe, buffers
         self._shapes = sorted(tuple(each.shape) for each in weights)
         snapshots.check_storable(self._tree())
+
+    def scripts_objects(self) -> dict[str, Stateful]:
+        shared = (name for name in self._parts if name.startswith("shared ") and name != _TRAINERS)
+        return {name: self._parts[name] for name in shared} | dict(self.extra.objects)
 
     def wrap_parts(self, wrap: Callable[[str, Stateful], Stateful]) -> None:
         """Each part that hooks can change is then saved and loaded through what `wrap` gives."""
@@ -208,7 +210,7 @@ class TrainingState:
         _load("model", parts.pop("model"), saved)
         refitted = "recipe" in own and self._recipe.admit(own["recipe"], other_batch)
         for name, part in parts.items():
-            if name in extra or (name.startswith("shared ") and name != _TRAINERS):
+            if name in self.scripts_objects():
                 if self.awaits_script and progress.step == self.progress.step:
                     continue
                 saved[name] = with_factories(saved[name], part.state_dict())

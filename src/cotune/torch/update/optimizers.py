@@ -6,7 +6,11 @@ from typing import Any
 
 import torch
 from torch import Tensor, optim
-from torch.optim.optimizer import Optimizer, _global_optimizer_post_hooks
+from torch.optim.optimizer import (
+    Optimizer,
+    _global_optimizer_post_hooks,
+    _global_optimizer_pre_hooks,
+)
 
 _NORMALISING = optim.Adam, optim.AdamW, optim.Adamax, optim.NAdam, optim.RMSprop, optim.Adagrad
 # Pooling serves a memory of 50 steps, and a longer one is slow to follow the gradient's size.
@@ -23,7 +27,7 @@ def is_stock(optimizer: Optimizer) -> bool:
 def may_magnify_rounding(optimizer: Optimizer) -> bool:
     """One that whitens a matrix's gradient gives its rounding error the weight of a signal."""
     home = getattr(type(optimizer).step, "__module__", None) or ""
-    return not home.startswith("torch.optim.") or home.endswith("muon")
+    return not home.startswith("torch.optim.") or home.endswith("muon") or _has_own_code(optimizer)
 
 
 def may_stream(optimizer: Optimizer) -> bool:
@@ -34,7 +38,8 @@ def may_stream(optimizer: Optimizer) -> bool:
 def _has_own_code(optimizer: Optimizer) -> bool:
     """Whether the script adds to PyTorch's step, as to write a rate or mask the weights."""
     own = optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks
-    hooks = [hook for each in (*own, _global_optimizer_post_hooks) for hook in each.values()]
+    common = _global_optimizer_pre_hooks, _global_optimizer_post_hooks
+    hooks = [hook for each in (*own, *common) for hook in each.values()]
     code = (*hooks, optimizer.step) if is_stock(optimizer) else hooks
     homes = (getattr(each, "__module__", None) or "" for each in code)
     return not all(home.startswith(("torch.", "cotune.")) for home in homes)
