@@ -14,7 +14,12 @@ A string or number that names no file, such as `split="de"`, cannot be compared 
 hold chance. So a relaunch is refused when both differ. The samples are read twice, seeded, in a forked copy that can change nothing. That costs one fork at each launch.
 A tester then had sound resumes refused, where a scratch folder changed together with a seed, or with the processor. A changed seed now leaves the case in doubt, samples are rounded, and most must differ.
 
-Still open: the same difference in a stream, which a read may use up; in a dataset that must connect or write to give a sample; or with another number of workers.
-`test_a_stream_that_differs_only_in_a_name_is_refused` is expected to fail.
+A stream's first samples are now read too, in a copy that cannot use them up: a seccomp filter keeps even native code from opening a socket or writing a file, and it ends before a named pipe. A folder that has only moved, by its files' names and sizes, is no change.
 
-Tests: the second half of `tests/pytorch/test_recipe.py`.
+Another tester (scripts/3) had sound resumes refused: features differed in their last bit with the number of threads, and a mapped cache had been filled. Real numbers are now compared within a thousandth, by their length and three
+projections. An array that is mapped for writing is known by its file alone, which counts only if the launch has not written it. Older checkpoints have only the exact hash.
+
+Still open: the same difference in a dataset that must connect or write to give a sample, as a copy that could do that could also take from a queue; or with another number of workers, where a setting may be the rank.
+`test_a_dataset_on_a_server_that_differs_only_in_a_name_is_refused` is expected to fail.
+
+Tests: the second half of `tests/pytorch/test_recipe.py`, and the last of `test_rehearsal.py`.

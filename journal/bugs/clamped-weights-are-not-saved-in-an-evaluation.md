@@ -1,13 +1,17 @@
 # Clamped weights are not saved during a long evaluation
 
-Ids: ways/8. State: open.
+Ids: ways/8. State: partly fixed.
 
 A model found it, testing from outside. A script clamped its weights after each commit, and a signal came in an evaluation that outlasted the grace. No rank saved, each said so, and the steps since the last checkpoint were lost.
 
 A save between steps compares the weights with the commit's hash, so that [an average that was swapped in](swapped-weights-were-saved.md) is never saved. Until the next step begins, a clamp looks the same.
-Guessing could acknowledge the wrong weights, so it stays refused. A clamp in the optimizer's `step` comes before that hash.
+Guessing by distance would take an average for a clamp once training has slowed, and saving the commit's weights would leave the clamp out.
 
-Two fixes were worked through on paper, and neither was built. Saving a copy of the commit's weights would leave out the clamp, and would differ from the weights of any rank that had come to its next step, which fails the job. Trusting
-weights that are as near to the commit's as earlier clamps left them would take an average for a clamp once training has slowed.
+Once a script is seen to write its weights, the job now keeps a copy of them at each commit. A save then checks, for every value, whether the model holds just that copy times one factor for each tensor, row or column, and clamped.
+That covers clamps, decay, unit rows and largest norms. An average fails it, even a millionth away.
 
-Test, an expected failure: `test_a_script_that_clamps_its_weights_is_saved_in_a_long_evaluation`.
+Cost: for such a script, one more copy of the weights, made at each step. It was not timed.
+
+Open: any other write, such as a mask. A lasting mask cannot be told from one that is tried for an evaluation.
+
+Tests: `test_a_script_that_clamps_its_weights_is_saved_in_a_long_evaluation`, `test_but_not_with_an_average_in_their_place`; `tests/pytorch/test_clamps.py`, whose last is expected to fail.

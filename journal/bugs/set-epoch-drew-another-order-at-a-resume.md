@@ -1,12 +1,19 @@
 # `set_epoch` drew another order at a resume
 
-Ids: recipes/3. State: partly fixed.
+Ids: recipes/3. State: fixed.
 
 A model found it, testing from outside. A dataset drew each epoch's order in `set_epoch`, from PyTorch's global generator. After a signal in mid-epoch it trained on some samples twice and on others never, without a word.
 
 A resume told the epoch again, but with the generators as of the checkpoint's step. A bookmark now holds those that `set_epoch` moved, as it found them, and they are lent to it again.
 
-Open: a dataset that shuffles its last order in place depends on all earlier epochs, and a new process begins from the first. A sampler that does so is restored or refused. A dataset's lists may be too large for a rank's own part, and
-a refusal by their hash would also stop every resume of a dataset that mines examples with the model. Restoring its short lists, as for a sampler, would part a list of files from a tensor of labels that was shuffled with it. None of these was built.
+A dataset that shuffles its last order in place depends on all earlier epochs. Saving its order would not fit a rank's own part, and would part its lists from its tensors. So a resume now tells it every earlier epoch again, with the
+generators as each found them. A forked copy first tries whether the dataset needs that, by telling one epoch before and after the next: one that mines or draws anew is not told twice. A process that goes back first puts the dataset's lists and arrays as they were.
 
-Test: `test_set_epoch_draws_the_same_at_a_resume`, whose case in place is expected to fail.
+Cost, not measured: one fork at a launch, of up to 15 s, for a dataset with `set_epoch`; and for one that builds on its past, a copy of its lists and arrays, and one `set_epoch` for each earlier epoch at a resume. After about 64 epochs
+its shuffles get seeds of their own, to keep the log short. Going back over a shuffled array of more than 256 MiB is refused, and takes a relaunch.
+
+A sampler that shuffles an array, a tensor or a list of batches was refused in mid-epoch, and took another order at an epoch's end. Those are now saved like its lists, up to 10,000 indices.
+
+A report that a stream's batches differed from plain PyTorch's was the documented read-ahead: with no other draw from the stream's generator, they were the same on real processes.
+
+Tests: `tests/pytorch/test_orders.py`. On a cluster, through two signals, each of these recipes ended equal to its unbroken run.
