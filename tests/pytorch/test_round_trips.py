@@ -86,6 +86,7 @@ OPTIMIZERS = [
     lambda p: optim.SGD(p, 0.1, momentum=0.9),
     lambda p: optim.AdamW(p, amsgrad=True),
     *(optim.SGD, optim.Adam, optim.RMSprop, optim.Adagrad, optim.NAdam, optim.Adafactor),
+    *(optim.Adamax, optim.RAdam, optim.ASGD, optim.Rprop, optim.Adadelta),
 ]
 
 
@@ -120,8 +121,9 @@ def worker(monkeypatch, seed, rank, has_trained, leaves=LEAVES):
     torch.manual_seed(has_trained)
     layers = [layer(draw) for _ in range(draw.randint(2, 5))]
     model = nn.Sequential(*layers, nn.BatchNorm1d(2), layers[0])
-    optimizer = draw.choice(OPTIMIZERS)(list(model.parameters()))
-    weights = list(model.parameters())
+    weights, count = list(model.parameters()), draw.randint(1, 3)
+    groups = [{"params": weights[n::count], "lr": 0.1 / (n + 1)} for n in range(count)]
+    optimizer = draw.choice(OPTIMIZERS)(groups)
     objects = {"own": Held(), "large": Held(), "shared": Held()}
     if has_trained:
         for weight in order.sample(weights, rank):  # As a log may, before the optimizer has any.
@@ -172,7 +174,7 @@ def save(states, shards):
     return [*shared, snapshots.bundle(0, own)]
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", range(60))
 def test_what_is_saved_in_several_shards_by_several_ranks_comes_back_equal(monkeypatch, seed):
     states, before = zip(*(worker(monkeypatch, seed, r, True) for r in range(RANKS)), strict=True)
     shards = save(states, 1 + seed % 4)

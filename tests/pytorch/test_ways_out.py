@@ -176,6 +176,7 @@ def fail_in_an_evaluation(updated, has_plateau, fails):
 def test_an_exception_on_all_ranks_saves_a_step_that_all_objects_have_seen(
     launch, updated, has_plateau, first
 ):
+    launch.environment["COTUNE_GRACE"] = 300 if first > 1 else 6
     assert run_out(launch, fail_in_an_evaluation, updated, has_plateau, True) == [0, 0]
     ends = launch.run(fail_in_an_evaluation, updated, has_plateau, False)
     assert ends == [(first, [STEPS] * 2)] * 2
@@ -266,8 +267,8 @@ def clamp_and_evaluate(job, model, step):
 
 
 def test_a_script_that_clamps_its_weights_is_saved_in_a_long_evaluation(launch, tmp_path):
-    launch.environment["COTUNE_GRACE"] = 4
-    run_out(launch, script, clamp_and_evaluate)
+    launch.environment["COTUNE_GRACE"] = 300
+    run_out(launch, script, clamp_and_evaluate, {"state": {}})
     assert saved_steps(tmp_path) == [5]
 
 
