@@ -99,6 +99,23 @@ def test_the_others_save_the_step_of_a_lead_that_fails_in_saving_it(launch, tmp_
     assert launch.run(script, None, {"state": {}})[0][0] == [6]
 
 
+def train_with_a_group_for_each_weight():
+    model = Line()
+    model.more = torch.nn.ParameterList(torch.zeros(1) for _ in range(1600))
+    optimizer = torch.optim.Adam([{"params": [each]} for each in model.parameters()])
+    job = Job(model, optimizer, [[1]] * 4, max_steps=2, sharded=False)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+        step.commit()
+    return job.outcome
+
+
+def test_a_job_with_thousands_of_parameter_groups_is_saved(launch, tmp_path):
+    assert launch.run(train_with_a_group_for_each_weight) == ["finished"] * 2
+    assert saved_steps(tmp_path) == [2]
+
+
 def cut_the_rate(at, fails):
     model, job = line_job([[1]] * 9)
     (group,) = job._learner.updater.schedule.optimizer.param_groups

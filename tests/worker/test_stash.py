@@ -57,6 +57,19 @@ def test_workers_of_one_machine_write_each_shard_once_and_only_the_newest_stays(
     assert loaded(tmp_path, 1, "another cluster's").found is None
 
 
+def test_a_stash_is_written_though_another_worker_tidies_the_folder_meanwhile(tmp_path):
+    made = []
+
+    async def make(index):
+        made.append(index)
+        if len(made) == 1:
+            await stash(tmp_path, 1).drop(3)
+        return b"a shard"
+
+    assert asyncio.run(stash(tmp_path).keep(Stashed((1, 7), (1, 7), 2), True, make))
+    assert loaded(tmp_path).found.position == (1, 7)
+
+
 @pytest.mark.parametrize("spoil", [lambda it: it[:-1], lambda it: it[5:], lambda _: b""])
 def test_a_damaged_stash_is_not_offered(tmp_path, spoil):
     keep(tmp_path, 7)

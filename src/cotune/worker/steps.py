@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import zlib
 from collections.abc import Awaitable, Callable
 
 import numpy as np
@@ -183,8 +184,9 @@ class Generation:
                 shards.uploader.insist()
             await shards.snapshot((generation, step), self._apart, verdict.orders.uploaders)
             if isinstance(self._trainer, HasOwnPart):
-                part = OwnPart(generation, step, rank, await self._trainer.own_part())
-                self._rounds.hand_up(part, rank)
+                # The recipe of a thousand parameter groups would not fit in a message otherwise.
+                content = zlib.compress(await self._trainer.own_part(), 1)
+                self._rounds.hand_up(OwnPart(generation, step, rank, content), rank)
         if verdict.orders.copy and not self.finished:
             await self._opening.copy(self._plan)
 

@@ -131,7 +131,8 @@ class LinksDown(Message, frozen=True):
 class OwnPart(Message, frozen=True):
     """Up: what this rank alone holds of the snapshot after `step`. The lead uploads them as one.
 
-    A keepsake is of no snapshot: it is what a replacement needs to go on with this rank's data.
+    It is deflated, unless it is a keepsake. That is of no snapshot: it is what a replacement needs
+    to go on with this rank's data.
     """
 
     generation: int

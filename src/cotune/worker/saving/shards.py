@@ -1,6 +1,7 @@
 """Which shards one worker reads from the store, or makes for it, in one generation."""
 
 import asyncio
+import zlib
 from collections.abc import Sequence
 from functools import cached_property
 
@@ -97,7 +98,7 @@ class Shards:
             return
         parts = self._gathered.get(newest, {})
         self._gathered = {newest: parts}
-        is_news, parts[part.rank] = part.rank not in parts, part.content
+        is_news, parts[part.rank] = part.rank not in parts, zlib.decompress(part.content)
         if is_news and len(parts) == len(self._crew):
             last, own_step = self._trainer.bundle_all(parts | of_absent), self._trainer.own_step
             self._bundling = self._tasks.start(self._upload_own(newest, last, own_step))

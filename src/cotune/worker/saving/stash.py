@@ -67,7 +67,7 @@ class Folder:
         return await asyncio.to_thread(read)
 
     async def write(self, label: Label, make: Callable[[], Awaitable[bytes | None]]) -> None:
-        """Does nothing if another process is writing it, or `make` gives nothing."""
+        """Does nothing if another process is writing it, or tidies up, or `make` gives nothing."""
 
         def write(shard: bytes) -> None:
             header = _Header(FORMAT, label, xxhash.xxh3_64_intdigest(shard))
@@ -75,12 +75,17 @@ class Folder:
             file.writelines([msgspec.json.encode(header) + b"\n", shard])
             file.flush()
             os.fsync(file.fileno())
-            partial.replace(final)
+            with contextlib.suppress(FileNotFoundError):
+                partial.replace(final)
 
         final = self._file(label)
         partial = final.with_suffix(".partial")
         self._path.mkdir(0o700, parents=True, exist_ok=True)
-        with partial.open("ab") as file:
+        try:
+            file = partial.open("ab")
+        except FileNotFoundError:
+            return
+        with file:
             with contextlib.suppress(OSError):  # Not every file system has locks.
                 try:
                     fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
