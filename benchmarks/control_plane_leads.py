@@ -29,6 +29,7 @@ GRADIENT_BYTES = 1_500_000_000
 WORKERS = 256
 SHARDS = 16
 CHECKPOINT_EVERY_S = 600.0
+TICK_EVERY_S = 1.0
 # The jobs that send over a link at one moment.
 CROWD = 8
 RECORDING = Path(__file__).parent.parent / "scenarios" / "recordings" / "lion-lm.csv"
@@ -88,7 +89,7 @@ class StandInJob:
     async def await_news(self):
         while True:
             try:
-                async with asyncio.timeout(1.0):
+                async with asyncio.timeout(TICK_EVERY_S):
                     return await self.news.get()
             except TimeoutError:
                 self.do(self.lead.tick(time.monotonic()))
@@ -112,7 +113,7 @@ class StandInJob:
         for step in count(configuration.effective_step):
             cursor = advance(cursor, self.recording, configuration.setting)
             measurement = self.measure(configuration, step, cursor)
-            await asyncio.sleep(measurement.step_s)
+            await self.compute(measurement.step_s)
             now = time.monotonic()
             (configuration, snapshot, _), work = lead.step(now, measurement, CHECKPOINT_EVERY_S)
             if snapshot:
@@ -121,6 +122,14 @@ class StandInJob:
             self.tell("step")
             if not cursor.loss > self.spec.target_loss:
                 return not math.isnan(cursor.loss)
+
+    async def compute(self, seconds):
+        """A real lead keeps in touch through a long step."""
+        ends_at = time.monotonic() + seconds
+        while ends_at - time.monotonic() > TICK_EVERY_S:
+            await asyncio.sleep(TICK_EVERY_S)
+            self.do(self.lead.tick(time.monotonic()))
+        await asyncio.sleep(ends_at - time.monotonic())
 
     def measure(self, configuration, step, cursor):
         setting, rng = configuration.setting, self.random
