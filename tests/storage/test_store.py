@@ -69,7 +69,7 @@ class Endpoint:
         if self.mood == "full":
             return web.Response(status=500, text="<Message>No space left on device</Message>")
         if request.method == "PUT":
-            data = await request.read()
+            data = await request.content.read()
             self.objects[key] = data[:-1] if self.mood == "truncating" else data
             return web.Response()
         if "list-type" in request.query:

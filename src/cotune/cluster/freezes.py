@@ -14,7 +14,7 @@ from cotune.cluster.healing import answers
 from cotune.cluster.model import Cluster, Node
 
 _POLL_S = 1.0
-_FIRST_REST_S = 600.0
+_FORGIVEN_AFTER_S = 600.0
 _SUPERVISOR_S, _GARAGE_S = 3.0, 2.0
 
 
@@ -23,31 +23,36 @@ class Freezes:
 
     def __init__(self, cluster: Cluster, peers: dict[Node, str]) -> None:
         self._cluster, self._peers = cluster, peers
-        self._rest_s, self._rested_at = 0.0, -math.inf
+        self._polls_needed, self._seen_at = 1, -math.inf
 
     async def await_next(self, garage: Garage) -> Node:
-        """Each costs the uploads under way, so a peer that keeps stalling is heeded ever less."""
-        await asyncio.sleep(max(0.0, self._rested_at - time.monotonic()))
-        node = await self._await_frozen(garage)
-        is_again = time.monotonic() < self._rested_at + self._rest_s
-        self._rest_s = 2 * self._rest_s if is_again else _FIRST_REST_S
-        self._rested_at = time.monotonic() + self._rest_s
-        return node
+        """Each costs the uploads under way, so while stalls recur, each must last twice as long."""
+        polls = 0
+        while True:
+            await asyncio.sleep(_POLL_S)
+            if (node := await self._frozen_peer(garage)) is None:
+                polls = 0
+                continue
+            if time.monotonic() > self._seen_at + _FORGIVEN_AFTER_S:
+                self._polls_needed = 1
+            polls, self._seen_at = polls + 1, time.monotonic()
+            if polls >= self._polls_needed:
+                self._polls_needed *= 2
+                return node
 
-    async def _await_frozen(self, garage: Garage) -> Node:
+    async def _frozen_peer(self, garage: Garage) -> Node | None:
         """The one peer that is silent, though Garage still counts on it.
 
         If only its Garage hangs, its own supervisor ends that. If both peers are silent, the fault
         is likely to be here.
         """
         peers = self._peers
-        while True:
-            await asyncio.sleep(_POLL_S)
-            answered = await gather_reports(self._cluster, peers, _SUPERVISOR_S)
-            reports = dict(zip(peers, answered, strict=True))
-            match [node for node, report in reports.items() if not isinstance(report, NodeReport)]:
-                case [node] if _is_silent(reports[node]) and await _is_awaited(garage, peers[node]):
-                    return node
+        answered = await gather_reports(self._cluster, peers, _SUPERVISOR_S)
+        reports = dict(zip(peers, answered, strict=True))
+        match [node for node, report in reports.items() if not isinstance(report, NodeReport)]:
+            case [node] if _is_silent(reports[node]) and await _is_awaited(garage, peers[node]):
+                return node
+        return None
 
 
 def _is_silent(report: NodeReport | Unreachable) -> bool:

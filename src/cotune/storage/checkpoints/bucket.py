@@ -14,7 +14,7 @@ import math
 import re
 import socket
 import time
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from email.utils import mktime_tz, parsedate_tz
 from functools import partial
 from http import HTTPStatus
@@ -60,12 +60,21 @@ _PASSING_CODES = ("RequestTimeout", "IncompleteBody")
 _CUT_OFF = (aiohttp.ClientPayloadError, aiohttp.ServerDisconnectedError, aiohttp.ClientOSError)
 
 
+class Progress:
+    """Of one transfer, which says how to count its bytes."""
+
+    def __init__(self) -> None:
+        self.moved: Callable[[], int] = lambda: 0
+
+
 class Bucket:
     def __init__(self, access: StoreAccess, endpoint: str, pacer: Pacer | None, dscp: int) -> None:
         self.endpoint = endpoint
         self._access, self._pacer, self._dscp = access, pacer, dscp
         # How far the endpoint's clock is ahead of ours.
         self._ahead_s = 0.0
+        # How long its requests have waited for the pacer.
+        self.paced_s = 0.0
 
     def _buffer_bytes(self, least: int) -> int:
         """What is held between the pacer and the wire crosses in a burst, so follows the grant."""
@@ -79,10 +88,12 @@ class Bucket:
         quantum = self._pacer.quantum if self._pacer else PIECE_BYTES
         return self._buffer_bytes(min(max(quantum, _PACKET_BYTES), _RECORD_BYTES))
 
-    async def put(self, key: str, data: bytes) -> None:
+    async def put(self, key: str, data: bytes, progress: Progress | None = None) -> None:
         async with asyncio.timeout(None) as silence:
             headers = {"Content-Length": str(len(data)), "Content-Type": "application/octet-stream"}
             opened: list[socket.socket] = []
+            if progress:
+                progress.moved = partial(_sent, opened)
             body = self._pace(data, silence, opened) if data else None
             watching = asyncio.create_task(_note_sending(opened, silence))
             try:
@@ -99,9 +110,11 @@ class Bucket:
         async with self._request("GET", key, {}, headers) as response:
             return await response.read()
 
-    async def get(self, key: str, size: int) -> bytes:
+    async def get(self, key: str, size: int, progress: Progress | None = None) -> bytes:
         """`size` is what it should have. On a small grant it comes in ranges, each paid first."""
         data = io.BytesIO()
+        if progress:
+            progress.moved = data.tell
         try:
             while await self._get_more(key, size, data):
                 pass
@@ -234,7 +247,9 @@ class Bucket:
         while self._pacer and size > 0:
             size -= (piece := min(size, self._piece_bytes))
             records = math.ceil(piece / _RECORD_BYTES)
+            began = time.monotonic()
             await self._pacer.spend(piece + records * _TLS_RECORD_OVERHEAD_BYTES)
+            self.paced_s += time.monotonic() - began
 
     def _session(self, opened: list[socket.socket], read_s: float | None) -> aiohttp.ClientSession:
         credentials = self._access.credentials
@@ -263,11 +278,16 @@ async def _note_sending(opened: list[socket.socket], silence: asyncio.Timeout) -
     sent = 0
     while True:
         await asyncio.sleep(SILENCE_S / 10)
-        with contextlib.suppress(OSError, IndexError):  # It is not open, or no longer.
-            counts = info(_winner(opened))
-            before, sent = sent, counts.payload_bytes - counts.resent_bytes
-            if sent > before and silence.when() is not None and not silence.expired():
-                silence.reschedule(asyncio.get_running_loop().time() + SILENCE_S)
+        before, sent = sent, _sent(opened)
+        if sent > before and silence.when() is not None and not silence.expired():
+            silence.reschedule(asyncio.get_running_loop().time() + SILENCE_S)
+
+
+def _sent(opened: list[socket.socket]) -> int:
+    with contextlib.suppress(OSError, IndexError):  # It is not open, or no longer.
+        counts = info(_winner(opened))
+        return counts.payload_bytes - counts.resent_bytes
+    return 0
 
 
 def _winner(opened: list[socket.socket]) -> socket.socket:

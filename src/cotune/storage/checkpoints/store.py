@@ -7,8 +7,8 @@ import logging
 import math
 import random
 import secrets
-from collections.abc import Awaitable, Callable, Iterable
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from typing import Any, TypeVar
 
 import aiohttp
 import xxhash
@@ -17,7 +17,7 @@ from cotune.core.backoff import pauses
 from cotune.core.configuration import Position
 from cotune.core.entries import Manifest, Shard
 from cotune.core.tickets import StoreAccess
-from cotune.storage.checkpoints.bucket import PIECE_BYTES, Bucket
+from cotune.storage.checkpoints.bucket import PIECE_BYTES, Bucket, Progress
 from cotune.storage.checkpoints.contents import (
     FOLDER,
     RECORDS,
@@ -27,6 +27,7 @@ from cotune.storage.checkpoints.contents import (
     Edition,
     hashed,
 )
+from cotune.storage.checkpoints.contest import quickest
 from cotune.storage.checkpoints.failures import (
     Corrupt,
     Failure,
@@ -111,7 +112,9 @@ class Store:
 
         async def put_durably(bucket: Bucket) -> None:
             try:
-                await bucket.put(shard.key, data)
+                bucket, _ = await self._quickest(
+                    bucket, shard, lambda each, progress: each.put(shard.key, data, progress)
+                )
             except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError, ConnectionError):
                 # An endpoint may hang up on a large body that it refuses. With none, it says why.
                 await bucket.put(shard.key + SYNCED, b"")
@@ -151,8 +154,12 @@ class Store:
 
     async def _get_at(self, bucket: Bucket, shard: Shard) -> bytes:
         """Garage's rows have no checksum, and a read copies a damaged one to every node."""
+
+        async def get_verified(each: Bucket, progress: Progress) -> bytes:
+            return await _verified(await each.get(shard.key, shard.size, progress), shard.digest)
+
         try:
-            return await _verified(await bucket.get(shard.key, shard.size), shard.digest)
+            return (await self._quickest(bucket, shard, get_verified))[1]
         except (Failure, aiohttp.ClientPayloadError) as failure:
             if data := await self._salvage(bucket, shard, rewrite=isinstance(failure, Missing)):
                 return data
@@ -240,6 +247,22 @@ class Store:
         shards = [await self._put(folder, await source.get(each), tag) for each in manifest.shards]
         return Manifest(generation, manifest.step, tuple(shards))
 
+    async def _quickest(
+        self,
+        first: Bucket,
+        shard: Shard,
+        transfer: Callable[[Bucket, Progress], Coroutine[Any, Any, T]],
+    ) -> tuple[Bucket, T]:
+        others = [each for each in self._buckets if each is not first]
+        winner, result = await quickest(first, others, shard.size, transfer)
+        if winner is not first:
+            self._try_last(first)
+        return winner, result
+
+    def _try_last(self, bucket: Bucket) -> None:
+        self._buckets.remove(bucket)
+        self._buckets.append(bucket)
+
     async def _anywhere(
         self, action: str, attempt: Callable[[Bucket], Awaitable[T]], patient: bool = True
     ) -> T:
@@ -259,8 +282,7 @@ class Store:
                     failures[bucket.endpoint] = Final(_UNTRUSTED)
                 except (OSError, aiohttp.ClientError) as error:
                     failures[bucket.endpoint] = Failure(str(error) or "it fell silent")
-                self._buckets.remove(bucket)
-                self._buckets.append(bucket)
+                self._try_last(bucket)
             answers, kinds = _summarise(failures), set(map(type, failures.values()))
             refused = _most_are(Final, failures)
             refused_until = min(refused_until, clock() + GRACE_S) if refused else math.inf
