@@ -5,10 +5,11 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from cotune.cluster import backup, create_cluster
-from cotune.cluster.calls import NodeReport
+from cotune.cluster.calls import NodeReport, Unreachable
 from cotune.cluster.copies import Copies
 from cotune.cluster.model import Node
 from cotune.cluster.status import can_go_on_without
+from cotune.core.errors import InputError
 from cotune.storage.rejoin import Phase, Position, Standing
 
 
@@ -22,14 +23,20 @@ def test_full_replicas_are_overridden_only_if_a_majority_of_copies_remains(full,
     assert can_go_on_without(Node("controller", 0), reports) == may
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the clock stands for its epoch")
-def test_a_restored_copy_outranks_a_replica_that_is_off_whatever_the_clock(tmp_path, monkeypatch):
+def test_a_restore_outranks_every_replica_whatever_the_clock_or_is_refused(tmp_path, monkeypatch):
     cluster = create_cluster(tmp_path)
-    here, away, _ = cluster.nodes_of("controller")
+    here, away, gone = cluster.nodes_of("controller")
     theirs, ours = Copies(cluster.disk(away)), Copies(cluster.disk(here))
     theirs.seal(theirs.draft(), epoch=int(time.time()) + 86400)
     (file := tmp_path / "backup").write_bytes(b"a ledger")
     monkeypatch.setattr(backup, "_verify", Mock())
     monkeypatch.setattr(backup, "revision_of", AsyncMock())
-    asyncio.run(backup.restore(cluster, [here], file, discard=True))
+    with pytest.raises(InputError, match="controller:1 does not answer"):
+        asyncio.run(backup.restore(cluster, [here], file, discard=True))
+    assert ours.promised == 0
+
+    answer = NodeReport(state="waiting", ledger=Standing(Phase.STOPPED, theirs.promised))
+    reports = [Unreachable("it is stopped"), answer, Unreachable("it is off")]
+    monkeypatch.setattr(backup, "gather_reports", AsyncMock(return_value=reports))
+    asyncio.run(backup.restore(cluster, [here], file, discard=True, lost=[gone]))
     assert ours.promised > theirs.promised

@@ -202,6 +202,9 @@ def restore(
     discard_current: Annotated[
         bool, typer.Option("--discard-current", help="Even if a replica still has a ledger.")
     ] = False,
+    without: Annotated[
+        list[str] | None, typer.Option(metavar="NODE", help="A replica that is lost for good.")
+    ] = None,
 ) -> None:
     """Put a backup on this machine's stopped replica. The ledger then restarts from it."""
     import asyncio
@@ -210,7 +213,8 @@ def restore(
     from cotune.cluster.launcher import local_nodes
 
     cluster = find_cluster(folder)
-    asyncio.run(backup.restore(cluster, local_nodes(cluster), file, discard_current))
+    lost = [cluster.node(name) for name in without or ()]
+    asyncio.run(backup.restore(cluster, local_nodes(cluster), file, discard_current, lost))
     _say(
         "Restored. `cotune up` starts the ledger from this backup, and takes later checkpoints"
         " from the store. A job that still runs may keep its settings until `cotune adopt JOB`."

@@ -7,7 +7,7 @@ import asyncio
 import hashlib
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 
 import grpc
@@ -58,8 +58,10 @@ async def back_up(cluster: Cluster, path: Path) -> int:
     return path.stat().st_size
 
 
-async def restore(cluster: Cluster, local: Sequence[Node], path: Path, discard: bool) -> None:
-    """Put a backup on a stopped replica's disk, as a copy that outranks every other."""
+async def restore(
+    cluster: Cluster, local: Sequence[Node], path: Path, discard: bool, lost: Collection[Node] = ()
+) -> None:
+    """Put a backup on a stopped replica's disk, as a copy that outranks all but those `lost`."""
     node = first_controller(local)
     _verify(path)
     _require_own(cluster, path)
@@ -70,10 +72,16 @@ async def restore(cluster: Cluster, local: Sequence[Node], path: Path, discard: 
         copies = Copies(cluster.disk(node))
         reports = await gather_reports(cluster, cluster.nodes_of("controller"))
         others = [each.ledger for each in reports if isinstance(each, NodeReport) and each.ledger]
+        for each, report in zip(cluster.nodes_of("controller"), reports, strict=True):
+            if isinstance(report, Unreachable) and each not in (*local, *lost):
+                raise InputError(
+                    f"{each} does not answer, and its ledger might outrank the backup. Start it"
+                    f" first; or if its disk is lost for good, give --without {each}"
+                )
         if not discard:
             await _require_no_ledger(cluster, local, reports)
         here = (Copies(cluster.disk(each)).promised for each in local if each.kind == node.kind)
-        # The clock stands for the epochs of replicas that are neither here nor running.
+        # The clock is a second line of defence, should a lost disk turn up again.
         epochs = [*here, *(report.epoch for report in others), int(time.time())]
         copies.adopt(path, max(epochs) + 1)
 
@@ -88,8 +96,7 @@ async def _require_no_ledger(
             has_ledger = await Copies(cluster.disk(node)).position(cluster.file.etcd) is not None
         else:
             raise InputError(
-                f"{node} does not answer, and may still have a ledger; start it first, or give"
-                " --discard-current"
+                f"{node} does not answer, and may still have a ledger; give --discard-current too"
             )
         if has_ledger:
             raise InputError(
