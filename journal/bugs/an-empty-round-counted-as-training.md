@@ -7,7 +7,7 @@ A model found both as a tester, with no fault. A finished job that was launched 
 
 Such a launch ends the job with an empty round, which is measured and saved like any other. The controller went by rounds.
 
-It now goes by the script's own steps. A job is new only once those pass its checkpoint, and a checkpoint replaces one of the same step,
+A job is now new only once samples have counted in a step, and a checkpoint replaces one of the same step of the script's,
 which no command could name any more. That costs nothing.
 
 Tests: `test_an_empty_round_makes_no_job_younger` and the one after it, in tests/controller/test_lives.py.

@@ -42,8 +42,15 @@ class Ending(Struct, frozen=True, omit_defaults=True):
     outcome: JobOutcome
     # For a failure.
     why: str = ""
-    # The controller took its lead's absence for a failure. Other workers may yet go on.
-    is_presumed: bool = False
+
+    @property
+    def is_presumed(self) -> bool:
+        """The controller took its lead's absence for a failure. Other workers may yet go on."""
+        return self == EXITED
+
+
+# Ledgers hold these words.
+EXITED = Ending("failed", "its lead exited before the job's end")
 
 
 def outcome_of(target_loss: float | None, reached: bool) -> JobOutcome:

@@ -19,7 +19,7 @@ from cotune.controller.core.testimony import Testimony
 from cotune.controller.core.trace import Trace
 from cotune.core.accounts import Account
 from cotune.core.configuration import Configuration, Position, Reason, Setting
-from cotune.core.entries import Ending, JobOutcome, Manifest
+from cotune.core.entries import EXITED, Ending, JobOutcome, Manifest
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
 from cotune.core.messages import ORIGIN, GenerationRequest, Launches, Report, Update
@@ -27,7 +27,6 @@ from cotune.tuning.policy import Decision, JobView
 
 # Until then, a lead that only seemed to have exited may still come back and go on.
 FORSAKEN_AFTER_S = 600.0
-EXITED = Ending("failed", "its lead exited before the job's end", is_presumed=True)
 CANCELLED = Reason("cancelled", "an operator cancelled the job")
 
 
@@ -270,9 +269,8 @@ class Job:
         self.progress.step_s = measurement.step_s
         if self.concluded and measurement.generation == self.generation:
             # The launch of a job that has finished ends it again with an empty round.
-            own, record = measurement.signals.own_steps, self.with_account(self.latest)
-            saved = record.own_step(self.checkpoint) if self.checkpoint else -1
-            if own is None or round(own, 4) >= saved + 1:
+            has_trained = measurement.signals.loss is not None and not measurement.skipped
+            if has_trained or measurement.signals.own_steps is None:
                 self.concluded = None
         if position > self.trace.position:
             self.saved_trace.add(measurement, ended_at)

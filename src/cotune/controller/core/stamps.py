@@ -4,8 +4,9 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from cotune.controller.core.job import EXITED, Job
+from cotune.controller.core.job import Job
 from cotune.controller.core.records import JobRecord
+from cotune.core.entries import EXITED
 
 _LEAST_GAP_S = 1e-3
 
