@@ -1,12 +1,16 @@
-# A crawling store is never left
+# A crawling store was never left
 
-Ids: none. State: open.
+Ids: none. State: fixed.
 
 A model found it, testing from outside. A tenant flooded the link of one store, and the other two were sound. A job that had saved every 9 s saved nothing in 90 s, while every node read
 `serving`. A second run saved twice in 75 s.
 
-The likely cause, by reading: an upload leaves its endpoint only on an error or on silence, as a small grant may make it slow too. One that trickles to the flooded node is never moved.
+A transfer left its endpoint only on an error or on silence, as a small grant may make it slow too. One that trickled to the flooded node was never moved.
 
-No fix was tried. No acknowledged checkpoint is at risk, but a crash meanwhile loses more steps.
+A shard's upload or download that has run for 3 s, and is not mostly waiting for its grant, now gives another endpoint a trial of 1 s. If that overtakes it, both go on, and the
+first to end wins. Otherwise the trial is dropped, and the next pause and trial are three times as long. The endpoint that lost is tried last from then on. The tester's
+script then saved 6 times in 90 s.
 
-Test, expected to fail: `test_an_endpoint_that_crawls_is_left_for_a_quick_one` in tests/storage/test_slow_uploads.py.
+Where the caller's own link is what is slow, trials share it for a quarter of the time. That is up to an eighth more bytes, by arithmetic; it was not measured. All are paid from the grant.
+
+Tests: `test_an_endpoint_that_crawls_is_left_for_a_quick_one` and the two after it, in tests/storage/test_slow_uploads.py.

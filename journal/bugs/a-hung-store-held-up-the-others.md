@@ -19,4 +19,10 @@ restarts its Garage, with no catching up, if one peer's supervisor is silent for
 With each of three nodes stopped in turn for 25 s, every small upload took 20 s before. After, only the first was slow: under 1, 8 and
 11 s. It costs the uploads that are under way, which begin again.
 
-Tests: tests/cluster/test_store_faults.py. The one that allows the first upload only 9 s is expected to fail now and then.
+A store that kept stalling then made every upload begin again, so a node rested for ten minutes after a restart, and a second freeze slowed
+it for a minute. Now it never rests, but while stalls recur, each must last twice as long. With three freezes in two minutes, uploads stood
+still for 8 s, 8 s, and 11 and 15 s. With a store paused for 9 s in every 12, the others restarted once each, and a job saved 6 times in 75 s.
+
+What is left is the time that it takes to tell a freeze from a stall, and to start Garage again.
+
+Tests: tests/cluster/test_freezes.py and test_store_faults.py. The one that allows the first upload only 9 s is expected to fail now and then.

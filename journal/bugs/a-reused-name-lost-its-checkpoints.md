@@ -15,7 +15,7 @@ and its record is filed. A deletion notes the life and the edition that it is of
 finds. A later life replaces an earlier one in the ledger.
 
 Names that 0.3.0 reused have no lives. There the store's record wins if it is the later in time, its checkpoint is there, and the
-ledger's cannot be its past. A deletion that 0.3.0 left pending is dropped if the job is still whole, since it may be another's.
+ledger's cannot be its past. After a restore, a deletion that 0.3.0 left pending is dropped if the job is still whole, since it may be another's.
 
 A lead says which life it is of, so one that slept through its job's deletion is stopped, and the old job's cancel stops no later
 one. A fork's shards get new names each time, so a deletion that arrives late cannot take them.

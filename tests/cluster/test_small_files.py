@@ -34,6 +34,16 @@ def test_a_damaged_seal_makes_no_old_copy_the_freshest(tmp_path):
     assert epochs - {12} == {0}
 
 
+@pytest.mark.parametrize(("epoch", "may_be_behind"), [(7, False), (1_790_000_000, True)])
+def test_a_restore_by_an_earlier_release_is_known_by_its_epoch(tmp_path, epoch, may_be_behind):
+    (tmp_path / "0").mkdir()
+    (tmp_path / "0" / "seal").write_text(f'{{"format":1,"epoch":{epoch},"blank":false}}')
+    copies = Copies(tmp_path)
+    assert copies.may_be_behind == may_be_behind
+    copies.seal(copies.draft(), epoch + 1)
+    assert not copies.may_be_behind
+
+
 @pytest.mark.parametrize("name", ["revoked.json", "revoked.reserve"])
 def test_a_damaged_list_revokes_no_other_job(tmp_path, name):
     cluster = create_cluster(tmp_path)

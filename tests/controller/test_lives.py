@@ -14,6 +14,7 @@ from cotune.controller.core.job import FORSAKEN_AFTER_S
 from cotune.controller.core.records import FleetRecord, JobRecord
 from cotune.controller.core.status import explain
 from cotune.controller.core.work import Adopt, Cancel, Delete, Reserve, Seed
+from cotune.core.entries import Ending
 from cotune.core.errors import InputError
 from cotune.storage.checkpoints import Store, StoreError
 from tests.controller.core.world import FAST
@@ -82,12 +83,15 @@ async def test_a_job_that_trains_under_a_deleted_name_outlives_a_restore(make):
     assert not job.stopped and world.status("run").state == "running"
 
 
+@pytest.mark.parametrize("is_upgraded", [False, True])
 @with_store
-async def test_a_deletion_that_a_failover_cut_short_is_finished(make):
+async def test_a_deletion_that_a_failover_cut_short_is_finished(make, is_upgraded):
     world = make()
     await world.train("run")
     world.command(Delete("run"))
     world.settle()
+    if is_upgraded:
+        world.ledger = without_dooms(world.ledger)
     await world.fail_over()
     assert not world.objects and not world.names
     assert await world.resumes_from("run") == "refused"
@@ -337,6 +341,20 @@ async def test_an_empty_round_makes_no_job_younger(make):
     assert world.names == {"second", "last"}
 
 
+@pytest.mark.parametrize(("loss", "own_steps"), [(2.0, 3.0), (None, 900.0)])
+@with_store
+async def test_a_launch_that_counts_its_steps_anew_is_younger_if_it_trains(make, loss, own_steps):
+    world = make(kept=2)
+    for name in ("first", "second"):
+        await world.train(name)
+    (job := await world.launch("first")).step(loss=loss, own_steps=own_steps)
+    job.finish("finished")
+    await world.rest()
+    world.kill(job)
+    await world.train("last")
+    assert world.names == {"first" if loss else "second", "last"}
+
+
 @with_store
 async def test_a_checkpoint_of_the_same_step_pushes_out_no_earlier_one(make):
     world = make()
@@ -363,6 +381,11 @@ async def exit_early(world, name, is_saved):
     world.kill(job)
     await wait(world, 5)
     assert world.status(name).state == ("stopped" if is_saved else "failed")
+
+
+def test_an_exit_that_an_earlier_release_noted_is_known_as_presumed():
+    noted = {"outcome": "failed", "why": "its lead exited before the job's end"}
+    assert records.decode("", records.encode(noted), Ending).is_presumed
 
 
 @pytest.mark.parametrize("then", ["nothing", "failover", "cancel", "a failed launch"])

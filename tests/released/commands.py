@@ -19,6 +19,10 @@ from tests.pytorch.launching import Launcher
 from tests.released.train import train, weights_in
 
 
+class Refusal(AssertionError):
+    pass
+
+
 def cotune(*arguments):
     command = [sys.executable, "-m", "cotune", *map(str, arguments)]
     done = subprocess.run(command, capture_output=True, text=True)
@@ -30,7 +34,8 @@ def cotune(*arguments):
 def cotune_here(*arguments):
     """In this process, for what is only asked in passing: a new one takes a second to start."""
     done = CliRunner().invoke(app, [*map(str, arguments)], catch_exceptions=False)
-    assert done.exit_code == 0, done.output
+    if done.exit_code:
+        raise Refusal(done.output)
     return done.stdout
 
 
@@ -72,9 +77,10 @@ class Commands:
     def await_job(self, name, holds):
         deadline = time.monotonic() + 120
         while time.monotonic() < deadline:
-            for job in json.loads(self._here("status", "--json"))["fleet"]["jobs"]:
-                if job["name"] == name and holds(job):
-                    return job
+            with contextlib.suppress(Refusal):  # It may be between two leaders.
+                for job in json.loads(self._here("status", "--json"))["fleet"]["jobs"]:
+                    if job["name"] == name and holds(job):
+                        return job
             time.sleep(0.2)
         raise TimeoutError(self("status"))
 

@@ -1,9 +1,13 @@
 """All that 0.3.0 wrote still opens. `make.py` made the pack, with that release."""
 
+import asyncio
 import json
 
 import pytest
 
+from cotune.cluster import find_cluster
+from cotune.storage.ledger.members import Members
+from cotune.storage.ledger.seat import read_seat
 from tests.released.resuming import (
     EXACT,
     LAST_STEP,
@@ -17,6 +21,19 @@ PACK = "release-0.3.0.tar.xz"
 
 def test_a_stopped_job_and_its_export_resume(old, cluster, tmp_path):
     assert_stopped_job_and_export_resume(old, cluster, tmp_path)
+
+
+def test_its_ledger_is_left_in_a_format_that_it_refuses(old, cluster):
+    async def formats():
+        members = Members(find_cluster(cluster.folder).ledger)
+        try:
+            seals = (path.read_bytes() for path in old.glob("cluster/nodes/*/disk/*/seal"))
+            return {(await read_seat(members)).format, *(json.loads(s)["format"] for s in seals)}
+        finally:
+            await members.close()
+
+    cluster.job("stopped")  # A leader answers.
+    assert asyncio.run(formats()) == {2}
 
 
 def test_a_job_resumes_from_its_stash(old, cluster, tmp_path):

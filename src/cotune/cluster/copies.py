@@ -20,7 +20,10 @@ from cotune.cluster.programs import etcd_programs
 from cotune.core.errors import CotuneError
 from cotune.storage.rejoin import Position
 
-DISK_FORMAT = 1
+# Releases up to 0.3.0 wrote 1. They would drop what they do not know of a record, so must not run.
+DISK_FORMAT = 2
+# An epoch as high as this is a reading of the clock, which only a restore or an override takes.
+_CLOCKED_EPOCH = 10**9
 
 # etcd sets aside two files of its log.
 _LOG_BYTES = 2 * 64_000_000
@@ -84,8 +87,11 @@ class Copies:
     @property
     def may_be_behind(self) -> bool:
         """Whether a ledger that starts from it may lack writes that were once saved."""
-        current = self._current()
-        return current is not None and (current[1].blank or current[1].restored)
+        if (current := self._current()) is None:
+            return False
+        seal = current[1]
+        is_unmarked_restore = seal.format == 1 and seal.epoch >= _CLOCKED_EPOCH
+        return seal.blank or seal.restored or is_unmarked_restore
 
     @property
     def database(self) -> Path | None:
@@ -151,7 +157,7 @@ class Copies:
                 continue
             if seal is None:
                 continue
-            if seal.format != DISK_FORMAT:
+            if not 1 <= seal.format <= DISK_FORMAT:
                 raise CotuneError(f"{folder} has format {seal.format}; this reads {DISK_FORMAT}")
             return folder, seal
         return None

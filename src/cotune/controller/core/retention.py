@@ -72,6 +72,8 @@ class Retention:
 
     def spares(self, name: str, findings: Findings) -> bool:
         """Whether what the store has under a forgotten name may not be the forgotten job's."""
+        if name in self.uncollected and not (self.uncollected[name] or findings.era):
+            return False  # An earlier release began it, and the ledger has never gone back.
         if name in self._unwritten:
             findings = replace(findings, record=None)
         # No job has that life.

@@ -14,7 +14,8 @@ from msgspec import Struct
 
 from cotune.storage.ledger.members import LedgerDamaged, Members, Point
 
-LEDGER_FORMAT = 1
+# Releases up to 0.3.0 wrote 1, and lead no ledger of another.
+LEDGER_FORMAT = 2
 DATA_PREFIX = b"data/"
 CHECKSUM_KEY = b"checksum"
 
@@ -83,7 +84,7 @@ def _decode(response: Any) -> Seat | None:
         return None
     value = response.kvs[0].value
     with contextlib.suppress(msgspec.DecodeError, ValueError, LookupError, TypeError):
-        if (found := msgspec.json.decode(value)["format"]) != LEDGER_FORMAT:
+        if (found := msgspec.json.decode(value)["format"]) not in (1, LEDGER_FORMAT):
             raise LedgerDamaged(f"the ledger has format {found}; this reads {LEDGER_FORMAT}")
         # It is compared byte for byte, so one that is spelled otherwise could never be taken.
         if msgspec.json.encode(seat := msgspec.json.decode(value, type=Seat)) == value:
