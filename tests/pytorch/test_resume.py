@@ -174,7 +174,7 @@ def part_after(step, folder):
     return job.progress.step
 
 
-@pytest.mark.parametrize(("parts_after", "refused_after"), [(1, 1), (3, 4), (5, 8)])
+@pytest.mark.parametrize(("parts_after", "refused_after"), [(1, 2), (3, 5), (5, 8)])
 def test_large_state_that_differs_by_rank_is_refused_by_the_first_save_but_can_be_exported(
     issue_ticket, tmp_path, parts_after, refused_after
 ):
@@ -184,6 +184,26 @@ def test_large_state_that_differs_by_rank_is_refused_by_the_first_save_but_can_b
     if refused_after == 8:
         resumed = Launcher(tmp_path, "ddp").run(hold, OWN_EXTRA_BYTES, True, 1, None, (), folder, 8)
         assert resumed == [0, 1]
+
+
+def part_for_good(option):
+    model, held = classifier(), Holder(OWN_EXTRA_BYTES)
+    job = Job(
+        model, optim.SGD(model.parameters()), points(), max_steps=12, **{option: {"it": held}}
+    )
+    try:
+        return train(job, model, lambda result: held.values.add_(job.rank * (result.step == 6)))[
+            0
+        ].step
+    except CotuneError as error:
+        return "differs by rank" in str(error) and "refused"
+
+
+def test_such_a_refusal_costs_no_step_and_stands_until_the_script_is_mended(issue_ticket, tmp_path):
+    pair = Launcher(tmp_path, "cotune")
+    issue_ticket("parted", pair.environment["COTUNE_TICKET"])
+    ends = [pair.run(part_for_good, option) for option in ("state", "state", "shared")]
+    assert ends == [["refused"] * 2, ["refused"] * 2, [10] * 2]
 
 
 def test_state_that_was_refused_can_be_passed_in_shared_at_the_next_launch(tmp_path):

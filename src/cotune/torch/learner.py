@@ -252,7 +252,8 @@ class Learner(Generic[Batch]):
             ]
             names = unsent or self.buffers.too_large()
             if self._large_state and not names:
-                raise refuse_differing_state(self._large_state)
+                self.state.refusal = refuse_differing_state(self._large_state)
+                return
             raise refuse_differing(names) if names else InputError(self.batches.disagreement)
 
     def skipped_step(self, setting: Setting, non_finite_ranks: tuple[int, ...]) -> StepResult:

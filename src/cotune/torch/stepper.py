@@ -302,7 +302,7 @@ class Stepper(Generic[Batch]):
         if self._step and not self._step.committed:
             raise CotuneError("the last step was left without step.commit()")
         learner = self._learner
-        while (setting := self._running.next_step()) is not None:
+        while (setting := self._running.next_step()) is not None and not learner.state.refusal:
             if ends():
                 self.progress.finished = learner.stop_requested = True
             setting = learner.updater.within(learner.goal, self.progress, setting)
@@ -310,6 +310,8 @@ class Stepper(Generic[Batch]):
             if not self.progress.finished:
                 return self._step
             self._step.commit()  # An empty round ends it.
+        if learner.state.refusal:
+            raise learner.state.refusal
         return None
 
     def stop(self, *, reached_target: bool = False) -> None:

@@ -195,7 +195,7 @@ class PostingTrainer:
 
     def bundle_all(self, parts: Mapping[int, bytes]) -> bytes:
         state = self._learner.state
-        if state.extra.objects and not state.progress.parted:
+        if state.extra.objects and not (state.progress.parted or state.refusal):
             own_state.check_alike(parts.values())
         return snapshots.bundle(self._part_step, parts)
 

@@ -114,6 +114,8 @@ class TrainingState:
         self.is_interrupted = False
         # It is still in that commit, so a peer's objects of the same step would count it twice.
         self.awaits_script = False
+        # Large objects differ. It is raised between two steps, so that the last one is saved.
+        self.refusal: InputError | None = None
         # A fault cut a settling short here, so the script saw other weights than some ranks' did.
         self.saw_unsettled = False
         self._recipe, self._buffers = recipe, buffers
