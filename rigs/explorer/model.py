@@ -179,6 +179,9 @@ class StreamingModel(Model):
         self.state.weights ^= self.state.moments
         return await super().apply(commit)
 
+    def keep_optimizer(self, is_so: bool) -> None:
+        """It cannot take an aborted update's `moments` back, so takes the other pod's."""
+
     async def pod_digest(self) -> int:
         return self.state.weights if self.state.own is None else self.state.own
 

@@ -420,6 +420,16 @@ def test_a_step_is_not_only_stashed_while_the_store_is_in_reach():
     assert any(step == last_step(world) for _, step in world.cluster.uploaded)
 
 
+def test_a_bad_replacement_that_is_left_out_of_a_save_does_not_spoil_it():
+    world = unsaved()
+    world.mistakes[3, 2], world.restarts_failed = "unknown pod", True
+    cut_off(world, STORE, 2.9, 3)
+    world.at(3, lambda: world.ranks[1].pre_empt())
+    world.at(3.5, world.kill, 3, 0.1)
+    assert_no_step_again(world)
+    assert [worker for worker in world.workers if worker.error] == [world.workers[4]]
+
+
 def test_a_replacement_that_never_got_the_state_does_not_go_on_alone(monkeypatch):
     world = with_slow_transfers(monkeypatch)
     world.at(2, world.kill, 1, 3)

@@ -49,13 +49,13 @@ class Muster:
         # only if the rank has a part of its own to add.
         behind = inventory.behind if self.saving else set()
         self.awaited = {r for r in behind if r == lead or (has_time and answers[r].live)}
-        self.pods = tuple(answers[r].pod if r in answers else pod for r, pod in enumerate(pods))
-        self._old_pods = set(pods)
         if left_out := behind - self.awaited:
             answers = {rank: its for rank, its in answers.items() if rank not in left_out}
             inventory = inventory.of(answers)
         self.answers, self._inventory = answers, inventory
         self.crew = (lead, *(rank for rank in answers if rank != lead))
+        self.pods = tuple(answers[r].pod if r in answers else pod for r, pod in enumerate(pods))
+        self._old_pods = set(pods)
         self.absent = tuple(rank for rank in range(len(pods)) if rank not in answers)
         # With the absent ranks, so that the tuner sees the same job through a fault.
         self.spec = spec.placed(dict(Counter(pod for pod in self.pods if pod != UNKNOWN_POD)))
