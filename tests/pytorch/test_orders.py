@@ -1,7 +1,6 @@
 """Datasets and samplers that carry their order, or a generator, from one epoch to the next."""
 
 import random
-from itertools import product
 from types import SimpleNamespace
 
 import numpy as np
@@ -212,23 +211,19 @@ class ByItsEpoch(IterableDataset):
         self.epoch = epoch
 
     def __iter__(self):
-        order = random.Random(self.epoch + self.passes).sample(range(24), 24)
+        order = random.Random(100 * self.epoch + self.passes).sample(range(24), 24)
         self.passes += self.counts == "first"
         yield from order[get_worker_info().id :: 2]
         self.passes += self.counts == "last"
 
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="no batch follows the count, to carry it")
-
-
-@pytest.mark.parametrize(
-    ("counts", "saved_after"),
-    [
-        *product(["never", "first"], [6, 9]),
-        ("last", 9),
-        pytest.param("last", 6, marks=UNSEEN),
-    ],
-)
+@pytest.mark.parametrize("saved_after", [6, 9])
+@pytest.mark.parametrize("counts", ["never", "first", "last"])
 def test_a_process_that_lasts_resumes_with_its_own_count_of_epochs(tmp_path, counts, saved_after):
     options = {"num_workers": 2, "persistent_workers": True, "multiprocessing_context": "fork"}
     assert_resumes(tmp_path, lambda: DataLoader(ByItsEpoch(counts), 4, **options), saved_after, 3)
+
+
+def test_so_does_one_that_is_spawned(tmp_path):
+    options = {"num_workers": 1, "persistent_workers": True, "multiprocessing_context": "spawn"}
+    assert_resumes(tmp_path, lambda: DataLoader(ByItsEpoch("last"), 4, **options), 3, 2)

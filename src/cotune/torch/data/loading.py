@@ -6,6 +6,8 @@ from copy import copy
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain, islice
+from multiprocessing import Pipe
+from multiprocessing.connection import Connection
 from typing import Any
 
 import msgspec
@@ -59,6 +61,8 @@ class Loading:
         self._user_loader = loader
         self._feed = _Feed()
         self._loader: DataLoader[Any] | None = None
+        # A stream's process tells its counts here as it ends an epoch, as no batch follows.
+        self._ends: Connection | None = None
 
     @property
     def seeder(self) -> torch.Generator:
@@ -85,7 +89,21 @@ class Loading:
 
     def stream(self) -> Iterator[Any]:
         """An IterableDataset's batches, from the start of the epoch, as `counting` gives them."""
-        return self._batches({"batch_size": self._user_loader.batch_size}, 0, [])
+        self._told_ends()  # Of an epoch that was cut short.
+        batches = self._batches({"batch_size": self._user_loader.batch_size}, 0, [])
+        return chain(batches, self._note_ends())
+
+    def _note_ends(self) -> Iterator[Any]:
+        for process, counts in self._told_ends():
+            states = self.processes.states
+            states[process] = states.get(process, {}) | {_COUNTS: counts}
+        yield from ()
+
+    def _told_ends(self) -> list[tuple[int, bytes]]:
+        told = []
+        while self._ends and self._ends.poll():
+            told.append(msgspec.msgpack.decode(self._ends.recv_bytes()))
+        return told
 
     def indexed(self, indices: Iterator[Any]) -> Iterator[Any]:
         # PyTorch begins with process 0, so those whose turn is past first load a batch to drop.
@@ -117,6 +135,9 @@ class Loading:
         hooks = _InProcess(loader.worker_init_fn, loader.collate_fn, collate, dict(states), decoys)
         hooks.first, hooks.is_batched = first, loader.batch_sampler is not None
         hooks.lasts = loader.persistent_workers
+        if streams:
+            self._ends, hooks.ends = Pipe(duplex=False)
+            self._open_end = hooks.ends  # Or else the pipe would end with these processes.
         seeding = processes.seeding or raw(self.seeder.get_state())
         generator = torch.Generator()
         generator.set_state(torch.frombuffer(bytearray(seeding), dtype=torch.uint8))
@@ -157,6 +178,7 @@ class _InProcess:
     is_batched: bool = False
     # The process outlives the epoch, so no `set_epoch` reaches it, and it may count them itself.
     lasts: bool = False
+    ends: Connection | None = None
 
     def start(self, process: int) -> None:
         if self.user_start:
@@ -184,9 +206,15 @@ class _InProcess:
         opens = kind.__iter__
 
         def noting(stream: object) -> Any:
-            if stream is self._dataset:
-                self._at_opening = self._states()
-            return opens(stream)
+            if stream is not self._dataset:
+                return opens(stream)
+            self._at_opening = self._states()
+            return chain(opens(stream), end())
+
+        def end() -> Iterator[Any]:
+            assert self.ends
+            self.ends.send_bytes(msgspec.msgpack.encode((self._process, self._states()[_COUNTS])))
+            yield from ()
 
         kind.__iter__ = noting
 
