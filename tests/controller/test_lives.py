@@ -426,6 +426,19 @@ async def test_a_stopped_job_is_kept_until_it_ends_and_is_new_then(make, then):
     assert world.names == {"stopped"}
 
 
+@pytest.mark.parametrize("steps", [0, 1])
+@with_store
+async def test_a_fork_has_not_ended_by_a_launch_that_fails_before_its_first_step(make, steps):
+    await (world := make(kept=1)).fork("fork")
+    (job := await world.launch("fork")).step(steps)
+    job.finish("failed")
+    await wait(world, 1)
+    world.kill(job)
+    assert world.status("fork").state == ("failed" if steps else "stopped")
+    await world.train("other")
+    assert world.names == ({"other"} if steps else {"fork", "other"})
+
+
 @pytest.mark.parametrize("waited", [0, FORSAKEN_AFTER_S + 1])
 @with_store
 async def test_a_restore_does_not_renew_the_cancel_of_a_stopped_job(make, waited):

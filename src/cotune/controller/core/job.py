@@ -486,6 +486,8 @@ class Job:
         self.left_at, self._has_rounds = -inf, not (self.request and self.request.only_saves)
         if self.ending or (self.number and not self.live):
             self.concluded = EXITED if self.is_stopped else self.ending or Ending("finished")
+        elif self.checkpoint and not self.number:  # A fork, too, only waits to be launched.
+            self.concluded = EXITED
         self._ask(None)
         self.decision = self.lapsed = None
         self.rations = self.rations.widened()
