@@ -17,6 +17,7 @@ from cotune.history.events import CheckpointAcknowledged, RoundApplied
 from cotune.history.files import read_history
 from cotune.torch.data.batches import Batches
 from cotune.torch.engines.plain import Alone
+from cotune.torch.engines.tuned import Tuned
 from cotune.torch.stepper import Stepper
 from cotune.worker.core.lead import HEALTHY_STEPS
 from cotune.worker.core.quotas import Quotas
@@ -72,7 +73,9 @@ def restarted(folder, job, run):
             torch.distributed.barrier()
             raise Crash
 
-    with on_cluster(folder, job), patch.object(Snapshots, "due", is_due), pytest.raises(Crash):
+    periodic = patch.object(Snapshots, "due", is_due)
+    unsaved = patch.object(Tuned, "_leave_by_itself", lambda _: None)  # As if it were killed.
+    with on_cluster(folder, job), periodic, unsaved, pytest.raises(Crash):
         run(job, crash_once_saved, {"pin": (32, 2)})
     with on_cluster(folder, job):
         return run(job, int, {"pin": (32, 2)})

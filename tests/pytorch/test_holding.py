@@ -2,7 +2,8 @@
 
 from contextlib import suppress
 from copy import deepcopy
-from functools import partial
+from functools import partial, wraps
+from itertools import count
 
 import lightning.pytorch as pl
 import pytest
@@ -127,23 +128,80 @@ def test_it_also_counts_once_if_the_epochs_first_step_is_aborted(tmp_path, hook,
 
 
 class Taught(Module):
-    def __init__(self):
-        super().__init__()
-        self.teacher = deepcopy(self.net).requires_grad_(False)
+    """`where` moves its teacher."""
 
-    def on_train_batch_end(self, *_):
+    def __init__(self, where="on_train_batch_end"):
+        super().__init__()
+        self.teacher, own = deepcopy(self.net).requires_grad_(False), getattr(self, where)
+        setattr(self, where, wraps(own, assigned=())(lambda *given: self.teach() or own(*given)))
+
+    def teach(self):
         for own, taught in zip(self.teacher.parameters(), self.net.parameters(), strict=True):
             own.data.lerp_(taught.data, 0.1)
 
 
-EARLIER_BATCHES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="heard of twice")
+TEACHING = [("on_train_batch_end", 1), ("on_train_batch_end", 2), ("on_before_backward", 1)]
 
 
-@pytest.mark.parametrize("accumulation", [1, pytest.param(2, marks=EARLIER_BATCHES)])
-def test_an_aborted_step_does_not_move_a_teacher(tmp_path, accumulation):
-    stock = fit(pl.Trainer, Taught(), accumulate_grad_batches=accumulation)
-    with hosting.ticket(tmp_path), hosting.aborting(None, aborts=2):
-        ours = fit(Trainer, Taught(), accumulate_grad_batches=accumulation)
+@pytest.mark.parametrize(("where", "accumulation"), [*TEACHING, ("training_step", 1)])
+def test_an_aborted_step_does_not_move_a_teacher(tmp_path, where, accumulation):
+    options = {"accumulate_grad_batches": accumulation}
+    stock = fit(pl.Trainer, Taught(where), **options)
+    with hosting.ticket(tmp_path), hosting.aborting(None, aborts=3):
+        assert fit(Trainer, Taught(where), **options) == pytest.approx(stock, abs=1e-6)
+
+
+class Averaging(pl.Callback):
+    average = None
+
+    def setup(self, trainer, module, stage):
+        self.average = Average(module)
+
+    def on_train_batch_end(self, *_):
+        self.average.update()
+
+    def on_train_end(self, *_):
+        self.average.swap()
+
+    def state_dict(self):
+        return self.average.state_dict()
+
+    def load_state_dict(self, state):
+        self.average.load_state_dict(state)
+
+
+@pytest.mark.parametrize("is_aborted", [False, True], ids=["saved", "aborted"])
+@pytest.mark.parametrize("keeper", ["teacher", "shared", "callback"])
+def test_what_a_steps_earlier_batches_have_moved_counts_once(
+    tmp_path, monkeypatch, keeper, is_aborted
+):
+    def make():
+        module = {"teacher": Taught, "shared": Averaged, "callback": Module}[keeper]()
+        module.on_before_batch_transfer = lambda batch, _: batch
+        module.configure_callbacks = lambda: [Averaging()] * (keeper == "callback")
+        return module
+
+    def options(module):
+        shared = {"average": module.average} if keeper == "shared" else {}
+        return {"accumulate_grad_batches": 2, "cotune": {"shared": shared}}
+
+    def leave_in_second_batch(batch, _):
+        if first.training and first.global_step == 1 and next(batches):
+            leave(first.trainer.job, tmp_path)
+        return batch
+
+    stock, batches = fit(pl.Trainer, make(), accumulate_grad_batches=2), count()
+    with hosting.ticket(tmp_path):
+        if is_aborted:
+            with hosting.aborting(None, aborts=2):
+                ours = fit(Trainer, module := make(), **options(module))
+        else:
+            (first := make()).on_before_batch_transfer = leave_in_second_batch
+            with pytest.raises(hosting.Crash):
+                fit(Trainer, first, **options(first))
+    if not is_aborted:
+        monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
+        ours = fit(Trainer, module := make(), **options(module))
     assert ours == pytest.approx(stock, abs=1e-6)
 
 
@@ -311,35 +369,60 @@ class Noisy(torch.utils.data.TensorDataset):
         return inputs + torch.randn_like(inputs), label
 
 
-OTHER_NUMBERS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they start anew")
+class Dropping(Module):
+    """Its weights show the numbers of its dropout, and those that a validation's loader drew."""
+
+    def training_step(self, batch, batch_idx):
+        inputs, labels = (
+            batch if torch.is_tensor(batch[0]) else map(torch.cat, zip(*batch, strict=True))
+        )
+        return super().training_step((torch.dropout(inputs, 0.5, True), labels), batch_idx)
+
+    def validation_step(self, batch, batch_idx):
+        if not self.trainer.sanity_checking:
+            self.trainer.optimizers[0].param_groups[0]["lr"] *= 1 + 0.1 * float(batch[0].mean())
 
 
-@pytest.mark.parametrize("limit", [None, pytest.param(2, marks=OTHER_NUMBERS)])
-def test_lasting_loader_processes_draw_on_under_lightning(tmp_path, monkeypatch, limit):
+def lasting(rows):
+    noisy = Noisy(*points(rows).dataset.tensors)
+    return torch.utils.data.DataLoader(noisy, 4, True, num_workers=2, persistent_workers=True)
+
+
+@pytest.mark.parametrize(
+    ("options", "step"),
+    [
+        ({}, 4),
+        ({"limit_train_batches": 2}, 3),
+        ({"limit_train_batches": 2, "limit_val_batches": 1, "num_sanity_val_steps": 1}, 4),
+        ({"loaders": 2, "num_sanity_val_steps": 0}, 5),
+    ],
+)
+def test_lasting_loader_processes_draw_on_under_lightning(tmp_path, monkeypatch, options, step):
     def run(leaves_at=None):
-        module, rows = Module(), Noisy(*points(12).dataset.tensors)
+        pl.seed_everything(0, verbose=False)
+        module, given = Dropping(), QUIET | options | {"max_epochs": 3}
         module.on_before_backward = lambda _: (
             module.global_step == leaves_at and leave(module.trainer.job, tmp_path)
         )
-        loader = torch.utils.data.DataLoader(rows, 4, num_workers=1, persistent_workers=True)
+        loaders = [lasting(12), lasting(8)] if given.pop("loaders", 0) else lasting(12)
         with suppress(hosting.Crash):
-            Trainer(**QUIET, max_epochs=2, limit_train_batches=limit).fit(module, loader)
+            Trainer(**given).fit(module, loaders, lasting(8))
         return weights(module).tolist()
 
     with hosting.ticket(tmp_path):
-        unbroken, _ = run(), run(leaves_at=3)
+        unbroken, _ = run(), run(leaves_at=step)
     monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
     assert run() == pytest.approx(unbroken, abs=1e-6)
 
 
-@pytest.mark.parametrize("evaluation", ["no", pytest.param("steps", marks=OTHER_NUMBERS)])
-def test_lasting_loader_processes_draw_on_under_hugging_face(tmp_path, monkeypatch, evaluation):
+@pytest.mark.parametrize("options", [{}, {"eval_on_start": True, "eval_steps": 6}])
+def test_lasting_loader_processes_draw_on_under_hugging_face(tmp_path, monkeypatch, options):
     def run(leaves_at=None):
         lasting = {"dataloader_num_workers": 1, "dataloader_persistent_workers": True}
         trainer, _ = build(
             tmp_path,
             after_step=lambda step: step == leaves_at and leave(trainer.job, tmp_path),
-            **lasting | {"eval_strategy": evaluation, "max_steps": 7},
+            **lasting | {"max_steps": 7} | options,
         )
         with suppress(hosting.Crash):
             trainer.train()

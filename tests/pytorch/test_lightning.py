@@ -6,7 +6,6 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from fractions import Fraction
 from functools import partial
-from types import SimpleNamespace
 
 import lightning.pytorch as pl
 import numpy as np
@@ -18,8 +17,9 @@ from torch.nn.functional import cross_entropy
 from torch.optim import lr_scheduler
 
 from cotune.core.errors import InputError
-from cotune.lightning import Trainer, meeting
+from cotune.lightning import Trainer
 from cotune.lightning.books import Books
+from cotune.torch import meeting
 from tests.pytorch import hosting
 from tests.pytorch.hosting import on_cluster
 from tests.pytorch.toys import classifier, points, weights
@@ -356,9 +356,8 @@ def test_it_validates_before_and_after_a_fit_that_has_nothing_left_to_do(tmp_pat
 
 def test_a_rank_that_comes_late_to_a_meeting_hears_that_it_is_off(monkeypatch):
     store = torch.distributed.HashStore()
-    monkeypatch.setattr(meeting, "_get_default_store", lambda: store)
-    trainer = SimpleNamespace(world_size=2, strategy=SimpleNamespace(broadcast=lambda _: "one"))
-    ranks = [meeting.Meeting(trainer) for _ in range(2)]
+    monkeypatch.setattr(meeting, "new_store", lambda: store)
+    ranks = [meeting.Meeting(2) for _ in range(2)]
     with ThreadPoolExecutor(2) as pool:
         assert list(pool.map(lambda rank: rank.all_come(7), ranks)) == [True, True]
     monkeypatch.setattr(meeting, "_PATIENCE_S", 0.01)
@@ -409,12 +408,7 @@ def crash_before_a_validation(hook, folder):
         return fit(folder / "crashed"), stock
 
 
-HALF_DONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the step is not saved")
-
-
-@pytest.mark.parametrize(
-    "hook", ["on_validation_start", pytest.param("on_train_batch_end", marks=HALF_DONE)]
-)
+@pytest.mark.parametrize("hook", ["on_validation_start", "on_train_batch_end"])
 def test_a_validation_that_a_crash_left_due_draws_as_in_an_unbroken_run(on_two_workers, hook):
     (ours, stock), _ = on_two_workers("pl-", [hook], partial(crash_before_a_validation, hook))
     assert ours["heard"]["before_optimizer_step"] == 8

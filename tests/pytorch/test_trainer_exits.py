@@ -7,10 +7,11 @@ from functools import partial
 
 import lightning.pytorch as pl
 import pytest
+import torch
 import transformers
 
 from cotune.lightning import Trainer
-from tests.pytorch.hosting import as_torchrun
+from tests.pytorch.hosting import Crash, as_torchrun
 from tests.pytorch.launching import Launcher
 from tests.pytorch.test_holding import Average, Averaged, with_average
 from tests.pytorch.test_lightning_like_stock import QUIET
@@ -82,6 +83,7 @@ def swaps_as_a_step_ends(number, folder):
             began_at.append(state.global_step)
 
         def on_step_end(self, args, state, control, **_):
+            average.update()
             if control.should_evaluate:
                 average.swap()
 
@@ -91,20 +93,90 @@ def swaps_as_a_step_ends(number, folder):
         def on_evaluate(self, *_, **__):
             average.swap()
 
-    trainer, _ = build(folder)
-    average = Average(trainer.model)
+    trainer, _ = build(folder, cotune={"pin": (32, 2), "shared": (shared := {})})
+    shared["average"] = average = Average(trainer.model)
     trainer.add_callback(Swapping())
     trainer.train()
-    return began_at
+    average.swap()
+    losses = [log["loss"] for log in trainer.state.log_history if "loss" in log]
+    return began_at, losses + weights(trainer.model).tolist()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the swap comes before any copy")
 def test_an_average_that_is_swapped_in_as_a_step_ends_costs_no_step(launcher, tmp_path):
     first = launcher("exits-early-swap")
     first.environment["COTUNE_GRACE"] = 5
     ended(first, partial(swaps_as_a_step_ends, signal.SIGTERM), tmp_path)
     again = partial(swaps_as_a_step_ends, None)
-    assert launcher("exits-early-swap").run(as_torchrun, again, tmp_path) == [[STEP]] * 2
+    (_, unbroken), _ = launcher(None).run(as_torchrun, again, tmp_path)
+    expected = [STEP], pytest.approx(unbroken, abs=1e-5)
+    assert launcher("exits-early-swap").run(as_torchrun, again, tmp_path) == [expected] * 2
+
+
+def raises_under_hugging_face(hook, breaks, folder):
+    class Breaking(transformers.TrainerCallback):
+        def on_train_begin(self, args, state, *_, **__):
+            self.began_at = state.global_step
+
+    def hear(args, state, *_, **__):
+        average.update()
+        torch.rand(1)
+        if breaks and state.global_step == 4:
+            raise Crash
+        average.update()
+
+    trainer, _ = build(folder, cotune={"pin": (32, 2), "shared": (shared := {})}, logging_steps=2)
+    shared["average"] = average = Average(trainer.model)
+    trainer.add_callback(breaking := Breaking())
+    setattr(breaking, hook, hear)
+    trainer.train()
+    average.swap()
+    losses = [log["loss"] for log in trainer.state.log_history if "loss" in log]
+    return breaking.began_at, losses + weights(trainer.model).tolist()
+
+
+def raises_under_lightning(hook, breaks, _):
+    class Module(Averaged):
+        def on_train_start(self):
+            self.began_at = self.global_step
+
+    def hear(*_):
+        module.average.update()
+        torch.rand(1)
+        if breaks and module.global_step == 4:
+            raise Crash
+        module.average.update()
+
+    setattr(module := Module(), hook, hear)
+    options = {"cotune": {"pin": (32, 1), "shared": {"average": module.average}}}
+    pl.seed_everything(0, verbose=False)
+    Trainer(**QUIET, **options, devices=2, max_epochs=3).fit(module, points(16), points(8))
+    return module.began_at, weights(module).tolist()
+
+
+def crashing(script, folder):
+    with pytest.raises(Crash):
+        script(True, folder)
+
+
+@pytest.mark.parametrize(
+    ("script", "hook"),
+    [
+        (raises_under_hugging_face, "on_step_end"),
+        (raises_under_hugging_face, "on_epoch_end"),
+        (raises_under_lightning, "on_train_epoch_end"),
+        (raises_under_lightning, "on_train_batch_end"),
+    ],
+)
+def test_a_hook_that_raises_on_all_ranks_counts_once(script, hook, launcher, tmp_path, request):
+    script, job = partial(script, hook), f"exits-{hook}".replace("_", "-")
+    launcher(job).run(as_torchrun, partial(crashing, script), tmp_path)
+    (_, unbroken), _ = launcher(None).run(as_torchrun, partial(script, False), tmp_path)
+    runs = launcher(job).run(as_torchrun, partial(script, False), tmp_path)
+    began_at, ours = zip(*runs, strict=True)
+    assert ours == (pytest.approx(unbroken, abs=1e-5),) * 2
+    if hook == "on_train_batch_end":
+        request.applymarker(pytest.mark.xfail(strict=True, reason="no relaunch has its batch"))
+    assert began_at == (4, 4)
 
 
 def dies_in_a_step(victim, _):

@@ -2,7 +2,7 @@
 
 from contextlib import suppress
 from functools import partial
-from itertools import chain, repeat
+from itertools import count
 from types import SimpleNamespace
 
 import numpy as np
@@ -14,8 +14,10 @@ from torch.utils.data import DataLoader
 
 from cotune.core.errors import CotuneError, InputError
 from cotune.transformers.books import Books
+from cotune.transformers.counts import Counts
 from cotune.transformers.data import unprepare
 from tests.pytorch import hosting
+from tests.pytorch.launching import Launcher
 from tests.pytorch.test_transformers import CHECKPOINTING, assert_alike, build, summed, texts, train
 from tests.pytorch.toys import weights
 
@@ -267,18 +269,24 @@ def sums_outputs(seen, outputs):
     seen += outputs.sum()
 
 
+def from_the_fifth_pass(values, passes):
+    return Penalty.apply(values, 1e-3) if values.requires_grad and next(passes) > 4 else values
+
+
+def later(kind):
+    return penalised(from_the_fifth_pass, count(1))["subclass"](kind)
+
+
+REENTRANT = {CHECKPOINTING: True, f"{CHECKPOINTING}_kwargs": {"use_reentrant": True}}
 FOLLOWED = {
-    "own-backward": penalised(Penalty.apply, 0.0),
     "own-counts": penalised(Penalty.apply, 1e-3, average_tokens_across_devices=False),
+    "by-function": penalised(Penalty.apply, 1e-3, masked=[7], per_device_train_batch_size=1),
+    "by-hook": penalised(hooked, 1e-3),
+    "checkpointed": penalised(Penalty.apply, 1e-3, **REENTRANT),
+    "later": {"subclass": later},
     "like-buffers": with_buffer(counts_passes),
 }
-REENTRANT = {CHECKPOINTING: True, f"{CHECKPOINTING}_kwargs": {"use_reentrant": True}}
-REFUSED = {
-    "by-function": ("bypasses the loss", penalised(Penalty.apply, 1e-3)),
-    "by-hook": ("bypasses the loss", penalised(hooked, 1e-3)),
-    "checkpointed": ("bypasses the loss", penalised(Penalty.apply, 1e-3, **REENTRANT)),
-    "own-buffers": ("ddp_broadcast_buffers=False", with_buffer(sums_outputs)),
-}
+REFUSED = {"own-buffers": ("ddp_broadcast_buffers=False", with_buffer(sums_outputs))}
 
 
 def followed_or_refused(folder):
@@ -298,18 +306,25 @@ def test_a_gradient_or_a_buffer_of_a_workers_own_is_followed_or_refused(on_two_w
         assert_alike(ours, stock)
 
 
-def with_a_late_penalty(folder):
+def asks_alone(_):
     torch.distributed.init_process_group("gloo")
-    sizes = chain([0.0] * 4, repeat(1e-3))
-    options = penalised(lambda values, _: Penalty.apply(values, next(sizes)), None)
-    with hosting.on_cluster(folder, "hf-late"), suppress(CotuneError):
-        return train(folder / "late", **options)["outcome"]
-    return "refused"
+    counts, rank, totals = Counts(), torch.distributed.get_rank(), []
+    counts.begin(0)
+    for labels in [[3.0, 5.0], [4.0]][rank]:
+        counts.post(labels)
+        totals.append(counts.total(bool))
+    counts.end()
+    torch.distributed.barrier()
+    if rank == 0:
+        counts.begin(1)
+        counts.post(2.0)
+        totals.append(counts.total(iter([False, False, True]).__next__))
+    torch.distributed.barrier()
+    return totals
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first pass is tried")
-def test_a_gradient_that_bypasses_the_loss_only_later_is_refused(on_two_workers):
-    assert on_two_workers("hf-", ["late"], with_a_late_penalty) == ["refused"] * 2
+def test_no_rank_waits_for_a_count_that_will_not_come(tmp_path):
+    assert Launcher(tmp_path, "ddp").run(asks_alone, None) == [[7, 5, None], [7]]
 
 
 def test_a_micro_batch_with_no_backward_pass_weighs_as_under_stock(tmp_path):

@@ -6,12 +6,12 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from copy import copy, deepcopy
+from functools import partial
 from typing import Any
 
 import torch
 from lightning.pytorch.callbacks import EarlyStopping
 from lightning.pytorch.trainer import call
-from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch import Tensor
 
 from cotune.core.errors import CotuneError, InputError
@@ -37,8 +37,8 @@ class Books:
         self._counters: dict[str, Any] = {}
         self._latest: dict[str, Any] | None = None
         self._is_checked = self.is_frozen = False
-        # The data module's state before a step that has yet to be committed.
-        self._data_state: dict[str, Any] | None = None
+        # Objects with their states, from before a step that has yet to be committed.
+        self.noted: list[tuple[Any, dict[str, Any]]] = []
         self.asker = _Asker(self)
 
     def outdate(self) -> None:
@@ -52,23 +52,19 @@ class Books:
         self._latest, self.is_frozen = deepcopy(self.state_dict()), True
 
     def thaw(self) -> None:
-        self.is_frozen, self._latest, self._data_state = False, None, None
+        self.is_frozen, self._latest, self.noted = False, None, []
 
     @contextmanager
-    def frozen(self) -> Iterator[None]:
+    def frozen(self, until_commit: bool) -> Iterator[None]:
+        """Over a validation. One inside a step comes again if that step does."""
         if self.is_frozen:
             yield
             return
         with suppress(Exception):  # The script's hook may need what this validation will give.
             self.freeze()
         yield
-        self.is_frozen, self._latest = False, None
-
-    def note_data_module(self) -> None:
-        """Before a step. If that is given up for a save, the next launch has its batches again."""
-        data = self._trainer.datamodule
-        if data is not None and is_overridden("state_dict", data):
-            self._data_state = deepcopy(data.state_dict())
+        if not until_commit:
+            self.is_frozen, self._latest = False, None
 
     def state_dict(self) -> dict[str, Any]:
         """Each rank calls the hooks once for a checkpoint: they may meet in the process group."""
@@ -95,7 +91,9 @@ class Books:
         is_latest = self._latest and snapshots.pack(saved) == snapshots.pack(self._latest)
         if is_latest and (not self.has_begun or saved["epoch"][0] == loop.open_epoch):
             return  # Nothing has happened since, so there is no resume for hooks to hear of.
-        if not self.has_begun and saved.get("step", -1) == self._own_step:
+        # At any other time, the script's may be from before a validation or the epoch's end.
+        has_stopped = saved["should_stop"] and not saved.get("is_validating")
+        if not self.has_begun and has_stopped and saved.get("step", -1) == self._own_step:
             self._latest = saved
             return  # The script's own checkpoint is as new, and has been loaded.
         if "format" in saved:
@@ -128,9 +126,11 @@ class Books:
 
     def _dump(self) -> tuple[dict[str, Any], bool]:
         """And whether it has what `on_save_checkpoint` adds, which may need a later metric."""
-        trainer, noted = self._trainer, self._data_state
+        trainer = self._trainer
         dump = trainer._checkpoint_connector.dump_checkpoint
-        with nullcontext() if noted is None else swapped(trainer.datamodule, state_dict=noted.copy):
+        with ExitStack() as stack:
+            for owner, state in self.noted:
+                stack.enter_context(swapped(owner, state_dict=partial(copy, state)))
             try:
                 return dict(dump(False)), True
             except Exception as error:

@@ -1,25 +1,26 @@
 """Lightning's loop over epochs, around a job's steps."""
 
 import os
+from collections.abc import Callable
 from contextlib import ExitStack, nullcontext
-from copy import deepcopy
 from typing import Any
 
-from lightning.fabric.utilities.data import sized_len
 from lightning.pytorch import Callback
+from lightning.pytorch.loops import fit_loop
 from lightning.pytorch.loops.fit_loop import _FitLoop
 from lightning.pytorch.utilities.model_helpers import is_overridden
-from lightning.pytorch.utilities.seed import isolate_rng
 
 from cotune.core.errors import InputError
 from cotune.lightning.books import Books
-from cotune.lightning.loaders import LoaderStates, as_one
-from cotune.lightning.meeting import Meeting
+from cotune.lightning.hearers import Hearers
+from cotune.lightning.loaders import LoaderStates, Unopened, as_one
 from cotune.lightning.signals import terminated
 from cotune.lightning.steps import StepLoop
 from cotune.lightning.tallies import Tallies
+from cotune.lightning.told import Told
 from cotune.torch.holding import Options, swap_options
 from cotune.torch.hosts import Hosted, has_own_hook, refuse, require_same_workers, swapped
+from cotune.torch.loader_processes import Epochs, Evaluations
 
 
 class FitLoop(_FitLoop):
@@ -36,39 +37,35 @@ class FitLoop(_FitLoop):
         self.job: Hosted | None = None
         self._options = options
         self._loader_states: LoaderStates | None = None
-        self._unread: list[dict[str, Any]] = []
         self._restored_options: Options = []
         # Callbacks have heard it begin, but not end; maybe in another process.
         self.open_epoch: int | None = None
 
     def setup_data(self) -> None:
         if self._combined_loader is None:
-            with isolate_rng():  # It opens the loader, which the job will do again.
+            with swapped(fit_loop, _select_data_fetcher=lambda *_: Unopened()):
                 super().setup_data()
-            if self._data_fetcher:
-                self._data_fetcher.teardown()
-                self._data_fetcher = None
-            if self._combined_loader is not None:
-                self._combined_loader._load_state_dicts(self._unread)
+            self._data_fetcher = None
 
     def _load_combined_loader_states(self) -> None:
-        """Comes just before `setup_data` opens the loaders, and may read a batch of each."""
-        assert self._combined_loader is not None
-        is_unsized = any(sized_len(each) is None for each in self._combined_loader.flattened)
-        self._unread = deepcopy(self._combined_loader._state_dicts()) if is_unsized else []
+        """The job resumes the loaders."""
 
     def join(self) -> None:
         self.open_epoch, self.books = None, Books(self.trainer)
         self.tallies = Tallies(self.trainer)
         as_written = swap_options(self.trainer.optimizers[0])
         self.job = self._make_job()
-        self.job.holding.frozen = ["shared trainer"]
-        self.job.cut_epochs(reads_on=False, own_state=self._loader_states)
-        self._fix_options(self.job)
+        self.job.holding.frozen.append("shared trainer")
+        self.job.holding.frozen.remove("own told")
+        self.epoch_loop.hearers = Hearers(self.trainer, self.job, self.books)
+        self.job.cut_epochs(reads_on=False, own_state=self._loader_states, most=self.max_batches)
+        self.job.leave_telling(self._told.by_hooks_alone, self._told)
         if getattr(self.trainer.strategy, "_ddp_kwargs", {}).get("broadcast_buffers") is False:
             self.job.own_buffers_by = "broadcast_buffers=False"
         self.held.enter_context(self.job.running())
         self.job.join(has_own_checkpoint=bool(self.trainer.ckpt_path))
+        self.epoch_loop.max_steps = self.job.max_steps or self.max_steps
+        self._fix_options(self.job)
         if self.job.progress.step or self.books.was_restored:
             self._restored_options = swap_options(self.trainer.optimizers[0], as_written)
 
@@ -116,6 +113,9 @@ class FitLoop(_FitLoop):
         shared: dict[str, Any] = {f"scheduler {n}": other for n, other in enumerate(others)}
         shared |= {**self._options.get("shared", {}), "trainer": self.books}
         own: dict[str, Any] = {"trainer": self.books.asker, "tallies": self.tallies}
+        own["evaluations"] = self._evaluations = Evaluations(trainer.global_rank)
+        own["told"] = self._told = Told(self._combined_loader.flattened)
+        own["processes"] = Epochs(self._combined_loader.flattened, trainer.global_rank)
         if any(hasattr(each, "load_state_dict") for each in self._combined_loader.flattened):
             own["loaders"] = self._loader_states = LoaderStates(self._combined_loader, self.books)
         # Where Lightning has started the processes itself, it has set no RANK.
@@ -130,7 +130,7 @@ class FitLoop(_FitLoop):
             return Hosted(
                 module,
                 trainer.optimizers[0],
-                as_one(self._combined_loader, self.max_batches),
+                as_one(self._combined_loader, self.max_batches, own["processes"]),
                 max_steps=_limit(self.max_steps),
                 epochs=_limit(self.max_epochs),
                 accumulation=trainer.accumulate_grad_batches,
@@ -152,28 +152,36 @@ class FitLoop(_FitLoop):
                 job.next_step(ends=lambda: True)
             return
         self.reset()
-        if trainer.global_step != job.progress.own_steps:  # Format 1 has no counters.
+        if trainer.global_step != job.global_step:  # Format 1 has no counters.
             self._count_epochs(job.progress.epoch)
             steps.batch_progress.current.increment_by(job.batches_done)
             steps.follow(job)
         self.on_run_start()
         self.forget_restart()
-        books.has_begun, steps.meeting = True, Meeting(trainer)
+        books.has_begun = True
         signals: Any = trainer._signal_connector
-        validate = steps.val_loop.run
+        validate, reset = steps.val_loop.run, steps.val_loop.reset
+
+        def open_loaders() -> None:
+            self._for_validation_loaders(self._evaluations.will_read)
+            reset()
 
         def validate_and_report() -> None:
-            held = job.holding.over_evaluation(in_step=steps.is_in_step)
+            held = job.holding.over_evaluation(steps.is_in_step, steps.hearers.average)
             # If a signal interrupts it, the next launch begins it again.
             with (
-                books.frozen(),
+                books.frozen(until_commit=steps.is_in_step),
                 held if books.is_frozen else nullcontext(),
                 self.tallies.over_validation(),
+                self._evaluations.evaluating(),
             ):
                 validate()
             job.overhear(trainer.callback_metrics.get("val_loss"))
 
-        self.held.enter_context(swapped(steps.val_loop, run=validate_and_report))
+        self._for_validation_loaders(self._evaluations.has_read)
+        self.held.enter_context(
+            swapped(steps.val_loop, run=validate_and_report, reset=open_loaders)
+        )
         self.held.enter_context(self.tallies.running())
         self.held.enter_context(job.before_updates(steps.before_update))
         sharing = job.sharing_signals(lambda: not books.is_frozen)
@@ -181,7 +189,6 @@ class FitLoop(_FitLoop):
             steps.finish_validation(job)
             self._before_step(opens=not job.progress.step)
             while step := job.next_step(ends=self._before_step):
-                books.note_data_module()
                 self.tallies.note()
                 result = steps.train(job, step)
                 # Now, so that a checkpoint after this step holds it.
@@ -193,6 +200,11 @@ class FitLoop(_FitLoop):
                     raise terminated(job)
         self._end_epoch()
         self.on_run_end()
+
+    def _for_validation_loaders(self, call: Callable[[str, Any], None]) -> None:
+        combined = self.epoch_loop.val_loop._combined_loader
+        for number, loader in enumerate(() if combined is None else combined.flattened):
+            call(str(number), loader)
 
     def forget_restart(self) -> None:
         """The job knows its place, so Lightning need not guess."""
@@ -208,9 +220,9 @@ class FitLoop(_FitLoop):
             if opens and not (self.stops or progress.finished):
                 self._count_epochs(progress.epoch, is_open=False)
                 self.open_epoch = progress.epoch
-                hearers = self.trainer.lightning_module, *self.trainer.callbacks  # type: ignore[attr-defined]
-                is_heard = has_own_hook(hearers, "on_train_epoch_start", "lightning")
-                with self.job.opening_epoch(is_held=is_heard and self.books.is_frozen):
+                is_heard = self.epoch_loop.hearers.hear("on_train_epoch_start")
+                opening = self.job.opening_epoch(is_held=is_heard and self.books.is_frozen)
+                with opening, self._told.listening(progress.epoch):
                     self.on_advance_start()
                 if not progress.position:
                     self.epoch_loop.reset()
@@ -232,7 +244,14 @@ class FitLoop(_FitLoop):
         self._count_epochs(self.open_epoch)
         if self.open_epoch < self.job.progress.epoch:
             self.epoch_loop.end_epoch()
-        self.on_advance_end()
+        self.books.outdate()
+        is_heard = self.epoch_loop.hearers.hear("on_train_epoch_end")
+        with (
+            self.job.drawing_on(),
+            self.job.ending(is_heard),
+            self._told.listening(self.open_epoch + 1),
+        ):
+            self.on_advance_end()
         self.open_epoch, self.epoch_loop.has_ended_epoch = None, False
 
     def _count_epochs(self, done: int, is_open: bool = True) -> None:

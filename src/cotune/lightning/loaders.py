@@ -2,27 +2,42 @@
 
 import math
 from collections.abc import Iterator
-from itertools import chain, islice, repeat
+from itertools import chain, repeat
 from typing import Any
 
 from lightning.fabric.utilities.data import _set_sampler_epoch, sized_len
 from lightning.pytorch.utilities import CombinedLoader
+from lightning.pytorch.utilities.combined_loader import _SUPPORTED_MODES
 
 from cotune.lightning.books import Books
 from cotune.torch.data.order import Loaded
+from cotune.torch.loader_processes import Epochs
 
 
-def as_one(combined: CombinedLoader, length: float) -> Any:
+def as_one(combined: CombinedLoader, length: float, processes: Epochs) -> Any:
     loader = combined.iterables
     is_all = length == (sized_len(loader) or math.inf)
-    return loader if loader is combined.flattened[0] and is_all else _Batches(combined, length)
+    is_whole = loader is combined.flattened[0] and is_all
+    return loader if is_whole else _Batches(combined, length, processes)
+
+
+class Unopened:
+    """Stands in for the fetcher that would open the loaders. A sampler may count the times."""
+
+    def setup(self, combined: CombinedLoader) -> None:
+        """Its length is then known."""
+        mode = _SUPPORTED_MODES[combined._mode]["iterator"]
+        combined._iterator = mode(combined.flattened, combined._limits)
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(())
 
 
 class _Batches:
     """Several loaders as one, or the start of one."""
 
-    def __init__(self, combined: CombinedLoader, length: float) -> None:
-        self.combined, self._length = combined, length
+    def __init__(self, combined: CombinedLoader, length: float, processes: Epochs) -> None:
+        self.combined, self._length, self._processes = combined, length, processes
 
     def __len__(self) -> int:
         if math.isinf(self._length):
@@ -30,9 +45,20 @@ class _Batches:
         return int(self._length)
 
     def __iter__(self) -> Iterator[Any]:
-        return islice((batch for batch, _, _ in self.combined), sized_len(self))
+        return self._read(iter(self.combined))
+
+    def _read(self, opened: Iterator[Any]) -> Iterator[Any]:
+        # A loop over it would open it again.
+        for number, (batch, _, _) in enumerate(iter(opened.__next__, None), 1):
+            if number == self._length:  # Nothing will ask for more.
+                self._processes.end()
+                yield batch
+                return
+            yield batch
+        self._processes.end()
 
     def set_epoch(self, epoch: int) -> None:
+        self._processes.open(epoch)
         for loader in self.combined.flattened:
             _set_sampler_epoch(loader, epoch)
 

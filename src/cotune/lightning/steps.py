@@ -4,7 +4,6 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from typing import Any
 
-from lightning.pytorch import callbacks
 from lightning.pytorch.callbacks import Checkpoint, ModelCheckpoint, Timer
 from lightning.pytorch.loops.optimization.automatic import _AutomaticOptimization
 from lightning.pytorch.loops.training_epoch_loop import _TrainingEpochLoop
@@ -12,14 +11,12 @@ from lightning.pytorch.trainer import call
 from torch import Tensor
 
 from cotune.core.errors import InputError
-from cotune.lightning.meeting import Meeting
+from cotune.lightning.hearers import AVERAGING, Hearers
 from cotune.torch import Step, StepResult
 from cotune.torch.hosts import Hosted, refuse, swapped
 
-# Lightning 2.5 has none.
-_AVERAGING: Any = getattr(callbacks, "WeightAveraging", ())
 # Even on a worker that had no batch. These meet in the process group, or keep an average.
-_HEAR_EVERY_STEP: tuple[Any, ...] = Checkpoint, Timer, _AVERAGING
+_HEAR_EVERY_STEP: tuple[Any, ...] = Checkpoint, Timer, AVERAGING
 
 
 class _Aborted(Exception):
@@ -30,7 +27,7 @@ class StepLoop(_TrainingEpochLoop):
     """The stock `advance` runs each micro-batch. The last one of a step commits it."""
 
     step: Step[Any]
-    meeting: Meeting
+    hearers: Hearers
     take_batch: Callable[[], None]
 
     def __init__(self, trainer: Any, min_steps: int | None, max_steps: int) -> None:
@@ -43,14 +40,15 @@ class StepLoop(_TrainingEpochLoop):
         self.has_ended_epoch = False
         # A step is committed, and any validation that is due after it has yet to end.
         self.is_validating = False
-        self._is_committing, self._had_backward = False, True
+        # In a commit, but for its hooks. A schedule may count in other batches than these do.
+        self.is_scheduling, self._had_backward = False, True
         # The owner's steps that the latest commit has completed.
         self._passed = range(0)
 
     @property
     def global_step(self) -> int:
         """A schedule may read it, as the job steps that before Lightning has counted."""
-        return self._job.progress.own_steps if self._is_committing else super().global_step
+        return self._job.progress.own_steps if self.is_scheduling else super().global_step
 
     @property
     def is_in_step(self) -> bool:
@@ -63,8 +61,8 @@ class StepLoop(_TrainingEpochLoop):
         batches.reset()
         batches.total.increment_by(earlier + done)
         batches.current.increment_by(done)
-        self._count_steps(job.progress.own_steps)
-        self._batches_that_stepped = job.progress.own_steps
+        self._count_steps(job.global_step)
+        self._batches_that_stepped = job.global_step
 
     def train(self, job: Hosted, step: Step[Any]) -> StepResult | None:
         """None if the step was aborted, or a stop has cut it short."""
@@ -76,19 +74,21 @@ class StepLoop(_TrainingEpochLoop):
         trainer = self.trainer
         is_in_step = job.step_is_own and isinstance(trainer.num_training_batches, int)
         is_in_step &= not step.setting.streams  # Each pod holds its own weights until the commit.
+        self.hearers.begin_step(step.setting.accumulation)
         collective = [each for each in trainer.callbacks if isinstance(each, _HEAR_EVERY_STEP)]
         with ExitStack() as self._until_commit, ExitStack() as self._after_commit:
             for each in collective:
                 self._until_commit.enter_context(swapped(each, on_train_batch_end=_nothing))
             while step.has_more:
                 try:
-                    self.advance(fetcher)
+                    with ExitStack() as self._ending:
+                        self.advance(fetcher)
                 except _Aborted:
                     break
                 except StopIteration:
                     raise InputError("on_train_batch_start cannot end an epoch of a job") from None
                 if is_in_step and step.has_more and self._should_check_val_fx(fetcher):
-                    is_in_step = self.meeting.all_come((job.progress.step, self.batch_idx))
+                    is_in_step = job.meeting.all_come((job.progress.step, self.batch_idx))
                 if is_in_step and step.has_more:  # All ranks are at the same batch.
                     self._validate_if_due(fetcher)
                     if trainer.should_stop and trainer.fit_loop._can_stop_early:
@@ -105,12 +105,12 @@ class StepLoop(_TrainingEpochLoop):
                         trainer, trainer.lightning_module, None, None, self.batch_idx
                     )
             if self._result.outcome == "aborted":
-                job.holding.take_back_options()
+                self.hearers.take_back_step()
                 trainer.fit_loop.tallies.take_back()
                 return None
             self._log_job()
             self._validate_if_due(fetcher)
-        self._batches_that_stepped = job.progress.own_steps
+        self._batches_that_stepped = job.global_step
         return self._result
 
     def _log_job(self) -> None:
@@ -133,6 +133,8 @@ class StepLoop(_TrainingEpochLoop):
             self.commit_if_whole()
         if self.step.committed and self._result.outcome == "aborted":
             raise _Aborted
+        if self.step.committed:
+            self._ending.enter_context(self.hearers.ending_step())
 
     def _batches_in_own_step(self) -> int:
         """Of the owner's step that holds the present batch."""
@@ -152,7 +154,7 @@ class StepLoop(_TrainingEpochLoop):
 
     def _validate_if_due(self, fetcher: Any) -> None:
         """Every validation during training begins here, on all ranks alike."""
-        self.is_validating = True
+        self.is_validating = not self.is_in_step  # A relaunch does that whole step again.
         self.on_advance_end(fetcher)
         self.is_validating, self._first_batch = False, self._batches_so_far()
 
@@ -170,7 +172,7 @@ class StepLoop(_TrainingEpochLoop):
         if self.step.has_more:
             return
         job, trainer = self._job, self.trainer
-        with swapped(self, _is_committing=True):
+        with swapped(self, is_scheduling=True):
             self._result = self.step.commit()
         if self._result.outcome == "aborted":
             return
@@ -180,12 +182,12 @@ class StepLoop(_TrainingEpochLoop):
             job.fill_gradients(self._result)
             self.before_update()
         self._until_commit.close()
-        self._passed = passed = range(self.global_step + 1, job.progress.own_steps + 1)
+        self._passed = passed = range(self.global_step + 1, job.global_step + 1)
         self.has_ended_epoch = job.progress.epoch != self._result.epoch
         # Another worker may have had more batches, or fewer.
         others = self._batches_done(job, self._result.epoch) - self.batch_progress.current.ready
         self.batch_progress.increment_by(others, is_last_batch=self.has_ended_epoch)
-        self._count_steps(job.progress.own_steps)
+        self._count_steps(job.global_step)
         # What is due at a step that the job has leapt over happens now.
         for callback in trainer.checkpoint_callbacks:
             if isinstance(callback, ModelCheckpoint) and _due(
@@ -203,11 +205,12 @@ class StepLoop(_TrainingEpochLoop):
     def before_update(self) -> None:
         """Under DDP too, a step's last backward pass ends with the gradients exchanged."""
         trainer, optimizer = self.trainer, self.trainer.optimizers[0]
-        if self._had_backward:
-            _tell(trainer, "on_after_backward")
-        clip = None if self.job_clips else trainer.gradient_clip_val
-        with swapped(trainer, gradient_clip_val=clip):
-            trainer.precision_plugin._after_closure(trainer.lightning_module, optimizer)
+        with swapped(self, is_scheduling=False):
+            if self._had_backward:
+                _tell(trainer, "on_after_backward")
+            clip = None if self.job_clips else trainer.gradient_clip_val
+            with swapped(trainer, gradient_clip_val=clip):
+                trainer.precision_plugin._after_closure(trainer.lightning_module, optimizer)
 
     def update_lr_schedulers(self, interval: str, update_plateau_schedulers: bool) -> None:
         strategy = self.trainer.strategy

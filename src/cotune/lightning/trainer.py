@@ -1,5 +1,6 @@
 """The stock trainer, with another loop inside `fit` if the job has a ticket."""
 
+import math
 import os
 from collections.abc import Mapping
 from contextlib import ExitStack
@@ -35,6 +36,7 @@ from cotune.torch.hosts import (
     place_as_torchrun,
     refuse,
     seal_own_groups,
+    swapped,
 )
 
 _REFUSED_CALLBACKS = {
@@ -77,6 +79,16 @@ class Trainer(pl.Trainer):
             if isinstance(self.fit_loop, FitLoop):
                 self.fit_loop.held = held
             return super()._run(*args, **kwargs)
+
+    @property
+    def estimated_stepping_batches(self) -> int | float:
+        """As `global_step` counts, which after a resume may be in other batches than these."""
+        if (job := self.job) is None or not job.is_running:
+            return super().estimated_stepping_batches
+        steps: Any = self.fit_loop.epoch_loop
+        with swapped(steps, max_steps=-1):
+            own = super().estimated_stepping_batches
+        return job.horizon(math.inf if own == -1 else own, steps.is_scheduling) or own
 
     @property
     def job(self) -> Hosted | None:

@@ -57,7 +57,8 @@ def seal_groups(ticket: Ticket) -> None:
             # A call on the group itself may pair with one from C++, as in DDP's `join`.
             if sys._getframe(1).f_globals.get("__name__") != dist.all_reduce.__module__:
                 return _STOCK[name].__get__(group)(*arguments, **options)
-            with torch.autocast("cpu", enabled=False):
+            # The threads of an older gloo cannot write to what was made in inference mode.
+            with torch.autocast("cpu", enabled=False), torch.inference_mode(False), torch.no_grad():
                 work = getattr(_Sealed(group, cipher), own)(*arguments, **options)
             return work or _Done(arguments[0])
 

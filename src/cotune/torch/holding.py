@@ -4,9 +4,10 @@ A save may come at any time, and is always of the last whole step. By then the n
 may have begun, or an evaluation may have swapped an average in.
 """
 
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from copy import copy, deepcopy
+from dataclasses import dataclass, field
 from typing import Any
 
 import torch
@@ -14,6 +15,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from cotune.torch.learner import Learner
+from cotune.torch.saving.hashed import glimpse
 from cotune.torch.saving.state import Stateful
 from cotune.torch.saving.trees import fingerprint
 from cotune.torch.update.optimizers import is_stock
@@ -21,22 +23,44 @@ from cotune.torch.update.optimizers import is_stock
 Options = Sequence[dict[str, Any]]
 
 
+_TRAINERS = "shared trainer"
+
+
+@dataclass(frozen=True)
+class Copies:
+    # By part. The model's is without its parameters, which the job's hash must see.
+    states: dict[str, Any] = field(default_factory=dict)
+    weights: dict[Tensor, Tensor] = field(default_factory=dict)
+    # The optimizer's.
+    options: Options = ()
+
+    def before(self, later: "Copies") -> "Copies":
+        states, weights = later.states | self.states, later.weights | self.weights
+        return Copies(states, weights, self.options or later.options)
+
+    @property
+    def has_other_weights(self) -> bool:
+        return not all(map(torch.equal, self.weights, self.weights.values()))
+
+
 class Holding:
     """What it holds lapses when the job takes a step, or loads a checkpoint."""
 
-    def __init__(self, learner: Learner[Any], model: nn.Module) -> None:
+    def __init__(
+        self, learner: Learner[Any], model: nn.Module, own: Mapping[str, Stateful]
+    ) -> None:
         self._learner, self._model = learner, model
         self._optimizer = learner.updater.schedule.optimizer
         self._parts: dict[str, Stateful] = {}
         self._progress, self._step = learner.state.progress, -1
-        # By part. The model's is without its parameters, which the job's hash must see.
-        self._states: dict[str, Any] = {}
-        self._weights: list[Tensor] = []
-        # The optimizer's, as the step began and as the evaluation did.
-        self._options: list[Options] = []
-        # The parts that hold themselves back.
-        self.frozen: Collection[str] = ()
+        # For a save, and for an abort of the step under way.
+        self._held = self._undo = Copies()
+        self.untrained = _Untrained(learner.gradients.frozen)
         learner.state.wrap_parts(self._wrap)
+        learner.state.own |= {name: self._wrap(f"own {name}", it) for name, it in own.items()}
+        learner.state.own["untrained"] = self.untrained
+        # The parts that hold themselves back.
+        self.frozen = [f"own {name}" for name in own]
 
     def _wrap(self, name: str, part: Stateful) -> Stateful:
         self._parts[name] = part
@@ -45,62 +69,84 @@ class Holding:
     @contextmanager
     def over_opening(self) -> Iterator[None]:
         """Of an epoch. What changes in here is held until the epoch's first step is committed."""
-        names = self._hold(without=())
+        before, now = self._holds(), self._copy(without=self.frozen)
+        self._held = before.before(now)
         yield
-        for name in names:
-            if _is_same(self._states[name], self._now(name)):
-                del self._states[name]
-        if all(map(torch.equal, self._weights, self._learner.gradients.parameters)):
-            self._weights = []
+        states = {name: it for name, it in now.states.items() if not is_same(it, self._now(name))}
+        weights = {it: old for it, old in now.weights.items() if not torch.equal(it, old)}
+        self._held = before.before(Copies(states, weights, now.options))
 
     @contextmanager
-    def over_evaluation(self, in_step: bool) -> Iterator[None]:
+    def over_evaluation(self, in_step: bool, averages: bool = False) -> Iterator[None]:
+        """A trainer that `averages` rounds its untrained weights, too."""
+        buffers = ["model", "buffers"] * in_step  # The job takes back a dropped step's.
+        without = *self.frozen, *buffers, *self._moments
+        with self.over(self._copy(without, averages or self._learner.state.has_scripts_objects)):
+            yield
+
+    @contextmanager
+    def over(self, copies: Copies) -> Iterator[None]:
         """If the script raises in here, all stays held for the save that follows."""
-        self._lapse()
-        before = dict(self._states), self._weights, list(self._options)
-        without = [
-            "model",
-            "buffers",
-        ] * in_step  # The job takes back a dropped step's.
-        self._hold(without + ["optimizer"] * is_stock(self._optimizer))
-        self._options.append(swap_options(self._optimizer))
+        before = self._holds()
+        self.hold(copies)
         yield
-        self._states, self._weights, self._options = before
+        self._held = before
 
-    def begin_step(self) -> None:
-        self._lapse()
-        self._options = self._options or [swap_options(self._optimizer)]
+    def hold(self, copies: Copies) -> None:
+        self._held = self._holds().before(copies)
 
-    def take_back_options(self) -> None:
-        """After an aborted step, whose hooks will be called again."""
-        for options in self._options[:1]:
-            if not _is_same(options, swap_options(self._optimizer)):
-                swap_options(self._optimizer, deepcopy(options))
+    def copy_all(self) -> Copies:
+        """Before hooks that a relaunch could call again. It is not held yet."""
+        return self._copy(without=self._moments)
+
+    def begin_step(self, has_hooks: bool) -> None:
+        """`has_hooks` if the script's own will run before the step is committed."""
+        self.untrained.look()
+        objects = filter(_is_scripts, self._parts if has_hooks else ())
+        untrained = self.untrained.weights if has_hooks or self.untrained.moves else ()
+        states = {name: copied(self._now(name)) for name in objects}
+        self.hold(now := Copies(states, _copies(untrained), swap_options(self._optimizer)))
+        self._undo = now
+
+    def take_back_step(self) -> None:
+        """It was aborted, so its hooks will be called again."""
+        undo, self._undo = self._undo, Copies()
+        if not is_same(undo.options, swap_options(self._optimizer)):
+            swap_options(self._optimizer, deepcopy(undo.options))
+        for weight, old in undo.weights.items():
+            weight.data.copy_(old)
+        for name, state in undo.states.items():
+            if not is_same(state, self._now(name)):
+                self._parts[name].load_state_dict(copied(state))
+
+    def digest(self, *own: str) -> object:
+        """Of the model, the generators, the optimizer's options, and these of a rank's own."""
+        names = "model", "buffers", "data", *(f"own {name}" for name in own)
+        parts = {name: self._parts[name].state_dict() for name in names}
+        return fingerprint(parts | {"options": swap_options(self._optimizer)}, "held")[0]
 
     @contextmanager
     def earlier_weights(self) -> Iterator[None]:
         """A script that leaves from in here keeps them."""
-        self._lapse()
-        weights, earlier = self._learner.gradients.parameters, self._weights
-        later = [each.detach().clone() for each in weights] if earlier else []
-        for weight, old in zip(weights, earlier, strict=False):
+        later = _copies(self._holds().weights)
+        for weight, old in self._held.weights.items():
             weight.data.copy_(old)
         yield
-        self._lapse()
-        for weight, old, new in zip(weights, self._weights, later, strict=False):
-            settled = weight.data - old  # A streaming job may have moved them meanwhile.
-            old.copy_(weight.data)
-            weight.data.copy_(new + settled)
+        for weight, old in self._holds().weights.items():
+            new = later[weight]
+            if not torch.equal(weight, old):  # A streaming job may have moved them meanwhile.
+                new += weight.data - old
+                old.copy_(weight.data)
+            weight.data.copy_(new)
 
     def state_of(self, name: str) -> Mapping[str, Any]:
-        self._lapse()
-        part, held = self._parts[name], self._states.get(name)
+        part, held = self._parts[name], self._holds().states.get(name)
         if name == "model" and held:
             state: Any = copy(part.state_dict())
             state.update({key: value for key, value in held.items() if key in state})
             return state  # type: ignore[no-any-return]
-        if name == "optimizer" and held is None and self._options:
-            present = swap_options(self._optimizer, self._options[0], copies=False)
+        if name == "optimizer" and held is None and self._held.options:
+            present = swap_options(self._optimizer, self._held.options, copies=False)
             try:
                 return part.state_dict()
             finally:
@@ -108,17 +154,25 @@ class Holding:
         return part.state_dict() if held is None or name == "model" else held
 
     def release(self) -> None:
-        self._states, self._weights, self._options = {}, [], []
+        self._held = self._undo = Copies()
 
-    def _hold(self, without: Collection[str]) -> list[str]:
-        """Returns the parts that were not held yet."""
-        self._lapse()
-        passed = *self._states, *self.frozen, *without
-        names = [name for name in self._parts if name not in passed]
-        self._states = self._states | {name: _copied(self._now(name)) for name in names}
-        weights = self._learner.gradients.parameters
-        self._weights = self._weights or [each.detach().clone() for each in weights]
-        return names
+    @property
+    def _moments(self) -> list[str]:
+        """Only an optimizer of another make changes its state to evaluate."""
+        return ["optimizer"] * is_stock(self._optimizer)
+
+    def _copy(self, without: Collection[str], untrained: bool = False) -> Copies:
+        """Of what is not held yet."""
+        held, weights = self._holds(), self._learner.gradients.parameters
+        self.untrained.look()
+        if untrained or self.untrained.moves:
+            weights = weights + self.untrained.weights
+        names = [name for name in self._parts if name not in (*held.states, *without)]
+        return Copies(
+            {name: copied(self._now(name)) for name in names},
+            _copies(each for each in weights if each not in held.weights),
+            swap_options(self._optimizer),
+        )
 
     def _now(self, name: str) -> Mapping[str, Any]:
         state = self._parts[name].state_dict()
@@ -127,11 +181,31 @@ class Holding:
         weights = {each.data_ptr() for each in self._model.parameters()}
         return {key: it for key, it in state.items() if _address(it) not in weights}
 
-    def _lapse(self) -> None:
+    def _holds(self) -> Copies:
         progress = self._learner.state.progress
         if progress is not self._progress or progress.step != self._step:
             self._progress, self._step = progress, progress.step
             self.release()
+        return self._held
+
+
+class _Untrained:
+    """Parameters that the optimizer lacks. A teacher's move, and a backbone's are not copied."""
+
+    def __init__(self, weights: list[nn.Parameter]) -> None:
+        self.weights, self.moves = weights, False
+        self._seen: list[int] | None = None
+
+    def look(self) -> None:
+        if not self.moves:
+            before, self._seen = self._seen, [glimpse([each]) for each in self.weights]
+            self.moves = before not in (None, self._seen)
+
+    def state_dict(self) -> dict[str, bool]:
+        return {"moves": self.moves}
+
+    def load_state_dict(self, saved: Any, /) -> None:
+        self.moves, self._seen = self.moves or bool(saved and saved["moves"]), None
 
 
 class _Held:
@@ -152,10 +226,18 @@ def swap_options(optimizer: Optimizer, new: Options = (), copies: bool = True) -
     old = [{key: value for key, value in group.items() if key not in fixed} for group in groups]
     for group, options in zip(groups, new, strict=False):
         group.update(options)
-    return _copied(old) if copies else old
+    return copied(old) if copies else old
 
 
-def _copied(state: Any) -> Any:
+def _is_scripts(name: str) -> bool:
+    return name.startswith(("state ", "shared ")) and name != _TRAINERS
+
+
+def _copies(weights: Iterable[Tensor]) -> dict[Tensor, Tensor]:
+    return {each: each.detach().clone() for each in weights}
+
+
+def copied(state: Any) -> Any:
     with _DetachingCopies():
         return deepcopy(state)
 
@@ -169,7 +251,7 @@ class _DetachingCopies(torch.overrides.TorchFunctionMode):
         return call(*args, **kwargs or {})
 
 
-def _is_same(one: object, other: object) -> bool:
+def is_same(one: object, other: object) -> bool:
     return fingerprint({"it": one}, "held")[0] == fingerprint({"it": other}, "held")[0]
 
 

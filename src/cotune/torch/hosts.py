@@ -5,7 +5,7 @@ import os
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, suppress
 from importlib import metadata
-from itertools import chain
+from itertools import chain, islice
 from pathlib import Path
 from typing import Any
 
@@ -22,8 +22,9 @@ from cotune.torch.contents import digest
 from cotune.torch.engines.plain import OnDDP
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.groups import seal_groups
-from cotune.torch.holding import Holding
+from cotune.torch.holding import Copies, Holding
 from cotune.torch.launch import Launch
+from cotune.torch.meeting import Meeting
 from cotune.torch.peers import Peers, interruptible_collectives
 from cotune.torch.saving.state import Stateful
 from cotune.torch.step import Step
@@ -46,6 +47,9 @@ class Hosted(Stepper[Any]):
         """Unlike a shared part, one in `own` is asked for its state on all ranks."""
         self._own = own
         self._peers: Peers | None = None
+        self.meeting = Meeting(1)
+        # A hook has raised, but a relaunch would miss nothing by that.
+        self.may_save_unheard = False
         # The option by which the script has asked that each worker keep its own buffers.
         self.own_buffers_by = ""
         super().__init__(*parts, **options)
@@ -57,9 +61,8 @@ class Hosted(Stepper[Any]):
         self._fixed: dict[str, tuple[Callable[[], object], object]] = {}
 
     def _take_up(self, export: str | Path | None) -> None:
-        self._learner.state.own.update(self._own)
         self._learner.loss_scale.is_given_sums = False
-        self.holding = Holding(self._learner, self._model)
+        self.holding = Holding(self._learner, self._model, self._own)
         super()._take_up(export)
 
     def next_step(self, ends: Callable[[], bool] = bool) -> Step[Any] | None:
@@ -70,9 +73,7 @@ class Hosted(Stepper[Any]):
                 saving.close()
                 return ends()
 
-            step = super().next_step(after_saves)
-        self.holding.begin_step()
-        return step
+            return super().next_step(after_saves)
 
     def export(self, folder: str | Path) -> None:
         with self.holding.earlier_weights():
@@ -91,12 +92,53 @@ class Hosted(Stepper[Any]):
                 stack.enter_context(self.drawing_on())
             yield
 
-    def cut_epochs(self, reads_on: bool, recast: Recast = iter, own_state: Any = None) -> None:
-        """At the loader's length, as stock does. `own_state` resumes a loader that has one."""
+    @contextmanager
+    def ending(self, is_heard: bool) -> Iterator[Copies]:
+        """Around hooks that end a step or an epoch, and that a relaunch can call again.
+
+        If they raise on all ranks, the save is of the copies from before them.
+        """
+        copies = None
+        with suppress(Exception):  # The script's state may need what these hooks will give.
+            copies = self.holding.copy_all() if is_heard and self._running else None
+        try:
+            yield copies or Copies()
+        except Exception:
+            with suppress(dist.DistError):
+                place = "raised", self.progress.step
+                if copies and not self.must_leave and self.meeting.all_come(place):
+                    self.holding.hold(copies)
+                    self.may_save_unheard = True
+            raise
+
+    @property
+    def is_changed_by_script(self) -> bool:
+        """It has objects to be saved, or has written a rate or an untrained weight."""
+        learner = self._learner
+        has_written = learner.updater.schedule.was_set_by_hand or self.holding.untrained.moves
+        return learner.state.has_scripts_objects or has_written
+
+    def cut_epochs(
+        self, reads_on: bool, recast: Recast = iter, own_state: Any = None, most: float = math.inf
+    ) -> None:
+        """At the loader's length, as stock does, and at `most` batches if that has grown.
+
+        `own_state` resumes a loader that has one.
+        """
         batches = self._learner.batches
         if own_state:
             recast, batches.inner_parts = own_state.after_done, [own_state]
-        batches.as_epoch = lambda items: batches.cut(recast(items), reads_on)
+
+        def as_epoch(items: Iterator[Any]) -> Iterator[Any]:
+            epoch = batches.cut(recast(items), reads_on)
+            return islice(epoch, int(most)) if (batches.per_epoch or 0) > most else epoch
+
+        batches.as_epoch = as_epoch
+
+    def leave_telling(self, parts: Iterable[object], teller: object) -> None:
+        """`teller` hears `set_epoch` after the loader's other parts, and in the place of these."""
+        self._learner.batches.untold = set(map(id, parts))
+        self._learner.batches.inner_parts.insert(0, teller)
 
     def fix(self, **readers: Callable[[], object]) -> None:
         """What the job was given once, and so cannot follow if a hook changes it."""
@@ -127,17 +169,6 @@ class Hosted(Stepper[Any]):
         if isinstance(self._running, OnDDP):  # It exchanges only once some gradient has come.
             nothing = 0 * self._learner.gradients.parameters[0].sum()
         self.backward(nothing, 1, math.nan, count)
-
-    def bypasses(self, loss: Tensor) -> bool:
-        """Whether its backward pass gives a gradient that is no multiple of the one put in."""
-        gradients = self._learner.gradients
-        with gradients.untaken(), ExitStack() as stack:
-            for parameter in gradients.parameters:  # What these add is the same on all workers.
-                if hooks := parameter._backward_hooks:
-                    stack.callback(hooks.update, dict(hooks))
-                    hooks.clear()
-            (0 * loss).backward()  # type: ignore[no-untyped-call]
-            return any(it.grad is not None and it.grad.any() for it in gradients.parameters)
 
     @property
     def has_unsummed_gradients(self) -> bool:
@@ -184,9 +215,39 @@ class Hosted(Stepper[Any]):
         self.progress.finished = self._learner.goal.met(self.progress)
 
     @property
+    def global_step(self) -> int:
+        """In the first launch's batches, as hooks keep such counts, and name files by them."""
+        progress, most = self.progress, self._learner.goal.max_steps
+        steps = int(progress.in_first_batches(progress.batches_seen))
+        return max(steps, self.max_steps or 0) if most and progress.own_steps >= most else steps
+
+    @property
     def max_steps(self) -> int | None:
-        """In the batches that `progress.own_steps` counts, which a checkpoint may have chosen."""
-        return self._learner.goal.max_steps
+        """As `global_step` counts."""
+        most = self._learner.goal.max_steps
+        return most and math.ceil(self.progress.in_first_batches(most))
+
+    @property
+    def is_running(self) -> bool:
+        return self._running is not None
+
+    @property
+    def is_resized(self) -> bool:
+        """Whether `global_step` counts other batches than this launch's."""
+        return self._batch_ratio * self.progress.first_scale != 1
+
+    def horizon(self, steps: float, for_schedule: bool) -> int | None:
+        """The job's end, if its epochs have so many of this launch's steps. None if it has none."""
+        end = min(steps * self._batch_ratio, self._learner.goal.max_steps or math.inf)
+        if math.isinf(end):
+            return None
+        return math.ceil(round(end, 4) if for_schedule else self.progress.in_first_batches(end))
+
+    @property
+    def _batch_ratio(self) -> float:
+        """This launch's batch over the one that the schedule counts in."""
+        own = self._learner.updater.schedule.own_batch
+        return own / (self.progress.schedule_batch or own)
 
     def drawing_on(self) -> AbstractContextManager[None]:
         """For what was still to do after the checkpoint's step. Other draws are taken back."""
@@ -231,8 +292,10 @@ class Hosted(Stepper[Any]):
             if self.workers > 1 and dist.is_initialized():
                 self._peers = stack.enter_context(closing(Peers(self._launch.master.host)))
                 stack.enter_context(interruptible_collectives())
+                self.meeting = Meeting(self.workers)
             if isinstance(self._running, Tuned):
-                self._running.peers, self._running.hooks_lag = self._peers, hooks_lag
+                self._running.peers = self._peers
+                self._running.hooks_lag = lambda: hooks_lag() and not self.may_save_unheard
                 self._running.earlier_weights = self.holding.earlier_weights
             yield
 
@@ -251,6 +314,10 @@ class Hosted(Stepper[Any]):
         """In a signal's handler: the script would go on to wait for workers that may be gone."""
         running = self._running
         return isinstance(running, Tuned) and (running.inside or running.has_interrupted)
+
+    @property
+    def step_is_aborted(self) -> bool:
+        return isinstance(self._running, Tuned) and self._running.step_is_aborted
 
     @property
     def step_is_own(self) -> bool:

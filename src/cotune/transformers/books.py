@@ -31,6 +31,8 @@ class Books:
         # Callbacks have heard it begin, but not end.
         self.open_epoch: int | None = None
         self.step_is_open = False
+        # The steps that are committed, but whose `on_step_end` is still to come.
+        self.unended = 0
 
     def state_dict(self) -> dict[str, Any]:
         state, control = self._trainer.state, self._trainer.control
@@ -39,7 +41,8 @@ class Books:
         # A signal may fall inside an evaluation.
         requests = [name for name in REQUESTS if getattr(control, name)]
         notes = [kept, callbacks, self.stops, self.open_epoch, requests]
-        return {"format": FORMAT, "json": json.dumps(notes, default=_plain)}
+        saved = {"format": FORMAT, "json": json.dumps(notes, default=_plain)}
+        return saved | {"unended": self.unended}
 
     def load_state_dict(self, saved: Any) -> None:
         self.step_is_open = False  # The optimizer is back where `on_step_begin` found it.
@@ -50,8 +53,11 @@ class Books:
             notes = _from_format_1(*notes)
         state, callbacks, stops, open_epoch, requests = notes
         is_stock_resume = self._resumes and not self.has_begun
-        if is_stock_resume and state["global_step"] == trainer.state.global_step:
+        # At any other time, the script's may be from before an evaluation or the epoch's end.
+        has_stopped = stops and not requests
+        if is_stock_resume and has_stopped and state["global_step"] == trainer.state.global_step:
             return  # The script's own checkpoint is as new, and has been loaded.
+        self.unended = saved.get("unended", 0)
         trainer.state.stateful_callbacks |= state.pop("stateful_callbacks", {})
         vars(trainer.state).update(state)
         self.stops, self.open_epoch = stops, open_epoch
@@ -86,7 +92,8 @@ class Flops:
     def state_dict(self) -> dict[str, float]:
         trainer = self._trainer
         saved = {"unstored": trainer.current_flos}
-        if self._books.has_begun and trainer.control.should_log:  # The save came before the log.
+        may_log = trainer.control.should_log or self._books.unended
+        if self._books.has_begun and may_log:  # The save came before the log.
             saved |= {"logged": trainer._globalstep_last_logged, "loss": float(trainer._tr_loss)}
         return saved
 

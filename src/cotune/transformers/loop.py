@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from typing import Any
 
@@ -15,7 +15,9 @@ from transformers.trainer_utils import has_length
 from cotune.core.errors import InputError
 from cotune.torch import Step, StepResult
 from cotune.torch.data.sameness import OTHER_DATA
+from cotune.torch.holding import Copies
 from cotune.torch.hosts import Hosted, has_own_hook, refuse, swapped
+from cotune.torch.loader_processes import Evaluations
 from cotune.transformers.books import REQUESTS, Books, Flops
 from cotune.transformers.data import as_dispatched, unprepare
 from cotune.transformers.passes import Passes
@@ -50,6 +52,7 @@ class Loop:
         shared: dict[str, Any] = {**options.get("shared", {}), "trainer": self._books}
         if isinstance(scheduler, ReduceLROnPlateau | GreedyLR):  # An evaluation steps these.
             shared["scheduler"], scheduler = scheduler, None
+        self._evaluations = Evaluations(args.process_index)
         loader, sharded = unprepare(prepared)
         self._optimizer, self._streams = trainer.optimizer.optimizer, False
         self.job = Hosted(
@@ -57,13 +60,14 @@ class Loop:
             self._optimizer,
             loader,
             max_steps=state.max_steps,
-            epochs=state.num_train_epochs,
+            # The trainer derives them from `max_steps`, which a resume counts in other batches.
+            epochs=None if args.max_steps > 0 else state.num_train_epochs,
             accumulation=self._accumulation,
             scheduler=scheduler,
             max_grad_norm=args.max_grad_norm if args.max_grad_norm > 0 else None,
             scaler=trainer.accelerator.scaler,
             sharded=sharded,
-            own={"flops": Flops(trainer, self._books)},
+            own={"flops": Flops(trainer, self._books), "evaluations": self._evaluations},
             **{**options, "shared": shared},
         )
         self.job.cut_epochs(reads_on=True, recast=partial(as_dispatched, prepared))
@@ -93,7 +97,7 @@ class Loop:
         evaluate = self._trainer._evaluate
 
         def evaluate_held(*arguments: Any, **options: Any) -> Any:
-            with self.job.holding.over_evaluation(in_step=False):
+            with self.job.holding.over_evaluation(in_step=False), self._evaluations.evaluating():
                 return evaluate(*arguments, **options)
 
         held.enter_context(swapped(self._trainer, _evaluate=evaluate_held))
@@ -104,11 +108,13 @@ class Loop:
         trainer, job, books = self._trainer, self.job, self._books
         self._ignore_keys, self._start_time = ignore_keys, start_time
         books.has_begun = True
+        self._follow_evaluations_loaders()
         if books.was_restored:
             if books.unlogged:
                 trainer._globalstep_last_logged, loss = books.unlogged
                 trainer._tr_loss = torch.tensor(loss)
             with job.drawing_on():
+                self._end_unended()
                 self._log_evaluate_save()
                 self._note_stop()
                 if books.open_epoch != job.progress.epoch:
@@ -127,26 +133,68 @@ class Loop:
         self._end_steps()
         self._end_epoch()
 
+    def _follow_evaluations_loaders(self) -> None:
+        trainer, stock = self._trainer, self._trainer.get_eval_dataloader
+
+        def kept() -> dict[str, Any]:
+            return getattr(trainer, "_eval_dataloaders", {})
+
+        def get(*arguments: Any, **options: Any) -> Any:
+            loader = stock(*arguments, **options)
+            for name in (name for name, each in kept().items() if each is loader):
+                self._evaluations.will_read(name, getattr(loader, "base_dataloader", loader))
+            return loader
+
+        for name, loader in kept().items():
+            self._evaluations.has_read(name, getattr(loader, "base_dataloader", loader))
+        self._held.enter_context(swapped(trainer, get_eval_dataloader=get))
+
     def _before_step(self, opens: bool = True) -> bool:
         """Whether to stop. After a restore, an epoch may have yet to end."""
         books, progress = self._books, self.job.progress
+        if books.unended:  # The job has gone back to such a checkpoint.
+            with self.job.drawing_on():
+                self._end_unended()
+                self._log_evaluate_save()
+                self._note_stop()
         if books.open_epoch != progress.epoch:
             self._end_epoch()
-            if opens and not (books.stops or progress.finished):
-                callbacks = self._trainer.callback_handler.callbacks
-                is_heard = has_own_hook(callbacks, "on_epoch_begin", "transformers")
-                with self.job.opening_epoch(is_held=is_heard):
+            if opens and not (books.stops or progress.finished or self._is_out_of_epochs):
+                with self.job.opening_epoch(is_held=self._is_heard("on_epoch_begin")):
                     books.open_epoch = progress.epoch
                     self._tell("on_epoch_begin")
         self.job.refuse_changes()
-        return books.stops
+        return books.stops or self._is_out_of_epochs
+
+    @property
+    def _is_out_of_epochs(self) -> bool:
+        """Short ones end the stock loop before `max_steps`."""
+        job = self.job
+        return not job.is_resized and job.progress.epoch >= self._trainer.state.num_train_epochs
 
     def _end_epoch(self) -> None:
         if self._books.open_epoch is not None:
-            self._books.open_epoch = None
-            self._tell("on_epoch_end")
-            self._log_evaluate_save()
+            with self.job.ending(self._is_heard("on_epoch_end")) as copies:
+                self._books.open_epoch = None
+                self._tell("on_epoch_end")
+            self._follow_hooks(copies)
             self._note_stop()
+
+    def _follow_hooks(self, before: Copies) -> None:
+        """They may have swapped an average in. If a save comes now, a relaunch calls them again."""
+        is_swapped = self._trainer.control.should_evaluate and before.has_other_weights
+        with self.job.holding.over(before) if is_swapped else nullcontext():
+            self._log_evaluate_save()
+
+    def _end_unended(self) -> None:
+        """A checkpoint may be from before `on_step_end`, and count in other batches."""
+        if unended := self._books.unended:
+            self._books.step_is_open = True
+            self._trainer.state.global_step = max(0, self.job.global_step - unended)
+            self._end_steps()
+
+    def _is_heard(self, event: str) -> bool:
+        return has_own_hook(self._trainer.callback_handler.callbacks, event, "transformers")
 
     def _note_stop(self) -> None:
         state, control = self._trainer.state, self._trainer.control
@@ -154,7 +202,9 @@ class Loop:
 
     def _train(self, step: Step[Any]) -> None:
         trainer, job, passes = self._trainer, self.job, self._passes
-        trainer.state.global_step, done = job.progress.own_steps, job.batches_done
+        trainer.state.global_step, done = job.global_step, job.batches_done
+        has_hooks = step.setting.accumulation > 1 and self._is_heard("on_substep_end")
+        job.holding.begin_step(has_hooks or self._is_heard("on_step_begin"))
         for number, _ in enumerate(passes.run(job, step)):
             if number:
                 self._tell("on_substep_end")
@@ -167,20 +217,24 @@ class Loop:
             elif not self._books.step_is_open:
                 self._books.step_is_open = True
                 self._tell("on_step_begin")
+                job.holding.begin_step(has_hooks)  # An abort does not repeat that hook.
             done += step.has_more
         refuse(
             _CLIPS_OTHERS, trainer.args.max_grad_norm > 0 and job.has_unsummed_gradients, _FREEZE
         )
         result = self._commit(step)
         if result.outcome == "aborted":
-            return
+            return job.holding.take_back_step()
         if trainer.args.include_num_input_tokens_seen != "no":
             everywhere = trainer.accelerator.gather(torch.tensor(passes.tokens))
             trainer.state.num_input_tokens_seen += int(everywhere.sum())
         done = job.batches_done or (self._epoch_batches if self._is_sized else done)
         trainer.state.epoch = result.epoch + done / self._epoch_batches
-        if self._end_steps():
-            self._log_evaluate_save()
+        if unended := job.global_step - trainer.state.global_step:
+            self._books.unended, trainer.state.global_step = unended, job.global_step
+            with job.ending(self._is_heard("on_step_end")) as copies:
+                self._end_unended()
+            self._follow_hooks(copies)
         self._note_stop()
         if trainer.control.should_epoch_stop and job.progress.epoch == result.epoch:
             job.end_epoch()
@@ -224,10 +278,10 @@ class Loop:
             since = 1 + trainer.state.global_step - trainer._globalstep_last_logged
             trainer._tr_loss *= 1 + 1 / since
 
-    def _end_steps(self) -> bool:
+    def _end_steps(self) -> None:
         """Callbacks hear of each of the owner's steps. What they ask for is done after the last."""
-        trainer, requests = self._trainer, set()
-        passed = range(trainer.state.global_step + 1, self.job.progress.own_steps + 1)
+        trainer, requests, self._books.unended = self._trainer, set(), 0
+        passed = range(trainer.state.global_step + 1, self.job.global_step + 1)
         for number in passed:
             if not self._books.step_is_open:
                 self._tell("on_step_begin")
@@ -236,7 +290,6 @@ class Loop:
             self._books.step_is_open = False
             requests |= {name for name in REQUESTS if getattr(trainer.control, name)}
         vars(trainer.control).update(dict.fromkeys(requests, True))
-        return bool(passed)
 
     def _log_evaluate_save(self) -> None:
         """Every evaluation and save that the trainer makes begins here, on all ranks alike."""

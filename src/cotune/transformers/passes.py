@@ -3,11 +3,15 @@
 The stock loop tells the model the number of labels in the whole step, on all workers, which takes
 an exchange. Here the model is told what that would be if all workers had as many as this one. If
 it divides by that, the job weighs the micro-batch by its labels, and otherwise like any other.
+
+Python code in a backward pass may add a gradient that does not come through the loss, or depend on
+the loss's scale. Such a pass waits for the true number, and runs at the stock loop's own scale.
 """
 
 import math
+import sys
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager
 from typing import Any
 
 import torch
@@ -19,6 +23,7 @@ from cotune.torch import Step
 from cotune.torch.data.generators import Generators
 from cotune.torch.engines.plain import nodes_of
 from cotune.torch.hosts import Hosted, refuse, swapped
+from cotune.transformers.counts import Counts
 
 _UNKNOWN_COUNT = (
     "is not supported, as workers learn each other's numbers only after a step: pass "
@@ -33,6 +38,10 @@ class Passes:
         self._workers = args.world_size if args.average_tokens_across_devices else 1
         # None until a pass has shown it. Many models accept the number of labels, and ignore it.
         self._divides: bool | None = None
+        self._counts = Counts() if self._workers > 1 else None
+        self._has_own_backward = False
+        # All workers' labels in the owner's step under way, once that was needed.
+        self._total: float | None = None
         # Of this worker's latest step: its input tokens, and its weighted losses.
         self.tokens = 0
         self.losses: list[float] = []
@@ -44,6 +53,9 @@ class Passes:
         # A worker with no batch must gather the same type as the others.
         trainer.current_flos = float(trainer.current_flos)
         batches = max(1, min(own, self._epoch_batches - job.batches_done // own * own))
+        self._step = step
+        if self._counts:
+            self._counts.begin(job.progress.step)
         if not step.has_more:
             yield
         taken = iter(step)
@@ -53,13 +65,17 @@ class Passes:
                 batches = len(loaded)
             elif labels is not None:
                 labels = labels * (batches / len(loaded))
-            trainer.current_gradient_accumulation_steps = batches
+            trainer.current_gradient_accumulation_steps, self._total = batches, None
+            if self._counts and not step.trial:  # A copy of the process shares its connection.
+                self._counts.post(0.0 if labels is None else float(labels))
             for inputs, share in zip(group, shares, strict=True):
                 yield
                 next(taken)
                 trainer.accelerator.sync_gradients = not step.has_more
                 self._pass(inputs, labels, share, batches)
                 self._count(inputs)
+        if self._counts and not step.trial:
+            self._counts.end()
 
     def _prepare(self, loaded: Sequence[Any]) -> tuple[list[Any], Any, Sequence[float | None]]:
         """The inputs, their labels' number, and each one's share if that lacks other workers'."""
@@ -95,21 +111,45 @@ class Passes:
         def backward(loss: Tensor) -> None:
             if trial:
                 self._divides = trial.divides(loss, lambda other: self._try(inputs, other))
-                may_bypass = self._divides and trial.has_own_backward(loss)
-                if may_bypass and trial.again(lambda: self._try(inputs, told, self._job.bypasses)):
-                    raise InputError(f"a gradient that bypasses the loss {_UNKNOWN_COUNT}")
             if self._divides is False:
                 self._add(loss, batches, 1)
+            elif total := self._true_count(loss):
+                loss = loss * (float(told) / total)
+                # With no label there is no loss, and a job passes over a loss of 0.
+                self._add(loss, total / self._workers, share, least=sys.float_info.min)
             else:
                 self._add(loss, float(told) / self._workers, share)
 
-        with trial.noting_hooks() if trial else nullcontext():
+        with self._noting_hooks():
             has_passed = self._train(inputs, trial.watched if trial else told, backward)
         if not has_passed:
             self._job.pass_over(1 if self._divides is False else share)
 
-    def _add(self, loss: Tensor, weight: float, count: float) -> None:
-        weighed = loss.item() * weight
+    def _true_count(self, loss: Tensor) -> float | None:
+        """If the pass needs it."""
+        if not self._has_own_backward:
+            self._has_own_backward = any(isinstance(it, BackwardCFunction) for it in nodes_of(loss))
+        if self._has_own_backward and self._counts and not (self._total or self._step.trial):
+            self._total = self._counts.total(lambda: self._job.step_is_aborted)
+        return self._total
+
+    @contextmanager
+    def _noting_hooks(self) -> Iterator[None]:
+        """A graph does not show the hooks on its tensors."""
+        stock = Tensor.register_hook
+
+        def register_hook(tensor: Tensor, hook: Any) -> Any:
+            self._has_own_backward |= not tensor.is_leaf  # A parameter's acts alike on all workers.
+            return stock(tensor, hook)  # type: ignore[no-untyped-call]
+
+        Tensor.register_hook = register_hook  # type: ignore[method-assign]
+        try:
+            yield
+        finally:
+            Tensor.register_hook = stock  # type: ignore[method-assign]
+
+    def _add(self, loss: Tensor, weight: float, count: float, least: float = 0.0) -> None:
+        weighed = loss.item() * weight or least
         self._job.backward(loss, weight, weighed, count)
         self.losses.append(weighed if count else 0.0)
 
@@ -126,13 +166,11 @@ class Passes:
             self._trainer.training_step(self._model, inputs, labels)
         return has_passed
 
-    def _try(
-        self, inputs: Any, labels: Tensor, read: Callable[[Tensor], float] = Tensor.item
-    ) -> float:
-        """What is `read` from the loss of a pass that leaves no trace in the model."""
+    def _try(self, inputs: Any, labels: Tensor) -> float:
+        """The loss of a pass that leaves no trace in the model."""
         losses: list[float] = []
         buffers = [(buffer, buffer.clone()) for buffer in self._model.buffers()]
-        self._train(inputs, labels, lambda loss: losses.append(read(loss)))
+        self._train(inputs, labels, lambda loss: losses.append(loss.item()))
         for buffer, before in buffers:
             buffer.data = before  # The pass under way must not see that it was written to.
         return sum(losses)
@@ -156,7 +194,7 @@ class _Trial:
         self._told, self._generators = told, Generators({})
         self._random_state = self._generators.capture()
         self._leaf, self._was_read = told.clone().requires_grad_(), False
-        self._has_hooks, trial = False, self
+        trial = self
 
         class Watched(Tensor):
             @classmethod
@@ -171,31 +209,11 @@ class _Trial:
 
         self.watched = self._leaf.as_subclass(Watched)
 
-    def again(self, repeat: Callable[[], float]) -> float:
+    def _again(self, repeat: Callable[[], float]) -> float:
         """With the same random numbers, and without moving them on."""
         with self._generators.seeded(0):
             self._generators.restore(self._random_state)
             return repeat()
-
-    @contextmanager
-    def noting_hooks(self) -> Iterator[None]:
-        """A graph does not show the hooks on its tensors."""
-        stock = Tensor.register_hook
-
-        def register_hook(tensor: Tensor, hook: Any) -> Any:
-            self._has_hooks = True
-            return stock(tensor, hook)  # type: ignore[no-untyped-call]
-
-        Tensor.register_hook = register_hook  # type: ignore[method-assign]
-        try:
-            yield
-        finally:
-            Tensor.register_hook = stock  # type: ignore[method-assign]
-
-    def has_own_backward(self, loss: Tensor) -> bool:
-        """Whether Python code takes part in it. Only that can add a gradient of its own."""
-        nodes = nodes_of(loss)
-        return self._has_hooks or any(isinstance(it, BackwardCFunction) for it in nodes)
 
     def divides(self, loss: Tensor, loss_if_told: Callable[[Tensor], float]) -> bool | None:
         """None if this loss cannot tell."""
@@ -207,7 +225,7 @@ class _Trial:
         if slope is not None:
             share = -float(slope * self._told) / value
         else:  # It was read as a plain number, maybe only for a log.
-            share = 2 * (1 - self.again(lambda: loss_if_told(2 * self._told)) / value)
+            share = 2 * (1 - self._again(lambda: loss_if_told(2 * self._told)) / value)
         if min(abs(share), abs(share - 1)) > max(1e-5, 4 * torch.finfo(loss.dtype).eps):
             raise InputError(
                 f"a loss of which only a part is divided by num_items_in_batch {_UNKNOWN_COUNT}"

@@ -223,7 +223,8 @@ def run(folder, seed):
     with on_cluster(folder, job), traces.troubled(script):
         first = launch(script, ours, False, how, at)
     if script["where"]:
-        larger = {"per_device_train_batch_size": 4, "gradient_accumulation_steps": 1}
+        larger = {"per_device_train_batch_size": 4}
+        larger["gradient_accumulation_steps"] = 1 + script["doubles"]
         with on_cluster(folder, job), traces.troubled(script):
             second = launch(script, ours, False, **larger if how == "pause" else {})
         return first, second, launch(script, stock, True), None
@@ -271,9 +272,19 @@ def _check_against_unbroken(script, first, second, stock):
         assert_same(first, stock[: len(first)])
         assert len(first) < len(stock)
     assert second[0][1]["global_step"] == max(facts["global_step"] for _, facts in first)
+    if script["where"] == "another size" and script["doubles"]:  # Other batches, but as much data.
+        ours, its = (
+            _milestones(it, ["on_step_end"], ["global_step"]) for it in (first + second, stock)
+        )
+        assert_same(ours, its)
+        ends = (
+            _milestones(it, ["on_train_end"], ["global_step", "epoch"]) for it in (second, stock)
+        )
+        return assert_same(*ends)
     assert_same(_milestones(first + second), _milestones(stock))
 
 
-def _milestones(trace):
-    kept, hooks = ("global_step", "epoch", "weights", "rate"), ("on_step_end", "on_evaluate")
+def _milestones(
+    trace, hooks=("on_step_end", "on_evaluate"), kept=("global_step", "epoch", "weights", "rate")
+):
     return [(hook, {key: facts[key] for key in kept}) for hook, facts in trace if hook in hooks]

@@ -247,7 +247,8 @@ def run(folder, seed):
         first, saved = launch(script, folder / job, False, how)
     again = script
     if script["where"] == "another size":
-        again = script | {"batch": 8, "options": script["options"] | {"accumulate_grad_batches": 1}}
+        options = script["options"] | {"accumulate_grad_batches": 1 + script["doubles"]}
+        again = script | {"batch": 8, "options": options}
     with on_cluster(folder, job), traces.troubled(script):
         second, _ = launch(again, folder / job, False, resume=saved if asks else None)
     paused, saved = launch(script, stock, True, how) if how == "pause" else (None, None)
@@ -267,7 +268,8 @@ def check(seed, first, second, paused, stock):
     assert names(second)[:2] == ["on_load_checkpoint", "on_fit_start"]
     assert second[start][1]["step"] == max(facts["step"] for _, facts in first)
     if script["where"] == "another size":
-        ends = [[_only(trace[-1], "step", "weights", "rate")] for trace in (second, stock)]
+        kept = ("step", "epoch") if script["doubles"] else ("step", "weights", "rate")
+        ends = [[_only(trace[-1], *kept)] for trace in (second, stock)]
         return assert_same(*ends)
     if "on_train_batch_start" not in names(second):
         assert_same(first, stock)

@@ -13,7 +13,9 @@ import torch
 
 from tests.pytorch.hooks.traces import LATER_BREAKS, PLAIN_SEEDS, TROUBLES
 
-SEEDS = range(*map(int, os.environ.get("HOOK_SEEDS", "0:12").split(":")))
+USUAL_SEEDS = [*range(12), 14]
+OTHER_SEEDS = os.environ.get("HOOK_SEEDS")
+SEEDS = range(*map(int, OTHER_SEEDS.split(":"))) if OTHER_SEEDS else USUAL_SEEDS
 
 
 def run(name, seed, folder):
@@ -35,8 +37,11 @@ def test_hooks_see_what_the_stock_trainer_shows(prefix, name, seed, on_two_worke
 
 @pytest.mark.parametrize("name", ["hugging_face", "lightning_scripts"])
 def test_the_usual_seeds_draw_every_trouble_and_a_signal_to_one_rank(name):
-    scripts = list(map(import_module(f"tests.pytorch.hooks.{name}").draw, range(PLAIN_SEEDS, 12)))
+    scripts = list(
+        map(import_module(f"tests.pytorch.hooks.{name}").draw, USUAL_SEEDS[PLAIN_SEEDS:])
+    )
     assert {trouble for script in scripts for trouble in script["troubles"]} == set(TROUBLES)
     alone = {script["where"] for script in scripts if len(script["victims"]) == 1}
     assert alone >= {"in a validation", "in a hook"}
     assert {script["where"] for script in scripts if script["averages"]} == set(LATER_BREAKS)
+    assert {it["doubles"] for it in scripts if it["where"] == "another size"} == {False, True}

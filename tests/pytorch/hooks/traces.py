@@ -20,6 +20,8 @@ PLAIN_SEEDS = 6
 TROUBLES = "slow worker", "loader processes", "unlabelled rows"
 # Each later seed has one of these for its break.
 LATER_BREAKS = "in a validation", "in a hook", "another size"
+# From this seed on, that size also has another global batch.
+DOUBLING_SEEDS = 12
 
 
 def later_draws(seed, draws):
@@ -30,7 +32,7 @@ def later_draws(seed, draws):
     victims, where = [(0,), (0, 1), (1,)][seed // 3 % 3], LATER_BREAKS[seed % 3]
     how = "pause" if where == "another size" else "signal"
     later = {"troubles": troubles, "where": where, "victims": victims, "break": how}
-    return later | {"asks_to_resume": False}
+    return later | {"asks_to_resume": False, "doubles": seed >= DOUBLING_SEEDS}
 
 
 @contextmanager

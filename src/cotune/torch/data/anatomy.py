@@ -95,3 +95,10 @@ def whole_loaders_within(parts: Mapping[str, object]) -> list[DataLoader[Any]]:
         return []
     loaders = [part for part in parts.values() if isinstance(part, DataLoader)]
     return loaders if all(type(_batched_sampler(it)) in _WHOLE for it in loaders) else []
+
+
+def inner_samplers(parts: Mapping[str, object]) -> list[Any]:
+    """Those inside another sampler or a wrapped loader, as the trainers make them."""
+    direct = set(map(id, direct_parts(parts["loader"])))
+    samplers = (part for path, part in parts.items() if path.endswith("sampler"))
+    return [part for part in samplers if id(part) not in direct]

@@ -74,10 +74,13 @@ class Batches(Generic[Batch]):
         self._origins = {name: mix(state) for name, state in self._generators.capture().items()}
 
         dataset = self._loader.dataset if self._indexed else None
-        self._attributes = Attributes([p for p in anatomy.direct_parts(loader) if p is not dataset])
+        counters = [part for part in anatomy.direct_parts(loader) if part is not dataset]
+        self._attributes = Attributes(counters + anatomy.inner_samplers(parts))
         self._telling = Telling(self._generators, self._find_generators)
         # Those that are also told the epoch. A stock trainer tells none of them.
         self.inner_parts = anatomy.inner_parts(parts)
+        # By `id`, those that are not.
+        self.untold: set[int] = set()
         # Makes an epoch of what a loader gives: its batches, or their indices.
         self.as_epoch: Callable[[Iterator[Any]], Iterator[Any]] = iter
         self._at_opening: Changes = {}
@@ -443,7 +446,8 @@ class Batches(Generic[Batch]):
             self._attributes.restore(saved.set_by_script(self._attributes.changes()))
 
     def _told_parts(self) -> list[Any]:
-        parts = *anatomy.direct_parts(self._loader), *self.inner_parts
+        direct = (it for it in anatomy.direct_parts(self._loader) if id(it) not in self.untold)
+        parts = *direct, *self.inner_parts
         return [part for part in parts if hasattr(part, "set_epoch")]
 
     def _told_datasets(self) -> list[Any]:

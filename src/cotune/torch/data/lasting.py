@@ -29,10 +29,10 @@ class LastingLoaders:
                 loader._iterator = None
             elif loader._iterator is None:
                 with generators.seeded(seed):
-                    _open(loader)
+                    open_idle(loader)
 
 
-def _open(loader: DataLoader[Any]) -> None:
+def open_idle(loader: DataLoader[Any]) -> None:
     """With nothing to load, as a sampler may count the times that it is read."""
     idle = copy(loader)
     vars(idle).update(sampler=(), batch_sampler=None if loader.batch_sampler is None else ())

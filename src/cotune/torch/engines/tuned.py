@@ -159,6 +159,11 @@ class Tuned:
             return True
         return self._is_between_steps and self._committed.are_only_bounded
 
+    @property
+    def step_is_aborted(self) -> bool:
+        """Before its commit."""
+        return bool(self._computing and self._computing.answer.cancelled())
+
     def begin(self, setting: Setting) -> None:
         if setting.streams:
             self._digest = None

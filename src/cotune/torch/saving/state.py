@@ -42,6 +42,9 @@ class Progress(msgspec.Struct):
     batches_seen: float = 0.0
     # The batch for which the schedule was written, as in `Schedule.own_batch`. 0: the present one.
     schedule_batch: int = 0
+    # A trainer's count goes on in the first launch's batches: `batches_seen` times this, plus that.
+    first_scale: float = 1.0
+    first_offset: float = 0.0
     # A moving sum of the loss, and of the weights in it.
     loss_sum: float = 0.0
     loss_weight: float = 0.0
@@ -78,6 +81,9 @@ class Progress(msgspec.Struct):
     def own_steps(self) -> int:
         """The updates that the owner's own loop would have made on the same data."""
         return int(round(self.batches_seen, 4))
+
+    def in_first_batches(self, batches: float) -> float:
+        return round(batches * self.first_scale + self.first_offset, 4)
 
     def pass_data(self, span: int, epoch_ends: bool) -> None:
         if epoch_ends:
@@ -223,9 +229,12 @@ class TrainingState:
             is_sized = schedule.batch_is_in_samples
             progress.samples = min(progress.samples_seen, in_batches if is_sized else 2**63)
         if refitted:
+            counted = progress.in_first_batches(progress.batches_seen)
+            progress.first_scale *= schedule.own_batch / progress.schedule_batch
             progress.batches_seen *= progress.schedule_batch / schedule.own_batch
             if schedule.batch_is_in_samples:  # An epoch's short last batch was counted as whole.
                 progress.batches_seen = progress.samples / schedule.own_batch
+            progress.first_offset = counted - progress.batches_seen * progress.first_scale
             progress.schedule_batch = schedule.own_batch
             schedule.replay(
                 progress.batches_seen, progress.rate_was_written or progress.counts_steps

@@ -128,18 +128,6 @@ class Gradients:
         if self._arrives_whole is None:
             self._arrives_whole = True
 
-    @contextmanager
-    def untaken(self) -> Iterator[None]:
-        """Between passes. One in here leaves its gradients in the parameters, until the end."""
-        in_step, self._in_step = self._in_step, False
-        try:
-            yield
-        finally:
-            self._in_step = in_step
-            self._waiting.clear()
-            for parameter in self.parameters:
-                parameter.grad = None
-
     def end(self, unscale: float = 1.0) -> None:
         """Complete this worker's sum, from whatever no hook has taken."""
         self._refuse_strays()

@@ -1,0 +1,148 @@
+"""Saves the generators in the processes of a trainer's loaders with `persistent_workers`.
+
+These are the loaders that the job cannot copy: an evaluation's, and those that a trainer combines.
+"""
+
+import traceback
+import zlib
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+from torch.utils.data import DataLoader, IterableDataset, get_worker_info
+from torch.utils.data._utils.worker import _ResumeIteration
+
+from cotune.torch.data.generators import Generators, States, parts_of
+from cotune.torch.data.lasting import open_idle
+
+# For one loader, which is about 16 processes. A rank's own part of a checkpoint is one message.
+_ROOM_BYTES = 128 * 1024
+
+
+class Evaluations:
+    """A loader draws its processes' seed only when it first opens, so no relaunch may do that."""
+
+    def __init__(self, rank: int) -> None:
+        self._rank = rank
+        self._states: dict[str, bytes] = {}
+        # Those that a checkpoint gave, and that no loader has taken up yet.
+        self._due: set[str] = set()
+        self._read: dict[str, Any] = {}
+
+    @contextmanager
+    def evaluating(self) -> Iterator[None]:
+        yield
+        read, self._read = self._read, {}
+        self._states |= {name: states_of(loader) for name, loader in read.items()}
+
+    def will_read(self, name: str, loader: object) -> None:
+        if _lasts(loader):
+            if name in self._due:
+                self._due.remove(name)
+                restore(loader, self._states[name])
+            self._read[name] = loader
+
+    def has_read(self, name: str, loader: Any) -> None:
+        """Before training began, which a relaunch may or may not do again."""
+        if _lasts(loader) and loader._iterator is not None and name not in self._due:
+            self._states[name] = states_of(loader)
+
+    def state_dict(self) -> dict[str, Any]:
+        return {"rank": self._rank, "states": dict(self._states)}
+
+    def load_state_dict(self, saved: Any, /) -> None:
+        states = saved["states"] if saved else {}
+        self._states = {name: it * (saved["rank"] == self._rank) for name, it in states.items()}
+        self._due = set(states)
+
+
+class Epochs:
+    """A job resumes an epoch by reading it again, so the processes go back to where it began."""
+
+    def __init__(self, loaders: Sequence[object], rank: int) -> None:
+        self._loaders = list(filter(_lasts, loaders))
+        self._state: dict[str, Any] = {"rank": rank, "epoch": -1, "opening": [], "ending": []}
+        self._is_loaded = False
+
+    def open(self, epoch: int) -> None:
+        is_again = epoch == self._state["epoch"]
+        opening = self._state["opening" if is_again else "ending"]
+        if is_again or self._is_loaded:
+            for loader, states in zip(self._loaders, opening, strict=False):
+                restore(loader, states)
+        self._state = self._state | {"epoch": epoch, "opening": opening, "ending": []}
+        self._is_loaded = False
+
+    def end(self) -> None:
+        """The last batch has been read."""
+        self._state = self._state | {"ending": list(map(states_of, self._loaders))}
+
+    def state_dict(self) -> Mapping[str, Any]:
+        return self._state
+
+    def load_state_dict(self, saved: Any, /) -> None:
+        """In the epoch that is open, the job may read on without a word."""
+        own = self._state
+        if saved and saved["rank"] == own["rank"] and saved["epoch"] != own["epoch"]:
+            self._state, self._is_loaded = saved, True
+
+
+def states_of(loader: Any) -> bytes:
+    """Between two readings. It is empty if they cannot be saved."""
+    packed = zlib.compress(msgspec.msgpack.encode(_ask(loader, {})), level=1)
+    return packed if len(packed) <= _ROOM_BYTES else b""
+
+
+def restore(loader: Any, packed: bytes) -> None:
+    if loader._iterator is None:
+        with Generators({"own": loader.generator}).seeded(0):
+            open_idle(loader)
+    if packed:
+        _ask(loader, msgspec.msgpack.decode(zlib.decompress(packed), type=dict[int, States]))
+
+
+def _lasts(loader: Any) -> bool:
+    return isinstance(loader, DataLoader) and loader.persistent_workers
+
+
+def _ask(loader: Any, states: Mapping[int, States]) -> dict[int, States]:
+    """Each process takes its own of `states`, and answers after all that it had yet to load."""
+    if (iterator := loader._iterator) is None or isinstance(loader.dataset, IterableDataset):
+        return {}  # The question would open a stream once more.
+    queues, answers = iterator._index_queues, dict[int, States]()
+    for number, queue in enumerate(queues):
+        queue.put(_Question(states.get(number, {})))
+    while len(answers) < len(queues):
+        if isinstance(answer := iterator._get_data()[0], _Answer):
+            answers[answer.process] = answer.states
+    return answers
+
+
+@dataclass(frozen=True)
+class _Answer(_ResumeIteration):
+    """PyTorch's process sends back whatever tells it that a new reading begins."""
+
+    process: int = 0
+    states: States = field(default_factory=dict)
+
+
+@dataclass
+class _Question:
+    """It turns into the answer as the process takes it from its queue."""
+
+    states: States
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _answer, (self.states,)
+
+
+def _answer(states: States) -> _Answer:
+    info = get_worker_info()
+    assert info is not None
+    frames = (frame for frame, _ in traceback.walk_stack(None))
+    collate = next(it.f_locals["collate_fn"] for it in frames if "collate_fn" in it.f_locals)
+    generators = Generators(parts_of((info.dataset, collate), "process"))
+    generators.restore(states)
+    return _Answer(process=info.id, states=generators.capture())

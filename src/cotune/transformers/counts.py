@@ -1,0 +1,56 @@
+"""Each worker's number of labels, for the passes that need their sum before the backward pass.
+
+A collective would make all ranks wait in every step, and hang if a step is aborted. So each rank
+posts its numbers and goes on, and only one that needs the sum waits.
+"""
+
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+import torch.distributed as dist
+
+from cotune.torch.meeting import LOOK_S, new_store
+
+
+class _Step(msgspec.Struct, array_like=True):
+    number: int
+    # For each of the owner's steps in it, so far.
+    labels: list[float]
+    is_whole: bool = False
+
+
+class Counts:
+    """Make it on all ranks together. None leaves a step before all have ended their passes."""
+
+    def __init__(self) -> None:
+        self._store, self._step = new_store(), _Step(-1, [])
+        self._keys = list(map(str, range(dist.get_world_size())))
+        self._send()
+
+    def begin(self, step: int) -> None:
+        self._step = _Step(step, [])
+
+    def post(self, labels: float) -> None:
+        self._step.labels.append(labels)
+        self._send()
+
+    def end(self) -> None:
+        self._step.is_whole = True
+        self._send()
+
+    def total(self, is_aborted: Callable[[], bool]) -> float | None:
+        """Of what was posted last. None if the step is aborted, as some rank may never begin it."""
+        number, place = self._step.number, len(self._step.labels) - 1
+        while not is_aborted():
+            posts = self._store.multi_get(self._keys)
+            steps = [msgspec.json.decode(each, type=_Step) for each in posts]
+            if all(it.number == number and (it.is_whole or it.labels[place:]) for it in steps):
+                return sum(sum(it.labels[place : place + 1]) for it in steps)
+            time.sleep(LOOK_S)
+        return None
+
+    def _send(self) -> None:
+        with suppress(dist.DistError):  # Its host has gone, which the job will soon hear.
+            self._store.set(self._keys[dist.get_rank()], msgspec.json.encode(self._step).decode())

@@ -1,0 +1,260 @@
+"""A trainer's relaunch ends as an unbroken run does, also at another size or with its own file."""
+
+from contextlib import suppress
+
+import lightning.pytorch as pl
+import pytest
+import torch
+import transformers
+from lightning.pytorch.callbacks import ModelCheckpoint
+from torch.optim.lr_scheduler import CosineAnnealingLR, LambdaLR, ReduceLROnPlateau
+from torch.utils.data import DataLoader, DistributedSampler, Sampler, TensorDataset
+
+from cotune.lightning import Trainer
+from tests.pytorch import hosting
+from tests.pytorch.test_holding import leave
+from tests.pytorch.test_lightning_like_stock import QUIET, Module
+from tests.pytorch.test_transformers import build
+from tests.pytorch.toys import points, weights
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+ROWS = points(32).dataset
+
+
+@pytest.fixture
+def twice(tmp_path, monkeypatch):
+    """`launch(leave)` runs first with a function that saves and leaves, and then with None."""
+
+    def run(launch):
+        with hosting.ticket(tmp_path), pytest.raises(hosting.Crash):
+            launch(lambda trainer: leave(trainer.job, tmp_path))
+        monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
+        return launch(None)
+
+    return run
+
+
+def fit(module, loader, leaves=None, kind=Trainer, at=("on_before_backward", 8), **options):
+    own = getattr(module, at[0])
+
+    def leaving(*given):
+        if leaves and module.global_step == at[1]:
+            leaves(module.trainer)
+        return own(*given)
+
+    setattr(module, at[0], leaving)
+    pl.seed_everything(0, verbose=False)
+    kind(**QUIET | {"max_epochs": 3} | options).fit(module, loader, points(8))
+    return module
+
+
+class Scheduled(Module):
+    def __init__(self, schedule):
+        super().__init__()
+        self.schedule, self.ends = schedule, {}
+
+    def configure_optimizers(self):
+        optimizer = super().configure_optimizers()
+        return [optimizer], [{"scheduler": self.schedule(self, optimizer), "interval": "step"}]
+
+    def on_train_epoch_end(self):
+        rate, horizon = (
+            self.optimizers().param_groups[0]["lr"],
+            self.trainer.estimated_stepping_batches,
+        )
+        self.ends[self.current_epoch] = pytest.approx((self.global_step, horizon, rate), abs=1e-9)
+
+
+def fitted(module, optimizer):
+    return CosineAnnealingLR(optimizer, module.trainer.estimated_stepping_batches)
+
+
+def looked_up(module, optimizer):
+    return LambdaLR(optimizer, lambda step: 1 - step / module.trainer.estimated_stepping_batches)
+
+
+@pytest.mark.parametrize("batch", [2, 8])
+@pytest.mark.parametrize("schedule", [fitted, looked_up])
+def test_lightning_counts_on_in_the_first_launchs_batches(twice, schedule, batch):
+    stock = fit(Scheduled(schedule), DataLoader(ROWS, 4), kind=pl.Trainer).ends
+    ours = twice(lambda it: fit(Scheduled(schedule), DataLoader(ROWS, 4 if it else batch), it)).ends
+    assert [ours[epoch].expected for epoch in (1, 2)] == [stock[1], stock[2]]
+
+
+def train(folder, leaves=None, at=5, **options):
+    trainer, _ = build(
+        folder,
+        "still",
+        after_step=lambda step: leaves and step == at and leaves(trainer),
+        **options,
+    )
+    trainer.train()
+    return trainer
+
+
+@pytest.mark.parametrize("batch", [1, 4])
+@pytest.mark.parametrize("end", [{"num_train_epochs": 3}, {"max_steps": 30}])
+def test_hugging_face_counts_on_in_the_first_launchs_batches(twice, tmp_path, end, batch):
+    def launch(leaves):
+        size = 2 if leaves else batch
+        options = {"logging_steps": 10, "eval_strategy": "no", "save_strategy": "no"} | end
+        return train(tmp_path, leaves, 10, per_device_train_batch_size=size, **options)
+
+    trainer = twice(launch)
+    assert (trainer.state.global_step, trainer.state.max_steps, trainer.state.epoch) == (30, 30, 3)
+    assert [log["step"] for log in trainer.state.log_history if "loss" in log] == [10, 20, 30]
+
+
+def test_hugging_faces_max_steps_outlasts_the_epochs_of_a_smaller_batch(twice, tmp_path):
+    def launch(leaves):
+        return train(tmp_path, leaves, per_device_train_batch_size=4 if leaves else 1, max_steps=10)
+
+    assert twice(launch).state.global_step == 10
+
+
+class Counting(Sampler):
+    epoch = 0
+
+    def __len__(self):
+        return 32
+
+    def __iter__(self):
+        self.epoch += 1
+        return iter(
+            torch.randperm(32, generator=torch.Generator().manual_seed(self.epoch)).tolist()
+        )
+
+
+@pytest.mark.parametrize("options", [{}, {"limit_train_batches": 5}])
+def test_a_sampler_that_counts_its_epochs_under_lightning(twice, options):
+    def launch(leaves, kind=Trainer):
+        loader = DataLoader(ROWS, 4, sampler=Counting())
+        return weights(fit(Module(), loader, leaves, kind, **options)).tolist()
+
+    stock = launch(None, pl.Trainer)
+    assert twice(launch) == pytest.approx(stock, abs=1e-6)
+
+
+class Staged(TensorDataset):
+    """Each `set_epoch` builds on the last."""
+
+    stage = 0
+
+    def set_epoch(self, epoch):
+        self.stage += epoch + float(torch.rand(()))
+
+    def __getitem__(self, index):
+        inputs, label = super().__getitem__(index)
+        return inputs * (1 + self.stage), label
+
+
+@pytest.mark.parametrize("at", [("on_before_backward", 8), ("on_before_backward", 10)])
+@pytest.mark.parametrize("hook", ["on_train_epoch_start", "on_train_epoch_end", "on_train_end"])
+def test_only_lightnings_hooks_tell_a_dataset_its_epoch(twice, hook, at):
+    def launch(leaves, kind=Trainer):
+        module, rows = Module(), Staged(*ROWS.tensors)
+        sampler = DistributedSampler(rows, 1, 0)
+
+        def tell():
+            if module.current_epoch or hook != "on_train_epoch_start":
+                rows.set_epoch(module.current_epoch + 1)
+                sampler.set_epoch(7)
+
+        setattr(module, hook, tell)
+        return weights(fit(module, DataLoader(rows, 4, sampler=sampler), leaves, kind, at)).tolist()
+
+    stock = launch(None, pl.Trainer)
+    assert twice(launch) == pytest.approx(stock, abs=1e-6)
+
+
+class Growing:
+    def __init__(self):
+        self.sampler, self.length = self, 4
+
+    def set_epoch(self, epoch):
+        self.length = 4 + epoch
+
+    def __len__(self):
+        return self.length
+
+    def __iter__(self):
+        return ([row, row + 1] for row in range(self.length))
+
+
+def test_lightning_cuts_each_epoch_at_the_first_ones_length(tmp_path):
+    def steps(kind):
+        return fit(Module(), DataLoader(ROWS, batch_sampler=Growing()), kind=kind).global_step
+
+    stock = steps(pl.Trainer)
+    with hosting.ticket(tmp_path):
+        assert steps(Trainer) == stock
+
+
+class CountsValidations(Module):
+    def on_save_checkpoint(self, checkpoint):
+        checkpoint["validated"] = list(self.validated)
+
+    def on_load_checkpoint(self, checkpoint):
+        self.validated = checkpoint["validated"]
+
+
+@pytest.mark.parametrize("hook", ["on_validation_start", "on_validation_model_train"])
+def test_a_validation_between_micro_batches_counts_once(twice, hook):
+    def launch(leaves, kind=Trainer):
+        options = {"accumulate_grad_batches": 3, "val_check_interval": 4}
+        return fit(CountsValidations(), points(32), leaves, kind, (hook, 1), **options).validated
+
+    stock = launch(None, pl.Trainer)
+    assert twice(launch) == stock
+
+
+def with_own_file(kind, folder, crashes_at=None):
+    class Plateau(Module):
+        def configure_optimizers(self):
+            optimizer = super().configure_optimizers()
+            plateau = ReduceLROnPlateau(optimizer, patience=0, threshold=0.9)
+            return [optimizer], [{"scheduler": plateau, "monitor": "val_loss"}]
+
+        def on_validation_start(self):
+            if self.global_step == crashes_at:
+                raise hosting.Crash
+
+    saving = ModelCheckpoint(folder, save_last=True, every_n_train_steps=2)
+    options = QUIET | {"enable_checkpointing": True, "max_epochs": 4, "devices": 2}
+    options |= {"cotune": {"pin": (32, 1)}} if kind is Trainer else {}
+    with suppress(hosting.Crash):
+        module = Plateau()
+        kind(**options, callbacks=[saving]).fit(module, points(16), points(8), ckpt_path="last")
+    torch.distributed.barrier()
+    return module.validated, weights(module).tolist()
+
+
+def evaluated_with_own_file(folder, crashes_at=None):
+    class Crashing(transformers.TrainerCallback):
+        def on_epoch_end(self, args, state, control, **_):
+            if state.global_step == crashes_at:
+                raise hosting.Crash
+
+    trainer, _ = build(folder, "still", eval_strategy="epoch", save_steps=4)
+    trainer.add_callback(Crashing())
+    with suppress(hosting.Crash):
+        trainer.train(None if crashes_at else folder / "checkpoint-4")
+    torch.distributed.barrier()
+    return [log["step"] for log in trainer.state.log_history if "eval_loss" in log]
+
+
+def on_two(folder):
+    torch.distributed.init_process_group("gloo")
+    runs = {"stock": with_own_file(pl.Trainer, folder / "stock")}
+    for step in 4, None:
+        with hosting.on_cluster(folder, "relaunch-pl"):
+            runs["ours"] = with_own_file(Trainer, folder / "pl", step)
+        with hosting.on_cluster(folder, "relaunch-hf"):
+            runs["evaluated"] = evaluated_with_own_file(folder / "hf", step)
+    return runs
+
+
+def test_the_scripts_own_checkpoint_of_that_step_does_not_undo_an_epochs_end(on_two_workers):
+    for runs in on_two_workers("relaunch-", ["pl", "hf"], on_two):
+        assert runs["ours"] == ([4, 6, 8], pytest.approx(runs["stock"][1], abs=1e-6))
+        assert runs["evaluated"] == [4, 8]
