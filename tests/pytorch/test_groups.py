@@ -1,6 +1,7 @@
 """A script's own collectives give what gloo's would, once they are encrypted."""
 
 import os
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -9,6 +10,7 @@ from torch.distributed.algorithms.ddp_comm_hooks import default_hooks
 
 from cotune.core.tickets import Ticket
 from cotune.torch import groups
+from cotune.torch.tolls import Toll
 from tests.pytorch.launching import Launcher
 
 WORKERS = 3
@@ -77,11 +79,22 @@ def stock_ddp():
         yield model.module.weight.grad
 
 
+def following(pods):
+    """Returns the list of what this rank pays. The first of each pod is its gateway."""
+    paid, rank = [], dist.get_rank()
+    pacer = SimpleNamespace(share=1.0, quantum=64, book=lambda size: paid.append(size) or 0.0)
+    Toll.current = Toll()
+    Toll.current.follow(pods, pacer if pods.index(pods[rank]) == rank else None)
+    return paid
+
+
 def before_and_after_sealing():
     dist.init_process_group("gloo")
     stock = [*reductions(), *exchanges(), *stock_ddp()]
     groups._RECORD_BYTES = 24
     groups.seal_groups(Ticket(job="job", key=b"shared"))
+    groups._SMALL_BYTES = 40
+    following(pods=(0, 1, 1))
     return [
         [each.tolist() for each in run]
         for run in (stock, [*reductions(), *exchanges(), *stock_ddp()])
@@ -91,6 +104,28 @@ def before_and_after_sealing():
 def test_encrypted_collectives_give_what_gloos_own_do(tmp_path):
     for stock, sealed in Launcher(tmp_path, "cotune", WORKERS).run(before_and_after_sealing):
         assert sealed == stock
+
+
+def paid_for_each():
+    dist.init_process_group("gloo")
+    groups.seal_groups(Ticket(job="job", key=b"shared"))
+    paid, totals, rows = following(pods=(0, 1, 1)), [], own(3, 5000, dtype=torch.uint8)
+    for collective in (
+        lambda: dist.broadcast(rows[0], 0),
+        lambda: dist.broadcast(rows[0], 2),
+        lambda: dist.all_gather(list(rows.clone()), rows[0]),
+        lambda: dist.gather(rows[0], None if dist.get_rank() else list(rows.clone())),
+        lambda: dist.all_reduce(rows),
+    ):
+        collective()
+        totals.append(round(sum(paid) / 5000))
+        paid.clear()
+    return totals
+
+
+def test_a_pods_gateway_pays_for_what_all_of_its_ranks_send_to_other_pods(tmp_path):
+    paid = Launcher(tmp_path, "cotune", WORKERS).run(paid_for_each)
+    assert paid == [[2, 0, 2, 0, 4], [0, 1, 2, 2, 4], [0] * 5]
 
 
 def under_another_ticket():

@@ -7,7 +7,7 @@ import pytest
 import torch
 import transformers
 from lightning.pytorch.callbacks import ModelCheckpoint
-from torch.optim.lr_scheduler import CosineAnnealingLR, LambdaLR, ReduceLROnPlateau
+from torch.optim.lr_scheduler import CosineAnnealingLR, ExponentialLR, LambdaLR, ReduceLROnPlateau
 from torch.utils.data import DataLoader, DistributedSampler, Sampler, TensorDataset
 
 from cotune.lightning import Trainer
@@ -79,6 +79,22 @@ def test_lightning_counts_on_in_the_first_launchs_batches(twice, schedule, batch
     stock = fit(Scheduled(schedule), DataLoader(ROWS, 4), kind=pl.Trainer).ends
     ours = twice(lambda it: fit(Scheduled(schedule), DataLoader(ROWS, 4 if it else batch), it)).ends
     assert [ours[epoch].expected for epoch in (1, 2)] == [stock[1], stock[2]]
+
+
+@pytest.mark.parametrize("batch", [2, 8])
+def test_a_schedulers_frequency_counts_the_first_launchs_batches(twice, batch):
+    class Seldom(Scheduled):
+        def configure_optimizers(self):
+            optimizers, [config] = super().configure_optimizers()
+            return optimizers, [config | {"frequency": 4}]
+
+    def launch(leaves, kind=Trainer):
+        module = Seldom(lambda _, optimizer: ExponentialLR(optimizer, 0.5))
+        size = 4 if leaves or kind is pl.Trainer else batch
+        return fit(module, DataLoader(ROWS, size), leaves, kind).ends[2]
+
+    stock = launch(None, pl.Trainer)
+    assert twice(launch).expected == stock
 
 
 def train(folder, leaves=None, at=5, **options):

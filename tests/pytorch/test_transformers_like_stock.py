@@ -90,7 +90,19 @@ def clamping(kind):
     return make
 
 
+class Staged(list):
+    """On several workers, accelerate tells it no epoch."""
+
+    def set_epoch(self, epoch):
+        self.reverse()
+
+
+def staged(kind):
+    return lambda **parts: kind(**parts | {"train_dataset": Staged(parts["train_dataset"])})
+
+
 ON_TWO = {
+    "staged": {"subclass": staged},
     "own-count": counting(lambda accelerator, own: accelerator.gather(own).sum()),
     "clamped": {"subclass": clamping},
 }

@@ -59,7 +59,7 @@ class FitLoop(_FitLoop):
         self.job.holding.frozen.remove("own told")
         self.epoch_loop.hearers = Hearers(self.trainer, self.job, self.books)
         self.job.cut_epochs(reads_on=False, own_state=self._loader_states, most=self.max_batches)
-        self.job.leave_telling(self._told.by_hooks_alone, self._told)
+        self.job.leave_untold(self._told.by_hooks_alone, self._told)
         if getattr(self.trainer.strategy, "_ddp_kwargs", {}).get("broadcast_buffers") is False:
             self.job.own_buffers_by = "broadcast_buffers=False"
         self.held.enter_context(self.job.running())

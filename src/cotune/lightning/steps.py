@@ -1,5 +1,6 @@
 """Lightning's hooks around one step of a job. `global_step` counts the owner's own batches."""
 
+import math
 from collections.abc import Callable
 from contextlib import ExitStack
 from typing import Any
@@ -216,8 +217,14 @@ class StepLoop(_TrainingEpochLoop):
         strategy = self.trainer.strategy
         left = [c for c in strategy.lr_scheduler_configs if c.scheduler is not self.jobs_scheduler]
         with swapped(strategy, lr_scheduler_configs=left):
-            for _ in range(len(self._passed) if interval == "step" else 1):
-                self._update_learning_rates(interval, update_plateau_schedulers)
+            if interval != "step":
+                return self._update_learning_rates(interval, update_plateau_schedulers)
+            batches, own = self.batch_progress.current, self.trainer.accumulate_grad_batches
+            for later in reversed(range(len(self._passed))):
+                # A `frequency` counts the epoch's batches, as they were at each of those steps.
+                ready = math.ceil(batches.ready * self._job.size_ratio) - later * own
+                with swapped(batches, ready=ready):
+                    self._update_learning_rates(interval, update_plateau_schedulers)
 
     def _should_check_val_fx(self, data_fetcher: Any) -> bool:
         is_last = self.batch_idx + 1 >= self.trainer.num_training_batches

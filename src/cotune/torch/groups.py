@@ -2,11 +2,13 @@
 
 Gloo has no TLS in PyTorch's wheels, and its sockets are open before a job is made. So each
 of its functions is made of gloo's own, on bytes that are sealed under the ticket's key.
+Those go in pieces, each of which is paid for from the job's grant.
 """
 
+import math
 import os
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import reduce
 from typing import Any
 
@@ -19,9 +21,12 @@ from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
 from cotune.core.tickets import Ticket, derive_key
+from cotune.torch.tolls import Toll
 
 _RECORD_BYTES, _NONCE_BYTES, _TAG_BYTES = 1 << 26, 12, 16
 _ADDED_BYTES = _NONCE_BYTES + _TAG_BYTES
+# So little goes at once, as ranks would need another exchange to agree on its pieces.
+_SMALL_BYTES = 4096
 _OPERATIONS: dict[str, Callable[[Tensor, Tensor], Tensor]] = {
     "SUM": torch.add,
     "AVG": torch.add,
@@ -112,17 +117,26 @@ class _Sealed:
     def __init__(self, group: dist.ProcessGroup, cipher: AESGCM) -> None:
         self._group, self._cipher = group, cipher
         self._rank, self._size = group.rank(), group.size()
+        self._toll = Toll.current or Toll()
+        self._ranks = dist.get_process_group_ranks(group)
 
     def broadcast(self, tensors: Tensors, opts: Any) -> None:
         (tensor,), is_root = tensors, opts.rootRank == self._rank
         sealed = self._seal(tensor) if is_root else _room_for(tensor)
-        self._stock("broadcast", [sealed], opts).wait()
+        # Gloo's tree: counted from the root, each rank hears from the one without its top bit.
+        tree = ((it - (1 << it.bit_length() - 1), it) for it in range(1, self._size))
+        sends = ((start + opts.rootRank, end + opts.rootRank, len(sealed)) for start, end in tree)
+        for [piece] in self._paid([sealed], self._crossing(sends), len(sealed)):
+            self._stock("broadcast", [piece], opts).wait()
         if not is_root:
             self._open(sealed, tensor)
 
     def allgather(self, outputs: Sequence[Tensors], inputs: Tensors, opts: Any = None) -> None:
         sealed = [_room_for(each) for each in outputs[0]]
-        self._stock("allgather", [sealed], [self._seal(inputs[0])]).wait()
+        own = self._seal(inputs[0])
+        ring = ((it, it + 1, len(own) * (self._size - 1)) for it in range(self._size))
+        for piece, *pieces in self._paid([own, *sealed], self._crossing(ring), len(own)):
+            self._stock("allgather", [pieces], [piece]).wait()
         for each, output in zip(sealed, outputs[0], strict=True):
             self._open(each, output)
 
@@ -140,13 +154,13 @@ class _Sealed:
         self.alltoall(self._only(opts.rootRank, outputs[0]), sent)
 
     def alltoall(self, outputs: Tensors, inputs: Tensors, opts: Any = None) -> None:
-        sent = [self._seal(each) for each in inputs]
-        sizes = [_sealed_bytes(each) for each in outputs]
-        received = torch.empty(sum(sizes), dtype=torch.uint8)
-        splits = sizes, [len(each) for each in sent]
-        self._stock("alltoall_base", received, torch.cat(sent), *splits).wait()
-        for each, output in zip(received.split_with_sizes(sizes), outputs, strict=True):
-            self._open(each, output)
+        """Only a sender knows how much it sends, so all tell that first."""
+        sends = ((self._rank, end, _sealed_bytes(each)) for end, each in enumerate(inputs))
+        told = torch.zeros(self._size, dtype=torch.int64)
+        told[self._rank] = self._crossing(sends)
+        self._stock("allreduce", [told]).wait()
+        near = [self._toll.shares_pod(self._ranks[self._rank], each) for each in self._ranks]
+        self._exchange(outputs, inputs, int(told[near].sum()), math.inf)
 
     def all_to_all_single(
         self, output: Tensor, own: Tensor, received: list[int], sent: list[int], opts: Any = None
@@ -158,7 +172,12 @@ class _Sealed:
         if not name:
             raise ValueError(f"an encrypted group reduces only by {', '.join(_OPERATIONS)}")
         parts = outputs[0].new_empty(self._size, *outputs[0].shape).unbind()
-        self.alltoall(parts, inputs[0])
+        size = _sealed_bytes(outputs[0])
+        if any(each.shape != outputs[0].shape for each in inputs[0]):
+            self.alltoall(parts, inputs[0])
+        else:
+            near = sum(self._toll.shares_pod(self._ranks[self._rank], it) for it in self._ranks)
+            self._exchange(parts, inputs[0], near * (self._size - near) * size, size * self._size)
         whole = reduce(_OPERATIONS[name], parts)
         _fill(outputs[0], whole / self._size if name == "AVG" else whole)
 
@@ -191,13 +210,42 @@ class _Sealed:
             self.reduce_scatter_single(output, own, opts)
 
     def send(self, tensors: Tensors, to: int, tag: int) -> Any:
-        return self._stock("send", [self._seal(tensors[0])], to, tag)
+        sealed = self._seal(tensors[0])
+        self._toll.pay(self._crossing([(self._rank, to, len(sealed))]), is_whole=True)
+        return self._stock("send", [sealed], to, tag)
 
     def recv(self, tensors: Tensors, source: int, tag: int) -> _Receipt:
         return self._receive("recv", tensors[0], source, tag)
 
     def recv_anysource(self, tensors: Tensors, tag: int) -> _Receipt:
         return self._receive("recv_anysource", tensors[0], tag)
+
+    def _exchange(self, outputs: Tensors, inputs: Tensors, crossing: int, size: float) -> None:
+        sealed = [_room_for(each) for each in outputs]
+        for pieces in self._paid([*sealed, *map(self._seal, inputs)], crossing, size):
+            due, sent = pieces[: self._size], pieces[self._size :]
+            received, sizes = torch.cat(due), list(map(len, due))
+            self._stock("alltoall_base", received, torch.cat(sent), sizes, [*map(len, sent)]).wait()
+            torch.split_with_sizes_copy(received, sizes, out=list(due))
+        for each, output in zip(sealed, outputs, strict=True):
+            self._open(each, output)
+
+    def _crossing(self, sends: Iterable[tuple[int, int, int]]) -> int:
+        """Of these, between ranks of the group, the bytes that leave this rank's pod."""
+        ranks, size = self._ranks, self._size
+        among_all = ((ranks[start % size], ranks[end % size], each) for start, end, each in sends)
+        return self._toll.crossing(ranks[self._rank], among_all)
+
+    def _paid(self, sealed: Tensors, crossing: int, size: float) -> Iterator[list[Tensor]]:
+        """The next piece of each, once it may go. `size` must be the same on all ranks."""
+        count = torch.ones((), dtype=torch.int64)
+        if size > _SMALL_BYTES:
+            count.fill_(max(1, self._toll.pieces(crossing)))
+            self._stock("allreduce", [count], dist.ReduceOp.MAX).wait()
+        whole = int(count)
+        for number in range(whole):
+            self._toll.pay(crossing / whole)
+            yield [it[len(it) * number // whole : len(it) * (number + 1) // whole] for it in sealed]
 
     def _receive(self, how: str, tensor: Tensor, *address: int) -> _Receipt:
         sealed = _room_for(tensor)

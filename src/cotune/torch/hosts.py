@@ -135,10 +135,10 @@ class Hosted(Stepper[Any]):
 
         batches.as_epoch = as_epoch
 
-    def leave_telling(self, parts: Iterable[object], teller: object) -> None:
-        """`teller` hears `set_epoch` after the loader's other parts, and in the place of these."""
+    def leave_untold(self, parts: Iterable[object], *tellers: object) -> None:
+        """These get no `set_epoch` from the job. `tellers` do, after the loader's other parts."""
         self._learner.batches.untold = set(map(id, parts))
-        self._learner.batches.inner_parts.insert(0, teller)
+        self._learner.batches.inner_parts[:0] = tellers
 
     def fix(self, **readers: Callable[[], object]) -> None:
         """What the job was given once, and so cannot follow if a hook changes it."""
@@ -232,9 +232,9 @@ class Hosted(Stepper[Any]):
         return self._running is not None
 
     @property
-    def is_resized(self) -> bool:
-        """Whether `global_step` counts other batches than this launch's."""
-        return self._batch_ratio * self.progress.first_scale != 1
+    def size_ratio(self) -> float:
+        """This launch's batch over the one that `global_step` counts."""
+        return round(self._batch_ratio * self.progress.first_scale, 9)
 
     def horizon(self, steps: float, for_schedule: bool) -> int | None:
         """The job's end, if its epochs have so many of this launch's steps. None if it has none."""

@@ -43,6 +43,13 @@ def unprepare(prepared: Any) -> tuple[Iterable[Any], bool]:
     return DataLoader(loader.dataset, batch_sampler=batches, **options), shard.num_processes == 1
 
 
+def untold(prepared: Any) -> list[object]:
+    """Accelerate tells a dataset the epoch only if it finds no sampler in a shard to tell."""
+    shard = getattr(prepared, "batch_sampler", None)
+    sampler = getattr(getattr(shard, "batch_sampler", None), "sampler", None)
+    return [prepared.dataset] if hasattr(sampler, "set_epoch") else []
+
+
 def as_dispatched(prepared: Any, items: Iterator[Any]) -> Iterator[Any]:
     """Accelerate's dispatcher joins a batch for each worker, and cuts that into equal shares.
 

@@ -19,7 +19,7 @@ from cotune.torch.holding import Copies
 from cotune.torch.hosts import Hosted, has_own_hook, refuse, swapped
 from cotune.torch.loader_processes import Evaluations
 from cotune.transformers.books import REQUESTS, Books, Flops
-from cotune.transformers.data import as_dispatched, unprepare
+from cotune.transformers.data import as_dispatched, unprepare, untold
 from cotune.transformers.passes import Passes
 
 _OTHER_ORDER = (
@@ -71,6 +71,7 @@ class Loop:
             **{**options, "shared": shared},
         )
         self.job.cut_epochs(reads_on=True, recast=partial(as_dispatched, prepared))
+        self.job.leave_untold(untold(prepared))
         if getattr(trainer.accelerator.ddp_handler, "broadcast_buffers", True) is False:
             self.job.own_buffers_by = "ddp_broadcast_buffers=False"
         self.job.fix(
@@ -170,7 +171,7 @@ class Loop:
     def _is_out_of_epochs(self) -> bool:
         """Short ones end the stock loop before `max_steps`."""
         job = self.job
-        return not job.is_resized and job.progress.epoch >= self._trainer.state.num_train_epochs
+        return job.size_ratio == 1 and job.progress.epoch >= self._trainer.state.num_train_epochs
 
     def _end_epoch(self) -> None:
         if self._books.open_epoch is not None:

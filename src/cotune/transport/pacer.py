@@ -82,6 +82,11 @@ class Pacer:
         """The most that should be written at once under the present grant."""
         return int(min(self.burst_bytes, LARGEST_WRITE))
 
+    def book(self, size: int) -> float:
+        """For a socket of another thread's. Returns the time from which it may write that much."""
+        now = time.monotonic()
+        return max(bucket.take(wire_bytes(size), now) for bucket in (self._uploads, self.bucket))
+
     async def spend(self, size: int) -> None:
         """Wait until `size` bytes may be written to some other socket that crosses the spine."""
         while size > 0:

@@ -41,6 +41,7 @@ from cotune.worker.trainer import (
     Arrivals,
     Contribution,
     HasOwnPart,
+    SendsAside,
     SharesWeights,
     Shift,
     Streams,
@@ -118,6 +119,8 @@ class Generation:
         self._shards = Shards(
             self._context, plan, start, self._rounds.exchange.pacer, uploader, parts
         )
+        if isinstance(self._trainer, SendsAside):
+            self._trainer.follow(plan.pod_of, self._rounds.exchange.pacer)
         if lead:
             lead.relay_cuts(self._rounds.cut)
         self.training = self._context.tasks.start(self._train(start, self._shards))

@@ -11,6 +11,7 @@ from cotune.core.configuration import Configuration
 from cotune.core.errors import CotuneError
 from cotune.core.gradients import Floats
 from cotune.core.measurements import Measurement, Signals, Transfer
+from cotune.transport.pacer import Pacer
 from cotune.worker.core.quotas import pod_shares
 
 # In place of the step of a bundle that holds a keepsake.
@@ -228,6 +229,12 @@ class Resizes(Protocol):
 class TakesRoom(Protocol):
     # About how much `restore` will fetch.
     state_bytes: int
+
+
+@runtime_checkable
+class SendsAside(Protocol):
+    def follow(self, pods: Sequence[int], pacer: Pacer | None) -> None:
+        """Its script has sockets of its own. `pods` is by rank, and only a gateway has a pacer."""
 
 
 @runtime_checkable

@@ -45,7 +45,7 @@ def unpaid_bytes():
     return psutil.net_io_counters(pernic=True)["lo"].bytes_sent - paid
 
 
-def broadcast_while_training(message=KNOWN):
+def broadcast_while_training(message=KNOWN, by_method=False):
     import torch
 
     from cotune.torch import Job
@@ -57,6 +57,8 @@ def broadcast_while_training(message=KNOWN):
         for batch in step:
             step.backward(model(batch).sum(), count=1)
         step.commit()
+        if by_method:
+            torch.distributed.group.WORLD.broadcast(torch.tensor([*message]).byte(), 0).wait()
         torch.distributed.broadcast_object_list([message])
 
 
@@ -68,13 +70,17 @@ def paid_for_a_broadcast(size):
     return sum(call.args[1] for call in take.call_args_list)
 
 
-def readable_packets():
+def readable_packets_of_a_method():
+    return readable_packets(by_method=True)
+
+
+def readable_packets(by_method=False):
     from tests.pytorch.launching import Launcher
 
     tap, count = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ALL_PROTOCOLS)), 0
     tap.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 24)
     with tempfile.TemporaryDirectory() as folder:
-        Launcher(Path(folder), "cotune").run(broadcast_while_training)
+        Launcher(Path(folder), "cotune").run(broadcast_while_training, KNOWN, by_method)
     with tap, contextlib.suppress(BlockingIOError):
         while True:
             count += KNOWN in tap.recv(1 << 16, socket.MSG_DONTWAIT)
@@ -86,11 +92,15 @@ def test_roll_calls_count_against_the_grant():
     assert probed(unpaid_bytes) <= BURST_BYTES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its sockets are PyTorch's own")
 def test_a_torch_group_counts_against_the_grant(tmp_path):
     from tests.pytorch.launching import Launcher
 
     assert sum(Launcher(tmp_path, "cotune").run(paid_for_a_broadcast, size := 10**6)) >= size
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its sockets are PyTorch's own")
+def test_what_a_group_sends_by_its_own_methods_is_encrypted():
+    assert not probed(readable_packets_of_a_method)
 
 
 def test_a_torch_group_between_pods_is_encrypted():

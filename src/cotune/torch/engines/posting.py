@@ -18,6 +18,7 @@ from cotune.torch.methods.summed import apply_sum
 from cotune.torch.saving import own_state, snapshots
 from cotune.torch.saving.soundness import Soundness
 from cotune.torch.saving.state import Word
+from cotune.torch.tolls import Toll
 from cotune.torch.update.updater import StepResult
 from cotune.worker.core.handover import shard_count
 from cotune.worker.trainer import (
@@ -86,6 +87,8 @@ class PostingTrainer:
         self.alternates = learner.gradients.alternates
         self.paired = learner.gradients.halves.paired
         self.streamed, self.measured = Streamed(learner, pod), learner.gauges.add
+        self.toll = Toll()
+        self.follow = self.toll.follow
         self._part_step = self.own_step = 0
         self.state_bytes = _COPIES_IN_A_STATE * self.gradient.nbytes + _SLACK_BYTES
         self._shared_shards = shard_count(learner.workers, self.gradient.nbytes)

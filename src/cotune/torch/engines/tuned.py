@@ -33,6 +33,7 @@ from cotune.torch.peers import Peers
 from cotune.torch.saving.clamps import CommittedWeights
 from cotune.torch.saving.hashed import glimpse
 from cotune.torch.saving.upkeep import Upkeep
+from cotune.torch.tolls import Toll
 from cotune.torch.update.updater import StepResult
 from cotune.worker import run_worker
 from cotune.worker.membership.notice import Notice
@@ -62,7 +63,7 @@ class Tuned:
     ) -> None:
         self._learner = learner
         self._trainer = trainer = PostingTrainer(learner, placement.pod)
-        learner.batches.keeps_marks = True
+        learner.batches.keeps_marks, Toll.current = True, trainer.toll
         self._requests, self._streamed = trainer.requests, trainer.streamed
         self._unserved: Request | None = None
         self._computing: Compute | None = None
@@ -253,6 +254,7 @@ class Tuned:
                 self._loop.tell(lambda: self._notice.fail(error))
                 self._loop.join(CLOSING_S)
         finally:
+            Toll.current = None
             self._loop.cancel()
             self._loop.join(CLOSING_S)
             preemption.disarm()
