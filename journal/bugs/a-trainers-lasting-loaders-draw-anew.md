@@ -1,11 +1,16 @@
 # A trainer's lasting loaders draw other numbers after a relaunch
 
-Ids: recipes/2. State: partly fixed.
+Ids: recipes/2. State: fixed.
 
 A model found it from outside. Under Lightning, with `persistent_workers` and `limit_train_batches` or two loaders, every relaunch in mid-epoch was refused if the data was augmented. The trainer wraps such
 a loader, so the job cannot save its processes' generators. It now resumes with the same samples, as any wrapped loader does.
 
-Open: the augmentation then differs from an unbroken run's, which left the weights 0.046 apart. And a lasting evaluation loader draws its seed only when it first opens, which it does again after a relaunch,
-so dropout differs from then on. No fix was tried, for lack of time.
+The augmentation still differed from an unbroken run's, which left the weights 0.046 apart. And a lasting evaluation loader draws its seed only when it first opens, which it did again after a relaunch,
+so dropout differed from then on. Now the job asks such a loader's processes for their generators after each epoch and each evaluation, through their own queues, so that what they have read ahead counts. A relaunch opens the loader
+without a draw, and gives them back (torch/loader_processes.py). Seeding them anew for each epoch would have been simpler, but an unbroken run would then differ from stock's.
 
-Tests: `test_lasting_loader_processes_draw_on_under_lightning` and `test_lasting_loader_processes_draw_on_under_hugging_face`, each with one case that is expected to fail.
+A stream's processes are not asked, as that opens the stream once more; nor are states above 128 KiB kept. The manual says so.
+
+Cost, not measured: an epoch's or an evaluation's end waits for the batches that were read ahead.
+
+Tests: `test_lasting_loader_processes_draw_on_under_lightning` and `test_lasting_loader_processes_draw_on_under_hugging_face`.

@@ -12,10 +12,15 @@ The cost, not measured: a few copies of each tensor, and two exchanges for a red
 
 A model that tested the first version found that it broke calls that had worked: a reduction under autocast, a future's value (so DDP's hooks), DDP's `join`, and `group.allreduce`. Autocast is now off inside, the work is a real `Work` with its results, and a call on the group object is left alone, as it may pair with one from C++.
 
+On PyTorch 2.5.1, the oldest that is supported, a sealed collective raised in inference mode. That mode is now off inside, too. tests/pytorch/test_groups.py passes there.
+
+While a job runs, each pod's gateways pay from its grant for what all of the pod's ranks send to other pods, by gloo's tree for a broadcast and its ring for a gather (torch/tolls.py). A collective of over 4 kB goes in pieces of a pacer's quantum,
+on whose number the ranks first agree. The cost, not measured: one more exchange for such a collective, and two for a gather or an all-to-all; and an evaluation's gather is as slow as the grant.
+
 Open:
 
-- The bytes are outside the grant. Only gateways have a pacer, and any rank may send.
-- The group's store, collectives before the job or trainer is made, and those that C++ calls, or that a script calls on the group object, are not sealed.
+- Outside the grant are a group that holds none of a pod's gateways, a `send` from a rank that is none, and all that is sent while no job runs. A `send` is paid for at once, and then leaves unpaced.
+- The group's store, collectives before the job or trainer is made, and those that C++ calls, or that a script calls on the group object, are neither sealed nor paid for. Sealing the last broke DDP's `join`, and Python cannot reach the others.
 - A record cannot be read or forged, but one of the same job could be played again in another's place.
 
-Tests: `test_a_torch_group_between_pods_is_encrypted`, and tests/pytorch/test_groups.py. Expected to fail: `test_a_torch_group_counts_against_the_grant`.
+Tests: `test_a_torch_group_between_pods_is_encrypted`, `test_a_torch_group_counts_against_the_grant`, and tests/pytorch/test_groups.py. Expected to fail: `test_what_a_group_sends_by_its_own_methods_is_encrypted`.

@@ -118,7 +118,8 @@ def test_hugging_face_counts_on_in_the_first_launchs_batches(twice, tmp_path, en
 
     trainer = twice(launch)
     assert (trainer.state.global_step, trainer.state.max_steps, trainer.state.epoch) == (30, 30, 3)
-    assert [log["step"] for log in trainer.state.log_history if "loss" in log] == [10, 20, 30]
+    losses = {log["step"]: log["loss"] for log in trainer.state.log_history if "loss" in log}
+    assert losses == pytest.approx(dict.fromkeys([10, 20, 30], losses[10]), rel=0.2)
 
 
 def test_hugging_faces_max_steps_outlasts_the_epochs_of_a_smaller_batch(twice, tmp_path):

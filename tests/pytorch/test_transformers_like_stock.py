@@ -17,7 +17,9 @@ from cotune.transformers.books import Books
 from cotune.transformers.counts import Counts
 from cotune.transformers.data import unprepare
 from tests.pytorch import hosting
+from tests.pytorch.hooks.hugging_face import Breaking
 from tests.pytorch.launching import Launcher
+from tests.pytorch.test_trainer_relaunches import Counting
 from tests.pytorch.test_transformers import CHECKPOINTING, assert_alike, build, summed, texts, train
 from tests.pytorch.toys import weights
 
@@ -97,6 +99,10 @@ class Staged(list):
         self.reverse()
 
 
+def counting_epochs(kind):
+    return type("Sampling", (kind,), {"_get_train_sampler": lambda *_: Counting()})
+
+
 def staged(kind):
     return lambda **parts: kind(**parts | {"train_dataset": Staged(parts["train_dataset"])})
 
@@ -114,6 +120,13 @@ def beside_stock(folder):
         stock = train(folder / f"stock-{name}", "still", stock=True, **options)
         with hosting.on_cluster(folder, f"hf-{name}"):
             runs[name] = train(folder / name, "still", **options), stock
+    stock = train(folder / "stock-counts", "still", stock=True, subclass=counting_epochs)
+    with hosting.on_cluster(folder, "hf-counts"):
+        first, _ = build(folder / "counts", "still", subclass=counting_epochs)
+        first.add_callback(Breaking("pause", 4))
+        first.train()
+    with hosting.on_cluster(folder, "hf-counts"):
+        runs["counts"] = train(folder / "counts", "still", subclass=counting_epochs), stock
     options = counting(lambda accelerator, own: 3 * accelerator.gather(own).sum())
     with hosting.on_cluster(folder, "hf-odd-count"), pytest.raises(InputError, match="this count"):
         train(folder / "odd", "still", **options)
@@ -121,7 +134,9 @@ def beside_stock(folder):
 
 
 def test_on_two_workers_a_count_or_a_hook_of_its_own_gives_the_stock_weights(on_two_workers):
-    for ours, stock in on_two_workers("hf-", [*ON_TWO, "odd-count"], beside_stock)[0].values():
+    for ours, stock in on_two_workers("hf-", [*ON_TWO, "counts", "odd-count"], beside_stock)[
+        0
+    ].values():
         assert_alike(ours, stock)
 
 

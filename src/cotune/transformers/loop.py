@@ -257,7 +257,7 @@ class Loop:
             # A stock rank adds up its own share.
             own = (loss * self.job.workers / (count or 1) for loss in self._passes.losses)
             for loss in own if count else [result.loss]:
-                self._add_loss(loss * batches)
+                self._add_loss(loss * batches * progress.first_scale)
             if self._streams:
                 self._tell("on_optimizer_step")
         elif result.outcome == "skipped":
