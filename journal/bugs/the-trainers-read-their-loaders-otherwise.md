@@ -6,7 +6,7 @@ Models found these, by comparing whole runs with the stock trainers'.
 
 - The job called a dataset's `set_epoch`, which Lightning never does, nor accelerate on several workers. It overruled a hook that had given another number, and left the weights 0.17 apart. Now it tells only what stock tells.
   Under Lightning it notes the calls of the hooks between epochs, and a relaunch repeats them (lightning/told.py).
-- Lightning cuts each epoch at the first one's length. The job went by the present one, and so overran a `OneCycleLR` at every launch. It now cuts likewise.
+- Lightning cuts each epoch at the first one's length. The job went by the present one, and so overran a `OneCycleLR` at every launch. It now cuts likewise, and weighs a shorter epoch's last step by the batches that it has.
 - A sampler that counts its epochs was refused at a resume, as the trainers wrap it, and only the outermost sampler's attributes were saved. Those of inner ones now are. Lightning's loader was also opened once too often, which moved that count and a loader's own generator.
 
 Hugging Face's masking, `group_by_length` and a weighted sampler also give other batches than stock. They draw from a global generator, as dropout does. Accelerate reads one batch ahead, and lets each rank draw its own order, where the job draws one for all.

@@ -184,12 +184,12 @@ def test_only_lightnings_hooks_tell_a_dataset_its_epoch(twice, hook, at):
     assert twice(launch) == pytest.approx(stock, abs=1e-6)
 
 
-class Growing:
+class Varying:
     def __init__(self):
         self.sampler, self.length = self, 4
 
     def set_epoch(self, epoch):
-        self.length = 4 + epoch
+        self.length = (4, 6, 3)[epoch]
 
     def __len__(self):
         return self.length
@@ -199,12 +199,14 @@ class Growing:
 
 
 def test_lightning_cuts_each_epoch_at_the_first_ones_length(tmp_path):
-    def steps(kind):
-        return fit(Module(), DataLoader(ROWS, batch_sampler=Growing()), kind=kind).global_step
+    def run(kind):
+        loader = DataLoader(ROWS, batch_sampler=Varying())
+        module = fit(Module(), loader, kind=kind, accumulate_grad_batches=2)
+        return [module.global_step, *module.validated, *weights(module).tolist()]
 
-    stock = steps(pl.Trainer)
+    stock = run(pl.Trainer)
     with hosting.ticket(tmp_path):
-        assert steps(Trainer) == stock
+        assert run(Trainer) == pytest.approx(stock, abs=1e-6)
 
 
 class CountsValidations(Module):

@@ -52,6 +52,7 @@ class FitLoop(_FitLoop):
 
     def join(self) -> None:
         self.open_epoch, self.books = None, Books(self.trainer)
+        self.epoch_loop.measured_epoch = -1
         self.tallies = Tallies(self.trainer)
         as_written = swap_options(self.trainer.optimizers[0])
         self.job = self._make_job()

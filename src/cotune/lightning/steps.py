@@ -5,6 +5,7 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from typing import Any
 
+from lightning.fabric.utilities.data import sized_len
 from lightning.pytorch.callbacks import Checkpoint, ModelCheckpoint, Timer
 from lightning.pytorch.loops.optimization.automatic import _AutomaticOptimization
 from lightning.pytorch.loops.training_epoch_loop import _TrainingEpochLoop
@@ -45,6 +46,8 @@ class StepLoop(_TrainingEpochLoop):
         self.is_scheduling, self._had_backward = False, True
         # The owner's steps that the latest commit has completed.
         self._passed = range(0)
+        # An epoch may have fewer batches than the first had.
+        self.measured_epoch, self.epoch_length = -1, math.inf
 
     @property
     def global_step(self) -> int:
@@ -70,6 +73,9 @@ class StepLoop(_TrainingEpochLoop):
         self.follow(job)
         self._job, self.step, self._passed = job, step, range(0)
         self._first_batch = self._batches_so_far()
+        if self.measured_epoch != job.progress.epoch:
+            length = sized_len(self.trainer.fit_loop._combined_loader)
+            self.measured_epoch, self.epoch_length = job.progress.epoch, length or math.inf
         fetcher: Any = _Fetcher(step, self)
         self.take_batch = fetcher.take
         trainer = self.trainer
@@ -140,7 +146,7 @@ class StepLoop(_TrainingEpochLoop):
     def _batches_in_own_step(self) -> int:
         """Of the owner's step that holds the present batch."""
         own: int = self.trainer.accumulate_grad_batches
-        whole = self.trainer.num_training_batches
+        whole = self.epoch_length
         if isinstance(whole, int):
             number = min(self.batch_idx, whole - 1)  # A quick worker takes others' batches too.
             return min(own, whole - number // own * own)
@@ -252,7 +258,7 @@ class StepLoop(_TrainingEpochLoop):
     def _batches_done(self, job: Hosted, epoch: int) -> int:
         if epoch == job.progress.epoch:
             return job.batches_done
-        whole = self.trainer.num_training_batches
+        whole = self.epoch_length
         return whole if isinstance(whole, int) else self.batch_progress.current.ready
 
     def _batches_so_far(self) -> int:
@@ -297,7 +303,7 @@ class _Fetcher:
 
     def __next__(self) -> tuple[Any, int, int]:
         number = self._loop.batch_idx + 1
-        self.done = number + 1 == self._loop.trainer.num_training_batches
+        self.done = number + 1 == self._loop.epoch_length
         [batch] = self._step.peek(1)
         why = (
             "the stock trainer would drop a step, or add its gradient to the next; filter the data"
