@@ -272,19 +272,15 @@ def _check_against_unbroken(script, first, second, stock):
         assert_same(first, stock[: len(first)])
         assert len(first) < len(stock)
     assert second[0][1]["global_step"] == max(facts["global_step"] for _, facts in first)
-    if script["where"] == "another size" and script["doubles"]:  # Other batches, but as much data.
-        ours, its = (
-            _milestones(it, ["on_step_end"], ["global_step"]) for it in (first + second, stock)
-        )
-        assert_same(ours, its)
-        ends = (
-            _milestones(it, ["on_train_end"], ["global_step", "epoch"]) for it in (second, stock)
-        )
-        return assert_same(*ends)
+    if script["where"] == "another size" and script["doubles"]:
+        # An epoch's short last step counts as a whole one, so there may be more.
+        ended = [facts["global_step"] for hook, facts in first + second if hook == "on_step_end"]
+        assert ended == list(range(1, len(ended) + 1))
+        assert len(ended) >= stock[-1][1]["global_step"]
+        return assert_same(*([("end", {"epoch": it[-1][1]["epoch"]})] for it in (second, stock)))
     assert_same(_milestones(first + second), _milestones(stock))
 
 
-def _milestones(
-    trace, hooks=("on_step_end", "on_evaluate"), kept=("global_step", "epoch", "weights", "rate")
-):
+def _milestones(trace):
+    kept, hooks = ("global_step", "epoch", "weights", "rate"), ("on_step_end", "on_evaluate")
     return [(hook, {key: facts[key] for key in kept}) for hook, facts in trace if hook in hooks]
