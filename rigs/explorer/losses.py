@@ -112,12 +112,14 @@ def _evictions(world: World) -> list[str]:
     if undone or world.launch != 1 or world.faults != {"relaunch"}:
         return []
     saved = {entry.checkpoint.position for entry in entries if entry.checkpoint}
+    trained = {each.stamp.generation for each in world.of(RoundApplied)}
+    saved |= {(its - 1, last) for its, last in saved if its not in trained}
     return [
         f"lost work: step {step} was left to a second launch"
         for generation, step in (
             it.model.applied for it in world.workers if it.error and it.model.applied
         )
-        if not any(its in (generation, generation + 1) and last >= step for its, last in saved)
+        if not any(its == generation and last >= step for its, last in saved)
     ]
 
 

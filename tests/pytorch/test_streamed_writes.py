@@ -266,6 +266,15 @@ def ranks(folder):
     return Launcher(folder, "cotune", 3).run(run_all, [free_port() for _ in CASES], folder)
 
 
+@pytest.mark.parametrize("name", [name for name in STREAM_ON if name != "adversarial"])
+def test_a_job_that_streams_on_loses_no_step(ranks, folder, name):
+    results = ranks[0][name]["results"]
+    assert [result.step for result in results if result.applied] == list(range(1, STEPS + 1))
+    assert [result.setting.streams for result in results] == [True] * STEPS
+    assert len({each[name]["weights"] for each in ranks}) == 1
+    assert check(read_history(folder / name)).violations == []
+
+
 @pytest.mark.parametrize("name", [name for name in CASES if name not in STREAM_ON])
 def test_the_job_ends_as_one_model_and_loses_no_step(ranks, folder, name):
     results = ranks[0][name]["results"]
@@ -288,12 +297,6 @@ def test_memory_that_the_script_gives_a_parameter_stays_its_memory(ranks):
 @pytest.mark.parametrize("dtype", DTYPES)
 def test_what_is_written_just_before_the_pods_settle_is_kept(ranks, dtype):
     assert ranks[0][dtype]["seen"] == [[step] for step in range(4, STEPS)]
-
-
-@pytest.mark.parametrize("name", ["lion", "stepping_old_views"])
-def test_an_optimizer_from_scratch_that_only_moves_the_weights_streams_on(ranks, name):
-    assert [result.setting.streams for result in ranks[0][name]["results"]] == [True] * STEPS
-    assert len({each[name]["weights"] for each in ranks}) == 1
 
 
 def test_a_job_ends_with_the_weights_that_its_last_step_pruned(ranks):

@@ -297,8 +297,7 @@ def clamp_and_evaluate_an_average(job, model, step):
 
 
 def test_but_not_with_an_average_in_their_place(launch, tmp_path):
-    launch.environment["COTUNE_GRACE"] = 4
-    run_out(launch, script, clamp_and_evaluate_an_average)
+    run_out(launch, script, clamp_and_evaluate_an_average, {"state": {}})
     assert saved_steps(tmp_path) == []
 
 

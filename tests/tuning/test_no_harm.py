@@ -97,11 +97,12 @@ FINITE = [
     {"epochs": 50},
     {"max_samples": 10**6},
 ]
+streaming_or_not = pytest.mark.parametrize("word", [{}, {"tolerance": 0.02}], ids=list)
 
 
 @pytest.mark.parametrize("target", [None, 1.1])
 @pytest.mark.parametrize("schedule", FINITE, ids=lambda options: next(iter(options)))
-@pytest.mark.parametrize("word", [{}, {"tolerance": 0.02}], ids=list)
+@streaming_or_not
 def test_a_finite_schedule_keeps_its_batch_and_streams_only_if_asked(schedule, target, word):
     run = Run(declared(accumulation=2, target_loss=target, **schedule, **word), CONGESTED_S)
     assert set(run.train(40)) == {Setting(0.35, 2, landing="split") if word else Setting(16, 2)}
@@ -148,8 +149,10 @@ def test_a_job_that_the_spine_holds_up_is_told_once_how_to_stream(options, cross
 
 
 @pytest.mark.parametrize("options", [{}, {"target_loss": 1.1, "scheduler": "kept by the script"}])
-def test_a_schedule_or_an_end_that_the_script_keeps_to_itself_keeps_the_batch_too(options):
-    assert {each.accumulation for each in Run(declared(**options), CONGESTED_S).train(40)} == {1}
+@streaming_or_not
+def test_a_schedule_or_an_end_that_the_script_keeps_to_itself_keeps_the_batch_too(options, word):
+    settings = Run(declared(**options, **word), CONGESTED_S).train(40)
+    assert {each.accumulation for each in settings} == {1}
 
 
 @pytest.mark.parametrize(
@@ -177,10 +180,10 @@ def test_the_owners_word_allows_what_it_names_and_no_more(word, fewest_bits, lar
 @pytest.mark.parametrize(
     "options", [{}, {"target_loss": 1.1}, {"epochs": 9, "min_bits": 0, "max_accumulation": 32}]
 )
-def test_where_the_exchange_costs_no_time_a_job_trains_as_written(pods, options):
-    assert set(Run(declared(pods, accumulation=2, **options), IDLE_S).train(100)) == {
-        Setting(32, 2)
-    }
+@streaming_or_not
+def test_where_the_exchange_costs_no_time_a_job_trains_as_written(pods, options, word):
+    run = Run(declared(pods, accumulation=2, **options, **word), IDLE_S)
+    assert set(run.train(100)) == {Setting(32, 2)}
 
 
 class NoisyRun(Run):
@@ -206,8 +209,9 @@ class NoisyRun(Run):
 
 @pytest.mark.parametrize("speed", [0.02, 0.3])
 @pytest.mark.parametrize("options", [{"epochs": 50}, {"target_loss": 1.01}], ids=str)
-def test_a_long_update_and_a_noisy_machine_do_not_pass_for_a_slow_link(speed, options):
-    run = NoisyRun(declared(**options), IDLE_S)
+@streaming_or_not
+def test_a_long_update_and_a_noisy_machine_do_not_pass_for_a_slow_link(speed, options, word):
+    run = NoisyRun(declared(**options, **word), IDLE_S)
     run.speed = speed
     assert set(run.train(150)) == {Setting(32, 1)}
     run.capacity /= 1000
@@ -215,15 +219,17 @@ def test_a_long_update_and_a_noisy_machine_do_not_pass_for_a_slow_link(speed, op
 
 
 @pytest.mark.parametrize(("stalled_share", "stays"), [(0.75, True), (1.0, False)])
-def test_a_link_is_blamed_only_if_it_holds_up_every_round(stalled_share, stays):
-    run = NoisyRun(declared(epochs=50), IDLE_S)
+@streaming_or_not
+def test_a_link_is_blamed_only_if_it_holds_up_every_round(stalled_share, stays, word):
+    run = NoisyRun(declared(epochs=50, **word), IDLE_S)
     run.speed, run.stalled_share, run.stall = 1.0, stalled_share, 0.3
     assert (set(run.train(300)) == {Setting(32, 1)}) == stays
 
 
 @pytest.mark.parametrize("scheduler", [True, False])
-def test_a_loss_that_levels_off_on_an_idle_link_changes_nothing(scheduler):
-    run = Run(declared(scheduler=scheduler, target_loss=1.1), IDLE_S)
+@streaming_or_not
+def test_a_loss_that_levels_off_on_an_idle_link_changes_nothing(scheduler, word):
+    run = Run(declared(scheduler=scheduler, target_loss=1.1, **word), IDLE_S)
     assert set(run.train(1500, floor=3.5)) == {Setting(32, 1)}
 
 
@@ -260,8 +266,9 @@ def test_the_tuner_asks_for_no_checkpoint():
 
 
 @pytest.mark.parametrize("options", [{}, {"lr": lambda _: 0.1}, {"max_steps": 10**6}], ids=list)
-def test_no_evidence_gives_a_job_another_batch_without_its_owners_word(options):
-    spec = declared(target_loss=1.01, accumulation=2, **options)
+@streaming_or_not
+def test_no_evidence_gives_a_job_another_batch_without_its_owners_word(options, word):
+    spec = declared(target_loss=1.01, accumulation=2, **options, **word)
     assert {each.accumulation for each in Run(spec, CONGESTED_S).train(300)} == {2}
     assert spec.keeps_batch
 

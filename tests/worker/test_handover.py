@@ -6,11 +6,21 @@ from cotune.worker.core.handover import Inventory
 from cotune.worker.core.round_messages import Held, Present
 
 
-def keeps_its_own(*revised):
-    """Of pod 1, which has all ranks but 0. Each has settled in that generation, or is new."""
+def inventory_of(*revised):
+    """Pod 1 has all ranks but 0. Each has settled in that generation, or is new."""
     held = (None if it is None else Held((1, 9), apart=True, revised=it) for it in revised)
     answers = {rank: Present(1, min(rank, 1), None, 1, live=it) for rank, it in enumerate(held)}
-    inventory = Inventory(answers, len(answers), 1, False, False)
+    return Inventory(answers, len(answers), 1, False, False)
+
+
+@pytest.mark.parametrize("revised", [(0, 0), (1, 1)])
+def test_pods_that_have_settled_alike_each_keep_their_whole_state(revised):
+    assert inventory_of(*revised).holders((1, 9), stay_apart=True) == [{0, 1}]
+
+
+def keeps_its_own(*revised):
+    """Of pod 1."""
+    inventory = inventory_of(*revised)
     (givers,) = inventory.holders((1, 9), stay_apart=True)
     return bool(givers - {0}) or inventory.carried((1, 9), True, 2, pod=1).keeps_optimizer
 

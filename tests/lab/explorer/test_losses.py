@@ -248,6 +248,14 @@ def test_a_second_launch_goes_on_from_the_last_step_of_the_first(monkeypatch, st
     assert regroups(world.events)[0].held_up_s < 1
 
 
+def test_the_judge_does_not_take_a_second_launchs_checkpoint_for_the_firsts():
+    world = calm(steps=60, checkpoint_every=600)
+    world.at(5, Faults(world).fire, "relaunch")
+    with broken.gives_way_unsaved():
+        world.run()
+    assert any("left to a second launch" in breach for breach in judge_losses(world))
+
+
 @pytest.mark.parametrize("fault", ["unite", "return"])
 def test_a_second_launch_waits_for_the_steps_of_a_first_that_regroups(monkeypatch, fault):
     def run(relaunch_at):
