@@ -40,4 +40,4 @@ each its own.
 With 400 jobs on a busy machine, one failover never ended: two replicas took the seat in turn every 4 to 5 s, and on another machine
 none answered for 300 s. All leads send their backlogs to a new leader at once. Its event loop handled every ready report before the next
 step of a heartbeat, so the standby deposed it, and meanwhile the backlogs grew. Loading the ledger was the first suspect, but takes 0.6 s.
-The loop now takes one report in each turn.
+The loop then took one report in each turn, which [starved them](bugs/reports-starved-behind-other-work.md). It now takes 10 ms of them.

@@ -168,7 +168,8 @@ async def test_jobs_are_served_through_floods_of_connections_and_reports(monkeyp
 
 
 @synchronous
-async def test_a_reading_held_up_in_transit_is_ignored():
+async def test_a_reading_held_up_in_transit_is_ignored(monkeypatch):
+    monkeypatch.setattr("cotune.controller.core.links.STALE_INTERVALS", 1e6)
     async with Rig() as rig:
         channel = await call(rig, MONITOR + "0")
         for taken_at, load in ((1000.0, 0.9), (900.0, 0.1)):

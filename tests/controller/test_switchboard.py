@@ -4,7 +4,7 @@ from unittest import mock
 import msgspec
 import pytest
 
-from cotune.controller import switchboard
+from cotune.controller import slices, switchboard
 from cotune.controller.switchboard import Switchboard
 from cotune.core.messages import JOB, Presence, Report, Update, encode
 from cotune.transport import ChannelClosed
@@ -12,8 +12,8 @@ from tests.controller.core.world import fleet_of
 from tests.controller.rig import synchronous
 
 
-@synchronous
-async def test_a_new_leader_can_keep_its_seat_between_any_two_reports():
+async def turns_and_reports(report_s):
+    """Twenty leads send three reports each, which take this long to hear."""
     order, board = [], Switchboard(fleet_of(), int)
     board.leader = mock.Mock(term=mock.Mock(number=1), report=lambda *_: order.append("report"))
 
@@ -21,12 +21,25 @@ async def test_a_new_leader_can_keep_its_seat_between_any_two_reports():
         receive = mock.AsyncMock(side_effect=[*[encode(Report())] * 3, ChannelClosed()])
         return board.handle(mock.Mock(identity=f"{JOB}{number}", receive=receive))
 
-    leads = asyncio.gather(*map(lead, range(20)))
-    while not leads.done():
-        order.append("heartbeat")
-        await asyncio.sleep(0)
+    with mock.patch.object(slices, "time", thread_time=float) as clock:
+        clock.monotonic = lambda: report_s * order.count("report")
+        leads = asyncio.gather(*map(lead, range(20)))
+        while not leads.done():
+            order.append("turn")
+            await asyncio.sleep(0)
     assert order.count("report") == 60
-    assert "report report" not in " ".join(order)
+    return order
+
+
+@pytest.mark.parametrize("report_s, most", [(0.011, 1), (0.004, 3)])
+@synchronous
+async def test_a_new_leader_can_keep_its_seat_after_every_10_ms_of_reports(report_s, most):
+    assert "report " * most + "report" not in " ".join(await turns_and_reports(report_s))
+
+
+@synchronous
+async def test_short_reports_do_not_each_wait_for_a_turn_that_other_work_may_make_slow():
+    assert (await turns_and_reports(0.0001)).count("turn") < 20
 
 
 def calling(*messages):
@@ -43,7 +56,7 @@ async def test_a_pause_of_the_leader_is_not_charged_to_the_job_that_it_was_heari
         mock.patch.object(asyncio, "sleep") as sleep,
     ):
         await board.handle(calling(encode(Report())))
-    assert [call.args for call in sleep.call_args_list] == [(0,)]
+    sleep.assert_not_called()
 
 
 @synchronous

@@ -1,9 +1,9 @@
 """A replica's callers: job leads, link monitors and operators. They outlast its terms."""
 
 import asyncio
-import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from math import inf
 from typing import NoReturn
 
@@ -15,6 +15,7 @@ from cotune.controller.core.admission import report_fault
 from cotune.controller.core.work import Send
 from cotune.controller.leader import Leader, TermOver, now
 from cotune.controller.requests import Answer, Deposed, Rejection, Request
+from cotune.controller.slices import Slices
 from cotune.core import messages
 from cotune.core.configuration import Reason
 from cotune.core.errors import InputError
@@ -67,9 +68,7 @@ class Switchboard:
         self._bad_messages = 0
         self._callers: dict[str, _Caller] = {}
         self.leader: Leader | None = None
-        # One message for each turn of the event loop. All leads send their backlogs to a new leader
-        # at once, which would hold up its heartbeats until it was deposed, and so the next one's.
-        self._turn = asyncio.Lock()
+        self._slices = Slices()
 
     def lead(self, leader: Leader | None) -> None:
         """Tell every caller that this replica now leads, or stands by."""
@@ -145,19 +144,12 @@ class Switchboard:
                 await self._from_operator(channel, data)
                 caller.channels[channel] = now()
                 continue
-            async with self._turn:
-                await asyncio.sleep(0)
-                began = caller.channels[channel] = now()
-                # Not by the clock: a pause of this process is no caller's doing.
-                worked_s = time.thread_time()
-                if identity.startswith(JOB):
-                    self._from_lead(channel, caller, data)
-                else:
-                    self._from_monitor(identity, caller, data)
-                worked_s = time.thread_time() - worked_s
+            hear = self._from_lead if identity.startswith(JOB) else self._from_monitor
+            worked_s = await self._slices.do(partial(hear, channel, caller, data))
+            ended = caller.channels[channel] = now()
             cost = max(worked_s, _LEAST_COST * self._interval)
-            caller.paid_up_at = max(caller.paid_up_at, began) + cost / _TIME_SHARE
-            if (wait := caller.paid_up_at - began - _BURST_S / _TIME_SHARE) > 0:
+            caller.paid_up_at = max(caller.paid_up_at, ended) + cost / _TIME_SHARE
+            if (wait := caller.paid_up_at - ended - _BURST_S / _TIME_SHARE) > 0:
                 await asyncio.sleep(wait)
 
     def _from_lead(self, channel: Channel, caller: _Caller, data: bytes) -> None:
@@ -174,8 +166,8 @@ class Switchboard:
             caller.reports[channel] = replace(report, measurements=(), checkpoint=None)
             self.leader.report(job, report)
 
-    def _from_monitor(self, identity: str, caller: _Caller, data: bytes) -> None:
-        reading = _FROM_MONITOR.decode(data)
+    def _from_monitor(self, channel: Channel, caller: _Caller, data: bytes) -> None:
+        identity, reading = channel.identity, _FROM_MONITOR.decode(data)
         if not isinstance(reading, Reading):
             return
         sample = reading.sample
