@@ -32,7 +32,7 @@ def script(folder, is_late, quorum):
         if once(folder, f"settling {rank}"):
             seen["momentum"] = momentum()
             if rank == 2 and not is_late:
-                signal.raise_signal(signal.SIGKILL)
+                await die_after(folder / "settling 0", folder / "settling 1")
             if rank and is_late:
                 streaming._pieces = partial(never_come, folder, rank)
         return await settle(streaming, spread)
@@ -51,7 +51,11 @@ def script(folder, is_late, quorum):
 
 
 async def never_come(folder, rank, *_):
-    while rank != 2 or not (folder / "settled").exists():
+    await (die_after(folder / "settled") if rank == 2 else asyncio.Event().wait())
+
+
+async def die_after(*marks):
+    while not all(mark.exists() for mark in marks):
         await asyncio.sleep(0.01)
     signal.raise_signal(signal.SIGKILL)
 

@@ -54,6 +54,14 @@ def run_out(launch, *arguments):
     return codes
 
 
+def meet(job):
+    """So that no rank leaves before the other has heard of the step."""
+    marks = [Path(os.environ["COTUNE_HISTORY"]).with_name(f"met {rank}") for rank in (0, 1)]
+    marks[job.rank].touch()
+    while not all(mark.exists() for mark in marks):
+        time.sleep(0.01)
+
+
 def script(after_commit=None, options=None):
     """Returns its first step, its outcome, and what its objects hold."""
     model, held = classifier(), {"own": Holder(1), "small": Holder(1)}
@@ -182,7 +190,8 @@ def fail_in_an_evaluation(updated, has_plateau, fails):
             steps.append(result.step)
             for each in held[: updated if fails and result.step == 5 else None]:
                 each.values += 1
-            if fails:
+            if fails and result.step == 5:
+                meet(job)
                 fail(job, model, result.step)
     return steps[0], [int(each.values[0]) for each in held]
 
@@ -279,6 +288,7 @@ def clamp_and_evaluate(job, model, step):
     for weight in model.parameters():
         weight.data.mul_(0.99).clamp_(-1, 1)
     if step == 5:
+        meet(job)
         signal.raise_signal(signal.SIGTERM)
         time.sleep(600)
 
