@@ -16,8 +16,8 @@ A tester then had sound resumes refused, where a scratch folder changed together
 
 A stream's first samples are now read too, in a copy that cannot use them up: a seccomp filter keeps even native code from opening a socket or writing a file, and it ends before a named pipe. A folder that has only moved, by its files' names and sizes, is no change.
 
-Another tester (scripts/3) had sound resumes refused: features differed in their last bit with the number of threads, and a mapped cache had been filled. Real numbers are now compared within a thousandth, by their length and three
-projections. An array that is mapped for writing is known by its file alone, which counts only if the launch has not written it. Older checkpoints have only the exact hash.
+Another tester (scripts/3) had sound resumes refused: features differed in their last bit with the number of threads, and a mapped cache had been filled. Each array's real numbers are now compared by their mean and three
+projections, within a thousandth of their spread. A first version pooled all arrays, missed other data with a large offset (third/4), and failed on a masked array (third/3). An array that is mapped for writing is known by its file alone, which counts only if the launch has not written it. Older checkpoints have only the exact hash.
 
 Still open: the same difference in a dataset that must connect or write to give a sample, as a copy that could do that could also take from a queue; or with another number of workers, where a setting may be the rank.
 `test_a_dataset_on_a_server_that_differs_only_in_a_name_is_refused` is expected to fail.

@@ -13,6 +13,7 @@ Cost, not measured: one fork at a launch, of up to 15 s, for a dataset with `set
 its shuffles get seeds of their own, to keep the log short. Going back over a shuffled array of more than 256 MiB is refused, and takes a relaunch.
 
 A sampler that shuffles an array, a tensor or a list of batches was refused in mid-epoch, and took another order at an epoch's end. Those are now saved like its lists, up to 10,000 indices.
+A tester (third/1, third/2) found that one which was made late came back as a list, and one that the script shares as a copy. Only an array that was there at first is saved now, and it is filled in place unless it had been replaced.
 
 A report that a stream's batches differed from plain PyTorch's was the documented read-ahead: with no other draw from the stream's generator, they were the same on real processes.
 

@@ -157,6 +157,32 @@ def test_a_sampler_that_shuffles_its_last_order_resumes(tmp_path, kind, saved_af
     assert_resumes(tmp_path, lambda: DataLoader(torch.arange(16), **SAMPLERS[kind]()), saved_after)
 
 
+@pytest.mark.parametrize("first", [np.arange, torch.arange])
+def test_a_samplers_array_is_restored_in_place_only_if_it_was_changed_so(first):
+    def launch():
+        sampler = Shuffling(held := first(16))
+        return Batches(DataLoader(range(16), 4, sampler=sampler), 0, 1, 0, None), sampler, held
+
+    (before, old, old_array), (after, new, new_array) = launch(), launch()
+    rest(before)
+    after.load_state_dict(before.state_dict())
+    rest(after, 1)
+    assert (new.order is new_array) == (old.order is old_array)
+    assert (new_array.tolist() == [*range(16)]) == (old_array.tolist() == [*range(16)])
+
+
+class Measuring:
+    lengths = None
+
+    def __iter__(self):
+        self.lengths = np.arange(16) % 5 if self.lengths is None else self.lengths
+        return iter(self.lengths.argsort().tolist())
+
+
+def test_an_array_that_a_sampler_makes_late_is_left_to_it(tmp_path):
+    assert_resumes(tmp_path, lambda: DataLoader(torch.arange(16), 4, sampler=Measuring()), 10)
+
+
 class Labelled(IterableDataset):
     def __init__(self, kind):
         self.samples, self.labels = torch.arange(16.0), kind(range(16))
@@ -227,3 +253,19 @@ def test_a_process_that_lasts_resumes_with_its_own_count_of_epochs(tmp_path, cou
 def test_so_does_one_that_is_spawned(tmp_path):
     options = {"num_workers": 1, "persistent_workers": True, "multiprocessing_context": "spawn"}
     assert_resumes(tmp_path, lambda: DataLoader(ByItsEpoch("last"), 4, **options), 3, 2)
+
+
+class ItsOwnIterator(IterableDataset):
+    def __iter__(self):
+        self.left = iter(range(12))
+        return self
+
+    def __next__(self):
+        return next(self.left)
+
+
+def test_a_stream_in_such_a_process_may_be_its_own_iterator(tmp_path):
+    options = {"num_workers": 1, "persistent_workers": True, "timeout": 60}
+    options["multiprocessing_context"] = "fork"
+    seen = assert_resumes(tmp_path, lambda: DataLoader(ItsOwnIterator(), 4, **options), 4, 2)
+    assert len(seen) == 6

@@ -135,6 +135,21 @@ def test_numbers_may_differ_in_their_last_bits_but_no_more(kind):
             admit({"data": kind(values)}, lambda other=other: {"data": kind(other)})
 
 
+@pytest.mark.parametrize(("offset", "spread"), [(101_325, 300), (0, 0.002)])
+def test_an_array_is_held_to_its_own_spread(offset, spread):
+    def launch(seed):
+        other = torch.randn(400, generator=torch.Generator().manual_seed(seed)) * spread + offset
+        return {"data": TensorDataset(torch.arange(400.0), other)}
+
+    with pytest.raises(InputError, match="the dataset"):
+        admit(launch(1), lambda: launch(2))
+
+
+def test_a_dataset_may_hold_a_masked_array():
+    masked = {"data": Holds(np.ma.masked_invalid([1, np.nan, 2]))}
+    assert not admit(masked, lambda: masked)
+
+
 @pytest.mark.parametrize("is_cache", [False, True])
 def test_a_mapped_file_counts_unless_the_launch_has_written_it(tmp_path, is_cache):
     def launch(value):

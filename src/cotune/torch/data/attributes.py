@@ -29,11 +29,14 @@ Changes: TypeAlias = dict[tuple[int, str], Value]
 # each checkpoint, which must fit in one message.
 LONGEST, MOST_BYTES = 10_000, 100_000
 _GLANCE = 16
+# Before an array's name: it has been replaced, so the first one, which others may hold, stays.
+_REPLACED = "="
 
 
 class Attributes:
     def __init__(self, parts: Sequence[object]) -> None:
         self._parts = parts
+        self._arrays = {key: it for key, it in self._all() if _is_indices(it)}
         self._first, self._first_rows = self._read(), self._glance()
         lists = {key: value for key, value in self._first.items() if isinstance(value, list)}
         self._sorted = {key: sorted(value, key=repr) for key, value in lists.items()}
@@ -57,7 +60,11 @@ class Attributes:
         rows = self._glance().items() if lengths else ()
         moved = (each for each in rows if each[1] != self._first_rows.get(each[0], each[1]))
         lost = {(key[0], length) for key, (length, _) in moved if key not in sizes}
-        return {key: brief[key] for key in sizes if (key[0], lengths.get(key)) not in lost}
+        kept = {key: brief[key] for key in sizes if (key[0], lengths.get(key)) not in lost}
+        for number, name in self._arrays.keys() & kept.keys():
+            if getattr(self._parts[number], name) is not self._arrays[number, name]:
+                kept[number, _REPLACED + name] = 1
+        return kept
 
     def restore(self, changes: Changes, undo_others: bool = False) -> None:
         changed = self.changes().keys() & self._first.keys() if undo_others else ()
@@ -68,7 +75,10 @@ class Attributes:
                     continue
                 value = [items[place] for place in value.places]
             number, name = key
-            if number < len(self._parts):
+            if isinstance(value, list) and key in self._arrays:
+                in_place = (number, _REPLACED + name) not in changes
+                setattr(self._parts[number], name, _filled(self._arrays[key], value, in_place))
+            elif number < len(self._parts) and not name.startswith(_REPLACED):
                 _set(self._parts[number], name, value)
 
     def _in_brief(self, key: tuple[int, str], value: Plain) -> Value:
@@ -78,7 +88,14 @@ class Attributes:
         return value
 
     def _read(self) -> dict[tuple[int, str], Plain]:
-        return {key: plain for key, it in self._all() if (plain := _as_plain(it)) is not None}
+        """An array counts only where there was one at first, from which to take its type."""
+        found: dict[tuple[int, str], Any] = {}
+        for key, value in self._all():
+            if key not in self._arrays:
+                found[key] = _as_plain(value)
+            elif type(value) is type(self._arrays[key]) and _is_indices(value):
+                found[key] = value.tolist()
+        return {key: plain for key, plain in found.items() if plain is not None}
 
     def _glance(self) -> dict[tuple[int, str], tuple[int, object]]:
         """Of each list or array: its length, and a mark of its order."""
@@ -90,7 +107,7 @@ class Attributes:
                 marks[key] = len(value), datasets.digest(value)
         return marks
 
-    def _all(self) -> Iterator[tuple[tuple[int, str], object]]:
+    def _all(self) -> Iterator[tuple[tuple[int, str], Any]]:
         for number, part in enumerate(self._parts):
             if not type(part).__module__.startswith("torch."):
                 held = getattr(part, "__dict__", {}).items()
@@ -105,9 +122,6 @@ def _as_plain(value: Any) -> Plain | None:
     """None if it is of no kind that is saved, or too long."""
     if _is_plain(value):
         return int(value)
-    if type(value) in (np.ndarray, Tensor) and value.ndim == 1 and len(value) <= LONGEST:
-        is_whole = str(value.dtype).removeprefix("torch.").startswith(("int", "uint"))
-        return value.tolist() if is_whole else None
     if type(value) is not list or len(value) > LONGEST:
         return None
     if all(_is_plain(item) or type(item) is str for item in value):
@@ -117,17 +131,27 @@ def _as_plain(value: Any) -> Plain | None:
     return None
 
 
+def _is_indices(value: Any) -> bool:
+    is_short = type(value) in (np.ndarray, Tensor) and value.ndim == 1 and len(value) <= LONGEST
+    return is_short and str(value.dtype).removeprefix("torch.").startswith(("int", "uint"))
+
+
+def _filled(first: Any, items: list[Item], in_place: bool) -> Any:
+    new = first.new_tensor(items) if isinstance(first, Tensor) else np.array(items, first.dtype)
+    if not in_place or len(first) != len(new):
+        return new
+    if first.tolist() != items:  # One that has never changed may be only for reading.
+        first[:] = new
+    return first
+
+
 def _set(part: object, name: str, value: Plain) -> None:
     """In place if it can, as something else may hold the same list."""
     held = getattr(part, name, None)
     if isinstance(value, int):
         return setattr(part, name, value)
     items: Any = [list(item) if isinstance(item, tuple) else item for item in value]
-    if isinstance(held, np.ndarray):
-        setattr(part, name, np.array(items, held.dtype))
-    elif isinstance(held, Tensor):
-        setattr(part, name, held.new_tensor(items))
-    elif isinstance(held, list):
+    if isinstance(held, list):
         held[:] = items
     else:
         setattr(part, name, items)

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from copy import copy
 from dataclasses import dataclass
 from functools import partial
@@ -209,12 +210,14 @@ class _InProcess:
             if stream is not self._dataset:
                 return opens(stream)
             self._at_opening = self._states()
-            return chain(opens(stream), end())
+            return then_tell(opens(stream))
 
-        def end() -> Iterator[Any]:
+        def then_tell(samples: Iterator[Any]) -> Iterator[Any]:
+            with suppress(StopIteration):
+                while True:  # A loop over a stream that is its own iterator would open it again.
+                    yield next(samples)
             assert self.ends
             self.ends.send_bytes(msgspec.msgpack.encode((self._process, self._states()[_COUNTS])))
-            yield from ()
 
         kind.__iter__ = noting
 

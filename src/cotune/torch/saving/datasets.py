@@ -21,7 +21,9 @@ from cotune.torch.saving.functions import as_text
 # attributes of each object, and bytes from each of `_ITEMS` places in a file.
 _VALUES, _ITEMS, _ATTRIBUTES, _BYTES = 256, 8, 64, 4096
 _DEPTH = 4
-_DIRECTIONS, _ROUNDING = (1.0, 2.1, 3.3), 1e-3
+_DIRECTIONS = 1.0, 2.1, 3.3
+# What counts as rounding.
+_OF_SPREAD, _OF_SIZE = 1e-3, 1e-6
 # A process's start is known to this.
 _TICK_S = 0.01
 # In place of a path.
@@ -54,21 +56,29 @@ class Mark(NamedTuple):
     """Of some data, whose real numbers may differ in their last bits by machine, or by threads."""
 
     digest: str
-    # Their length as a vector, and their shadows on some fixed directions.
-    reals: Sequence[float]
+    # For each array: how much rounding may move the rest, which are its shadows on some directions.
+    reals: Sequence[Sequence[float]]
 
     @classmethod
     def of(cls, data: object, depth: int, in_rows: bool = False) -> "Mark":
         found: list[Any] = []
         parts = b"".join(_contents(data, depth, in_rows, found))
-        values = np.arcsinh(np.nan_to_num(np.concatenate([[], *found]), posinf=0, neginf=0))
-        directions = np.cos(np.outer(_DIRECTIONS, np.arange(len(values)) ** 2))
-        reals = [float(np.linalg.norm(values)), *(directions @ values).tolist()]
+        singles = [each[0] for each in found if len(each) == 1]
+        arrays = [singles, *(each for each in found if len(each) > 1)][:_ATTRIBUTES]
+        reals = [_shadows(each) for each in arrays if each]
         return cls(xxhash.xxh32_hexdigest(parts) if parts else "", reals)
 
     def differs(self, now: "Mark") -> bool:
-        is_near = np.allclose(self.reals, now.reals, 0, _ROUNDING * self.reals[0])
+        pairs = zip(self.reals, now.reals, strict=False)
+        is_near = all(np.allclose(was[1:], it[1:], 0, was[0]) for was, it in pairs)
         return self.digest != now.digest or not is_near
+
+
+def _shadows(reals: list[float]) -> list[float]:
+    values = np.arcsinh(np.nan_to_num(reals, posinf=0, neginf=0))  # So no outlier hides the rest.
+    directions = np.cos(np.outer(_DIRECTIONS, np.arange(len(values)) ** 2))
+    slack = _OF_SPREAD * np.linalg.norm(values - values.mean()) + _OF_SIZE * np.linalg.norm(values)
+    return [float(slack), float(values.mean()), *(directions @ values).tolist()]
 
 
 def size(data: Any) -> str:
@@ -187,7 +197,7 @@ def _contents(
             yield _aside(rows.tolist(), reals) or as_text(rows).encode()
         case np.ndarray() if value.dtype.kind in "biuf":
             some = value.flat[:: 1 + value.size // _VALUES]
-            yield _aside(some.tolist(), reals) or some.tobytes()
+            yield _aside(np.ma.filled(some, 0).tolist(), reals) or some.tobytes()
         case range():
             yield repr(value).encode()
         case Mapping() if in_rows and depth:
