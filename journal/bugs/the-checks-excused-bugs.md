@@ -15,4 +15,4 @@ A model found these by reading the checks' history. The audit, the explorer and 
 The explorer now also accepts a signalled worker's stash if the job goes on from it, or if the lead's own error left nobody to record the step, as promise 4 allows.
 With that, seeds 300000 to 300399, chosen beforehand, showed no breach. One of them met the ruinous last save. [A longer campaign](four-schedules-in-a-thousand-breached.md) had four.
 
-A model that wrote none of these reviewed them, and found two still too lenient. The explorer's excuse for a lead's error lasts for the rest of a schedule, even once that lead has a successor.
+A model that wrote none of these reviewed them, and found two still too lenient. `benchmarks/savings.py` holds advice to its forecast range again. The explorer's excuse for a lead's error lasts for the rest of a schedule, even once that lead has a successor.

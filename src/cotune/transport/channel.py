@@ -19,6 +19,8 @@ MAX_MESSAGE_BYTES = 16 << 20
 MAX_BACKLOG_BYTES = 4 * MAX_MESSAGE_BYTES
 
 _HEADER = struct.Struct("!I")
+# That, and a record of TLS 1.3.
+FRAMING_BYTES = _HEADER.size + 22
 # OpenSSL's buffer keeps the size of the most that it was ever given at once.
 _READ_BYTES = 1 << 12
 # The kernel ends a connection whose other machine has answered nothing for about a minute.

@@ -123,6 +123,8 @@ class Generation:
             self._trainer.follow(plan.pod_of, self._rounds.exchange.pacer)
         if lead:
             lead.relay_cuts(self._rounds.cut)
+            if pacer := self._rounds.exchange.pacer:
+                lead.pay_with(pacer)
         self.training = self._context.tasks.start(self._train(start, self._shards))
 
     async def wind_down(self, committed: Position) -> None:

@@ -126,3 +126,12 @@ def test_a_lead_refuses_a_setting_that_its_options_forbid():
     job.do(job.lead.receive(world.now, replace(update, entry=entry)))
     job.step(3)
     assert job.heard_of(Alarm) and {setting for *_, setting in job.ran} == {SAFE}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no restart can do both")
+def test_a_version_that_is_pending_at_a_divergence_runs_and_the_bad_setting_does_not():
+    world = World()
+    job = left_pending(world, FAST)
+    world.wishes["job"] = Decision("job", SAFE, OPEN, WHY, failed=(FAST,), diverged=(FAST,))
+    _, version, setting = relaunched(world, job).ran[0]
+    assert version == 2 and setting != FAST

@@ -116,3 +116,22 @@ def test_a_new_leader_books_no_ceiling_that_a_job_has_given_up_to_another():
         world.settle()
     world.elect()
     assert fleet_status(world.controller, world.now).links[0].granted == 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says when they stop")
+def test_gateways_that_a_crew_has_dropped_keep_room_for_their_trickle():
+    world = World(fleet_of(cap=100))
+    job = world.start()
+    job.do(job.lead.request_generation(world.now, job.spec, "lost-worker", 9, 1, unheard_pods=2))
+    run(world, HOLDING_BACK_S + 2, stepping=False)
+    assert job.configuration.generation == 2 and job.configuration.grant.ceiling < 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all are taken to see that exit")
+def test_a_leads_exit_frees_nothing_that_cut_off_gateways_may_still_use():
+    fleet = fleet_of(cap=100)
+    world = World(replace(fleet, links=tuple(replace(fleet.links[0], pod=n) for n in range(3))))
+    world.kill(world.start(pod_sizes={0: 1, 1: 1, 2: 1}))
+    following = world.submit("next")
+    run(world, HOLDING_BACK_S - 1, stepping=False)
+    assert not following.configuration
