@@ -271,11 +271,19 @@ def test_the_critical_batch_of_a_long_run_grows_only_on_evidence(early, late, gr
     assert (critical_batch(100_000, late) > 1.01 * critical_batch(500)) == grows
 
 
-@pytest.mark.xfail(strict=True, reason="a stall is not seen in a short stay, so may be met again")
-def test_a_setting_that_was_left_just_after_it_stalled_is_ruled_out():
-    stalling = Setting(1.0, 4)
-    student = Student(Model(stalls=lambda setting: 0.3 if setting == stalling else math.inf))
+def is_ruled_out_after_a_short_stay(stalls_at, **options):
+    student = Student(Model(stalls=lambda it: stalls_at if it == COARSE else math.inf), **options)
     student.train(SAFE, until=0.3)
-    student.train(stalling, steps=10)
+    student.train(COARSE, steps=10)
     student.train(SAFE, steps=40)
-    assert student.belief.outlook().ruled_out[student.belief.grid.index[stalling]]
+    return student.belief.outlook().ruled_out[student.belief.grid.index[COARSE]]
+
+
+def test_a_setting_that_was_left_just_after_it_stalled_is_ruled_out():
+    assert is_ruled_out_after_a_short_stay(0.3)
+    assert not any(is_ruled_out_after_a_short_stay(math.inf, seed=seed) for seed in range(5))
+
+
+@pytest.mark.xfail(strict=True, reason="the noise hides the fall that it would have made")
+def test_so_is_one_that_stalled_under_a_noisy_loss():
+    assert is_ruled_out_after_a_short_stay(0.3, noise=0.2)

@@ -13,7 +13,7 @@ from cotune.tuning.arrays import Grid, Reals, knobs
 from cotune.tuning.learning.failures import Failure, FailureKind
 from cotune.tuning.learning.family import Family
 from cotune.tuning.learning.memory import FEWEST_ROUNDS, JobMemory
-from cotune.tuning.learning.stalls import LONGEST_REST, Losses, lowest_falling
+from cotune.tuning.learning.stalls import LONGEST_REST, Losses, left_flat, lowest_falling
 from cotune.tuning.learning.trials import is_mild
 
 # A setting this likely to fail is named as a suspect.
@@ -96,7 +96,8 @@ class Hazards:
     def ruled_out(self) -> Reals:
         """Should all be ruled out, suspects come before failures, and old ones before new."""
         memory, index, bars = self._memory, self._grid.index, np.zeros(len(self._grid))
-        suspects = self._left_unproven() - {memory.setting}
+        flat = {each for each in left_flat(memory.trace) if not self._is_as_written(each)}
+        suspects = (self._left_unproven() | flat) - {memory.setting}
         bars[[index[each] for each in suspects if each in index]] = 1.0
         if self.doubts_recipe:
             bars[[each != self._spec.default for each in self._grid.settings]] = 1.0

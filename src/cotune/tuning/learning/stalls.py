@@ -11,7 +11,8 @@ import numpy as np
 
 from cotune.core.configuration import Setting
 from cotune.tuning.arrays import Reals
-from cotune.tuning.learning.trace import BLOCK_PHASE, Trace
+from cotune.tuning.learning.memory import FEWEST_ROUNDS
+from cotune.tuning.learning.trace import BLOCK_PHASE, PROGRESS_OFFSET, Trace
 
 # A healthy loss keeps at least this share of the slope that it had over this much phase before.
 _HEALTHY_SHARE, _LOOK_BACK = 0.35, 0.7
@@ -23,6 +24,8 @@ _LOG_ODDS = 4.0
 _WARM_UP_STEPS, _LONGEST_WARM_UP = 100, 1000
 # Later, healthy runs of the corpus rest for up to this share of what went before.
 LONGEST_REST = 0.4
+# The blocks on each side that a stay is held against.
+_NEIGHBOURS = 2
 
 
 class Stall(NamedTuple):
@@ -113,6 +116,38 @@ def lowest_falling(trace: Trace) -> dict[Setting, float]:
             if (falling := np.flatnonzero(fall > np.sqrt(2 * _LOG_ODDS * spread))).size:
                 lowest[setting] = float(loss[falling[-1]])
     return lowest
+
+
+def left_flat(trace: Trace) -> set[Setting]:
+    """Settings under which the loss stood still, between stretches in which it fell."""
+    blocks = trace.blocks
+    loss = np.array([block.loss.value if block.loss.count else 0.0 for block in blocks])
+    samples = np.array([block.loss_batches for block in blocks])
+    noise = trace.loss_variance / (samples + 1e-30) + (loss / 500) ** 2 + 1e-30
+    flat, end = set[Setting](), 0
+    for setting, stay in groupby(blocks, lambda block: block.setting):
+        first, end = end, end + len(list(stay))
+        is_brief = sum(block.rounds for block in blocks[first:end]) < FEWEST_ROUNDS
+        if is_brief or first < _NEIGHBOURS or end + _NEIGHBOURS > len(blocks):
+            continue
+        near = slice(first - _NEIGHBOURS, end + _NEIGHBOURS)
+        # Not by progress, of which the fit gives a flat stay little. A larger batch gets no credit.
+        least = min(block.setting.batches for block in blocks[near])
+        made = [b.rounds * least if b.setting == setting else b.batches for b in blocks[near]]
+        before = trace.batches - sum(block.batches for block in blocks[near.start :])
+        edges = np.log(np.cumsum([max(before, 0) + PROGRESS_OFFSET, *made]))
+        middles = (edges[:-1] + edges[1:]) / 2
+        inside = middles.clip(edges[_NEIGHBOURS], edges[-1 - _NEIGHBOURS])
+        # The loss falls at one slope outside the stay, and at another inside.
+        terms = np.c_[np.ones(len(inside)), inside - middles, -inside]
+        weighted = terms.T * (samples[near] > 0) / noise[near]
+        covariance = np.linalg.pinv(weighted @ terms)
+        slopes = covariance @ weighted @ loss[near]
+        shortfall = np.array([0.0, _HEALTHY_SHARE, -1.0])
+        doubt = np.sqrt(abs(shortfall @ covariance @ shortfall))
+        if slopes[1] > 0 and shortfall @ slopes > 2 * doubt:
+            flat.add(setting)
+    return flat
 
 
 def _line(x: Reals, y: Reals, weights: Reals) -> tuple[Reals, Reals]:
