@@ -288,8 +288,8 @@ class HasOwnPart(Protocol):
     def wants_saved_part(self, is_of_same_step: bool) -> bool:
         """Whether a rank's part of the checkpoint is of use, where it has none of the state."""
 
-    def part_in(self, last_shard: bytes) -> bytes | None:
-        """A bundle of what that checkpoint has of this rank's own, to `restore` beside the rest."""
+    def part_in(self, last_shard: bytes, rank: int) -> bytes:
+        """A bundle of what that has of a rank's own, to `restore` beside the rest; or empty."""
 
 
 @runtime_checkable

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from cotune.history.events import CheckpointAcknowledged, RoundApplied
-from rigs.explorer.cluster import Store
+from rigs.explorer.cluster import Relay, Store
 from rigs.explorer.loop import CURRENT
 from rigs.explorer.model import StreamingModel
 from rigs.explorer.network import STORE, Channel
@@ -47,7 +47,10 @@ class Splitting(StreamingModel):
     def wants_saved_part(self, is_of_same_step):
         return False
 
-    carry_on = part_in = wants_saved_part
+    def part_in(self, last_shard, rank):
+        return b""
+
+    carry_on = wants_saved_part
 
     async def restore(self, fetch, shards):
         owners = [rank for index in range(2, shards) for rank in parts_in(await fetch(index))]
@@ -79,14 +82,16 @@ class Remembering(Splitting):
     def wants_saved_part(self, is_of_same_step):
         return True
 
-    def part_in(self, last_shard):
-        self.found_own |= self.rank in parts_in(last_shard)
+    def part_in(self, last_shard, rank):
+        return self.bundle(0, {rank: [rank]}) if rank in parts_in(last_shard) else b""
 
     def carry_on(self, last_shard, earlier, ranks):
         owners = {*parts_in(last_shard), *(rank for rank in parts_in(earlier) if rank in ranks)}
         return self.bundle(0, {rank: [rank] for rank in owners})
 
     async def restore(self, fetch, shards):
+        for index in range(self.shards, shards):
+            self.found_own |= parts_in(await fetch(index)) == [self.rank]
         return await StreamingModel.restore(self, fetch, 2)
 
 
@@ -110,6 +115,19 @@ def test_a_replacement_gets_its_saved_part_from_the_lead_which_uploaded_it(slow_
     world.at(6, world.kill, 3, 0.2)
     finish(world)
     assert world.ranks[3].model.found_own and not readers
+
+
+def test_only_its_own_part_crosses_the_spine_for_a_replacement(slow_reads, monkeypatch):
+    async def take(relay, source, shard, take=Relay._take):
+        data = await take(relay, source, shard)
+        crossed.extend(parts_in(data) if source.far and data[:1] == b"\2" else ())
+        return data
+
+    monkeypatch.setattr(Relay, "_take", take)
+    (world, _), crossed = slow_reads, []
+    world.at(6, world.kill, 3, 0.2)
+    finish(world)
+    assert crossed == [3]
 
 
 def test_a_new_lead_reads_the_saved_parts_once_however_many_generations_that_takes(slow_reads):

@@ -209,9 +209,9 @@ class PostingTrainer:
     def wants_saved_part(self, is_of_same_step: bool) -> bool:
         return is_of_same_step or bool(self._learner.state.extra.objects)
 
-    def part_in(self, last_shard: bytes) -> bytes | None:
-        mine = _whole_parts(last_shard, [self._learner.rank])
-        return snapshots.bundle_of_steps(mine) if mine else None
+    def part_in(self, last_shard: bytes, rank: int) -> bytes:
+        its = _whole_parts(last_shard, [rank])
+        return snapshots.bundle_of_steps(its) if its else b""
 
     async def vouch(self, has_first_shard: bool) -> None:
         progress = self._learner.state.progress

@@ -38,8 +38,10 @@ class Opening:
         resumed, pieces = asyncio.Event(), len(start.sources)
 
         async def read(index: int) -> Sequence[Blob]:
-            if index > pieces:
-                return [await shards.saved_parts()]
+            if index > pieces:  # One for each rank, as all of them may take long over the spine.
+                assert isinstance(self._trainer, HasOwnPart)
+                last = await shards.saved_parts()
+                return [last and self._trainer.part_in(last, index - pieces - 1)]
             if index == pieces:
                 assert landed
                 return [landing.pack(landed[1])]
@@ -54,7 +56,8 @@ class Opening:
                 return [await self._make(index, carried.position)]
             return await self._lend(index, carried.position, stays_apart)
 
-        self.relay.start((*start.sources, start.landing, start.saved_parts), read, stored, pacer)
+        by_rank = [start.saved_parts] * self._placement.workers
+        self.relay.start((*start.sources, start.landing, *by_rank), read, stored, pacer)
         await catch_up(landing.unpack(await self.relay.get(pieces)) if start.lands else None)
         live, is_live = self._holdings.live, carried and carried.shards is None
         holds_it = carried and is_live and live and live.position == carried.position
@@ -89,12 +92,13 @@ class Opening:
             found.append(trainer.bundle(ANY_STEP, {rank: start.keepsake}))
         if self._holdings.live:
             return found
-        lasts, carried = [], start.carried
+        carried = start.carried
         is_of_same_step = bool(carried and saved and saved.step == carried.position[1])
         if carried and saved and start.sources[-1] and trainer.wants_saved_part(is_of_same_step):
-            lasts.append(bytes(await self.relay.get(len(start.sources) + 1)))
-        lasts.append(self._stashed_parts(trainer, start))
-        return [*found, *filter(None, (last and trainer.part_in(last) for last in lasts))]
+            found.append(bytes(await self.relay.get(len(start.sources) + 1 + rank)))
+        if last := self._stashed_parts(trainer, start):
+            found.append(trainer.part_in(last, rank))
+        return [*filter(None, found)]
 
     def _stashed_parts(self, trainer: HasOwnPart, start: Start) -> bytes:
         """A rank that was cut off from a save has stashed its part, of that step or an earlier."""
