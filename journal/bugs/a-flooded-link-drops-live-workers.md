@@ -9,4 +9,7 @@ To a worker that is a partition. Waiting longer for pings would slow the recover
 the one step that a partition can. By reading, the other half of the report no longer holds: a worker that is dropped in the last settling raises
 from its `commit`, and does not return unsettled weights.
 
+One attempt failed. A gateway counted a broken link as up for four times as long as its last write had taken to be acknowledged, up to 20 s. In a live replay of four workers through 60 s of that flood, the lead
+still lost two, with 14 s of such slack. The unchanged build lost none in its one run beside it, so the attempt was dropped.
+
 Test, expected to fail: the last of `tests/lab/explorer/test_full_links.py`.

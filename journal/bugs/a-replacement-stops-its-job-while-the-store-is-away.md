@@ -10,6 +10,9 @@ The replacement's part was read only once the new generation had begun, so all w
 Now the lead keeps the last shard that it has uploaded, and hands it on, so mostly the store is not asked at all. A lead that lacks it reads it once, through any number of
 generations, while the replacement waits outside the job. Both log that after 5 s. Only a job that has no quorum without the replacement, or whose lead is the replacement, still waits for the store, and says so.
 
+The tester also saw no checkpoint in 72 s, with 200 kB of `state` at 2 Mb/s and a kill every 6 s. Each replacement was sent all ranks' parts, which took most of those 6 s. It now gets only its own.
+That script then made 6 checkpoints and 43 steps, where it had made none and 5; one run each. With the stores cut off, the job now trains on at its usual pace.
+
 Cost: the lead holds up to two such shards, of up to 256 KiB a rank. If it is far from the store, what it reads crosses the spine twice.
 
-Tests, in tests/lab/explorer/test_keepsakes.py: `test_a_job_trains_on_while_its_replacement_waits_for_the_store`, and the three around it.
+Tests, in tests/lab/explorer/test_keepsakes.py: `test_a_job_trains_on_while_its_replacement_waits_for_the_store`, and the four before and after it.

@@ -2,7 +2,7 @@
 
 Ids: none. State: fixed.
 
-A model found them with the explorer, at seeds 400000 to 400999. Seeds 500000 to 501999 then had six more. Behind them lay five faults of the product and two of the judge.
+A model found them with the explorer, at seeds 400000 to 400999. Seeds 500000 to 501999 then had six more. Behind them lay six faults of the product and two of the judge.
 
 | seeds | cause | fix |
 | --- | --- | --- |
@@ -11,6 +11,7 @@ A model found them with the explorer, at seeds 400000 to 400999. Seeds 500000 to
 | 400975, 400701, 501526 | A failing job gave its save up at the first tick without a leader, even in a failover of seconds, and even with a signal's grace to spare | it waits 10 s, and for as long as any worker has grace left |
 | 501145 | After the lead's own error the others only stashed. A relaunch on other machines lost every step since the checkpoint | they choose a new lead, save as for a signal, and then fail with the first error |
 | 520357, found later | A pod had applied a last step alone, so its state was off the job's path, and a relaunch did not wait for it though the other side had died | its claim counts for the step before |
+| 540729, found later | A refused replacement ended workers that were going back, as they held no state just then | any crew that has been in a generation turns the new rank away |
 | 501782 | the judge took a relaunch whose generation stayed unused for none | it reads the ledger |
 
 Cost: after a lead's error the others end up to `COTUNE_GRACE` later, and the ledger records the failure twice, around the save. With no leader a failing job ends 10 s later.

@@ -12,7 +12,8 @@ A model found these by reading the checks' history. The audit, the explorer and 
 | K52, limits | herding is back at 0.1, and a cut shard has one try. The sparse sum must now be exact at 32 and 16 bits, keep every zero, and at 8 bits be within 0.02 of its norm. Its first limit, 0.1 for each value, was wrong for a rung that bounds only the norm: 3 values of 45,248 pass it. The hindsight rival is back at 0.7 for both knobs, on a recording with no streaming; with streaming one knob alone comes within 4% of the best fixed setting, so there it must match that setting |
 | K53, long runs | the audit on several machines, and ten runs of `./cotune-test` in a row, have not been made |
 
-The explorer now also accepts a signalled worker's stash if the job goes on from it, or if the lead's own error left nobody to record the step, as promise 4 allows.
+The explorer now also accepts a signalled worker's stash if the job goes on from it. For a while it also did so after any lead's error; that excuse is gone, with [its bug](four-schedules-in-a-thousand-breached.md).
+The bugs behind the two excuses that stay, in K49 and K50, each have a test that is expected to fail.
 With that, seeds 300000 to 300399, chosen beforehand, showed no breach. One of them met the ruinous last save. [A longer campaign](four-schedules-in-a-thousand-breached.md) had four.
 
-A model that wrote none of these reviewed them, and found two still too lenient. `benchmarks/savings.py` holds advice to its forecast range again. The explorer's excuse for a lead's error lasts for the rest of a schedule, even once that lead has a successor.
+A model that wrote none of these reviewed them, and found two still too lenient. One was that excuse. The other, `benchmarks/savings.py`, holds advice to its forecast range again.

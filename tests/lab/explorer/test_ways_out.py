@@ -16,6 +16,7 @@ from cotune.history.events import CheckpointAcknowledged, Regrouped, RoundApplie
 from cotune.history.results.regroups import regroups
 from cotune.storage.checkpoints import StoreRefused
 from cotune.tuning.policy import Decision
+from cotune.worker.core import copies
 from cotune.worker.core.round_messages import Setback
 from cotune.worker.membership.understudy import FIRST_STEP_S
 from cotune.worker.placement import GRACE_S
@@ -204,6 +205,37 @@ def test_a_second_launch_that_never_takes_a_step_leaves_the_job_to_the_first(
     assert all(worker.returned for worker in world.workers[:4])
     assert not (given_up(world) or check(world.events).violations)
     assert not any(it.steps_done_again for it in regroups(world.events))
+
+
+@pytest.mark.parametrize("quorum", [0.5, 1])
+def test_a_second_launch_that_loses_its_lead_as_it_loads_keeps_the_job(monkeypatch, quorum):
+    async def get(store, shard, get=Store.get):
+        await asyncio.sleep(4)
+        return await get(store, shard)
+
+    monkeypatch.setattr(Store, "get", get)
+    world = unsaved()
+    world.quorum = quorum
+    world.at(3, Faults(world).relaunch)
+    when(world, lambda: len(world.of(Regrouped)) == 2, lambda: world.at(1, world.kill, 0, 20))
+    finish(world)
+    assert not any(worker.error for worker in world.workers[4:])
+    assert quorum == 1 or world.of(Regrouped)[2].at < 10
+
+
+def test_a_bad_replacement_ends_only_itself_while_the_others_go_back(monkeypatch):
+    async def restore(model, fetch, shards, restore=StreamingModel.restore):
+        await asyncio.sleep(4 * model.has_stepped)
+        return await restore(model, fetch, shards)
+
+    monkeypatch.setattr(StreamingModel, "restore", restore)
+    monkeypatch.setattr(copies.Copies, "due", lambda *_: False)
+    world = unsaved()
+    world.quorum, world.restarts_failed, world.mistakes[3, 2] = 1, True, "unknown pod"
+    world.poison[1, 10] = 0
+    when(world, lambda: world.of(Regrouped), lambda: world.at(1, world.kill, 3, 0.3))
+    finish(world)
+    assert [worker for worker in world.workers if worker.error] == [world.workers[4]]
 
 
 @pytest.mark.parametrize("first_step_s", [0.2, 20, 1000])

@@ -392,7 +392,7 @@ class Lead:
             return self._stop(refusal)
         if not (self._request and self._request.token == asker):
             return []
-        return [Refused(refusal)] if self._request.live else self._stop(refusal)
+        return [Refused(refusal)] if self._request.live or self._left else self._stop(refusal)
 
     def _hear_eviction(self, update: Update) -> list[Work]:
         if not update.evicted or update.asker in self._tokens or self._phase == "finished":

@@ -306,6 +306,8 @@ class Present(Message, frozen=True):
     uploading: Uploading | None = None
     # It is being ended, and will take no more steps before it has stashed its last.
     is_overdue: bool = False
+    # It has never held a state, and was to get one from other workers.
+    was_fetching: bool = False
 
 
 class Given(Message, frozen=True):

@@ -138,7 +138,7 @@ class Roster:
         entered = [its for its in self._present.values() if its.last_generation]
         has_waited = now - max(self._lost_at.values(), default=now) >= self._restart_s
         may_go_back = has_waited or self.is_asked_to_save
-        has_run = any(its.live or not its.is_new or may_go_back for its in entered)
+        has_run = any(may_go_back or not its.was_fetching for its in entered)
         if absent and not (has_run and self._suffice(now, self._present)):
             return None
         return dict(sorted(self._present.items()))

@@ -311,6 +311,7 @@ class Member:
             self._is_new,
             self._uploader.uploading,
             bool(self._departure and self._departure.is_overdue),
+            bool(start and start.carried and self._is_new and not holdings.live),
         )
 
     async def _leave_generation(self, call: RollCall | None) -> None:

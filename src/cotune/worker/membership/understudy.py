@@ -5,7 +5,9 @@ from math import inf
 
 from cotune.core.entries import Manifest
 from cotune.core.tickets import Ticket
+from cotune.worker.core.round_messages import Whereabouts
 from cotune.worker.membership.liaison import ask_about
+from cotune.worker.membership.vacancy import knock
 
 # For the other launch to load the checkpoint and take a step.
 FIRST_STEP_S = 120.0
@@ -32,6 +34,9 @@ async def outlived(ticket: Ticket, own: int, saved: Manifest | None) -> int | No
             return None
         generation = entry.configuration.generation
         is_gone = (generation == own or launches.has_ended) and not launches.is_asking
+        if is_gone and generation > own and not entry.ending:  # Only its lead is known to be gone.
+            found = await asyncio.gather(*(knock(ticket, door) for door in update.doors))
+            is_gone = not any(isinstance(each, Whereabouts) for each in found)
         gone_at = min(gone_at, clock()) if is_gone else inf
         if clock() - gone_at >= _GONE_S:
             return generation
