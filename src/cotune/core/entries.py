@@ -1,5 +1,6 @@
 """Entries of a job's append-only log in the ledger."""
 
+from collections.abc import Mapping
 from typing import Literal
 
 from msgspec import Struct
@@ -29,6 +30,14 @@ class Manifest(Struct, frozen=True):
     @property
     def position(self) -> Position:
         return self.generation, self.step
+
+
+def leads_to(held: Position, later: tuple[int, float], handovers: Mapping[int, Position]) -> bool:
+    """Whether `later` has gone on from `held`. `handovers` has what each generation carried."""
+    generation, step = later
+    while generation > held[0] and generation in handovers:
+        generation, step = handovers[generation]
+    return generation == held[0] and held[1] <= step
 
 
 EntryKind = Literal["generation", "change", "deferral", "checkpoint", "finish"]

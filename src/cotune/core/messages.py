@@ -160,6 +160,8 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     asker: int | None = None
     # It waits for the lead that `holds` this to go on from there, or to save it.
     awaited: Position | None = None
+    # With the entry that begins a generation: the states that the last few have carried.
+    handovers: tuple[tuple[int, Position], ...] = ()
     # Only in answer to an inquiry.
     launches: Launches | None = None
 

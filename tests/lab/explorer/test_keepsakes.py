@@ -2,6 +2,7 @@
 
 import asyncio
 from itertools import pairwise
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -176,6 +177,28 @@ def test_a_rank_that_was_cut_off_from_a_save_finds_its_own_part_in_its_stash(slo
     world.at(5 + missed_s, Faults(world).pre_empt_all)
     finish(world)
     assert world.ranks[3].model.found_own
+
+
+def test_but_not_in_a_stash_of_a_path_that_the_job_has_left(slow_reads):
+    world, _ = slow_reads
+    world.checkpoint_every = 600
+    cut_off(world, STORE, 2, 30)
+    world.at(3, Faults(world).pre_empt_all)
+    held = {}
+
+    def go_on_elsewhere():
+        held.update(world.disks[Path("3")])
+        for disk in world.disks.values():
+            disk.clear()
+
+    def replace_beside_it():
+        world.disks[Path("3")].update(held)
+        world.kill(3, 0.2)
+
+    world.at(20, go_on_elsewhere)
+    world.at(45, replace_beside_it)
+    world.run()
+    assert held and world.ranks[3].returned and not world.ranks[3].model.found_own
 
 
 def last_step_before(world, time):

@@ -255,6 +255,7 @@ class Job:
             saved.rations.share,
             asker=self.request.token if self.request and evicts else None,
             awaited=self._awaited if evicts else None,
+            handovers=saved.carried if saved.entry and saved.entry.kind == "generation" else (),
         )
 
     def answer_inquiry(self) -> Update:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from cotune.controller.core.holders import LONGEST_WAIT_S
 from cotune.controller.core.job import Job
 from cotune.core.configuration import Position
-from cotune.core.entries import GivenUp, LossCause, Manifest
+from cotune.core.entries import GivenUp, LossCause, Manifest, leads_to
 from cotune.core.jobs import StartCause
 from cotune.core.messages import REDONE_STEPS, TOKEN_BITS, GenerationRequest
 
@@ -110,10 +110,7 @@ def _front(job: Job) -> Position:
 
 def _leads_to(held: Position, job: Job) -> bool:
     """Whether the newest generation is that state's, or has gone on from it."""
-    generation, step, carried = job.generation, inf, dict(job.latest.carried)
-    while generation > held[0] and generation in carried:
-        generation, step = carried[generation]
-    return generation == held[0] and held[1] <= step
+    return leads_to(held, (job.generation, inf), dict(job.latest.carried))
 
 
 def _worth_s(job: Job, request: GenerationRequest, steps: int) -> float:

@@ -377,7 +377,7 @@ class Lead:
         if entry and entry.number >= self._witnessed:
             self._share, self._capacity = update.share, update.capacity
         if entry and (known is None or entry.number > known.number):
-            work += self._witness(now, entry, update.token)
+            work += self._witness(now, entry, update)
         if update.resend:
             work += self.connected(now)
         if self._request and update.evicted:
@@ -437,7 +437,8 @@ class Lead:
         self._unanswered = generation
         return []
 
-    def _witness(self, now: float, entry: Entry, token: int | None) -> list[Work]:
+    def _witness(self, now: float, entry: Entry, update: Update) -> list[Work]:
+        token = update.token
         self._entry, self._token = entry, token
         work: list[Work] = []
         if entry.checkpoint and entry.checkpoint == self._snapshots.published:
@@ -451,7 +452,7 @@ class Lead:
             if token == self._request.token:
                 if not self._request.only_saves and (why := self._objection(entry.configuration)):
                     return work + self._stop(why)
-                work.append(self._begin(now, entry))
+                work.append(replace(self._begin(now, entry), handovers=update.handovers))
             else:
                 work += self._follow_ledger(now)
             return work + self._report(now)

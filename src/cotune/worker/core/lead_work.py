@@ -21,6 +21,8 @@ class Begin(Struct, frozen=True):
     life: int = 0
     # As in `Entry`.
     upload: Position | None = None
+    # As in `Update`.
+    handovers: tuple[tuple[int, Position], ...] = ()
 
 
 class Regroup(Struct, frozen=True):

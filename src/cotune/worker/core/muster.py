@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
+from cotune.core.entries import leads_to
 from cotune.core.jobs import JobSpec
 from cotune.worker.core.handover import Inventory, heirs, sources
 from cotune.worker.core.lead_work import Begin
@@ -158,6 +159,7 @@ class Muster:
                 begin.life,
                 begin.upload,
                 self._source(self._above(rank), rank),
+                _has_stashed_part(answers[rank], begin),
             )
 
         return {rank: start(rank) for rank in self.crew}
@@ -171,6 +173,17 @@ class Muster:
         if giver is None:
             return None
         return Source(self.answers[giver].ports.relay, self.pods[giver] != self.pods[rank])
+
+
+def _has_stashed_part(answer: Present, begin: Begin) -> bool:
+    """A stash that an earlier launch did not find is of a path that the job has left."""
+    stashed, state = (
+        answer.stashed,
+        begin.carried or (begin.checkpoint and begin.checkpoint.position),
+    )
+    if not (stashed and state and answer.has_own_part and stashed.life == begin.life):
+        return False
+    return leads_to(stashed.progress, state, dict(begin.handovers))
 
 
 def newest_of(answers: Mapping[int, Present]) -> tuple[int, int]:

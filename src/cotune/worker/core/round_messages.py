@@ -439,6 +439,8 @@ class Start(Message, frozen=True):
     upload: Position | None = None
     # Hands on the checkpoint's own parts, which the lead has or reads; None for the lead.
     saved_parts: Source | None = None
+    # The receiver's stash has its own part, of the state that is taken up or of one before that.
+    has_stashed_part: bool = False
 
 
 class Released(Message, frozen=True):

@@ -96,22 +96,12 @@ class Opening:
         is_of_same_step = bool(carried and saved and saved.step == carried.position[1])
         if carried and saved and start.sources[-1] and trainer.wants_saved_part(is_of_same_step):
             found.append(bytes(await self.relay.get(len(start.sources) + 1 + rank)))
-        if last := self._stashed_parts(trainer, start):
-            found.append(trainer.part_in(last, rank))
+        # A rank that was cut off from a save has stashed its part, of that step or an earlier.
+        stash, step = self._holdings.stash, start.configuration.effective_step - 1
+        own = stash.found if start.has_stashed_part else None
+        if own and trainer.wants_saved_part(own.position[1] == step):
+            found.append(trainer.part_in(stash.shards[-1], rank))
         return [*filter(None, found)]
-
-    def _stashed_parts(self, trainer: HasOwnPart, start: Start) -> bytes:
-        """A rank that was cut off from a save has stashed its part, of that step or an earlier."""
-        stash, carried, saved = self._holdings.stash, start.carried, start.checkpoint
-        own = stash.found if stash.has_own_part else None
-        progress = (
-            carried.progress if carried else saved and (saved.since or saved.generation, saved.step)
-        )
-        if not (own and progress and own.life == start.life):
-            return b""
-        is_earlier = own.progress < progress and own.progress[1] < progress[1]
-        is_of_use = own.progress == progress or (is_earlier and trainer.wants_saved_part(False))
-        return stash.shards[-1] if is_of_use else b""
 
     def opened(self, keeps_copy: bool) -> None:
         """Every worker holds the state."""
