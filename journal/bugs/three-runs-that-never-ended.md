@@ -2,10 +2,11 @@
 
 Ids: K43. State: open.
 
-A model met these in benchmarks and the audit, and none was explained at the time.
+A model met these in benchmarks and the audit, and none was explained at the time. None has recurred.
 
 - A job never got its ticket. Commit 7d19435 fixed a cause that fits, a half-made bucket.
-- A tuned job under torchrun, with a kill a minute, did not reach its target in twice the usual time. It was not run again.
-- The benchmark with 110M weights timed out three times. It was not run again.
+- The benchmark with 110M weights timed out three times. It has [since run to its end](../large-step.md), after live workers had stopped being [dropped on full links](../full-links.md).
+- A tuned job under torchrun, with a kill a minute, did not reach its target in twice the usual time. Two later runs of that benchmark did, in [1.16](../earlier-runs.md) and
+  [1.42](../../docs/figures.md#lost-and-slow-workers) of it. A further try, on three overloaded cores, made too few steps even with no fault, and so shows nothing.
 
-No cause is known for the last two, so no test shows them.
+No cause is known for the last, so no test shows it.
