@@ -4,6 +4,7 @@ Ids: scripts/11. State: fixed.
 
 A model found it, testing from outside. The job's scheduler was a warm-up of `len(loader)` steps, and `ReduceLROnPlateau` cut the rate. On twice the workers the rate went from 0.0001 back to 0.01, with no word.
 
-A scheduler that the script has fitted to another batch is replayed from its start, which set each rate anew. If anything else has written a rate, the checkpoint's rates now stay, and the scheduler goes on from them.
+A scheduler that the script has fitted to another batch is replayed from its start, which set each rate anew. The job now keeps the factor by which anything else has changed each rate, and applies it before the replay's last step.
+Keeping the checkpoint's rates came first, but a replay that stood just before a milestone then cut them twice (third/9). A checkpoint of 0.3.0 has no such factor.
 
-Test: `test_a_rate_that_the_script_has_cut_stays_so_at_another_size`.
+Tests: `test_a_rate_that_the_script_has_cut_stays_so_at_another_size`, `test_a_milestone_cuts_such_a_rate_only_once`.

@@ -15,11 +15,12 @@ hold chance. So a relaunch is refused when both differ. The samples are read twi
 A tester then had sound resumes refused, where a scratch folder changed together with a seed, or with the processor. A changed seed now leaves the case in doubt, samples are rounded, and most must differ.
 
 A stream's first samples are now read too, in a copy that cannot use them up: a seccomp filter keeps even native code from opening a socket or writing a file, and it ends before a named pipe. A folder that has only moved, by its files' names and sizes, is no change.
+A stream that made its own batches was then refused at another size (third/10), so a change in any of a stream's numbers but a fold's now leaves the case in doubt.
 
 Another tester (scripts/3) had sound resumes refused: features differed in their last bit with the number of threads, and a mapped cache had been filled. Each array's real numbers are now compared by their mean and three
 projections, within a thousandth of their spread. A first version pooled all arrays, missed other data with a large offset (third/4), and failed on a masked array (third/3). An array that is mapped for writing is known by its file alone, which counts only if the launch has not written it. Older checkpoints have only the exact hash.
 
-Still open: the same difference in a dataset that must connect or write to give a sample, as a copy that could do that could also take from a queue; or with another number of workers, where a setting may be the rank.
+Still open: the same difference in a dataset that must connect or write to give a sample, as a copy that could do that could also take from a queue; in a stream's number; or with another number of workers, where a setting may be the rank.
 `test_a_dataset_on_a_server_that_differs_only_in_a_name_is_refused` is expected to fail.
 
 Tests: the second half of `tests/pytorch/test_recipe.py`, and the last of `test_rehearsal.py`.

@@ -9,8 +9,8 @@ A model found these from outside, trying to break the fix that saves at an excep
 - An exception between a commit and what the script does for that step, such as cutting its rate, saved the step without that work, so the resume trained another model. Where the script has `state` or `shared` objects, or has written a rate, such a rank no longer makes the shard that holds
   those, nor a stash. So the step is saved only if another rank has come through. Python tells a generator nothing of an exception in its loop, so one is known by the instruction at which the loop's
   frame stands, or by the interpreter's note of an uncaught error. If unsure, the job saves. Cost: in such a script, an exception there on all ranks loses the steps since the checkpoint, as it did in 0.3.0.
-  That is no longer so once the script has done its work: the job notes a little of each object at every commit, and saves if all that changes after each step has changed. An object that changes only now and then, or a rate
-  that the script writes, still withholds the save. Cost, not timed: one more `state_dict` of each object at each step.
+  Saving once the script has done its work was built: the job noted a little of each object at every commit, and saved if all that changes after each step had changed. It passed its tests on two workers. But it
+  needs each object's `state_dict` at every step, and a tester's script with an array of 100 MB in `shared` went from 10 to 270 ms a step (third/11). It was taken back.
 - After `add_param_group`, which the job refuses, it saved an optimizer that no launch could load. It no longer does.
 - Hugging Face's evaluation that a save had left due drew its loader's seed, and the resume took that draw back, so dropout differed from an unbroken run's. The project's own test showed this once, under load. The draw now counts. The same test later showed that a log which was due there was left out; each rank now saves its loss for it.
 
@@ -25,4 +25,4 @@ worked through on paper, and none was built:
 | save nothing | breaks the promise that a signal loses no step, in every long evaluation |
 
 Tests: `test_a_script_that_leaves_over_its_loss_or_its_groups_is_not_saved`, `test_no_rank_saves_weights_that_another_has_left_over`, `test_an_exception_saves_the_last_step_if_some_rank_was_done_with_it`,
-`test_an_exception_on_all_ranks_saves_a_step_that_all_objects_have_seen`, `tests/pytorch/test_leaving.py`, `test_an_evaluation_that_a_save_left_due_draws_as_in_an_unbroken_run`; and, expected to fail, `test_a_resume_after_a_signal_lacks_nothing_that_followed_the_commit` and the first cut in `test_an_exception_loses_no_cut_of_the_rate`.
+`tests/pytorch/test_leaving.py`, `test_an_evaluation_that_a_save_left_due_draws_as_in_an_unbroken_run`; and, expected to fail, `test_a_resume_after_a_signal_lacks_nothing_that_followed_the_commit` and the first cut in `test_an_exception_loses_no_cut_of_the_rate`.

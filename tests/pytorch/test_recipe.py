@@ -261,9 +261,18 @@ def test_a_stream_that_differs_only_in_a_name_is_refused():
     def launch(word, run):
         return {"data": Stream(lambda it: it.word, word=word, run=run)}
 
-    assert not admit(launch("english", 1), lambda: launch("english", 2))
+    assert not admit(launch("english", "a"), lambda: launch("english", "b"))
     with pytest.raises(InputError, match=r"dataset\.word has changed"):
-        admit(launch("english", 1), lambda: launch("german", 1))
+        admit(launch("english", "a"), lambda: launch("german", "a"))
+
+
+@pytest.mark.parametrize("name", ["batch_size", "fold"])
+def test_a_streams_number_may_only_say_how_it_is_read(name):
+    def launch(value):
+        return {"data": Stream(lambda it: range(value, 99, value), **{name: value})}
+
+    with pytest.raises(InputError) if name == "fold" else nullcontext():
+        admit(launch(4), lambda: launch(8))
 
 
 @pytest.mark.parametrize(("text", "same"), [("one", True), ("another", False)])

@@ -321,6 +321,21 @@ def test_a_schedule_keeps_its_course_at_another_size(tmp_path, workers, batch):
         assert [resumed[name][at] for at in both] == pytest.approx([whole[name][at] for at in both])
 
 
+def test_a_milestone_cuts_such_a_rate_only_once(tmp_path):
+    def cut(result):
+        if result.step == 2:
+            optimizer.param_groups[0]["lr"] /= 2
+        if result.step == 13:
+            job.export(tmp_path)
+
+    for size, resume in (8, None), (16, tmp_path):
+        model, loader = classifier(), DataLoader(points(100).dataset, size)
+        optimizer = optim.SGD(model.parameters(), 1)
+        steps = optim.lr_scheduler.StepLR(optimizer, len(loader))
+        job = Job(model, optimizer, loader, scheduler=steps, epochs=2, resume=resume)
+        assert train(job, model, cut)[-2].lr == pytest.approx(0.05)
+
+
 @pytest.mark.parametrize("cut_at", [4, 6])
 def test_a_rate_that_the_script_has_cut_stays_so_at_another_size(tmp_path, cut_at):
     def cut(result):

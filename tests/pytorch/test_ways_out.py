@@ -177,37 +177,6 @@ def test_an_exception_saves_the_last_step_if_some_rank_was_done_with_it(launch, 
     assert first == [6]
 
 
-def fail_in_an_evaluation(updated, has_plateau, fails):
-    """After step 5 it has updated only so many of its objects."""
-    model, held = classifier(), [Holder(1), Holder(OWN_EXTRA_BYTES)]
-    state = {"count": held[0]} | ({"plateau": Holder(1)} if has_plateau else {})
-    options = {"max_steps": STEPS, "state": state, "shared": {"average": held[1]}}
-    job, steps = Job(model, torch.optim.SGD(model.parameters()), points(200), **options), []
-    for step in job.steps():
-        for inputs, _ in step:
-            step.backward(model(inputs).sum(), count=len(inputs))
-        if (result := step.commit()).applied:
-            steps.append(result.step)
-            for each in held[: updated if fails and result.step == 5 else None]:
-                each.values += 1
-            if fails and result.step == 5:
-                meet(job)
-                fail(job, model, result.step)
-    return steps[0], [int(each.values[0]) for each in held]
-
-
-@pytest.mark.parametrize(
-    ("updated", "has_plateau", "first"), [(2, False, 6), (1, False, 1), (2, True, 1)]
-)
-def test_an_exception_on_all_ranks_saves_a_step_that_all_objects_have_seen(
-    launch, updated, has_plateau, first
-):
-    launch.environment["COTUNE_GRACE"] = 300 if first > 1 else 6
-    assert run_out(launch, fail_in_an_evaluation, updated, has_plateau, True) == [0, 0]
-    ends = launch.run(fail_in_an_evaluation, updated, has_plateau, False)
-    assert ends == [(first, [STEPS] * 2)] * 2
-
-
 def leave_after_step_6(why):
     model, job = line_job([[1]] * 5 + [[1000 if why == "leap" else 1]] * 5, max_grad_norm=1e-6)
     optimizer = job._learner.updater.schedule.optimizer
@@ -293,9 +262,12 @@ def clamp_and_evaluate(job, model, step):
         time.sleep(600)
 
 
-def test_a_script_that_clamps_its_weights_is_saved_in_a_long_evaluation(launch, tmp_path):
-    launch.environment["COTUNE_GRACE"] = 300
-    run_out(launch, script, clamp_and_evaluate, {"state": {}})
+@pytest.mark.parametrize(("options", "grace"), [({"state": {}}, 300), ({}, 40)])
+def test_a_script_that_clamps_its_weights_is_saved_in_a_long_evaluation(
+    launch, tmp_path, options, grace
+):
+    launch.environment["COTUNE_GRACE"] = grace  # One with objects has half of it to come back.
+    run_out(launch, script, clamp_and_evaluate, options)
     assert saved_steps(tmp_path) == [5]
 
 

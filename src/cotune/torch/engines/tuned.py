@@ -32,7 +32,6 @@ from cotune.torch.learner import Learner
 from cotune.torch.peers import Peers
 from cotune.torch.saving.clamps import CommittedWeights
 from cotune.torch.saving.hashed import glimpse
-from cotune.torch.saving.upkeep import Upkeep
 from cotune.torch.tolls import Toll
 from cotune.torch.update.updater import StepResult
 from cotune.worker import run_worker
@@ -75,7 +74,6 @@ class Tuned:
         self._committed = CommittedWeights(learner.gradients.parameters)
         # It has been told of a step, and has not come back for the next.
         self._is_between_steps = False
-        self._upkeep, self._is_after_update = Upkeep(learner.state.scripts_objects), False
         self._loop_code = loops_code()
         self._applied_steps, self._groups = 0, self._groups_now()
         self._grace_s, self._keeps_checkpoints = grace_s, placement.keeps_checkpoints
@@ -146,8 +144,6 @@ class Tuned:
                 state.check_storable()
             if self._learner.workers > 1:
                 state.extra.sample(state.progress.step)
-            if self._is_after_update:
-                self._upkeep.learn()
             self._trainer.soundness.note()
             self._writes_weights |= not self._holds_its_weights()
         if self._writes_weights or self._preemption.pending:
@@ -210,10 +206,6 @@ class Tuned:
             if self._learner.has_ended and self._streamed.is_unsettled and result:
                 words = "rank %d holds the final weights only once its loop has ended"
                 _log.warning(words, self._learner.rank)
-            is_own_loop = self._keeps_checkpoints and not self.hooks_lag
-            self._is_after_update = bool(is_own_loop and result and result.applied)
-            if self._is_after_update:
-                self._upkeep.note_commit()
             if result and result.applied:
                 self._applied_steps += 1
                 self._trainer.soundness.confirm(result.lr, result.grad_norm)
@@ -271,9 +263,7 @@ class Tuned:
             _log.warning("rank %d leaves unsaved, as it has only begun", rank)
             return None
         learner = self._learner
-        is_kept_up = self._is_after_update and self._upkeep.is_done
-        has_more = learner.state.has_scripts_objects and not is_kept_up
-        has_more |= learner.updater.schedule.was_set_by_hand
+        has_more = learner.state.has_scripts_objects or learner.updater.schedule.was_set_by_hand
         may_lag = self.hooks_lag() if self.hooks_lag else has_more and is_by_error(self._loop_code)
         self._trainer.has_broken_off = self._is_between_steps and may_lag
         self._save_unasked()

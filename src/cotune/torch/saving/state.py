@@ -73,8 +73,8 @@ class Progress(msgspec.Struct):
     dropped_distances: int = 0
     # Up to 0.3.0 a loss scale was for a micro-batch's sum.
     scales_means: bool = False
-    # By the script, between two updates.
-    rate_was_written: bool = False
+    # As in `Schedule.with_cuts`.
+    rate_cuts: tuple[float, ...] = ()
     calm: Calm = msgspec.field(default_factory=Calm)
 
     @property
@@ -236,9 +236,7 @@ class TrainingState:
                 progress.batches_seen = progress.samples / schedule.own_batch
             progress.first_offset = counted - progress.batches_seen * progress.first_scale
             progress.schedule_batch = schedule.own_batch
-            schedule.replay(
-                progress.batches_seen, progress.rate_was_written or progress.counts_steps
-            )
+            progress.rate_cuts = schedule.replay(progress.batches_seen, progress.rate_cuts)
         self.progress = progress
         for name, part in self.own.items():
             part.load_state_dict(own.get(name))

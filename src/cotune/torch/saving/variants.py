@@ -32,6 +32,8 @@ class Variant(NamedTuple):
     samples: Sequence[str] = ()
     # Of the files in each folder that a setting names. A copy may list them in another order.
     folders: Mapping[str, str] = {}
+    # A stream's numbers may only say how it is read, as the size of a batch or a buffer does.
+    of_reading: Sequence[str] = ()
 
     def changed_setting(self, now: "Variant") -> str | None:
         kept, moved = self.settings.items(), dict(self.folders.items() & now.folders.items())
@@ -39,6 +41,8 @@ class Variant(NamedTuple):
         changed = [it for it in changed if it not in moved]
         names = [where.rpartition(".")[2].lower() for where in changed]
         if not changed or any(word in name for name in names for word in _OF_A_LAUNCH):
+            return None
+        if set(changed) & set(self.of_reading):
             return None
         # One may differ by rounding alone.
         differing = sum(map(ne, self.samples, now.samples))
@@ -50,7 +54,10 @@ def variant_of(dataset: Any) -> Variant:
         return Variant()
     settings = {where: _digest(value) for where, value in found.items()}
     folders = {where: files for where, value in found.items() if (files := _listing(value))}
-    return Variant(settings, _read_in_a_copy(dataset), folders)
+    numbers = (it for it, value in found.items() if isinstance(value, int | float))
+    is_stream = isinstance(dataset, IterableDataset)
+    of_reading = [where for where in numbers if is_stream and "fold" not in where.lower()]
+    return Variant(settings, _read_in_a_copy(dataset), folders, of_reading)
 
 
 def _digest(value: object) -> str:

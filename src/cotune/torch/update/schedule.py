@@ -155,8 +155,9 @@ class Schedule:
                     group["lr"] = base
             self._leave_rates()
 
-    def advance(self, before: float, after: float, may_overrun: bool = False) -> None:
-        """Steps the scheduler once for each of the owner's own batches that has now passed."""
+    def advance(self, before: float, after: float, may_overrun: bool = False) -> bool:
+        """Steps the scheduler once for each of the owner's own batches that has passed, if any."""
+        steps = 0
         if self.scheduler is not None:
             steps = _whole(after) - _whole(before)
             if may_overrun and isinstance(self.scheduler, OneCycleLR):
@@ -166,24 +167,40 @@ class Schedule:
                 self.scheduler.step()
             self._position = getattr(self.scheduler, "last_epoch", None)
             self._leave_rates()
+        return steps > 0
 
-    def replay(self, batches: float, was_written: bool) -> None:
+    def with_cuts(self, cuts: tuple[float, ...]) -> tuple[float, ...]:
+        """By group, the factor by which all but the scheduler has changed its rate so far.
+
+        `cuts` is that as of the scheduler's last step. Empty stands for all 1, and NaN for unknown.
+        """
+        left = map(float, getattr(self.scheduler, "_last_lr", ()))
+        pairs = list(zip((float(group["lr"]) for group in self._groups), left, strict=False))
+        if all(now == then for now, then in pairs):
+            return cuts
+        new = (1.0 if now == then else now / then if then else math.nan for now, then in pairs)
+        return tuple(map(math.prod, zip_longest(cuts, new, fillvalue=1.0)))
+
+    def replay(self, batches: float, cuts: tuple[float, ...]) -> tuple[float, ...]:
         """Drops a checkpoint's schedule for the script's own, as it stands after `batches`.
 
-        Rates that something else has cut stay as they are, as no replay would cut them.
+        Returns the cuts, with any that was made since the scheduler's last step.
         """
         assert self.scheduler is not None
-        rates = [group["lr"] for group in self._groups]
-        left = zip(rates, getattr(self.scheduler, "_last_lr", ()), strict=False)
-        was_written |= any(float(now) != float(then) for now, then in left)
+        cuts, rates = self.with_cuts(cuts), [group["lr"] for group in self._groups]
         state, groups = deepcopy(self._as_written)
         self.scheduler.load_state_dict(state)
         for group, options in zip(self.optimizer.param_groups, groups, strict=True):
             group.update(options)
+        at_first = self.with_cuts(())  # A second scheduler may have made one as it was built.
+        later = [cut / (first or 1) for cut, first in zip_longest(cuts, at_first, fillvalue=1.0)]
         with warnings.catch_warnings(action="ignore"):  # That the optimizer has not stepped.
-            self.advance(0, batches, may_overrun=True)
-        for group, rate in zip(self._groups, rates if was_written else (), strict=False):
-            group["lr"] = rate
+            self.advance(0, last := max(batches - 1, 0), may_overrun=True)
+            # Before the last step, as a scheduler that ignores the last rate has undone them.
+            for group, cut, rate in zip(self._groups, later, rates, strict=False):
+                group["lr"] = group["lr"] * cut if 0 < cut < math.inf else rate
+            self.advance(last, batches, may_overrun=True)
+        return cuts
 
     def note_position(self) -> None:
         """Call it once the schedule has been put elsewhere, as by a restore."""

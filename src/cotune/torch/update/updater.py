@@ -142,7 +142,6 @@ class Updater:
         with schedule.applied(progress.samples_seen - progress.extra_seen, factor, match) as lr:
             yield lr, factor
         progress.rate_has_fallen |= schedule.has_fallen
-        progress.rate_was_written |= schedule.was_set_by_hand
         progress.writes_own_rate |= schedule.was_written_in_step
 
     def _step(self, setting: Setting, step: int) -> None:
@@ -183,7 +182,9 @@ class Updater:
         progress.batches_seen += batches
         if not tally.more:  # In a plain loop, an epoch's short last step is a step.
             progress.batches_seen = math.ceil(round(progress.batches_seen, 4))
-        self.schedule.advance(before, progress.batches_seen, scale != 1)
+        cuts = self.schedule.with_cuts(progress.rate_cuts)
+        if self.schedule.advance(before, progress.batches_seen, scale != 1):
+            progress.rate_cuts = cuts
 
     def within(self, goal: "Goal", progress: Progress, setting: Setting) -> Setting:
         """Cuts the last step short, to end where the owner's own batches would."""
