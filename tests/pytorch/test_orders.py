@@ -100,10 +100,29 @@ def test_a_dataset_that_forgets_earlier_epochs_does_not_hear_of_them_again(tmp_p
     assert [data.told for data in made] == [4, 2]
 
 
-def test_a_log_of_very_many_epochs_stays_short(tmp_path):
-    seen = assert_resumes(tmp_path, lambda: DataLoader(Reordered(in_place), 8), 291, epochs=150)
-    assert len({tuple(batch) for batch, _ in seen}) == 300
-    assert sum(it.stat().st_size for it in tmp_path.glob("rank-*")) < 1.2 * telling.MOST_BYTES
+def by_numpy(data, epoch):
+    np.random.shuffle(data.labels)
+
+
+def test_a_generator_that_only_set_epoch_draws_from_is_logged_once(tmp_path):
+    assert_resumes(tmp_path, lambda: DataLoader(Reordered(by_numpy), 8), 291, epochs=150)
+    assert sum(it.stat().st_size for it in tmp_path.glob("rank-*")) < telling.MOST_BYTES / 4
+
+
+def test_a_log_that_grows_too_long_is_dropped_and_changes_no_order(caplog):
+    batches = Batches(DataLoader(Reordered(in_place), 16, collate_fn=list), 0, 1, 0, None)
+    seen = [(rest(batches, epoch)[0][0], random.random()) for epoch in range(99)]
+    random.seed(0)
+    plain = Reordered(in_place)
+    for epoch, (batch, drawn) in enumerate(seen):
+        plain.set_epoch(epoch)
+        assert (batch, drawn) == ([plain[at] for at in range(16)], random.random())
+    assert not batches.bookmark().told and "a resume cannot repeat" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, reason="each epoch adds a generator's state to the log")
+def test_a_shared_generator_is_logged_for_very_many_epochs(tmp_path):
+    assert_resumes(tmp_path, lambda: DataLoader(Reordered(in_place), 8), 291, epochs=150)
 
 
 def gone_back(how, epoch):

@@ -3,6 +3,7 @@
 A resume tells them every earlier epoch again, so their own code puts all of their parts in order.
 """
 
+import logging
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from copy import copy
@@ -14,20 +15,23 @@ from torch.utils.data import Dataset, IterableDataset
 
 from cotune.core.errors import InputError
 from cotune.torch.data import rehearsal
-from cotune.torch.data.generators import Generators, States, mix, parts_of
+from cotune.torch.data.generators import Generators, States, parts_of
 from cotune.torch.saving import datasets, variants
 
-# Of the generators' states in a log, which is in each bookmark: about 64 epochs' worth.
+# Of the generators' states in a log, which is in each bookmark: 30 to 60 epochs' worth, if
+# something else draws from them too.
 MOST_BYTES = 200_000
 # A larger array is not copied, so a process cannot take back a shuffle of it.
 _LARGEST_COPY = 1 << 28
 _PATIENCE_S = 15.0
 _BUILDS_ON = 2
 
+_log = logging.getLogger(__name__)
+
 
 class Told(NamedTuple):
     epoch: int
-    # The generators that `set_epoch` moved, as it found them.
+    # The generators that `set_epoch` moved, as it found them. Empty: as it had left them.
     generators: States
 
 
@@ -45,6 +49,8 @@ class Telling:
         # What this process's datasets have heard, and where the last of it left the generators.
         self._heard: list[Told] = []
         self._left: States = {}
+        # Where each generator was left by the last telling that moved it.
+        self._ends: States = {}
         self._first: _Arrangement | None = None
         self._is_tried = False
 
@@ -60,10 +66,12 @@ class Telling:
         wanted = [*(it.epoch for it in earlier), epoch]
         if [it.epoch for it in self._heard] != wanted[: len(self._heard)]:
             self._first.restore()
-            self._heard = []
+            self._heard, self._ends = [], {}
             self._find_generators()
         for told in earlier[len(self._heard) :]:
-            self._generators.restore(told.generators)
+            self._generators.restore(
+                self._ends | {n: it for n, it in told.generators.items() if it}
+            )
             self.tell(parts, told.epoch)
             self._find_generators()
         return True
@@ -73,18 +81,19 @@ class Telling:
             return _tell(parts, epoch)
         if self._heard and self._heard[-1].epoch == epoch:
             self._generators.restore(self._left)
-        elif sum(len(state) for it in self._heard for state in it.generators.values()) > MOST_BYTES:
-            last = next(it for it in reversed(self._heard) if it.generators)
-            with self._generators.seeded(mix(sorted(last.generators.items()), epoch)):
-                _tell(parts, epoch)
-            self._heard, self._left = [*self._heard, Told(epoch, {})], {}
-        else:
-            before = self._generators.capture()
-            _tell(parts, epoch)
-            after = self._generators.capture().items()
-            self._left = {name: state for name, state in after if state != before[name]}
-            self._heard = [*self._heard, Told(epoch, {name: before[name] for name in self._left})]
-        self.log = self._heard
+            self.log = self._heard
+            return
+        before = self._generators.capture()
+        _tell(parts, epoch)
+        after = self._generators.capture().items()
+        self._left = {name: state for name, state in after if state != before[name]}
+        found = {n: b"" if before[n] == self._ends.get(n) else before[n] for n in self._left}
+        self._ends |= self._left
+        self.log = self._heard = [*self._heard, Told(epoch, found)]
+        if sum(len(state) for it in self.log for state in it.generators.values()) > MOST_BYTES:
+            self.log, self._first = [], None
+            words = "from epoch %d on a resume cannot repeat the dataset's order"
+            _log.warning(f"{words}: give its set_epoch a generator of its own", epoch)
 
 
 def _tell(parts: Sequence[Any], epoch: int) -> None:
