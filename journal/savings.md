@@ -75,3 +75,16 @@ Live training, one run of each, alone on a capped link of a busy machine. The ga
 | **an untried round is off by up to 1.5 times; no batch beats its computing; no batch for such scripts** | 5 of 10, on other models | two gains were 5 and 12 points above the range. All three for `clicks` fell short, and two were losses of 40%; the cause is not known |
 
 In those first two sets, the time saved was in its range for 5 jobs of 6, and so was the forecast.
+
+## Later runs
+
+Live training at 0.4.0, one run each, on a very busy machine. Seconds:
+
+| | saved | forecast | truth |
+| --- | --- | --- | --- |
+| `clicks` | none claimed | 118 to 123 | 128 |
+| `conv-lm` | 185 to 250 | 233 to 239 | 244 |
+| `vit` | 187 to 254 | 227 to 234 | 235 |
+| `vit` and `muon-lm`, whose cores other work took during the run in `observe` mode | 207 to 292; 184 to 279 | 243 to 272; 267 to 307 | 306; 323 |
+
+Every forecast fell short. It prices a setting that has never run, with the error of one that has; that this is the cause was not confirmed. No job was given advice, so the check of its range had no case.

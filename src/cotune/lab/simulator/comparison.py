@@ -53,7 +53,8 @@ def run_policy(scenario: Scenario, policy: str, out: Path | None = None) -> Resu
 
 
 def compare(scenario: Scenario, policies: Sequence[str], out: Path | None) -> dict[str, Results]:
-    with ProcessPoolExecutor(os.cpu_count(), multiprocessing.get_context("spawn")) as pool:
+    cores = len(os.sched_getaffinity(0))
+    with ProcessPoolExecutor(cores, multiprocessing.get_context("spawn")) as pool:
         return _best(scenario, {policy: out and out / policy for policy in policies}, pool.map)
 
 
