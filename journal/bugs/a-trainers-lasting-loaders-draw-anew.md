@@ -9,7 +9,7 @@ The augmentation still differed from an unbroken run's, which left the weights 0
 so dropout differed from then on. Now the job asks such a loader's processes for their generators after each epoch and each evaluation, through their own queues, so that what they have read ahead counts. A relaunch opens the loader
 without a draw, and gives them back (torch/loader_processes.py). Seeding them anew for each epoch would have been simpler, but an unbroken run would then differ from stock's.
 
-A stream's processes are not asked, as that opens the stream once more; nor are states above 128 KiB kept. The manual says so.
+A checkpoint has room for 128 KiB of each loader's states, which is about 16 processes. Above that the job warns.
 
 Cost, not measured: an epoch's or an evaluation's end waits for the batches that were read ahead.
 

@@ -383,9 +383,18 @@ class Dropping(Module):
             self.trainer.optimizers[0].param_groups[0]["lr"] *= 1 + 0.1 * float(batch[0].mean())
 
 
-def lasting(rows):
+class NoisyStream(torch.utils.data.IterableDataset):
+    def __init__(self, rows):
+        self.rows = rows
+
+    def __iter__(self):
+        return (self.rows[number] for number in range(len(self.rows)))
+
+
+def lasting(rows, streams):
     noisy = Noisy(*points(rows).dataset.tensors)
-    return torch.utils.data.DataLoader(noisy, 4, True, num_workers=2, persistent_workers=True)
+    rows = NoisyStream(noisy) if streams else noisy
+    return torch.utils.data.DataLoader(rows, 4, not streams, num_workers=2, persistent_workers=True)
 
 
 @pytest.mark.parametrize(
@@ -394,6 +403,7 @@ def lasting(rows):
         ({}, 4),
         ({"limit_train_batches": 2}, 3),
         ({"limit_train_batches": 2, "limit_val_batches": 1, "num_sanity_val_steps": 1}, 4),
+        ({"limit_train_batches": 2, "streams": True}, 3),
         ({"loaders": 2, "num_sanity_val_steps": 0}, 5),
     ],
 )
@@ -404,9 +414,10 @@ def test_lasting_loader_processes_draw_on_under_lightning(tmp_path, monkeypatch,
         module.on_before_backward = lambda _: (
             module.global_step == leaves_at and leave(module.trainer.job, tmp_path)
         )
-        loaders = [lasting(12), lasting(8)] if given.pop("loaders", 0) else lasting(12)
+        make = partial(lasting, streams=given.pop("streams", False))
+        loaders = [make(12), make(8)] if given.pop("loaders", 0) else make(12)
         with suppress(hosting.Crash):
-            Trainer(**given).fit(module, loaders, lasting(8))
+            Trainer(**given).fit(module, loaders, make(8))
         return weights(module).tolist()
 
     with hosting.ticket(tmp_path):

@@ -4,6 +4,7 @@ These are the loaders that the job cannot copy: an evaluation's, and those that 
 """
 
 import traceback
+import warnings
 import zlib
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -11,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
-from torch.utils.data import DataLoader, IterableDataset, get_worker_info
+from torch.utils.data import DataLoader, _DatasetKind, get_worker_info
 from torch.utils.data._utils.worker import _ResumeIteration
 
 from cotune.torch.data.generators import Generators, States, parts_of
@@ -92,7 +93,10 @@ class Epochs:
 def states_of(loader: Any) -> bytes:
     """Between two readings. It is empty if they cannot be saved."""
     packed = zlib.compress(msgspec.msgpack.encode(_ask(loader, {})), level=1)
-    return packed if len(packed) <= _ROOM_BYTES else b""
+    if len(packed) > _ROOM_BYTES:
+        warnings.warn("a relaunch will give this loader's processes other numbers", stacklevel=1)
+        return b""
+    return packed
 
 
 def restore(loader: Any, packed: bytes) -> None:
@@ -109,11 +113,11 @@ def _lasts(loader: Any) -> bool:
 
 def _ask(loader: Any, states: Mapping[int, States]) -> dict[int, States]:
     """Each process takes its own of `states`, and answers after all that it had yet to load."""
-    if (iterator := loader._iterator) is None or isinstance(loader.dataset, IterableDataset):
-        return {}  # The question would open a stream once more.
+    if (iterator := loader._iterator) is None:
+        return {}
     queues, answers = iterator._index_queues, dict[int, States]()
     for number, queue in enumerate(queues):
-        queue.put(_Question(states.get(number, {})))
+        queue.put(_Question(states.get(number, {}), iterator._shared_seed))
     while len(answers) < len(queues):
         if isinstance(answer := iterator._get_data()[0], _Answer):
             answers[answer.process] = answer.states
@@ -133,16 +137,25 @@ class _Question:
     """It turns into the answer as the process takes it from its queue."""
 
     states: States
+    seed: int | None
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _answer, (self.states,)
+        return _answer, (self.states, self.seed)
 
 
-def _answer(states: States) -> _Answer:
+def _answer(states: States, seed: int | None) -> _Answer:
     info = get_worker_info()
     assert info is not None
     frames = (frame for frame, _ in traceback.walk_stack(None))
     collate = next(it.f_locals["collate_fn"] for it in frames if "collate_fn" in it.f_locals)
     generators = Generators(parts_of((info.dataset, collate), "process"))
     generators.restore(states)
-    return _Answer(process=info.id, states=generators.capture())
+    _skip_one_opening()
+    return _Answer(seed, info.id, generators.capture())
+
+
+def _skip_one_opening() -> None:
+    """The process would open its dataset next, and a stream may count the times."""
+    kind: Any = _DatasetKind
+    stock = vars(kind)["create_fetcher"]
+    kind.create_fetcher = lambda *_: setattr(kind, "create_fetcher", stock)
