@@ -437,6 +437,8 @@ def test_lasting_loader_processes_draw_on_under_hugging_face(tmp_path, monkeypat
         )
         with suppress(hosting.Crash):
             trainer.train()
+        for loader in trainer._eval_dataloaders.values():  # Or they stall the garbage collector.
+            loader.base_dataloader._iterator = None
         return weights(trainer.model).tolist()
 
     with hosting.ticket(tmp_path):

@@ -1,5 +1,8 @@
 """A trainer's relaunch ends as an unbroken run does, also at another size or with its own file."""
 
+import multiprocessing
+import pickle
+import random
 from contextlib import suppress
 
 import lightning.pytorch as pl
@@ -8,7 +11,7 @@ import torch
 import transformers
 from lightning.pytorch.callbacks import ModelCheckpoint
 from torch.optim.lr_scheduler import CosineAnnealingLR, ExponentialLR, LambdaLR, ReduceLROnPlateau
-from torch.utils.data import DataLoader, DistributedSampler, Sampler, TensorDataset
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset, Sampler, TensorDataset
 
 from cotune.lightning import Trainer
 from tests.pytorch import hosting
@@ -182,6 +185,81 @@ def test_only_lightnings_hooks_tell_a_dataset_its_epoch(twice, hook, at):
 
     stock = launch(None, pl.Trainer)
     assert twice(launch) == pytest.approx(stock, abs=1e-6)
+
+
+class Picking(TensorDataset):
+    """It draws from a generator of its own, and can be told only of recent epochs."""
+
+    def __init__(self, *tensors):
+        super().__init__(*tensors)
+        self.draws, self.pick = torch.Generator().manual_seed(0), torch.arange(32)
+
+    def set_epoch(self, epoch):
+        assert epoch >= self.earliest
+        self.pick = torch.randint(32, (32,), generator=self.draws)
+
+    def __getitem__(self, index):
+        return super().__getitem__(self.pick[index])
+
+
+class Shuffling(IterableDataset):
+    def __init__(self, *tensors):
+        self.rows, self.order = TensorDataset(*tensors), list(range(32))
+
+    def set_epoch(self, epoch):
+        random.Random(epoch).shuffle(self.order)
+
+    def __iter__(self):
+        return (self.rows[each] for each in self.order)
+
+
+def told(kind, data, crashes_at=None, earliest=0):
+    class Telling(Module):
+        def on_train_epoch_start(self):
+            if self.current_epoch:  # The stock trainer has opened its loader before the first.
+                rows.set_epoch(self.current_epoch)
+            pickle.dumps(rows)
+
+        def on_before_backward(self, _):
+            if self.global_step == crashes_at:
+                raise hosting.Crash
+
+    rows, options = data(*ROWS.tensors), {"cotune": {"pin": (32, 1)}} if kind is Trainer else {}
+    Picking.earliest = earliest
+    pl.seed_everything(0, verbose=False)
+    loader = DataLoader(rows, 8, num_workers=int(data is Picking))
+    with suppress(hosting.Crash):
+        kind(**QUIET, **options, max_epochs=4, devices=2).fit(
+            module := Telling(), loader, points(8)
+        )
+    torch.distributed.barrier()
+    return weights(module).tolist()
+
+
+TOLD = {
+    "own-7": (Picking, 7),
+    "own-6": (Picking, 6),
+    "list-8": (Shuffling, 8),
+    "list-9": (Shuffling, 9),
+}
+
+
+def told_on_two(folder):
+    multiprocessing.set_start_method("fork", force=True)
+    torch.distributed.init_process_group("gloo")
+    runs = []
+    for name, (data, step) in TOLD.items():
+        stock = told(pl.Trainer, data)
+        with hosting.on_cluster(folder, f"told-{name}"):
+            told(Trainer, data, step)
+        with hosting.on_cluster(folder, f"told-{name}"):
+            runs.append((told(Trainer, data, earliest=2), stock))
+    return runs
+
+
+def test_a_relaunch_reads_the_data_as_the_hooks_have_told_it(on_two_workers):
+    for ours, stock in on_two_workers("told-", TOLD, told_on_two)[0]:
+        assert ours == pytest.approx(stock, abs=1e-6)
 
 
 class Varying:

@@ -8,6 +8,7 @@ from typing import Any
 from lightning.pytorch import Callback
 from lightning.pytorch.loops import fit_loop
 from lightning.pytorch.loops.fit_loop import _FitLoop
+from lightning.pytorch.utilities.combined_loader import _shutdown_workers_and_reset_iterator
 from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from cotune.core.errors import InputError
@@ -63,6 +64,9 @@ class FitLoop(_FitLoop):
         self.job.leave_untold(self._told.by_hooks_alone, self._told)
         if getattr(self.trainer.strategy, "_ddp_kwargs", {}).get("broadcast_buffers") is False:
             self.job.own_buffers_by = "broadcast_buffers=False"
+        assert self._combined_loader is not None
+        for loader in self._combined_loader.flattened:
+            self.held.callback(_shutdown_workers_and_reset_iterator, loader)
         self.held.enter_context(self.job.running())
         self.job.join(has_own_checkpoint=bool(self.trainer.ckpt_path))
         self.epoch_loop.max_steps = self.job.max_steps or self.max_steps
@@ -159,6 +163,7 @@ class FitLoop(_FitLoop):
             steps.follow(job)
         self.on_run_start()
         self.forget_restart()
+        self._told.begin()
         books.has_begun = True
         signals: Any = trainer._signal_connector
         validate, reset = steps.val_loop.run, steps.val_loop.reset

@@ -6,10 +6,12 @@ them, so it repeats their calls.
 
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
-from functools import partial
+from inspect import getattr_static
 from typing import Any, NamedTuple
+from unittest.mock import patch
 
-from cotune.torch.data.generators import Generators, States
+from cotune.torch.data.generators import Generators, States, parts_of
+from cotune.torch.data.telling import builds_on
 from cotune.torch.hosts import swapped
 
 # Of the generators' states. The oldest go first.
@@ -31,13 +33,13 @@ class Told:
             id(part): (f"{number} {role}", part)
             for number, loader in enumerate(loaders)
             for role, part in _roles(loader).items()
-            if hasattr(part, "set_epoch") and hasattr(part, "__dict__")
+            if hasattr(type(part), "set_epoch")
         }
         self._parts: dict[str, Any] = dict(parts.values())
-        self._generators = Generators({})
         # Since the job began, and those of them that this process's parts have had.
         self._calls: list[_Call] = []
         self._heard, self._is_telling = 0, False
+        self._has_begun = False
         # The checkpoint is of a release that told every part the epoch.
         self._tells_all = False
 
@@ -45,19 +47,33 @@ class Told:
     def by_hooks_alone(self) -> list[object]:
         return [part for name, part in self._parts.items() if not _is_sampler(name)]
 
+    def begin(self) -> None:
+        """Once the hooks that set up the data have run, and before the job restores the rest."""
+        self._has_begun = True
+        self._catch_up()
+
     @contextmanager
     def listening(self, epoch: int) -> Iterator[None]:
-        self._catch_up()
-        self._tells_all = False
+        """Their classes listen, as a hook may copy or pickle the parts themselves."""
+        self._tells_all, names = False, {id(part): name for name, part in self._parts.items()}
+
+        def listener(stock: Any) -> Any:
+            def set_epoch(part: object, *given: Any, **named: Any) -> Any:
+                tell = stock.__get__(part, type(part))
+                if id(part) not in names or self._is_telling:
+                    return tell(*given, **named)
+                return self._hear(names[id(part)], epoch, tell, *given, **named)
+
+            return set_epoch
+
         with ExitStack() as stack:
-            for name, part in self._parts.items():
-                hear = partial(self._hear, name, epoch, part.set_epoch)
-                stack.enter_context(swapped(part, set_epoch=hear))
+            for kind in set(map(type, self._parts.values())):
+                stock = getattr_static(kind, "set_epoch")
+                stack.enter_context(patch.object(kind, "set_epoch", listener(stock)))
             yield
 
     def set_epoch(self, epoch: int) -> None:
         """Comes once the job has told the samplers, which a hook may have overruled."""
-        self._catch_up()
         numbers = {it.part: it.number for it in self._calls if it.epoch == epoch}
         for name, part in self._parts.items():
             number = numbers.get(name, epoch)
@@ -73,14 +89,16 @@ class Told:
             lasts = {each.part: place for place, each in enumerate(calls)}
             self._heard = min(lasts.values(), default=0)
         self._calls, self._tells_all = calls, not saved or saved["tells all"]
+        if self._has_begun:
+            self._catch_up()
 
     def _hear(self, name: str, epoch: int, tell: Any, *given: Any, **named: Any) -> Any:
-        before = self._generators.capture()
-        is_passed_on = self._is_telling
+        generators = Generators(parts_of(self._parts[name], "part"))
+        before = generators.capture()
         with swapped(self, _is_telling=True):
             result = tell(*given, **named)
-        after, numbers = self._generators.capture(), [*given, *named.values()]
-        if not is_passed_on and len(numbers) == 1 and type(numbers[0]) is int:
+        after, numbers = generators.capture(), [*given, *named.values()]
+        if len(numbers) == 1 and type(numbers[0]) is int:
             moved = {key: state for key, state in before.items() if after[key] != state}
             calls = (it for it in self._calls if not (it.part == name and _is_sampler(name)))
             self._calls = _within_room([*calls, _Call(name, epoch, numbers[0], moved)])
@@ -89,11 +107,15 @@ class Told:
 
     def _catch_up(self) -> None:
         due, self._heard = self._calls[self._heard :], len(self._calls)
-        for call in due:
-            if call.part in self._parts and not _is_sampler(call.part):
-                with self._generators.seeded(call.epoch):
-                    self._generators.restore(call.generators)
-                    self._parts[call.part].set_epoch(call.number)
+        for name, part in self._parts.items():
+            calls = [it for it in due if it.part == name and not _is_sampler(name)]
+            generators = Generators(parts_of(part, "part"))
+            if calls[1:] and not builds_on([part], calls[-2].number, generators):
+                calls = calls[-1:]  # An earlier one may be slow, or need a file that is gone.
+            for call in calls:
+                with (generators := Generators(parts_of(part, "part"))).seeded(call.epoch):
+                    generators.restore(call.generators)
+                    part.set_epoch(call.number)
 
 
 def _roles(loader: Any) -> dict[str, object]:

@@ -56,7 +56,7 @@ class Hosted(Stepper[Any]):
         unshared = self.workers > 1 and getattr(self._model, _UNSHARED, None)
         refuse(_UNSHARED, unshared, "all workers hold the same model")
         self._learner.counts_skipped = self._learner.batches.compares_streams = True
-        self._learner.batches.inner_parts = []
+        self._learner.batches.inner_parts, self._learner.hooks_open_epochs = [], True
         self._spec = msgspec.structs.replace(self._spec, even_shares=True)
         self._fixed: dict[str, tuple[Callable[[], object], object]] = {}
 
@@ -251,7 +251,7 @@ class Hosted(Stepper[Any]):
 
     def drawing_on(self) -> AbstractContextManager[None]:
         """For what was still to do after the checkpoint's step. Other draws are taken back."""
-        return self._learner.batches.drawing_on()
+        return self._learner.batches.drawing_on(is_between_epochs=not self.progress.position)
 
     def stop_in_step(self) -> None:
         """Ends the job, and drops what the step under way has done so far."""

@@ -78,6 +78,8 @@ class Learner(Generic[Batch]):
     _awaits_word: bool = False
     # A skipped step moves the schedule and the owner's count of steps, as under a stock trainer.
     counts_skipped: bool = False
+    # A trainer's hooks may change the data before an epoch, so only its first step opens it.
+    hooks_open_epochs: bool = False
     # The script decides which data a pod gets, and has not vouched for streaming on it.
     doubts_split: bool = False
     _statistics: Statistics = field(init=False)
@@ -361,7 +363,9 @@ class Learner(Generic[Batch]):
         self.buffers.adopt_all(offer.buffers)
         self.batches.adopt(offer.next_opening)
         self.batches.compare_doubted(None if self.leads else offer.doubted)
-        self.seek()
+        progress = self.state.progress
+        if progress.position or not (progress.step and self.hooks_open_epochs):
+            self.seek()
 
     def seek(self, shift: Shift | None = None) -> None:
         self.batches.assign((shift or self.shift).quotas, self.shift.pods, self.resizer.sizes)

@@ -287,17 +287,29 @@ class Batches(Generic[Batch]):
         self._loaded = state or {"bookmark": None}
 
     @contextmanager
-    def drawing_on(self) -> Iterator[None]:
-        """In here the script draws on from a checkpoint, as it would have after that step."""
-        packed = self._loaded and self._loaded["bookmark"]
-        mark = Bookmark.unpack(packed) if packed else None
-        if not mark or mark.layout.rank != self._rank:
+    def drawing_on(self, is_between_epochs: bool) -> Iterator[None]:
+        """In here the script draws on from a checkpoint, as it would have after that step.
+
+        What it sets in a sampler or a stream between epochs also outlasts that checkpoint.
+        """
+        if not (packed := self._loaded and self._loaded["bookmark"]):
             yield
             return
-        self._generators.restore(mark.generators)
+        mark = Bookmark.unpack(packed)
+        is_own = mark.layout.rank == self._rank
+        self._generators.restore(mark.generators if is_own else {})
+        if is_between_epochs and mark.layout.same_place(self._layout):
+            self._attributes.restore(mark.attributes, undo_others=self._epoch is not None)
+        before = self._attributes.changes()
         yield
-        mark.generators |= self._generators.capture()
-        self.load_state_dict({"bookmark": mark.freeze()()})
+        mark.generators |= self._generators.capture() if is_own else {}
+        if is_between_epochs:
+            after = self._attributes.changes()
+            for key in (key for key in before | after if before.get(key) != after.get(key)):
+                mark.attributes.pop(key, None)
+                mark.attributes |= {key: after[key]} if key in after else {}
+        if is_own or is_between_epochs:
+            self.load_state_dict({**self.state_dict(), "bookmark": mark.freeze()()})
 
     def _caught_up(self, loaded: Mapping[str, Any], position: int) -> bytes | None:
         """The bookmark that was loaded. A keepsake comes with another rank's of a `later` step."""

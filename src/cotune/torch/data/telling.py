@@ -58,7 +58,7 @@ class Telling:
         """Call it before `tell`. True if it may have moved the generators, or found more."""
         if not self._is_tried and parts:
             self._is_tried = True
-            if self.log or _builds_on(parts, epoch, self._generators):
+            if self.log or builds_on(parts, epoch, self._generators):
                 self._first = _Arrangement(parts)
         if not self._first:
             return False
@@ -101,7 +101,7 @@ def _tell(parts: Sequence[Any], epoch: int) -> None:
         part.set_epoch(epoch)
 
 
-def _builds_on(parts: Sequence[Any], epoch: int, generators: Generators) -> bool:
+def builds_on(parts: Sequence[Any], epoch: int, generators: Generators) -> bool:
     """A copy of the process tells that epoch before and after the next. False if in doubt."""
     if sys.platform != "linux":
         return False
