@@ -1,6 +1,6 @@
 # A trainer's lasting loaders draw other numbers after a relaunch
 
-Ids: recipes/2. State: fixed.
+Ids: recipes/2. State: partly fixed.
 
 A model found it from outside. Under Lightning, with `persistent_workers` and `limit_train_batches` or two loaders, every relaunch in mid-epoch was refused if the data was augmented. The trainer wraps such
 a loader, so the job cannot save its processes' generators. It now resumes with the same samples, as any wrapped loader does.
@@ -9,7 +9,7 @@ The augmentation still differed from an unbroken run's, which left the weights 0
 so dropout differed from then on. Now the job asks such a loader's processes for their generators after each epoch and each evaluation, through their own queues, so that what they have read ahead counts. A relaunch opens the loader
 without a draw, and gives them back (torch/loader_processes.py). Seeding them anew for each epoch would have been simpler, but an unbroken run would then differ from stock's.
 
-A checkpoint has room for 128 KiB of each loader's states, which is about 16 processes. Above that the job warns.
+Open: a checkpoint has room for 128 KiB of each loader's states, which is about 16 processes. Above that the job warns, and they draw other numbers. `test_the_generators_of_many_processes_are_saved` is expected to fail.
 
 Cost, not measured: an epoch's or an evaluation's end waits for the batches that were read ahead.
 

@@ -13,6 +13,7 @@ from torchmetrics import CatMetric, MeanMetric
 
 from cotune.core.errors import CotuneError, InputError
 from cotune.lightning import Trainer
+from cotune.torch.loader_processes import states_of
 from tests.pytorch import hosting
 from tests.pytorch.test_lightning_like_stock import QUIET, Module
 from tests.pytorch.test_transformers import build
@@ -149,6 +150,13 @@ def test_an_aborted_step_does_not_move_a_teacher(tmp_path, where, accumulation):
     stock = fit(pl.Trainer, Taught(where), **options)
     with hosting.ticket(tmp_path), hosting.aborting(None, aborts=3):
         assert fit(Trainer, Taught(where), **options) == pytest.approx(stock, abs=1e-6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is copied only once seen to move")
+def test_a_teachers_very_first_move_is_taken_back_too(tmp_path):
+    stock = fit(pl.Trainer, Taught("on_before_backward"))
+    with hosting.ticket(tmp_path), hosting.aborting(None, aborts=2):
+        assert fit(Trainer, Taught("on_before_backward")) == pytest.approx(stock, abs=1e-6)
 
 
 class Averaging(pl.Callback):
@@ -445,6 +453,14 @@ def test_lasting_loader_processes_draw_on_under_hugging_face(tmp_path, monkeypat
         unbroken, _ = run(), run(leaves_at=4)
     monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
     assert run() == pytest.approx(unbroken, abs=1e-6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a checkpoint has no room for them")
+def test_the_generators_of_many_processes_are_saved():
+    loader = torch.utils.data.DataLoader(range(4), num_workers=24, persistent_workers=True)
+    iter(loader)
+    states, loader._iterator = states_of(loader), None
+    assert states
 
 
 def averaging(kind, average, meanwhile=lambda trainer: None):

@@ -220,6 +220,26 @@ def test_a_wrapped_loader_whose_processes_last_resumes_with_the_same_samples(tmp
     assert samples(None)[saved_after:] == samples(tmp_path / "export")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are seeded anew")
+def test_a_wrapped_loaders_lasting_processes_draw_on(tmp_path):
+    def draws(resume):
+        loader = Prefetching(
+            range(8), 4, num_workers=1, collate_fn=lambda _: torch.rand(4), persistent_workers=True
+        )
+        optimizer = torch.optim.SGD((model := Line()).parameters())
+        job, seen = Job(model, optimizer, loader, epochs=2, seed=0, resume=resume), []
+        for step in job.steps():
+            for batch in step:
+                seen.append(batch.tolist())
+                step.backward(sum(each.sum() for each in model.parameters()), count=1)
+            if step.commit().step == 2:
+                job.export(tmp_path / "export")
+        loader._iterator = None
+        return seen
+
+    assert draws(None)[2:] == draws(tmp_path / "export")
+
+
 def test_opening_lasting_processes_for_a_resume_leaves_the_sampler_alone():
     sampler = Mock(__iter__=Mock(side_effect=lambda: iter(range(8))))
     loader = Prefetching(range(8), 4, sampler=sampler, num_workers=1, persistent_workers=True)

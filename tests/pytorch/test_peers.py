@@ -1,4 +1,5 @@
 import os
+import queue
 import signal
 import time
 from contextlib import closing
@@ -27,9 +28,10 @@ def one_waits_for_the_other():
         dist.all_reduce(total := torch.ones(1))
         (dist.recv if dist.get_rank() else dist.send)(total, 1 - dist.get_rank())
         if dist.get_rank():
+            barrier = dist.barrier(async_op=True)  # First, as the signal may come at once.
             try:
                 store.set("waits", "")
-                dist.barrier()
+                barrier.wait()
             except Signalled as error:
                 heard = error.args[0]
             store.set("has left", "")
@@ -69,3 +71,20 @@ def test_a_ranks_death_reaches_all_others_as_sigterm(tmp_path, victim):
 
 def test_ranks_that_end_signal_nobody(tmp_path):
     assert Launcher(tmp_path, "ddp", workers=3).run(one_leaves, 0, False) == [([], False)] * 3
+
+
+def sent_a_bare_signal():
+    dist.init_process_group("gloo")
+    heard = queue.SimpleQueue()
+    for number in signal.SIGUSR1, signal.SIGTERM:
+        signal.signal(number, lambda number, _: heard.put(number))
+    peers = Peers("127.0.0.1")
+    if dist.get_rank():
+        peers._lines[0].sendall(bytes([signal.SIGUSR1]) * 32)
+    while heard.empty():
+        time.sleep(0.01)
+    return heard.get()
+
+
+def test_what_is_not_sealed_is_no_signal_but_a_broken_line(tmp_path):
+    assert Launcher(tmp_path, "cotune").run(sent_a_bare_signal) == [signal.SIGTERM] * 2

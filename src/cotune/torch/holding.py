@@ -103,9 +103,9 @@ class Holding:
         """`has_hooks` if the script's own will run before the step is committed."""
         self.untrained.look()
         objects = filter(_is_scripts, self._parts if has_hooks else ())
-        untrained = self.untrained.weights if has_hooks or self.untrained.moves else ()
+        untrained = _copies(self.untrained.weights if self.untrained.moves else ())
         states = {name: copied(self._now(name)) for name in objects}
-        self.hold(now := Copies(states, _copies(untrained), swap_options(self._optimizer)))
+        self.hold(now := Copies(states, untrained, swap_options(self._optimizer)))
         self._undo = now
 
     def take_back_step(self) -> None:
@@ -193,7 +193,8 @@ class _Untrained:
     """Parameters that the optimizer lacks. A teacher's move, and a backbone's are not copied."""
 
     def __init__(self, weights: list[nn.Parameter]) -> None:
-        self.weights, self.moves = weights, False
+        self.weights = [it for it in weights if it.layout == torch.strided and all(it.stride())]
+        self.moves = False
         self._seen: list[int] | None = None
 
     def look(self) -> None:

@@ -7,7 +7,6 @@ passed on as a signal too: the group cannot take it back, so the launcher must s
 
 import logging
 import os
-import secrets
 import selectors
 import signal
 import socket
@@ -18,10 +17,13 @@ from threading import Thread, current_thread, main_thread
 from typing import Any
 
 import torch.distributed as dist
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-# On a line, any other byte is a signal's number.
+# On a line, any other word is a signal's number.
 _GOODBYE, _DEATH = 0, 255
-_TOKEN_BYTES, _TOKEN_S, _CONNECT_S = 16, 30.0, 300.0
+_NONCE_BYTES, _TAG_BYTES, _NUMBER_BYTES = 12, 16, 4
+_GREETING_S, _CONNECT_S = 30.0, 300.0
 # A machine that is gone closes nothing. It is given up after half an hour, as by the process group.
 _KEEPALIVE = {socket.TCP_KEEPIDLE: 30, socket.TCP_KEEPINTVL: 30, socket.TCP_KEEPCNT: 60}
 # A wait for the process group is lengthened by this share of itself, within these bounds.
@@ -35,7 +37,7 @@ class Peers:
 
     def __init__(self, host: str) -> None:
         self.has_lost_one = self._has_told = self._is_closed = False
-        self._pid, self._lines = os.getpid(), _connect(host)
+        self._pid, (self._lines, self._seal) = os.getpid(), _connect(host)
         for line in self._lines:
             line.settimeout(None)
             line.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
@@ -63,7 +65,7 @@ class Peers:
     def _send(self, word: int) -> None:
         for line in self._lines if os.getpid() == self._pid else ():
             with suppress(OSError):
-                line.send(bytes([word]))
+                self._seal.send(line, b"word", word)
 
     def _listen(self) -> None:
         with selectors.DefaultSelector() as selector:
@@ -71,9 +73,8 @@ class Peers:
                 selector.register(line, selectors.EVENT_READ, line)
             while selector.get_map():
                 for ready, _ in selector.select():
-                    word = _DEATH
-                    with suppress(OSError):
-                        word = next(iter(ready.data.recv(1)), _DEATH)
+                    if (word := self._seal.receive(ready.data, b"word")) is None:
+                        word = _DEATH
                     if word in (_GOODBYE, _DEATH):
                         selector.unregister(ready.data)
                         ready.data.close()
@@ -88,32 +89,49 @@ class Peers:
         os.kill(self._pid, signal.SIGTERM if word == _DEATH else word)
 
 
-def _connect(host: str) -> list[socket.socket]:
+class _Seal:
+    """Under a key of this launch's, which the sealed process group has carried."""
+
+    def __init__(self, key: bytes) -> None:
+        self._cipher = AESGCM(key)
+
+    def send(self, line: socket.socket, kind: bytes, number: int) -> None:
+        nonce = os.urandom(_NONCE_BYTES)
+        line.sendall(nonce + self._cipher.encrypt(nonce, number.to_bytes(_NUMBER_BYTES), kind))
+
+    def receive(self, line: socket.socket, kind: bytes) -> int | None:
+        """None if the line has ended, or has been meddled with."""
+        with suppress(OSError, InvalidTag, ValueError):
+            sealed = line.recv(_NONCE_BYTES + _NUMBER_BYTES + _TAG_BYTES, socket.MSG_WAITALL)
+            nonce, rest = sealed[:_NONCE_BYTES], sealed[_NONCE_BYTES:]
+            return int.from_bytes(self._cipher.decrypt(nonce, rest, kind))
+        return None
+
+
+def _connect(host: str) -> tuple[list[socket.socket], _Seal]:
     """Rank 0 listens only until all have come."""
     if dist.get_rank():
         told: list[Any] = [None, None]
         dist.broadcast_object_list(told)
-        port, token = told
+        port, seal = told[0], _Seal(told[1])
         line = socket.create_connection((host, port), _CONNECT_S)
-        line.sendall(token)
-        return [line]
+        seal.send(line, b"rank", dist.get_rank())
+        return [line], seal
     both = socket.has_dualstack_ipv6()
     family, others = socket.AF_INET6 if both else socket.AF_INET, dist.get_world_size() - 1
-    lines: list[socket.socket] = []
+    lines: dict[int, socket.socket] = {}
     with socket.create_server(("", 0), family=family, backlog=others, dualstack_ipv6=both) as door:
         door.settimeout(_CONNECT_S)
-        token = secrets.token_bytes(_TOKEN_BYTES)
-        dist.broadcast_object_list([door.getsockname()[1], token])
+        seal = _Seal(key := AESGCM.generate_key(256))
+        dist.broadcast_object_list([door.getsockname()[1], key])
         while len(lines) < others:
-            line, shown = door.accept()[0], b""
-            line.settimeout(_TOKEN_S)
-            with suppress(OSError):
-                shown = line.recv(_TOKEN_BYTES, socket.MSG_WAITALL)
-            if secrets.compare_digest(shown, token):
-                lines.append(line)
+            line = door.accept()[0]
+            line.settimeout(_GREETING_S)
+            if (rank := seal.receive(line, b"rank")) and rank not in lines:
+                lines[rank] = line
             else:
                 line.close()
-    return lines
+    return list(lines.values()), seal
 
 
 @contextmanager
