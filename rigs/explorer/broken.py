@@ -422,8 +422,11 @@ def claims_ignored() -> Build:
 
 
 def doubt_forgotten() -> Build:
-    """Only the lead that saw a loss go bad knows of it."""
-    return mock.patch("cotune.worker.steps.is_in_doubt", lambda *_: False)
+    """Only the lead that saw a loss go bad knows of it: no other worker, nor the ledger."""
+    both = contextlib.ExitStack()
+    both.enter_context(mock.patch("cotune.worker.steps.is_in_doubt", lambda *_: False))
+    both.enter_context(mock.patch("cotune.controller.core.records.JobRecord.went_back", 0))
+    return both
 
 
 def united_unsettled() -> Build:

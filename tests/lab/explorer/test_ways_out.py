@@ -474,6 +474,24 @@ def test_a_replacement_that_never_got_the_state_does_not_go_on_alone(monkeypatch
     assert not given_up(world)
 
 
+def test_a_stash_does_not_bring_back_a_trial_that_was_undone_since(monkeypatch):
+    trial = Decision(JOB, Setting(16, 1), Grant(1e7, 1e7), Reason("trial", ""), risky=True)
+    undo = replace(trial, setting=Setting(32, 1), risky=False, undo=True)
+
+    def decide(*_):
+        return undo if world.loop.time() > 20 else trial
+
+    monkeypatch.setattr(Restless, "plan", lambda _, now, jobs: [decide()] if JOB in jobs else [])
+    monkeypatch.setattr(Restless, "start", decide)
+    world = unsaved(steps=1000)
+    cut_off(world, 3, 4, 30)
+    world.at(4, lambda: world.ranks[3].pre_empt())
+    world.at(30, kill_all, world, 5)
+    world.run(deadline=50)
+    assert world.workers[3].model.state.tried and "undone" in [it.cause for it in given_up(world)]
+    assert entered(world)[-1] == world.saved_step < world.workers[3].model.applied[1]
+
+
 def test_a_job_that_gives_up_on_a_rank_saves_first():
     world = unsaved()
     world.quorum = 1

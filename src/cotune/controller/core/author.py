@@ -133,6 +133,8 @@ class Author:
         assert record.entry
         entry = replace(record.entry, upload=carried_upload(job, request, origin))
         record = replace(record, entry=entry, first_version=configuration.version)
+        if origin.cause in ("diverged", "undone"):
+            record = replace(record, went_back=generation)
         if origin.carried:
             carried = (*record.carried, (generation, origin.carried))[-KEPT_HANDOVERS:]
             record = replace(record, carried=carried)

@@ -34,6 +34,8 @@ def origin_of(job: Job, request: GenerationRequest) -> Origin:
         held if held and descends(held, checkpoint, dict(job.latest.carried)) else None
         for held in (stashed, request.live, request.copy)
     )
+    # A worker that was away may still have the steps that the job has left on purpose.
+    stashed, live = (it if it and it[0] >= job.latest.went_back else None for it in (stashed, live))
     # A stash is offered only if it is ahead of `live`.
     carried = copy if cause in ("diverged", "undone") else stashed or live or copy
     return Origin(cause, carried, carried[1] if carried else saved_step)

@@ -124,6 +124,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     cancelled_at: float = 0.0
     # By round, the script's steps in those checkpoints whose manifests do not say.
     own_steps: dict[int, int] = {}
+    # The last generation that began by undoing a trial or a divergence.
+    went_back: int = 0
 
     @property
     def is_live(self) -> bool:
