@@ -1,6 +1,6 @@
 # A rank took another's `state`, or crashed for lack of it
 
-Ids: crew/2, record/2, K21, crew/3, record/1, job/8. State: fixed.
+Ids: crew/2, record/2, K21, crew/3, record/1, job/8. State: partly fixed.
 
 Models found these, testing from outside. A rank that was paused, or pre-empted and saved, came back with another rank's `state` and generators. With a loader that the script splits, a replacement crashed the job.
 
@@ -8,6 +8,9 @@ A rank that lacked the last step was given a donor's part, whatever it had itsel
 part of the last checkpoint, into which the lead copies the parts of absent ranks from the one before. An out-of-date copy is wrong for an object that all ranks keep alike, such as an average. So a rank takes the donor's copy only if the donor once held just what it holds, and no two ranks have been seen to differ
 (`torch/saving/likeness.py`). The first fix went by hashes after steps 1, 2, 4, 8 and so on alone, and a model that tested it lost what rank 0 had added since the last. A stash holds all ranks' keepsakes, so one machine's is enough.
 
-Cost: a replacement reads one shard from the store, for which [the job waits](a-slow-store-cost-a-rank-its-saved-state.md). A killed rank's `state` is as old as the last checkpoint, and is another's if there is none. Small objects are hashed after every step, unless they hold over 16 KiB outside tensors; a rank that lives then keeps its own, out of date or not.
+Cost: a replacement [gets its part through the lead](a-replacement-stops-its-job-while-the-store-is-away.md). Small objects are hashed after every step, unless they hold over 16 KiB outside tensors; a rank that lives then keeps its own, out of date or not.
+
+Open: a killed rank's `state` is as old as the last checkpoint, and is another's if there is none. A fix would send every rank's objects to a peer at every step, and was not built.
+Expected to fail: `test_a_killed_rank_has_its_own_state_of_the_last_step`.
 
 Tests: `tests/pytorch/test_own_state.py`, `test_a_rank_with_its_own_data_is_replaced_and_has_its_own_state_if_that_was_saved`, `test_one_ranks_stash_will_do_for_ranks_that_split_the_data_themselves`.

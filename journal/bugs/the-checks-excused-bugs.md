@@ -1,6 +1,6 @@
 # The checks excused bugs
 
-Ids: K49, K50, K51, K52, K53. State: partly fixed.
+Ids: K49, K50, K51, K52, K53. State: fixed, but K53's long runs have not been made.
 
 A model found these by reading the checks' history. The audit, the explorer and `cotune check` had each been given an excuse after a failing run, and four tests a looser limit.
 
@@ -13,7 +13,7 @@ A model found these by reading the checks' history. The audit, the explorer and 
 | K53, long runs | the audit on several machines, and ten runs of `./cotune-test` in a row, have not been made |
 
 The explorer now also accepts a signalled worker's stash if the job goes on from it. For a while it also did so after any lead's error; that excuse is gone, with [its bug](four-schedules-in-a-thousand-breached.md).
-The bugs behind the two excuses that stay, in K49 and K50, each have a test that is expected to fail.
+The bugs behind the two excuses that stay, in K49 and K50, each have a line in the README's known issues, and a test that is expected to fail.
 With that, seeds 300000 to 300399, chosen beforehand, showed no breach. One of them met the ruinous last save. [A longer campaign](four-schedules-in-a-thousand-breached.md) had four.
 
 A model that wrote none of these reviewed them, and found two still too lenient. One was that excuse. The other, `benchmarks/savings.py`, holds advice to its forecast range again.

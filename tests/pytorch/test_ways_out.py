@@ -381,10 +381,8 @@ def kill_rank_1(job, model, step):
         signal.raise_signal(signal.SIGKILL)
 
 
-@pytest.mark.parametrize("leave", [signal_rank_1, kill_rank_1])
-def test_a_rank_with_its_own_data_is_replaced_and_has_its_own_state_if_that_was_saved(
-    launch, leave
-):
+def replace_rank_1(launch, leave):
+    """The replacement's first step, and what each rank's objects hold at the end."""
     options = {"sharded": True}
     workers = [launch.start(rank, script, leave, options) for rank in (0, 1)]
     try:
@@ -394,6 +392,19 @@ def test_a_rank_with_its_own_data_is_replaced_and_has_its_own_state_if_that_was_
     finally:
         for worker in workers:
             worker.kill()
+    return began, first, second
+
+
+@pytest.mark.xfail(strict=True, reason="only a checkpoint holds a copy of a rank's own state")
+def test_a_killed_rank_has_its_own_state_of_the_last_step(launch):
+    assert replace_rank_1(launch, kill_rank_1)[2][0] == 2 * STEPS
+
+
+@pytest.mark.parametrize("leave", [signal_rank_1, kill_rank_1])
+def test_a_rank_with_its_own_data_is_replaced_and_has_its_own_state_if_that_was_saved(
+    launch, leave
+):
+    began, first, second = replace_rank_1(launch, leave)
     own = 2 * STEPS if leave is signal_rank_1 else 2 * STEPS - (began - 1)
     assert (first, second) == ([STEPS] * 3, [own, STEPS, STEPS])
 
