@@ -1,6 +1,6 @@
 # The trainers read their loaders otherwise than stock
 
-Ids: scripts/4, scripts/5, third/6, third/7, third/8, and the leads of recipes. State: fixed.
+Ids: scripts/4, scripts/5, third/6, third/7, third/8, third/14, and the leads of recipes. State: fixed.
 
 Models found these, by comparing whole runs with the stock trainers'.
 
@@ -12,7 +12,8 @@ Models found these, by comparing whole runs with the stock trainers'.
 - A sampler that counts its epochs was refused at a resume, as the trainers wrap it, and only the outermost sampler's attributes were saved. Those of inner ones now are. Lightning's loader was also opened once too often, which moved that count and a loader's own generator.
 
 Hugging Face's masking, `group_by_length` and a weighted sampler also give other batches than stock. They draw from a global generator, as dropout does. Accelerate reads one batch ahead, and lets each rank draw its own order, where the job draws one for all.
-So the numbers are others, from the same distribution, and a resume equals an unbroken run. The manual now says so.
+With no dropout, the two samplers give stock's batches and weights. Masking still differs then, as the evaluation masks too; that cause was found by reading. In all three a resume equals an unbroken run,
+and the manual now lists the difference.
 
 Cost: a script that left its dataset's `set_epoch` to the job must call it.
 
