@@ -1,16 +1,18 @@
 # A crawling store was never left
 
-Ids: none. State: fixed.
+Ids: none. State: partly fixed.
 
 A model found it, testing from outside. A tenant flooded the link of one store, and the other two were sound. A job that had saved every 9 s saved nothing in 90 s, while every node read
 `serving`. A second run saved twice in 75 s.
 
 A transfer left its endpoint only on an error or on silence, as a small grant may make it slow too. One that trickled to the flooded node was never moved.
 
-A shard's upload or download that has run for 3 s, and is not mostly waiting for its grant, now gives another endpoint a trial of 1 s. If that overtakes it, both go on, and the
-first to end wins. Otherwise the trial is dropped, and the next pause and trial are three times as long. The endpoint that lost is tried last from then on. The tester's
-script then saved 6 times in 90 s.
+A shard's download that has run for 3 s, and is not mostly waiting for its grant, now gives another endpoint a trial of 1 s. If that overtakes it, both go on, and the
+first to end wins. Otherwise the trial is dropped, and the next pause and trial are three times as long. The endpoint that lost is tried last from then on.
+
+Uploads got such trials too, and the tester's script then saved 6 times in 90 s. But that [erased acknowledged shards](an-abandoned-upload-erased-a-shard.md),
+so we took it back, and an upload still crawls.
 
 Where the caller's own link is what is slow, trials share it for a quarter of the time. That is up to an eighth more bytes, by arithmetic; it was not measured. All are paid from the grant.
 
-Tests: `test_an_endpoint_that_crawls_is_left_for_a_quick_one` and the two after it, in tests/storage/test_slow_uploads.py.
+Tests: tests/storage/test_slow_uploads.py. `test_an_upload_that_crawls_is_left_for_a_quick_one` is expected to fail.

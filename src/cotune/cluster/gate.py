@@ -146,7 +146,9 @@ class Gate:
 
         async def send() -> None:
             with contextlib.suppress(OSError):
-                await _copy(reader, garage, size)
+                # Cut short as it commits, a write erases the copy that another one has saved.
+                if await _copy(reader, garage, size) and head.startswith(b"PUT"):
+                    return
                 await reader.read(1)  # Until the caller hangs up.
             garage.transport.abort()
 
@@ -168,11 +170,13 @@ def _answer(status: HTTPStatus, body: bytes) -> bytes:
     return f"{first}\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body
 
 
-async def _copy(source: asyncio.StreamReader, sink: asyncio.StreamWriter, size: float) -> None:
+async def _copy(source: asyncio.StreamReader, sink: asyncio.StreamWriter, size: float) -> bool:
+    """Returns whether there was so much."""
     while size > 0:
         async with asyncio.timeout(_SILENCE_S):
             if not (piece := await source.read(int(min(size, _PIECE_BYTES)))):
-                return
+                return False
             sink.write(piece)
             await sink.drain()
         size -= len(piece)
+    return True

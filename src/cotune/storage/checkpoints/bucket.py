@@ -61,7 +61,7 @@ _CUT_OFF = (aiohttp.ClientPayloadError, aiohttp.ServerDisconnectedError, aiohttp
 
 
 class Progress:
-    """Of one transfer, which says how to count its bytes."""
+    """Of one download, which says how to count its bytes."""
 
     def __init__(self) -> None:
         self.moved: Callable[[], int] = lambda: 0
@@ -88,12 +88,10 @@ class Bucket:
         quantum = self._pacer.quantum if self._pacer else PIECE_BYTES
         return self._buffer_bytes(min(max(quantum, _PACKET_BYTES), _RECORD_BYTES))
 
-    async def put(self, key: str, data: bytes, progress: Progress | None = None) -> None:
+    async def put(self, key: str, data: bytes) -> None:
         async with asyncio.timeout(None) as silence:
             headers = {"Content-Length": str(len(data)), "Content-Type": "application/octet-stream"}
             opened: list[socket.socket] = []
-            if progress:
-                progress.moved = partial(_sent, opened)
             body = self._pace(data, silence, opened) if data else None
             watching = asyncio.create_task(_note_sending(opened, silence))
             try:

@@ -1,7 +1,8 @@
-"""Gets a transfer past an endpoint that crawls.
+"""Gets a download past an endpoint that crawls.
 
 No rate shows that by itself, as the grant or the caller's own link may be what is slow. So another
-endpoint gets a short trial, and goes on only if it has by then overtaken the first.
+endpoint gets a short trial, and goes on only if it has by then overtaken the first. An upload
+gets none, as two writes of one key can undo each other.
 """
 
 import asyncio

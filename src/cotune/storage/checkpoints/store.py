@@ -112,9 +112,7 @@ class Store:
 
         async def put_durably(bucket: Bucket) -> None:
             try:
-                bucket, _ = await self._quickest(
-                    bucket, shard, lambda each, progress: each.put(shard.key, data, progress)
-                )
+                await bucket.put(shard.key, data)
             except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError, ConnectionError):
                 # An endpoint may hang up on a large body that it refuses. With none, it says why.
                 await bucket.put(shard.key + SYNCED, b"")
@@ -159,7 +157,7 @@ class Store:
             return await _verified(await each.get(shard.key, shard.size, progress), shard.digest)
 
         try:
-            return (await self._quickest(bucket, shard, get_verified))[1]
+            return await self._quickest(bucket, shard, get_verified)
         except (Failure, aiohttp.ClientPayloadError) as failure:
             if data := await self._salvage(bucket, shard, rewrite=isinstance(failure, Missing)):
                 return data
@@ -252,12 +250,12 @@ class Store:
         first: Bucket,
         shard: Shard,
         transfer: Callable[[Bucket, Progress], Coroutine[Any, Any, T]],
-    ) -> tuple[Bucket, T]:
+    ) -> T:
         others = [each for each in self._buckets if each is not first]
         winner, result = await quickest(first, others, shard.size, transfer)
         if winner is not first:
             self._try_last(first)
-        return winner, result
+        return result
 
     def _try_last(self, bucket: Bucket) -> None:
         self._buckets.remove(bucket)
