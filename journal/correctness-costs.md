@@ -14,10 +14,15 @@ Each bug's file in [bugs/](bugs) has its own cost. These are the largest. No ben
 | silence frees no share | machines that die unseen strand half their job's share until `release`; capped jobs run at half rate while the controllers are stopped | by design |
 | stores keep a reserve, and compare every row | 5% of the disk, at most 128 MiB; up to 5% of a node's time | their limits |
 | an aborted step's batches are kept | a stream's batches are copied once | not timed |
-| sums are exact by default under Muon or another's optimizer | twice the bytes on a slow link | by arithmetic |
-| a rank's saved `state` is waited for | a replacement stops its job for as long as the store is away | seen for 120 s |
+| sums are exact by default under Muon, another's optimizer or a step hook | twice the bytes on a slow link | by arithmetic |
+| a rank's saved `state` is waited for | a replacement waits outside its job for as long as the store is away | by design |
 | a save after a leap waits for further steps | up to a fifth of the grace | its limit |
-| `torch.distributed` collectives are encrypted | they are no longer asynchronous | not timed |
+| `torch.distributed` collectives are encrypted and paced | they are no longer asynchronous, and run at the grant's rate | not timed |
 | a stopped job is never deleted for its age | its checkpoints stay until it is cancelled or deleted | by design |
+| a launch that gives way stands by until the next has stepped | it keeps its machines for up to 120 s more | its limit |
+| a store checks its rows at each start | a damaged one waits for both peers, or an override | by design |
+| a restore must hear every replica | a silent one has to be named with `--without` | by design |
+| datasets and streams are told apart, and `set_epoch` is repeated | a fork of the process at each launch | not timed |
+| weights that a script or a hook writes between steps are saved | a copy of them at each step | not timed |
 
-The protocol's number went from 3 to 4, so a cluster is upgraded all at once. Every new field of stored data is optional.
+The protocol's number went from 3 to 4, so a cluster is upgraded all at once. The ledger's format went from 1 to 2, so there is no way back to 0.3.0.

@@ -8,4 +8,6 @@ Heirs offered all keepsakes only to a lead that had not been in the last generat
 
 Now heirs also offer them while any that they hold is older than the last generation. Cost: larger answers to such a roll call.
 
-Test: `test_a_lead_may_lack_keepsakes_until_its_generation_has_renewed_them`.
+The lead has since come to ask for just those that it lacks, which replaced that rule.
+
+Test: `test_it_goes_on_from_its_last_step_when_the_lead_and_all_heirs_are_lost`.

@@ -261,7 +261,8 @@ def _is_fair(world: World, worker: Worker, first_return: float | None, unsaved: 
     is_stranded = worker.launch < world.launch or ended_at <= worker.ended_at
     begun = [event.at for event in world.of(Regrouped) if event.cause == "first"]
     # One that loses a rank as it is let start has a generation in the ledger alone.
-    begun += (it.at for was, it in pairwise(world.of(EntrySaved)) if was.entry.kind == "finish")
+    saved = pairwise(world.of(EntrySaved))
+    begun += (b.at for a, b in saved if (a.entry.kind, b.entry.kind) == ("finish", "generation"))
     is_relaunch = any(worker.born_at < at and ended_at - 1 < at for at in begun)
     may_not_know = is_relaunch or worker.ended_at < ended_at + LEARNING_S
     waits = unsaved or (is_stranded and not worker.model.has_joined and may_not_know)
