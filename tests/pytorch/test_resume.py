@@ -411,3 +411,22 @@ def test_the_last_step_at_a_smaller_batch_is_whole(tmp_path):
         results = train(job, model, stop_after(job, stop_at))
         job.export(tmp_path)
     assert [result.samples_seen for result in results] == [40, 48, 56, 64]
+
+
+def test_a_cut_that_a_milestone_has_undone_is_not_made_again_at_another_size(tmp_path):
+    def cut(result):
+        if result.step == 2:
+            optimizer.param_groups[0]["lr"] /= 2
+        if result.step == 18:
+            job.export(tmp_path)
+
+    for size, resume in (4, None), (8, tmp_path):
+        model, loader = classifier(), DataLoader(points(96).dataset, size)
+        optimizer, steps = optim.SGD(model.parameters(), 0.1), len(loader) // 4
+        phases = [
+            optim.lr_scheduler.LinearLR(optimizer, total_iters=steps),
+            optim.lr_scheduler.StepLR(optimizer, 100 * steps),
+        ]
+        scheduler = optim.lr_scheduler.SequentialLR(optimizer, phases, [steps])
+        job = Job(model, optimizer, loader, scheduler=scheduler, epochs=1, resume=resume)
+        assert train(job, model, cut)[-1].lr == pytest.approx(0.1)

@@ -4,11 +4,13 @@ Lightning itself tells only samplers, and before those hooks. A relaunch in mid-
 them, so it repeats their calls.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from inspect import getattr_static
 from typing import Any, NamedTuple
 from unittest.mock import patch
+
+from torch.utils.data import ChainDataset, ConcatDataset, Subset
 
 from cotune.torch.data.generators import Generators, States, parts_of
 from cotune.torch.data.telling import builds_on
@@ -16,6 +18,8 @@ from cotune.torch.hosts import swapped
 
 # Of the generators' states. The oldest go first.
 _ROOM_BYTES = 64 * 1024
+_PLAIN = int, float, bool, str, type(None)
+_WITHIN = " holds "
 
 
 class _Call(NamedTuple):
@@ -25,6 +29,9 @@ class _Call(NamedTuple):
     number: int
     # Those that it moved, as it found them.
     generators: States
+    # Its further arguments, by place and by name.
+    more: Sequence[Any] = ()
+    named: Mapping[str, Any] | None = None
 
 
 class Told:
@@ -77,7 +84,7 @@ class Told:
         numbers = {it.part: it.number for it in self._calls if it.epoch == epoch}
         for name, part in self._parts.items():
             number = numbers.get(name, epoch)
-            if number != epoch if _is_sampler(name) else self._tells_all:
+            if number != epoch if _is_sampler(name) else self._tells_all and _WITHIN not in name:
                 part.set_epoch(number)
 
     def state_dict(self) -> dict[str, Any]:
@@ -98,10 +105,12 @@ class Told:
         with swapped(self, _is_telling=True):
             result = tell(*given, **named)
         after, numbers = generators.capture(), [*given, *named.values()]
-        if len(numbers) == 1 and type(numbers[0]) is int:
+        is_plain = all(type(each) in _PLAIN and not _is_sampler(name) for each in numbers[1:])
+        if numbers and type(numbers[0]) is int and is_plain and (given or len(named) == 1):
             moved = {key: state for key, state in before.items() if after[key] != state}
             calls = (it for it in self._calls if not (it.part == name and _is_sampler(name)))
-            self._calls = _within_room([*calls, _Call(name, epoch, numbers[0], moved)])
+            call = _Call(name, epoch, numbers[0], moved, given[1:], named if given else None)
+            self._calls = _within_room([*calls, call])
             self._heard = len(self._calls)
         return result
 
@@ -115,7 +124,7 @@ class Told:
             for call in calls:
                 with (generators := Generators(parts_of(part, "part"))).seeded(call.epoch):
                     generators.restore(call.generators)
-                    part.set_epoch(call.number)
+                    part.set_epoch(call.number, *call.more, **call.named or {})
 
 
 def _roles(loader: Any) -> dict[str, object]:
@@ -126,7 +135,17 @@ def _roles(loader: Any) -> dict[str, object]:
         "batches": batches,
         "sampler": getattr(loader, "sampler", None),
         "inner sampler": getattr(batches, "sampler", None),
-    }
+    } | dict(_within("dataset", getattr(loader, "dataset", None)))
+
+
+def _within(role: str, dataset: object) -> Iterator[tuple[str, object]]:
+    """PyTorch's own wrappers have no `set_epoch`, so a hook tells what they hold."""
+    held: Any = [dataset.dataset] if isinstance(dataset, Subset) else []
+    if isinstance(dataset, ConcatDataset | ChainDataset) and isinstance(dataset.datasets, list):
+        held = dataset.datasets
+    for number, each in enumerate(() if hasattr(dataset, "set_epoch") else held):
+        yield f"{role}{_WITHIN}{number}", each
+        yield from _within(f"{role}{_WITHIN}{number}", each)
 
 
 def _is_sampler(name: str) -> bool:

@@ -12,7 +12,14 @@ from typing import Any, Literal, TypeAlias, get_args
 
 import torch
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import ConstantLR, LambdaLR, LinearLR, LRScheduler, OneCycleLR
+from torch.optim.lr_scheduler import (
+    ConstantLR,
+    LambdaLR,
+    LinearLR,
+    LRScheduler,
+    OneCycleLR,
+    SequentialLR,
+)
 
 from cotune.core.errors import CotuneError, InputError
 from cotune.torch.saving.functions import ignores_argument
@@ -65,6 +72,8 @@ class Schedule:
         if self.scheduler is not None:
             options = [{k: v for k, v in group.items() if k != "params"} for group in groups]
             self._as_written = deepcopy((self.scheduler.state_dict(), options))
+            # A second scheduler may have made one as it was built.
+            self._first_cuts = self.with_cuts(())
         self._lr_ignores_samples = self.lr is not None and ignores_argument(self.lr)
 
     @property
@@ -155,8 +164,8 @@ class Schedule:
                     group["lr"] = base
             self._leave_rates()
 
-    def advance(self, before: float, after: float, may_overrun: bool = False) -> bool:
-        """Steps the scheduler once for each of the owner's own batches that has passed, if any."""
+    def advance(self, before: float, after: float, may_overrun: bool = False) -> int:
+        """Steps the scheduler once for each of the owner's own batches that has passed: so many."""
         steps = 0
         if self.scheduler is not None:
             steps = _whole(after) - _whole(before)
@@ -167,7 +176,7 @@ class Schedule:
                 self.scheduler.step()
             self._position = getattr(self.scheduler, "last_epoch", None)
             self._leave_rates()
-        return steps > 0
+        return max(steps, 0)
 
     def with_cuts(self, cuts: tuple[float, ...]) -> tuple[float, ...]:
         """By group, the factor by which all but the scheduler has changed its rate so far.
@@ -181,6 +190,14 @@ class Schedule:
         new = (1.0 if now == then else now / then if then else math.nan for now, then in pairs)
         return tuple(map(math.prod, zip_longest(cuts, new, fillvalue=1.0)))
 
+    def lasting(self, cuts: tuple[float, ...], steps: int) -> tuple[float, ...]:
+        """What those last steps have left of them. Each phase of a sequence begins anew."""
+        if not isinstance(self.scheduler, SequentialLR):
+            return cuts
+        now = self.scheduler.last_epoch
+        has_begun = any(now - steps < each <= now for each in self.scheduler._milestones)
+        return self._first_cuts if has_begun else cuts
+
     def replay(self, batches: float, cuts: tuple[float, ...]) -> tuple[float, ...]:
         """Drops a checkpoint's schedule for the script's own, as it stands after `batches`.
 
@@ -192,8 +209,8 @@ class Schedule:
         self.scheduler.load_state_dict(state)
         for group, options in zip(self.optimizer.param_groups, groups, strict=True):
             group.update(options)
-        at_first = self.with_cuts(())  # A second scheduler may have made one as it was built.
-        later = [cut / (first or 1) for cut, first in zip_longest(cuts, at_first, fillvalue=1.0)]
+        pairs = zip_longest(cuts, self._first_cuts, fillvalue=1.0)
+        later = [cut / (first or 1) for cut, first in pairs]
         with warnings.catch_warnings(action="ignore"):  # That the optimizer has not stepped.
             self.advance(0, last := max(batches - 1, 0), may_overrun=True)
             # Before the last step, as a scheduler that ignores the last rate has undone them.

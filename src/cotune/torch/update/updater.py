@@ -183,8 +183,8 @@ class Updater:
         if not tally.more:  # In a plain loop, an epoch's short last step is a step.
             progress.batches_seen = math.ceil(round(progress.batches_seen, 4))
         cuts = self.schedule.with_cuts(progress.rate_cuts)
-        if self.schedule.advance(before, progress.batches_seen, scale != 1):
-            progress.rate_cuts = cuts
+        if steps := self.schedule.advance(before, progress.batches_seen, scale != 1):
+            progress.rate_cuts = self.schedule.lasting(cuts, steps)
 
     def within(self, goal: "Goal", progress: Progress, setting: Setting) -> Setting:
         """Cuts the last step short, to end where the owner's own batches would."""
