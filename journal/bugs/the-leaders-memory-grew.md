@@ -19,5 +19,12 @@ ended. The leader's mean resident megabytes, in each ten minutes:
 
 So Python was flat, and etcd, on every replica alike, took 45 minutes to level off. Open files stayed under 170.
 
-400 jobs could not all start on those cores. So it stays open until the same has been run with `--jobs 400 --pods 20`, which needs six.
-No test shows it, as we could not reproduce it.
+The same with `--jobs 400 --pods 20`, on six cores, [once they could all start](reports-starved-behind-other-work.md):
+
+| | 10 | 20 | 30 | 40 | 50 | 60 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Python | 249 | 260 | 264 | 269 | 273 | 276 |
+| its etcd | 107 | 189 | 226 | 234 | 237 | 241 |
+
+So there it is not flat: each still gains about 4 MB in ten minutes. Ended jobs' records were all kept, and may be the cause; that was not checked.
+No test shows it, as it takes that hour.

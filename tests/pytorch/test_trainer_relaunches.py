@@ -187,6 +187,27 @@ def test_only_lightnings_hooks_tell_a_dataset_its_epoch(twice, hook, at):
     assert twice(launch) == pytest.approx(stock, abs=1e-6)
 
 
+class Turned(IterableDataset):
+    """Its order is fixed as it is opened."""
+
+    turn = 0
+
+    def __iter__(self):
+        return (ROWS[place] for place in torch.arange(32).roll(self.turn).tolist())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stock opens it before that hook")
+def test_a_stream_that_the_first_epochs_hook_reorders_is_read_as_stock_does(tmp_path):
+    def launch(kind):
+        module, rows = Module(), Turned()
+        module.on_train_epoch_start = lambda: setattr(rows, "turn", 5)
+        return weights(fit(module, DataLoader(rows, 4), None, kind)).tolist()
+
+    stock = launch(pl.Trainer)
+    with hosting.ticket(tmp_path):
+        assert launch(Trainer) == pytest.approx(stock, abs=1e-6)
+
+
 class Picking(TensorDataset):
     """It draws from a generator of its own, and can be told only of recent epochs."""
 
