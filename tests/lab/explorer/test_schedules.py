@@ -29,6 +29,11 @@ def test_no_schedule_of_a_longer_campaign_breaks_a_promise(seed):
     assert explore(seed).breaches == []
 
 
+@pytest.mark.xfail(reason="unexplained; any change to the workers gives a seed another schedule")
+def test_no_signalled_worker_is_let_go_with_its_first_step_unsaved():
+    assert explore(600499).breaches == []
+
+
 def test_racing_launches_give_up_no_step_whose_holders_are_in_reach():
     assert explore(27, ("relaunch",)).breaches == []
 
