@@ -507,3 +507,11 @@ def test_an_average_that_a_subclass_evaluates_is_saved_as_such(tmp_path, monkeyp
         run(leaves_at=6)
     monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
     assert run() == pytest.approx(stock, abs=1e-5)
+
+
+def test_hugging_face_counts_no_operations_for_an_aborted_step(tmp_path):
+    (stock, _), (ours, _) = build(tmp_path / "stock", stock=True), build(tmp_path / "ours")
+    stock.train()
+    with hosting.ticket(tmp_path), hosting.aborting(None, aborts=2):
+        ours.train()
+    assert ours.state.total_flos == stock.state.total_flos > 0

@@ -211,6 +211,7 @@ class Loop:
                 self._tell("on_substep_end")
                 if trainer.control.should_training_stop and job.step_is_own:
                     self._note_stop()
+                    trainer.current_flos += passes.flops
                     return job.stop_in_step()
                 cuts = trainer.control.should_epoch_stop and job.step_is_own
                 why = "stock would carry the gradient into the next epoch; ask in on_step_end"
@@ -226,6 +227,7 @@ class Loop:
         result = self._commit(step)
         if result.outcome == "aborted":
             return job.holding.take_back_step()
+        trainer.current_flos += passes.flops
         if trainer.args.include_num_input_tokens_seen != "no":
             everywhere = trainer.accelerator.gather(torch.tensor(passes.tokens))
             trainer.state.num_input_tokens_seen += int(everywhere.sum())

@@ -42,14 +42,14 @@ class Passes:
         self._has_own_backward = False
         # All workers' labels in the owner's step under way, once that was needed.
         self._total: float | None = None
-        # Of this worker's latest step: its input tokens, and its weighted losses.
-        self.tokens = 0
+        # Of this worker's latest step: its input tokens, operations and weighted losses.
+        self.tokens, self.flops = 0, 0.0
         self.losses: list[float] = []
 
     def run(self, job: Hosted, step: Step[Any]) -> Iterator[None]:
         """Pauses before each pass, or once if there is none."""
         trainer, own = self._trainer, self._trainer.args.gradient_accumulation_steps
-        self._job, self.tokens, self.losses = job, 0, []
+        self._job, self.tokens, self.flops, self.losses = job, 0, 0.0, []
         # A worker with no batch must gather the same type as the others.
         trainer.current_flos = float(trainer.current_flos)
         batches = max(1, min(own, self._epoch_batches - job.batches_done // own * own))
@@ -177,7 +177,7 @@ class Passes:
 
     def _count(self, inputs: Any) -> None:
         trainer = self._trainer
-        trainer.current_flos += float(trainer.floating_point_ops(inputs))
+        self.flops += float(trainer.floating_point_ops(inputs))
         if trainer.args.include_num_input_tokens_seen != "no":
             with (
                 swapped(trainer.accelerator, gather=_own),
