@@ -13,6 +13,8 @@ queue was not enough, and making `status` wait in it made that command time out.
 
 The benchmark's stand-in leads also sent no keepalive during a step, as real ones do. They do now.
 
+With 400 jobs, the next configuration was saved 2.4 and 3.3 s after the leader was killed, and 3.1 s after it was paused, in a copy of that benchmark that did not wait for the buckets.
+
 Cost: under a flood, each step of the leader's own heartbeat can wait 10 ms longer.
 
 Tests: `tests/controller/test_switchboard.py`. The one that asked for a turn between any two reports now asks for one after every 10 ms of them.

@@ -169,9 +169,10 @@ class Loop:
 
     @property
     def _is_out_of_epochs(self) -> bool:
-        """Short ones end the stock loop before `max_steps`."""
-        job = self.job
-        return job.size_ratio == 1 and job.progress.epoch >= self._trainer.state.num_train_epochs
+        """Short ones end the stock loop before `max_steps`. Extra data makes them pass sooner."""
+        progress = self.job.progress
+        is_as_written = self.job.size_ratio == 1 and not progress.extra_seen
+        return is_as_written and progress.epoch >= self._trainer.state.num_train_epochs
 
     def _end_epoch(self) -> None:
         if self._books.open_epoch is not None:
