@@ -112,11 +112,12 @@ class Worker:
 
     def _note_unsaved(self, may_stash: bool) -> None:
         """A stash will do if the store has refused, a fault has used up the grace, or the job has
-        gone on from that very stash."""
+        gone on from that very stash, or from one of a later step of the same generation."""
         applied, cluster = self.model.applied, self._world.cluster
         taken_up = cluster.from_stashes & {entry.carried for entry in cluster.entries}
         # A generation that only saves gives the same step a later position.
         is_taken_up = any(it[1] == applied[1] and it >= applied for it in taken_up if applied)
+        is_taken_up |= any(it[0] == applied[0] and it > applied for it in taken_up if applied)
         may_stash |= applied == self._inherited or is_taken_up
         is_calm = applied and not self._world.may_not_save(applied)
         if applied and is_calm and applied[1] > self._world.saved_step:

@@ -29,8 +29,7 @@ def test_no_schedule_of_a_longer_campaign_breaks_a_promise(seed):
     assert explore(seed).breaches == []
 
 
-@pytest.mark.xfail(reason="unexplained; any change to the workers gives a seed another schedule")
-def test_no_signalled_worker_is_let_go_with_its_first_step_unsaved():
+def test_a_worker_may_leave_its_step_in_a_stash_once_the_job_has_gone_on_from_a_later_one():
     assert explore(600499).breaches == []
 
 
