@@ -110,3 +110,18 @@ def test_large_state_that_begins_to_differ_between_two_checks_is_saved_for_each_
     ranks = [Rank(rank, 9) for rank in (0, 1)]
     ranks[1].objects["large"].value += 1
     own_state.check_alike([rank.part() for rank in ranks])
+
+
+def test_a_new_process_names_each_object_whose_later_changes_died_with_the_old_one(caplog):
+    """Rank 0 set `best` only after the checkpoint, at which that was the same on both ranks."""
+    donor = Rank(1, 9)
+    parts = {(9, 1): donor.part(), (4, 0): Rank(0, 4).part()}
+    assert Rank(0, 0).load(donor.shared(9), parts) == ((0, 4), 9, 9, False)
+    assert "with its own own of step 4" in caplog.text
+    assert "rank 0 takes another's alike, best: any change of its own after step 4" in caplog.text
+
+
+def test_a_rank_that_lived_and_catches_up_is_told_of_no_loss(caplog):
+    donor = Rank(1, 9)
+    Rank(0, 6).load(donor.shared(9), {(9, 1): donor.part()})
+    assert "takes another's" not in caplog.text

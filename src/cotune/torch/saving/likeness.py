@@ -32,14 +32,12 @@ class Likeness:
     def forget_after(self, step: int) -> None:
         self.samples = {at: its for at, its in self.samples.items() if at <= step}
 
-    def history(self, name: str) -> list[int] | None:
-        """Its hashes in order, if all ranks that can be compared have had the same. Else None."""
-        seen = (
-            [digests[name] for digests in by_rank.values() if name in digests]
-            for _, by_rank in sorted(self.samples.items())
+    def has_differed(self, name: str) -> bool:
+        """Between any two ranks that can be compared."""
+        return any(
+            len({digests[name] for digests in by_rank.values() if name in digests}) > 1
+            for by_rank in self.samples.values()
         )
-        compared = [each for each in seen if len(each) > 1]
-        return None if any(len(set(each)) > 1 for each in compared) else [it[0] for it in compared]
 
 
 class Trail:

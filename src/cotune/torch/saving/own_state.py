@@ -113,10 +113,10 @@ class OwnState:
         own = {name for name in kept.keys() & small if not self._is_outdone(name, digests, donor)}
         trail = self._trail.kept if is_in_memory else older.get("trail", {})
         self._trail.kept = donor.get("trail", {}) | {n: trail[n] for n in own & trail.keys()}
-        taken = small - kept.keys()
-        if foreign := [name for name in sorted(taken) if not self._is_alike(name)]:
-            names = ", ".join(foreign)
-            _log.warning("rank %d takes another's %s: its own was not saved", rank, names)
+        # An object that was alike when last seen may have begun to differ since.
+        if not is_in_memory and (taken := sorted(small - own)):
+            words = "rank %d takes another's %s: any change of its own after step %d is lost"
+            _log.warning(words, rank, ", ".join(taken), earlier if older else 0)
         if own:
             words = "rank %d goes on after step %d with its own %s of step %d"
             age = left_at if is_in_memory else earlier
@@ -134,13 +134,10 @@ class OwnState:
         copies = part.get("copies", {}).items()
         return {name: _tree_of(packed)["copy"] for name, packed in copies if name in self.objects}
 
-    def _is_alike(self, name: str) -> bool:
-        return bool(self._likeness.history(name))
-
     def _is_outdone(self, name: str, own: Mapping[str, int], donor: Any) -> bool:
         """Whether the donor has gone on from this very copy, and no two ranks' have differed."""
         has_held_it = own.get(name) in donor.get("trail", {}).get(name, ())
-        return has_held_it and self._likeness.history(name) is not None
+        return has_held_it and not self._likeness.has_differed(name)
 
 
 def _misfits(tree: Any, part: Any) -> set[str]:
