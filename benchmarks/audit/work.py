@@ -102,7 +102,10 @@ def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | No
 
 
 def one_side_goes_on(job: JobRecord):
-    """Between two steps that a process took with no restore, no round went on without it."""
+    """Between two steps that a process took with no restore, no round went on without it.
+
+    But for rounds whose workers were all killed before it stepped again: it has taken over.
+    """
     rounds = sorted(job.explained_rounds, key=lambda each: each.began)
     starts, offered = [each.began for each in rounds], defaultdict(set)
     for sent in job.of("sent"):
@@ -114,6 +117,15 @@ def one_side_goes_on(job: JobRecord):
             beside = [
                 each.got
                 for each in rounds[bisect_left(starts, since) : bisect_left(starts, until)]
-                if each.got["at"] < until and (each.got["step"], each.sends[0]["before"]) not in own
+                if each.got["at"] < until
+                and (each.got["step"], each.sends[0]["before"]) not in own
+                and not _was_taken_over(job, each, [got["at"] for _, got in done])
             ]
             yield unless(not beside, f"{beside[:1]} ran beside {process_of(life.restore)}")
+
+
+def _was_taken_over(job: JobRecord, by_others: Round, own_steps_at: list[float]) -> bool:
+    next_step = min(at for at in own_steps_at if at > by_others.began)
+    kills = job.of("signal", action="kill")
+    killed = {process_of(kill) for kill in kills if kill["at"] < next_step}
+    return killed.issuperset(map(process_of, by_others.sends))

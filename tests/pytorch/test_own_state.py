@@ -13,18 +13,18 @@ from tests.pytorch.test_round_trips import Held
 class Rank:
     """After step N, `own` holds its rank and N, and the others N. Rank 0 alone sets `best`.
 
-    A generation ends after step 6.
+    A generation ends after step `ends`.
     """
 
-    def __init__(self, rank, step):
+    def __init__(self, rank, step, ends=6):
         self.objects = {name: Held() for name in ("own", "alike", "large", "best")}
         self.rank, self.state, self.step = rank, OwnState(self.objects, rank), 0
         for self.step in range(1, step + 1):
             self.update()
-            self.state.follow()
+            self.state.follow(self.step)
             if self.step in (1, 2, 4):
                 self.state.sample(self.step)
-            if self.step == 6:
+            if self.step == ends:
                 self.state.end_generation()
 
     def update(self):
@@ -53,6 +53,19 @@ class Rank:
 def test_a_rank_that_fell_behind_keeps_what_is_its_own_and_catches_up_on_the_rest():
     donor = Rank(1, 9)
     assert Rank(0, 6).load(donor.shared(9), {(9, 1): donor.part()}) == ((0, 6), 9, 9, True)
+
+
+@pytest.mark.parametrize("left_at", [7, 8])
+def test_a_rank_that_applied_steps_which_the_job_dropped_catches_up_too(left_at):
+    ahead, donor = Rank(0, left_at, ends=left_at), Rank(1, 20)
+    assert ahead.load(donor.shared(20), {(20, 1): donor.part()}) == ((0, left_at), 20, 20, True)
+
+
+def test_what_a_rank_adds_just_after_a_generation_that_all_ended_alike_stays_its_own():
+    late, donor = Rank(0, 7), Rank(1, 20)
+    late.objects["alike"].value = "evaluated"
+    late.state.end_generation()
+    assert late.load(donor.shared(20), {(20, 1): donor.part()})[1] == "evaluated"
 
 
 def test_a_new_process_takes_its_own_from_an_earlier_checkpoint():

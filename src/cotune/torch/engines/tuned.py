@@ -138,7 +138,7 @@ class Tuned:
         state = self._learner.state
         steps = state.progress.step - self._trainer.opened_at
         if was_between_steps and self._learner.workers > 1:
-            state.extra.follow()
+            state.extra.follow(state.progress.step)
         if was_between_steps and steps.bit_count() == 1:  # Ever more seldom.
             if self._keeps_checkpoints:
                 state.check_storable()

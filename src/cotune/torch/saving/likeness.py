@@ -2,7 +2,8 @@
 
 A rank whose own copy is out of date needs to know. If the object is the same everywhere, as a
 moving average is, another rank's copy is the right one. If not, it is the wrong one. So it takes
-another's only if that rank once held just what it holds, and nothing of its own can be lost.
+another's only if that rank once held just what it holds, or held before some steps that the job
+has dropped. Then nothing of its own can be lost.
 """
 
 from collections import deque
@@ -47,12 +48,26 @@ class Trail:
         # Hashes by name, the oldest first.
         self.kept: dict[str, list[int]] = {}
         self._recent: deque[Digests] = deque(maxlen=_LAST_STEPS)
+        # The same, mixed with their steps: of this generation, and of the last that had any.
+        self._dated: deque[Digests] = deque(maxlen=_LAST_STEPS)
+        self._ended: list[Digests] = []
 
-    def step(self, digests: Digests) -> None:
+    def step(self, step: int, digests: Digests) -> None:
         self._recent.append(digests)
+        self._dated.append({name: digest ^ step for name, digest in digests.items()})
+
+    def end_generation(self) -> None:
+        if self._dated:
+            self._ended = list(self._dated)
+            self._dated.clear()
+            self.keep(self._ended[-1])
+
+    def earlier_ends(self, name: str) -> list[int]:
+        """One is in the trail of a rank that ended the generation sooner, with the same object."""
+        steps = list(self._dated) or self._ended
+        return [digests[name] for digests in steps[:-1] if name in digests]
 
     def keep(self, now: Digests) -> None:
-        """At a save, and when a generation ends."""
         for digests in *self._recent, now:
             for name, digest in digests.items():
                 earlier = (it for it in self.kept.get(name, ()) if it != digest)

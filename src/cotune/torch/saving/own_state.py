@@ -35,17 +35,17 @@ class OwnState:
         self._likeness, self._trail = Likeness(), Trail()
         self._followed = set(objects)
 
-    def follow(self) -> None:
+    def follow(self, step: int) -> None:
         """After each step, once the script has updated its objects."""
         digests = {}
         for name in sorted(self._followed):
             digests[name], size, text_size = fingerprint(self.objects[name].state_dict(), name)
             if size > OWN_EXTRA_BYTES or text_size > _FOLLOWED_TEXT_BYTES:
                 self._followed.remove(name)
-        self._trail.step(digests)
+        self._trail.step(step, digests)
 
     def end_generation(self) -> None:
-        self._trail.keep({})
+        self._trail.end_generation()
 
     def sample(self, step: int) -> None:
         """All ranks must call it after the same steps."""
@@ -135,8 +135,9 @@ class OwnState:
         return {name: _tree_of(packed)["copy"] for name, packed in copies if name in self.objects}
 
     def _is_outdone(self, name: str, own: Mapping[str, int], donor: Any) -> bool:
-        """Whether the donor has gone on from this very copy, and no two ranks' have differed."""
-        has_held_it = own.get(name) in donor.get("trail", {}).get(name, ())
+        """Whether the donor has gone on from this rank's copy, and no two ranks' have differed."""
+        forms = {own.get(name), *self._trail.earlier_ends(name)}
+        has_held_it = not forms.isdisjoint(donor.get("trail", {}).get(name, ()))
         return has_held_it and not self._likeness.has_differed(name)
 
 
