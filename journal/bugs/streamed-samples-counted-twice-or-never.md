@@ -18,9 +18,12 @@ A distance mixes many steps and lives only in its pod, so it is lost with the po
 that the others did not, or which is back only after the job has stopped streaming. Each is logged, and counted in `job.progress.dropped_distances`. `status` and `explain` show that count as of the last step, so a loss in a save shows once the next launch has taken one. An older checkpoint that names spent
 micro-batches is read as before, and so is exact only at its own size.
 
+No fix is possible for a killed pod while the job streams. Its distance is just what the link has had no time to carry, and a copy elsewhere at each step would be a settling at each step. Nor can its samples be done
+again: part of each has landed already, and would count twice.
+
 The audit had excused begun samples as spent, and one pod's weights in any checkpoint (part of K49). Without those excuses, one run of 2,695 streamed rounds and 169 faults on one machine broke none
 of its promises about streaming. Its checks of the ledger and of grants were void in that run, which had no `etcdctl`.
 
 Cost: about eleven steps' link time for each checkpoint and each change of shares; one more copy of the weights; an optional field in a checkpoint.
 
-Tests: `tests/pytorch/test_aborted_updates.py`, `test_pods_settle_for_a_checkpoint_whatever_that_costs`.
+Tests: `tests/pytorch/test_aborted_updates.py`, `test_pods_settle_for_a_checkpoint_whatever_that_costs`. `test_what_a_pod_had_not_landed_is_not_lost` is expected to fail.

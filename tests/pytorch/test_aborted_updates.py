@@ -170,6 +170,16 @@ def test_a_save_with_no_settling_counts_no_sample_twice_and_says_what_it_lacks(g
     assert progress(first.pods[giver]).dropped_distances == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a distance lives only in its pod")
+@pytest.mark.parametrize("fault", ["a save with no settling", "a pod's last worker is killed"])
+def test_what_a_pod_had_not_landed_is_not_lost(fault):
+    stayer = aborted(updated=[]).pods[0]
+    if "killed" in fault:
+        settle([stayer], {0: 0.5})
+    trained(job := restarted(stayer, SUMMED, pods=2), SAMPLES // BATCH - STEPS)
+    assert counts(job.pods[0]) == once(range(SAMPLES))
+
+
 @pytest.mark.parametrize("setting", [LATE, ON_TIME])
 @pytest.mark.parametrize("paused", ["between steps", "after an update", "before a landing"])
 def test_a_pod_that_was_only_paused_loses_nothing(setting, paused):

@@ -152,6 +152,21 @@ def test_an_aborted_step_does_not_move_a_teacher(tmp_path, where, accumulation):
         assert fit(Trainer, Taught(where), **options) == pytest.approx(stock, abs=1e-6)
 
 
+@pytest.mark.parametrize("layout", [torch.contiguous_format, torch.channels_last])
+def test_an_aborted_step_moves_no_part_of_a_frozen_table(tmp_path, layout):
+    def counted(kind):
+        module = Module()
+        table = torch.zeros(64, 8, 4, 4).to(memory_format=layout)
+        module.table = torch.nn.Parameter(table, requires_grad=False)
+        module.on_before_backward = lambda _: module.table.data[-1].add_(1)
+        fit(kind, module)
+        return module.table.max().item()
+
+    stock = counted(pl.Trainer)
+    with hosting.ticket(tmp_path), hosting.aborting(None, aborts=3):
+        assert counted(Trainer) == stock
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is copied only once seen to move")
 def test_a_teachers_very_first_move_is_taken_back_too(tmp_path):
     stock = fit(pl.Trainer, Taught("on_before_backward"))

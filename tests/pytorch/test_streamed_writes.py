@@ -87,6 +87,16 @@ def momentum_encoder():
     return fit(nn.ModuleList([student, teacher]), forward=forward)
 
 
+def end_of_a_table():
+    model, table = classifier(), nn.Embedding(1024, 8).requires_grad_(False)
+
+    def forward(inputs):
+        table.weight.data[-32:].lerp_(model[0].weight.data, 0.1)
+        return model(inputs)
+
+    return fit(nn.ModuleList([model, table]), forward=forward)
+
+
 def large_average():
     model = classifier()
     model.register_buffer("average", torch.zeros(1024, 32, 8))
@@ -235,7 +245,7 @@ CASES = {how: (pruning, how) for how in PRUNINGS}
 CASES |= {name: (overwriting, getattr(torch, name)) for name in DTYPES}
 WRITERS = momentum_encoder, large_average, pruning_once, pruning_by_gradients, stepping_old_views
 CASES |= {each.__name__: (each,) for each in (*WRITERS, aliasing, rprop, lion, unpinned)}
-CASES |= {"pruning_at_the_end": (pruning_at_the_end,)}
+CASES |= {each.__name__: (each,) for each in (pruning_at_the_end, end_of_a_table)}
 CASES |= {"pre_hook": (pre_hook,), "-inf": (masked_class, -torch.inf), "-1e9": (masked_class, -1e9)}
 CASES |= {each.__name__: (each,) for each in (evaluating_other_weights, undisturbed, adversarial)}
 CASES |= {"hook on the head": (logging_hook, 0), "hook on another": (logging_hook, 1)}

@@ -15,7 +15,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from cotune.torch.learner import Learner
-from cotune.torch.saving.hashed import glimpse
+from cotune.torch.saving.hashed import Hashed
 from cotune.torch.saving.state import Stateful
 from cotune.torch.saving.trees import fingerprint
 from cotune.torch.update.optimizers import is_stock
@@ -195,11 +195,13 @@ class _Untrained:
     def __init__(self, weights: list[nn.Parameter]) -> None:
         self.weights = [it for it in weights if it.layout == torch.strided and all(it.stride())]
         self.moves = False
-        self._seen: list[int] | None = None
+        # A subclass, such as a quantized tensor, may have no memory to read.
+        self._hashed = Hashed([it for it in self.weights if type(it) is nn.Parameter and it.is_cpu])
+        self._seen: int | None = None
 
     def look(self) -> None:
         if not self.moves:
-            before, self._seen = self._seen, [glimpse([each]) for each in self.weights]
+            before, self._seen = self._seen, self._hashed.digest()
             self.moves = before not in (None, self._seen)
 
     def state_dict(self) -> dict[str, bool]:

@@ -27,6 +27,7 @@ from cotune.torch.methods.disparity import Disparity
 from cotune.torch.methods.news import Heard, Readings, Update
 from cotune.torch.methods.riders import UNCODED, WEIGHTED, apart, take_uncoded, uncoded, with_rider
 from cotune.torch.methods.weights import PodWeights
+from cotune.torch.saving.hashed import Hashed
 from cotune.torch.update.tally import Tally
 from cotune.torch.update.updater import StepResult
 from cotune.worker.core.ballots import NO_DIGEST
@@ -53,8 +54,8 @@ class Streamed:
         self._weights: PodWeights | None = None
         # Of the weights that the script was shown last.
         self._digest = 0
-        # At what the step under way must leave alone, as it began.
-        self._glance = 0
+        # All pods share these, so no step may write to them. The digest is of its beginning.
+        self._frozen, self._frozen_digest = Hashed(learner.gradients.frozen), 0
         optimizer = learner.updater.schedule.optimizer
         self._moments, self._pods = moments.Moments(learner.gradients.parameters, optimizer), 0
         self._debt: Debt | None = None
@@ -86,7 +87,7 @@ class Streamed:
     def begin(self) -> None:
         self._take_writes()
         weights = self._started()
-        self._glance = weights.glance()
+        self._frozen_digest = self._frozen.digest()
         weights.use_own()
 
     def update(
@@ -333,8 +334,7 @@ class Streamed:
 
     def _started(self) -> PodWeights:
         if not self._weights:
-            gradients = self._learner.gradients
-            self._weights = weights = PodWeights(gradients.parameters, gradients.frozen)
+            self._weights = weights = PodWeights(self._learner.gradients.parameters)
             self._stream = Stream(weights.own.flat, weights.agreed.flat, self._pod)
             self._digest = self._learner.state.digest()
         return self._weights
@@ -346,7 +346,7 @@ class Streamed:
             self._bounded = None
         if tally.count > 0 and not commit.non_finite_ranks:
             result = self._apply(tally, result)
-        self._is_written |= self._started().glance() != self._glance
+        self._is_written |= self._frozen.digest() != self._frozen_digest
         one_model = self._is_written or learner.updater.needs_one_model
         # Only the job's count can say what a loss weighs that has none of its own.
         one_model |= bool(learner.buffers.too_large() or (tally.loss and not tally.count))

@@ -11,16 +11,12 @@ from itertools import accumulate, pairwise
 import numpy as np
 import torch
 from torch import Tensor
-from xxhash import xxh3_64
 
 from cotune.collective import cores
 from cotune.core.gradients import Floats
-from cotune.torch.contents import raw
 
 # Each tensor starts a cache line, as PyTorch's own do.
 _ALIGNMENT = 16
-# So many of a tensor's values show whether it is being updated.
-_GLANCE = 256
 # A mask of this size did no harm at a decay of 0.1. Ten times it raised the loss by 0.8%.
 _LARGEST = 1e4
 
@@ -40,8 +36,8 @@ class Copy:
 class PodWeights:
     """Make it while all pods hold the same weights."""
 
-    def __init__(self, parameters: Sequence[Tensor], frozen: Sequence[Tensor] = ()) -> None:
-        self._parameters, self._frozen = parameters, frozen
+    def __init__(self, parameters: Sequence[Tensor]) -> None:
+        self._parameters = parameters
         self.own, self.agreed = Copy(parameters), Copy(parameters)
         # The own weights before the last update, so that an aborted step's can be taken back.
         self._before = Copy(parameters)
@@ -55,13 +51,6 @@ class PodWeights:
 
     def own_digest(self) -> int:
         return cores.digest([self.own.whole.numpy().view(np.uint8).data])
-
-    def glance(self) -> int:
-        """A hash of a little of each frozen tensor. All pods share these, so no step may write."""
-        seen = xxh3_64()
-        for parameter in self._frozen:
-            seen.update(raw(parameter.data.reshape(-1)[:_GLANCE]))
-        return seen.intdigest()
 
     def held_whole(self) -> Tensor:
         """What the model holds, laid out as a `Copy`."""
