@@ -36,7 +36,6 @@ from cotune.controller.core.status import FleetStatus
 from cotune.controller.core.work import Pin
 from cotune.controller.requests import Status
 from cotune.controller.web import authorization, viewer_password
-from cotune.core.configuration import Setting
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.storage.ledger import Ledger
 
@@ -120,15 +119,15 @@ class Bench:
         The tuner may have nothing to change just then, so an operator also pins one job.
         """
         idle = [job for job in (await self.fleet()).jobs if job.current and not job.pending]
-        job = max((job for job in idle if job.state == "running"), key=lambda job: job.step_s or 0)
-        other = Setting(8 if job.current.setting.bits == 4 else 4, job.current.setting.accumulation)
+        tuned = [job for job in idle if job.state == "running" and job.current.setting != job.own]
+        job = max(tuned, key=lambda job: job.step_s or 0)
         for node in nodes:
             self.signal(node, how)
         lost_at = time.time()
         if len(nodes) == len(self.replicas):
             for node in nodes:
                 self.start(node)
-        await self.operator.command(Pin(job.name, other))
+        await self.operator.command(Pin(job.name, job.own))
         all_back_s = await self.until_all_run(lost_at)
         await asyncio.sleep(2)
         saved_at = min(at for at in self.changes_saved() if at > lost_at)

@@ -106,7 +106,9 @@ class Collector:
             tasks.create_task(self._keep_mending())
             while True:
                 await asyncio.sleep(_RETRY_S)
-                self._due, self._failed = self._failed | self._due, {}
+                for job, collect in self._failed.items():  # Last, as a launch may be waiting.
+                    self._due.setdefault(job, collect)
+                self._failed = {}
                 self._work.set()
 
     async def review(self, jobs: Iterable[tuple[str, JobRecord]]) -> None:
