@@ -12,8 +12,14 @@ generators as each found them. A forked copy first tries whether the dataset nee
 Cost, not measured: one fork at a launch, of up to 15 s, for a dataset with `set_epoch`; and for one that builds on its past, a copy of its lists and arrays, and one `set_epoch` for each earlier epoch at a resume.
 Going back over a shuffled array of more than 256 MiB is refused, and takes a relaunch.
 
-Open: a generator that something else draws from too adds 3 to 7 kB to the log at each epoch. At 200 kB the log is dropped, with a warning, and a resume has another order as before. Giving the later shuffles seeds of their own was built,
-and taken back: a job with no fault then had other data than a plain loop, and ranks' orders could part (third/13). `test_a_shared_generator_is_logged_for_very_many_epochs` is expected to fail.
+A generator that something else draws from too added 3 to 7 kB to the log at each epoch. At 200 kB the log was dropped, and a resume had another order as before. Giving the later shuffles seeds of their own was built,
+and taken back: a job with no fault then had other data than a plain loop, and ranks' orders could part (third/13). But all three global generators are Mersenne Twisters, so a later state follows from the last one and a count.
+Past 25 kB the log holds that count, in 20 to 110 bytes (torch/data/twists.py). On a cluster, three such jobs of 120 epochs, each through signals in epochs 70 and 100, then saw just what their unbroken runs saw. None had before.
+
+Cost: the count is found by a search, which took 0.4 s for an epoch that had drawn 100 million numbers. A resume takes twice that for each earlier epoch. A search that fails takes 1.4 s.
+
+Open: it fails for a generator that has been seeded anew, or has given over 327 million numbers in the epoch. After about 30 such epochs the log is still dropped. A resume in mid-epoch is then refused, as it would lose and repeat samples; the weights can be exported.
+One between epochs gives each sample once, but in another order, and a replacement's order may then differ from the other ranks'. `test_a_generator_that_is_seeded_in_each_epoch_is_logged_for_very_many` is expected to fail.
 
 A sampler that shuffles an array, a tensor or a list of batches was refused in mid-epoch, and took another order at an epoch's end. Those are now saved like its lists, up to 10,000 indices.
 A tester (third/1, third/2) found that one which was made late came back as a list, and one that the script shares as a copy. Only an array that was there at first is saved now, and it is filled in place unless it had been replaced.

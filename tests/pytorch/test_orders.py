@@ -10,7 +10,7 @@ from torch.utils.data import DataLoader, IterableDataset, Subset, get_worker_inf
 
 from cotune.core.errors import InputError
 from cotune.torch import Job
-from cotune.torch.data import telling
+from cotune.torch.data import telling, twists
 from cotune.torch.data.batches import Batches
 from tests.pytorch.test_loaders import rest
 from tests.pytorch.toys import Line
@@ -109,7 +109,8 @@ def test_a_generator_that_only_set_epoch_draws_from_is_logged_once(tmp_path):
     assert sum(it.stat().st_size for it in tmp_path.glob("rank-*")) < telling.MOST_BYTES / 4
 
 
-def test_a_log_that_grows_too_long_is_dropped_and_changes_no_order(caplog):
+def test_a_log_that_grows_too_long_is_dropped_and_changes_no_order(caplog, monkeypatch):
+    monkeypatch.setattr(telling, "MOST_BYTES", 5000)
     batches = Batches(DataLoader(Reordered(in_place), 16, collate_fn=list), 0, 1, 0, None)
     seen = [(rest(batches, epoch)[0][0], random.random()) for epoch in range(99)]
     random.seed(0)
@@ -120,9 +121,49 @@ def test_a_log_that_grows_too_long_is_dropped_and_changes_no_order(caplog):
     assert not batches.bookmark().told and "a resume cannot repeat" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, reason="each epoch adds a generator's state to the log")
-def test_a_shared_generator_is_logged_for_very_many_epochs(tmp_path):
-    assert_resumes(tmp_path, lambda: DataLoader(Reordered(in_place), 8), 291, epochs=150)
+class Augmented(Reordered):
+    def __getitem__(self, index):
+        random.gauss(), np.random.randn(index * 9 + 1), torch.randn(index * 9)
+        return super().__getitem__(index)
+
+
+@pytest.mark.parametrize("how", [in_place, by_numpy, together])
+def test_a_shared_generator_is_logged_for_very_many_epochs(tmp_path, how):
+    assert_resumes(tmp_path, lambda: DataLoader(Augmented(how), 8), 291, epochs=150)
+
+
+def resumed_after_reseeding(monkeypatch, position):
+    """The rest of epoch 99, in an unbroken run and in a resumed one."""
+    monkeypatch.setattr(twists, "_MOST_TWISTS", 1)
+    first, second = (
+        Batches(DataLoader(Reordered(in_place), 4, collate_fn=list), 0, 1, 0, None) for _ in "12"
+    )
+    for epoch in range(99):
+        rest(first, epoch)
+        random.seed(epoch)
+    if position:
+        first.seek(99, 0)
+        assert first.more and first.take()
+    second.load_state_dict(first.state_dict())
+    return rest(first, 99, position), rest(second, 99, position)
+
+
+def test_a_resume_in_mid_epoch_is_refused_once_the_log_is_dropped(monkeypatch):
+    with pytest.raises(InputError, match="cannot be had again"):
+        resumed_after_reseeding(monkeypatch, 4)
+
+
+def test_one_between_epochs_then_gives_each_sample_once(monkeypatch):
+    items = (item for batch, _ in resumed_after_reseeding(monkeypatch, 0)[1] for item in batch)
+    assert sorted(item // 100 for item in items) == [*range(16)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="each seeding adds a state to the log"
+)
+def test_a_generator_that_is_seeded_in_each_epoch_is_logged_for_very_many(monkeypatch):
+    unbroken, resumed = resumed_after_reseeding(monkeypatch, 0)
+    assert unbroken == resumed
 
 
 def gone_back(how, epoch):

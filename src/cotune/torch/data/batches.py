@@ -25,7 +25,7 @@ from cotune.torch.data.places import Places
 from cotune.torch.data.refit import Refit
 from cotune.torch.data.sameness import OTHER_DATA, UNSPLIT_DATA, digest_dataset, digest_whole
 from cotune.torch.data.tape import Tape
-from cotune.torch.data.telling import Telling, is_dataset
+from cotune.torch.data.telling import LOST, Telling, is_dataset
 
 Batch = TypeVar("Batch")
 
@@ -280,6 +280,7 @@ class Batches(Generic[Batch]):
             self._attributes.changes(),
             self._at_opening,
             self._telling.log,
+            self._telling.is_lost,
         )
 
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
@@ -369,6 +370,8 @@ class Batches(Generic[Batch]):
         self._telling.log = mark.told if mark else []
         if mark is None:
             return self._take_up_format_1(epoch, position)
+        if position and (mark.has_lost_told or self._telling.is_lost):
+            raise InputError(LOST)
         apart = set()
         if mark.layout.rank != self._rank:
             apart = mark.lend(self._generators, self._origins, self._rank)

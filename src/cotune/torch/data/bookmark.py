@@ -38,6 +38,7 @@ class Bookmark(msgspec.Struct):
     attributes: Changes
     attributes_at_opening: Changes
     told: list[Told] = []
+    has_lost_told: bool = False
 
     def freeze(self) -> Callable[[], bytes]:
         """Packs it as it is now, but does the costly part only if that is called."""

@@ -14,17 +14,24 @@ from torch import Tensor
 from torch.utils.data import Dataset, IterableDataset
 
 from cotune.core.errors import InputError
-from cotune.torch.data import rehearsal
+from cotune.torch.data import rehearsal, twists
 from cotune.torch.data.generators import Generators, States, parts_of
 from cotune.torch.saving import datasets, variants
 
-# Of the generators' states in a log, which is in each bookmark: 30 to 60 epochs' worth, if
-# something else draws from them too.
-MOST_BYTES = 200_000
+# Of the generators' whole states in a log, which is in each bookmark: 30 to 60 large ones.
+MOST_BYTES, _SMALL_BYTES = 200_000, 256
+# Past this, a state is logged by how far it has gone on, though that takes a search.
+_SHORT_LOG_BYTES = MOST_BYTES // 8
 # A larger array is not copied, so a process cannot take back a shuffle of it.
 _LARGEST_COPY = 1 << 28
 _PATIENCE_S = 15.0
 _BUILDS_ON = 2
+
+LOST = (
+    "the order that the dataset's set_epoch gave this epoch cannot be had again, so samples would "
+    "be lost or repeated. Give it a generator of its own; load the weights from an export, and "
+    "train under a new job name"
+)
 
 _log = logging.getLogger(__name__)
 
@@ -33,6 +40,8 @@ class Told(NamedTuple):
     epoch: int
     # The generators that `set_epoch` moved, as it found them. Empty: as it had left them.
     generators: States
+    # Those that it found further on from there.
+    further: dict[str, twists.Further]
 
 
 def is_dataset(part: object) -> bool:
@@ -53,6 +62,8 @@ class Telling:
         self._ends: States = {}
         self._first: _Arrangement | None = None
         self._is_tried = False
+        # The log has been dropped, so the datasets' order cannot be had again.
+        self.is_lost = False
 
     def catch_up(self, parts: Sequence[Any], epoch: int) -> bool:
         """Call it before `tell`. True if it may have moved the generators, or found more."""
@@ -69,9 +80,9 @@ class Telling:
             self._heard, self._ends = [], {}
             self._find_generators()
         for told in earlier[len(self._heard) :]:
-            self._generators.restore(
-                self._ends | {n: it for n, it in told.generators.items() if it}
-            )
+            ends, further = self._ends, told.further
+            found = {n: twists.follow(ends[n], further[n]) for n in further.keys() & ends.keys()}
+            self._generators.restore(ends | found | {n: s for n, s in told.generators.items() if s})
             self.tell(parts, told.epoch)
             self._find_generators()
         return True
@@ -87,13 +98,27 @@ class Telling:
         _tell(parts, epoch)
         after = self._generators.capture().items()
         self._left = {name: state for name, state in after if state != before[name]}
-        found = {n: b"" if before[n] == self._ends.get(n) else before[n] for n in self._left}
+        self.log = self._heard = [*self._heard, self._told(epoch, before)]
         self._ends |= self._left
-        self.log = self._heard = [*self._heard, Told(epoch, found)]
-        if sum(len(state) for it in self.log for state in it.generators.values()) > MOST_BYTES:
-            self.log, self._first = [], None
-            words = "from epoch %d on a resume cannot repeat the dataset's order"
-            _log.warning(f"{words}: give its set_epoch a generator of its own", epoch)
+        if self._logged_bytes > MOST_BYTES:
+            self.log, self._first, self.is_lost = [], None, True
+            words = "from epoch %d on a resume cannot repeat the dataset's order, and is refused"
+            _log.warning(f"{words} in mid-epoch: give its set_epoch a generator of its own", epoch)
+
+    def _told(self, epoch: int, before: States) -> Told:
+        told, is_long = Told(epoch, {}, {}), self._logged_bytes > _SHORT_LOG_BYTES
+        for name in self._left:
+            state, end = before[name], self._ends.get(name, b"")
+            if state != end and is_long and (further := twists.between(end, state)):
+                told.further[name] = further
+            else:
+                told.generators[name] = b"" if state == end else state
+        return told
+
+    @property
+    def _logged_bytes(self) -> int:
+        sizes = (len(state) for it in self._heard for state in it.generators.values())
+        return sum(size for size in sizes if size > _SMALL_BYTES)
 
 
 def _tell(parts: Sequence[Any], epoch: int) -> None:
