@@ -243,6 +243,15 @@ def test_a_relaunch_leaves_half_of_the_grant_to_a_silent_launch_until_that_is_re
     assert not check(world.history).violations
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the silent launch hears of no cut")
+def test_a_jobs_launches_together_keep_to_a_ceiling_that_is_cut(world):
+    first = world.start(doors=(Address("192.0.2.1", 1),))
+    again = relaunch_beside(world, first)
+    world.submit("next")
+    run(world, 10)
+    assert sending(first, is_cut_off=True) + sending(again) <= again.configuration.grant.ceiling
+
+
 def test_a_replaced_launch_holds_its_half_past_the_jobs_end_until_it_exits(world):
     first = world.start()
     relaunch_beside(world, first).finish()
