@@ -16,6 +16,7 @@ import sys
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from math import inf
 from pathlib import Path
 from statistics import median
 from tempfile import TemporaryDirectory
@@ -62,7 +63,7 @@ def claims(name, ours, own):
     """Each is: whose, what, the truth, and the ends of the range."""
     gap = own.seconds - ours.seconds
     yield name, "seconds saved", gap, ours.least_saved_s, ours.most_saved_s
-    yield name, "seconds forecast", gap, own.least_forecast_s, own.most_forecast_s
+    yield name, "seconds forecast", gap, own.least_forecast_s, inf
 
 
 def train(name, options):

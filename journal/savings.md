@@ -87,4 +87,4 @@ Live training at 0.4.0, one run each, on a very busy machine. Seconds:
 | `vit` | 187 to 254 | 227 to 234 | 235 |
 | `vit` and `muon-lm`, whose cores other work took during the run in `observe` mode | 207 to 292; 184 to 279 | 243 to 272; 267 to 307 | 306; 323 |
 
-Every forecast fell short. It prices a setting that has never run, with the error of one that has; that this is the cause was not confirmed. No job was given advice, so the check of its range had no case.
+Every forecast fell short. It prices a setting that has never run, with the error of one that has; that this is the cause was not confirmed. So [only its lower end is now shown](bugs/a-forecast-fell-short.md). No job was given advice, so the check of its range had no case.

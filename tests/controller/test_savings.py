@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from cotune.cli.operate_views import show_explanation
 from cotune.controller.core.status import explain, fleet_status
 from cotune.controller.metrics import Metrics
+from cotune.core.accounts import Totals
 from cotune.history.report import savings
 from cotune.history.report.formats import duration
 from cotune.history.report.page import render
@@ -46,10 +47,18 @@ def test_the_claim_and_the_forecast_do_not_flatter(runs):
     assert saved > tuned.seconds and tuned.seconds == pytest.approx(runs[0].now, rel=0.02)
     assert 0.5 * saved < tuned.saved_s <= saved
     assert 0 < tuned.least_saved_s < saved < tuned.most_saved_s
-    assert 0 < observed.least_forecast_s < saved < observed.most_forecast_s
+    assert 0 < observed.least_forecast_s < saved
     assert 0.75 * saved < observed.forecast_s < 1.005 * saved
     assert tuned.saved_bytes == pytest.approx(observed.sent_bytes - tuned.sent_bytes, rel=0.25)
     assert observed.saved_s == tuned.forecast_s == 0
+
+
+@pytest.mark.parametrize(
+    ("guess", "least", "words"),
+    [(50, 40, "at least 40 s"), (5, -3, "perhaps some time"), (0, 0, ""), (-5, -9, "")],
+)
+def test_a_forecast_names_no_most_that_tuning_could_save(guess, least, words):
+    assert savings.forecast(Totals(forecast_s=guess, least_forecast_s=least)) == words
 
 
 def test_explain_gives_predicted_times_with_the_owners_setting_and_the_evidence(runs, capsys):

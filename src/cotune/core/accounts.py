@@ -51,7 +51,6 @@ class Totals(Struct):
     forecast_s: float = 0.0
     forecast_bytes: float = 0.0
     least_forecast_s: float = 0.0
-    most_forecast_s: float = 0.0
     # A worker's micro-batches, and how many of them the owner's setting would not have needed.
     batches: float = 0.0
     extra_batches: float = 0.0
@@ -314,7 +313,6 @@ class Account(Struct, omit_defaults=True):
         totals.most_saved_s -= totals.setbacks_s
         totals.forecast_s = -forecast.seconds * _gain(forecast.own, forecast.least_tuned)
         totals.least_forecast_s = -forecast.seconds * _gain(forecast.own, forecast.least_twin)
-        totals.most_forecast_s = -forecast.seconds * _gain(forecast.own, forecast.most_twin)
 
     def _restart(self, first_step: int, began_at: float) -> None:
         """Steps that are done again lose their place in every total, and so their savings."""

@@ -31,7 +31,10 @@ def saved(totals: Totals, span: Span = duration) -> str:
 
 
 def forecast(totals: Totals, span: Span = duration) -> str:
-    return _range(totals.forecast_s, totals.least_forecast_s, totals.most_forecast_s, span)
+    """It has no upper end, as live runs mostly passed that. See journal/savings.md."""
+    if totals.least_forecast_s > _NOTHING_S:
+        return f"at least {span(totals.least_forecast_s, 2)}"
+    return "perhaps some time" if totals.forecast_s > _NOTHING_S else ""
 
 
 def _range(guess: float, least: float, most: float, span: Span) -> str:
