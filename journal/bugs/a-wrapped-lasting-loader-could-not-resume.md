@@ -7,10 +7,16 @@ but the first: "the loader does not repeat the order". At an epoch's start it re
 
 PyTorch draws the seed of lasting processes only when the loader first opens. In a relaunch that fell in the resumed epoch, and moved the generator from which the shuffle is drawn.
 
-The job now opens such a loader once before it resumes, and leaves the script's generators as they were. Its processes' own generators are out of the job's reach, so they are seeded
-anew, and the first batch is not compared with the checkpoint's if the samplers are PyTorch's. It is opened with nothing to load: a tester showed that the first form of this fix moved a sampler that counts its epochs.
+The job now opens such a loader once before it resumes, and leaves the script's generators as they were. Its processes may be seeded
+anew, so the first batch is not compared with the checkpoint's if the samplers are PyTorch's. It is opened with nothing to load: a tester showed that the first form of this fix moved a sampler that counts its epochs.
 
-Open: what those processes draw, such as an augmentation, then differs from an unbroken run's. The trainers now [ask such processes](a-trainers-lasting-loaders-draw-anew.md) for their generators; there was no time to do so
-for a script's own wrapper. `test_a_wrapped_loaders_lasting_processes_draw_on` is expected to fail.
+What those processes drew, such as an augmentation, still differed from an unbroken run's. As [under the trainers](a-trainers-lasting-loaders-draw-anew.md), the job now asks them for their generators when the wrapper's epoch ends, and a resume gives those back.
+On a cluster, a plain wrapper and one with a thread for each epoch then saw their unbroken runs' batches, through a signal between epochs and one in mid-epoch. With the thread, that held in 4 of 4 resumes without a shuffle, and in 1 of 2 with one.
+That was not traced; such a thread draws from the shuffle's generator while the job may be lending it.
 
-Tests: `test_opening_lasting_processes_for_a_resume_leaves_the_sampler_alone` and `test_a_wrapped_loader_whose_processes_last_resumes_with_the_same_samples` in tests/pytorch/test_loaders.py.
+Cost, not measured: a round trip to each process at an epoch's end, and two sets of their generators in a bookmark. A wrapper's thread that does not end is waited for once, for 2 s.
+
+Open: a wrapper that leaves its loader in mid-reading, or reads it in a thread that outlasts the epoch. Answers come through the queue that carries the batches, so asking would take batches that the wrapper may yet wait for, and hang a job that had no fault.
+Such processes are not asked, and are seeded anew. `test_lasting_processes_draw_on_though_their_wrapper_cuts_each_epoch_short` is expected to fail.
+
+Tests: `test_a_wrapped_loaders_lasting_processes_draw_on` and the two after it, `test_opening_lasting_processes_for_a_resume_leaves_the_sampler_alone` and `test_a_wrapped_loader_whose_processes_last_resumes_with_the_same_samples` in tests/pytorch/test_loaders.py.

@@ -2,6 +2,9 @@
 
 import os
 import random
+from itertools import chain, islice, repeat
+from queue import Queue
+from threading import Event, Thread
 from unittest.mock import Mock
 
 import numpy as np
@@ -220,24 +223,106 @@ def test_a_wrapped_loader_whose_processes_last_resumes_with_the_same_samples(tmp
     assert samples(None)[saved_after:] == samples(tmp_path / "export")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are seeded anew")
-def test_a_wrapped_loaders_lasting_processes_draw_on(tmp_path):
-    def draws(resume):
-        loader = Prefetching(
-            range(8), 4, num_workers=1, collate_fn=lambda _: torch.rand(4), persistent_workers=True
-        )
-        optimizer = torch.optim.SGD((model := Line()).parameters())
-        job, seen = Job(model, optimizer, loader, epochs=2, seed=0, resume=resume), []
-        for step in job.steps():
-            for batch in step:
-                seen.append(batch.tolist())
-                step.backward(sum(each.sum() for each in model.parameters()), count=1)
-            if step.commit().step == 2:
-                job.export(tmp_path / "export")
-        loader._iterator = None
-        return seen
+class Four(IterableDataset):
+    def __iter__(self):
+        return iter(range(4))
 
-    assert draws(None)[2:] == draws(tmp_path / "export")
+
+class Cycling(Wrapped):
+    """Its epochs end in the middle of the loader's."""
+
+    def __init__(self, loader):
+        self.loader, self.batches = loader, chain.from_iterable(repeat(loader))
+
+    def __iter__(self):
+        return islice(self.batches, 3)
+
+
+class Threaded(Wrapped):
+    """A thread reads the loader, and begins its next epoch unasked."""
+
+    def __init__(self, loader):
+        self.loader, self.queue = loader, Queue()
+        self.thread, self.goes_on = Thread(target=self.read), Event()
+
+    def read(self):
+        for _ in range(3):
+            for batch in self.loader:
+                self.queue.put(batch)
+            self.queue.put(None)
+        self.goes_on.wait()
+
+    def __iter__(self):
+        if self.thread.ident is None:
+            self.thread.start()
+        while (batch := self.queue.get()) is not None:
+            yield batch
+
+
+def lasting(data=range(8)):
+    options = {"num_workers": 2, "persistent_workers": True, "timeout": 60}
+    return DataLoader(data, 2, collate_fn=lambda _: torch.rand(4), **options)
+
+
+def drawn(wrapped, folder, saved_after=None, resume=None):
+    optimizer = torch.optim.SGD((model := Line()).parameters())
+    job, seen = Job(model, optimizer, wrapped, epochs=3, seed=0, resume=resume), []
+    for step in job.steps():
+        for batch in step:
+            seen.append(batch.tolist())
+            step.backward(sum(each.sum() for each in model.parameters()), count=1)
+        if step.commit().step == saved_after:
+            job.export(folder)
+    wrapped.loader._iterator._shutdown_workers()
+    return seen
+
+
+@pytest.mark.parametrize("saved_after", [2, 4, 9])
+@pytest.mark.parametrize("data", [range(8), Four()], ids=["indexed", "stream"])
+def test_a_wrapped_loaders_lasting_processes_draw_on(tmp_path, data, saved_after):
+    unbroken = drawn(Wrapped(lasting(data)), tmp_path, saved_after)
+    assert unbroken[saved_after:] == drawn(Wrapped(lasting(data)), None, resume=tmp_path)
+    torch.manual_seed(0)
+    plain = lasting(data)
+    assert unbroken == [batch.tolist() for _ in range(3) for batch in plain]
+    plain._iterator._shutdown_workers()
+
+
+def test_so_do_they_in_a_process_that_goes_back():
+    batches = Batches(wrapped := Wrapped(lasting(range(40))), 0, 1, 0, None)
+    rest(batches)
+    saved, opened = batches.state_dict(), wrapped.loader._iterator
+
+    def first_of_next_epoch():
+        batches.seek(1, 0)
+        return batches.more and batches.take()[0].tolist()
+
+    first = first_of_next_epoch()
+    batches.load_state_dict(saved)
+    assert first == first_of_next_epoch()
+    for iterator in opened, wrapped.loader._iterator:
+        iterator._shutdown_workers()
+
+
+def test_processes_that_are_still_being_read_are_asked_nothing(monkeypatch):
+    monkeypatch.setattr("cotune.torch.data.lasting.states_of", asked := Mock(return_value=b""))
+    assert len(drawn(Cycling(lasting(range(40))), None)) == 9
+    threaded = Threaded(lasting())
+    try:
+        assert len(drawn(threaded, None)) == 12
+    finally:
+        threaded.goes_on.set()
+    assert not asked.called
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they cannot be asked in mid-reading")
+def test_lasting_processes_draw_on_though_their_wrapper_cuts_each_epoch_short(tmp_path):
+    class Cutting(Wrapped):
+        def __iter__(self):
+            return islice(self.loader, 3)
+
+    unbroken = drawn(Cutting(lasting(range(40))), tmp_path, 3)
+    assert unbroken[3:] == drawn(Cutting(lasting(range(40))), None, resume=tmp_path)
 
 
 def test_opening_lasting_processes_for_a_resume_leaves_the_sampler_alone():

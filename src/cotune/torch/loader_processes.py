@@ -1,6 +1,7 @@
-"""Saves the generators in the processes of a trainer's loaders with `persistent_workers`.
+"""Saves the generators in the processes of loaders with `persistent_workers`.
 
-These are the loaders that the job cannot copy: an evaluation's, and those that a trainer combines.
+These are the loaders that the job cannot copy: an evaluation's, and those that a trainer combines
+or a script wraps.
 """
 
 import traceback
@@ -8,6 +9,7 @@ import warnings
 import zlib
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from copy import copy
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -16,7 +18,6 @@ from torch.utils.data import DataLoader, _DatasetKind, get_worker_info
 from torch.utils.data._utils.worker import _ResumeIteration
 
 from cotune.torch.data.generators import Generators, States, parts_of
-from cotune.torch.data.lasting import open_idle
 
 # For one loader, which is about 16 processes. A rank's own part of a checkpoint is one message.
 _ROOM_BYTES = 128 * 1024
@@ -105,6 +106,14 @@ def restore(loader: Any, packed: bytes) -> None:
             open_idle(loader)
     if packed:
         _ask(loader, msgspec.msgpack.decode(zlib.decompress(packed), type=dict[int, States]))
+
+
+def open_idle(loader: DataLoader[Any]) -> None:
+    """With nothing to load, as a sampler may count the times that it is read."""
+    idle = copy(loader)
+    vars(idle).update(sampler=(), batch_sampler=None if loader.batch_sampler is None else ())
+    loader._iterator = idle._get_iterator()
+    loader._iterator._index_sampler = loader._index_sampler
 
 
 def _lasts(loader: Any) -> bool:

@@ -281,6 +281,7 @@ class Batches(Generic[Batch]):
             self._at_opening,
             self._telling.log,
             self._telling.is_lost,
+            self._lasting.openings,
         )
 
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
@@ -427,6 +428,7 @@ class Batches(Generic[Batch]):
     def _open(self, epoch: int, position: int, saved: Bookmark | None) -> None:
         self._epoch, self._batches, self._has_stepped = epoch, iter(()), False
         if saved:
+            self._lasting.openings = saved.lasting if saved.layout.rank == self._rank else {}
             self._lasting.resume(epoch, self._generators, mix(epoch, position, self._rank))
         before, self._at_opening = self._generators.capture(), self._attributes.changes()
         if self._telling.catch_up(self._told_datasets(), epoch):
@@ -512,7 +514,11 @@ class Batches(Generic[Batch]):
         def start() -> Iterator[Any]:
             if loading is None:
                 is_stock = anatomy.is_stock(loader)
-                return starmap(Loaded, counting(loader) if is_stock else zip(repeat(None), loader))
+                items = starmap(Loaded, counting(loader) if is_stock else zip(repeat(None), loader))
+                is_trainers = (
+                    self.as_epoch is not iter
+                )  # Which saves its loaders' processes itself.
+                return items if is_trainers else self._lasting.noting_end(epoch, items)
             sampler = loader.sampler if loader.batch_sampler is None else loader.batch_sampler
             indices: Iterator[Any] = iter(sampler)
             seeding = loading.draw_seed() if loading.draws_seed(epoch) else None

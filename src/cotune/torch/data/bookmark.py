@@ -39,6 +39,8 @@ class Bookmark(msgspec.Struct):
     attributes_at_opening: Changes
     told: list[Told] = []
     has_lost_told: bool = False
+    # As in `LastingLoaders.openings`.
+    lasting: dict[int, list[bytes]] = {}
 
     def freeze(self) -> Callable[[], bytes]:
         """Packs it as it is now, but does the costly part only if that is called."""
