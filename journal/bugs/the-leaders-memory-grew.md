@@ -26,5 +26,14 @@ The same with `--jobs 400 --pods 20`, on six cores, [once they could all start](
 | Python | 249 | 260 | 264 | 269 | 273 | 276 |
 | its etcd | 107 | 189 | 226 | 234 | 237 | 241 |
 
-So there it is not flat: each still gains about 4 MB in ten minutes. Ended jobs' records were all kept, and may be the cause; that was not checked.
-No test shows it, as it takes that hour.
+So there it is not flat: each still gains about 4 MB in ten minutes. Two more runs looked for what grows.
+
+The controller alone ran 40 of that benchmark's jobs at a time for 50 minutes of virtual time. From the twentieth minute, its jobs held 5.1 MB and the policy 2.4, and neither grew.
+Only the archive did, by 2.5 kB for each ended job. At the 60 jobs a minute that 400 would end, that is 0.15 MB of the 0.4.
+
+Then a real leader ran under `tracemalloc` while 334 short jobs ended. Besides the archive, it gained 1 kB of certificates a job, in a cache of 1,024. It also held about 10 kB for each job whose record it
+could not yet file, as the benchmark makes buckets late. With 400 jobs [that queue was starved](retries-kept-launches-waiting.md), which may be the rest. The hour was not run again, as three cores cannot carry it.
+
+The summaries stay. Ended jobs are kept by default, the leader holds the whole ledger, and `ended_jobs_kept` ends the growth.
+
+Tests: `test_an_ended_job_leaves_only_its_summary`, and `test_the_leader_stops_growing`, which is expected to fail without `ended_jobs_kept`.
