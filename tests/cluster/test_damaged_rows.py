@@ -1,7 +1,6 @@
 """A damaged row in a store's database costs no shard."""
 
 import asyncio
-import contextlib
 import mmap
 import os
 import random
@@ -20,7 +19,7 @@ from cotune.controller.core.records import JobRecord
 from cotune.core.entries import Manifest
 from cotune.storage.checkpoints import Store
 from cotune.storage.checkpoints.bucket import Bucket
-from cotune.storage.checkpoints.contents import SYNCED
+from cotune.storage.checkpoints.contents import SYNCED, TWIN
 from cotune.storage.checkpoints.witnesses import block_name, block_names
 from rigs.cluster import Rig, eventually
 from tests.cluster.test_stores import garage_of
@@ -71,7 +70,7 @@ def test_a_shard_is_read_though_its_row_is_damaged_on_every_node(rig, is_listed,
         access, data = (await issue_ticket(rig.cluster, "damaged")).store, os.urandom(8_050_000)
         shard, name = await Store(access).put(1, 1, data), block_names(data)[block]
         if not is_listed:
-            await Store(access).delete([shard.key + SYNCED])
+            await Store(access).delete([shard.key + SYNCED, shard.key + TWIN])
         before = rb"\xa4hash" if block else rb"FirstBlock.{20,300}?"
         row = re.compile(rb"(%b\xc4\x20)%b" % (before, re.escape(name)), re.S)
         bad = name[:-1] + bytes([name[-1] ^ 1]) if block else bytes(32)
@@ -95,12 +94,14 @@ def test_a_read_saves_a_shard_that_one_bit_has_marked_as_deleted(rig):
     asyncio.run(run())
 
 
-async def with_its_time_raised(rig, job, leading, running=False, nodes=1):
+async def with_its_time_raised(rig, job, leading, running=False, nodes=1, is_old=False):
     """A shard whose time, in milliseconds, begins with these bytes on the first nodes."""
     access, data = (await issue_ticket(rig.cluster, job)).store, os.urandom(50_000)
     shard, name = await Store(access).put(1, 1, data), block_name(data)
-    time = rb"(\xa9timestamp\xcf)\0\0\x01(.{5}\xa5state.{9,40}?FirstBlock.{20,300}?%b)"
-    row = re.compile(time % re.escape(name), re.S)
+    if is_old:
+        await Store(access).delete([shard.key + TWIN])
+    time = rb"(%b\xa8versions.{20,60}?\xa9timestamp\xcf)\0\0\x01(.{5}\xa5state.{9,40}?FirstBlock)"
+    row = re.compile(time % re.escape(shard.key.encode()), re.S)
     damaged = rig.processes[:nodes]
     await damage(rig, damaged, row, lambda found: found[1] + leading + found[2], running)
     return Bucket(access, access.endpoints[0], None, 0), shard, name.hex()
@@ -116,25 +117,69 @@ async def is_let_go(rig, bucket, block):
     return not await is_in_use(rig, block)
 
 
+async def lead(rig, job, shard, until):
+    leaders = collector.Collector(collector.Stores(rig.cluster.store_access, b"key"), Mock())
+    await leaders.survey(job, JobRecord(checkpoints=(Manifest(1, 1, (shard,)),)))
+    await race(leaders.run(), eventually(until))
+
+
 def test_the_leader_saves_a_shard_whose_blocks_a_listing_has_let_go(rig, monkeypatch):
     async def run():
-        bucket, shard, name = await with_its_time_raised(rig, "late", LATE, running=True)
+        bucket, shard, name = await with_its_time_raised(rig, "late", LATE, True, is_old=True)
         await eventually(partial(is_let_go, rig, bucket, name))
-        leaders = collector.Collector(collector.Stores(rig.cluster.store_access, b"key"), Mock())
-        await leaders.survey("late", JobRecord(checkpoints=(Manifest(1, 1, (shard,)),)))
-        await race(leaders.run(), eventually(partial(is_in_use, rig, name)))
+        await lead(rig, "late", shard, partial(is_in_use, rig, name))
 
     monkeypatch.setattr(collector, "_SPREADING_S", 0.1)
     asyncio.run(run())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows are checked only at a start")
+@pytest.mark.parametrize("dropped", ["", TWIN])
+def test_either_of_a_shard_and_its_twin_keeps_the_blocks_and_restores_the_other(
+    rig, monkeypatch, dropped
+):
+    """A late try at an upload can make Garage drop one. Earlier releases wrote no twin."""
+
+    async def run():
+        access, data = (await issue_ticket(rig.cluster, f"twin{dropped}")).store, os.urandom(50_000)
+        bucket, block = Bucket(access, access.endpoints[0], None, 0), block_name(data).hex()
+        shard = await Store(access).put(1, 1, data)
+        await bucket.delete((key := shard.key + dropped,))
+        await eventually(partial(lose_a_use, rig, bucket, block))
+        assert await is_in_use(rig, block)
+
+        async def is_back():
+            return key in await bucket.names("")
+
+        await lead(rig, f"twin{dropped}", shard, is_back)
+        assert await bucket.get(key, 0) == data
+
+    monkeypatch.setattr(collector, "_SPREADING_S", 0.1)
+    asyncio.run(run())
+
+
+def test_a_shard_that_is_deleted_lets_its_blocks_go(rig):
+    async def run():
+        access, data = (await issue_ticket(rig.cluster, "deleted")).store, os.urandom(50_000)
+        await Store(access).put(1, 1, data)
+        await Store(access).discard((1, 1))
+        bucket = Bucket(access, access.endpoints[0], None, 0)
+        await eventually(partial(is_let_go, rig, bucket, block_name(data).hex()))
+
+    asyncio.run(run())
+
+
+async def lose_a_use(rig, bucket, block):
+    await bucket.names("")
+    async with garage_of(rig, 1) as own:
+        return any(use["refDeleted"] for use in await healing.uses_of(own, block))
+
+
 def test_a_row_that_is_damaged_while_its_node_runs_lets_no_block_go(rig):
     async def run():
-        bucket, _, name = await with_its_time_raised(rig, "unled", LATE, running=True)
-        with contextlib.suppress(TimeoutError):
-            await eventually(partial(is_let_go, rig, bucket, name))
+        bucket, shard, name = await with_its_time_raised(rig, "unled", LATE, running=True)
+        await eventually(partial(lose_a_use, rig, bucket, name))
         assert await is_in_use(rig, name)
+        assert block_name(await Store(rig.cluster.store_access("unled")).get(shard)).hex() == name
 
     asyncio.run(run())
 

@@ -25,6 +25,7 @@ from cotune.cluster.salvage import Salvage
 from cotune.core.errors import CotuneError
 from cotune.core.messages import JOB, KEEPER
 from cotune.core.tickets import Address
+from cotune.storage.checkpoints.contents import TWIN
 from cotune.storage.checkpoints.signing import signed_headers
 from cotune.storage.checkpoints.witnesses import BLOCK_FOLDER, LIST_FOLDER
 from cotune.transport import Revoked
@@ -129,6 +130,9 @@ class Gate:
         given = http.client.parse_headers(io.BytesIO(rest))
         headers = {name: " ".join(given[name].split()) for name in _PASSED_ON if name in given}
         url = yarl.URL(f"http://garage{target}", encoded=True)
+        # Callers may ask for no other copy, as some kinds write blocks, whatever room is left.
+        if method == "PUT" and url.raw_path.endswith(TWIN) and not url.raw_query_string:
+            headers["x-amz-copy-source"] = url.raw_path.removesuffix(TWIN)
         headers = signed_headers(
             self._cluster.garage_access(job), method, url, headers, time.time()
         )

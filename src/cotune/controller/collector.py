@@ -21,7 +21,7 @@ from cotune.controller.core.work import Collect
 from cotune.core.entries import Manifest, Shard
 from cotune.core.tickets import StoreAccess, derive_key
 from cotune.storage.checkpoints import StoreError, StoreRefused
-from cotune.storage.checkpoints.contents import SYNCED, Contents, Edition, hashed
+from cotune.storage.checkpoints.contents import SYNCED, TWIN, Contents, Edition, hashed, shard_of
 from cotune.storage.checkpoints.store import Store
 
 _RETRY_S = 30.0
@@ -248,6 +248,7 @@ class Collector:
             else:
                 filed |= {key: record} if record and record.edition == edition else {}
         keys = frozenset(key for each in contents.snapshots.values() for key in hashed(each))
+        keys |= {shard_of(key) for key in contents.keys if key.endswith(TWIN)}
         positions, ours = frozenset(contents.snapshots), ours or JobRecord()
         findings = Findings(positions=positions, keys=keys, unread=unread, era=self._era)
         if theirs := max(filed.values(), key=_rank, default=None):
@@ -307,7 +308,7 @@ def _superseded(record: JobRecord, contents: Contents) -> list[str]:
         # Beside a fork's seed may lie the copies of tries that were cut short.
         is_seed = position in kept and position[0] == 0
         if is_seed or (record.has_left(position) and position not in contents.spared):
-            doomed += (key for key in keys if key.removesuffix(SYNCED) not in named)
+            doomed += (key for key in keys if shard_of(key) not in named)
     return doomed
 
 

@@ -1,6 +1,7 @@
 """The names of a job's objects, and what a list of them shows.
 
 checkpoints-v1/GENERATION/STEP/HASH        a shard
+checkpoints-v1/GENERATION/STEP/HASH.twin   in Garage, a second object on the same blocks
 checkpoints-v1/0/STEP/TAG-HASH             a shard that a fork has copied
 checkpoints-v1/GENERATION/STEP/spared      collection leaves this snapshot alone
 checkpoints-v1/records/STEP/ENTRY/HASH     the ledger's record of the job, as of that checkpoint
@@ -15,6 +16,7 @@ FOLDER = "checkpoints-v1"
 RECORDS = "records"
 SPARED = "spared"
 SYNCED = ".synced"
+TWIN = ".twin"
 
 # A job can write any name in its bucket, and the ledger holds no number of any length.
 _NAME = re.compile(rf"{FOLDER}/({RECORDS}/)?(\d{{1,15}})/(\d{{1,15}})/([^/]+)$")
@@ -40,4 +42,9 @@ class Contents:
 
 def hashed(keys: Iterable[str]) -> dict[str, str]:
     """Of those that hold data, each with its hash."""
-    return {key: re.split("[/-]", key)[-1] for key in keys if not key.endswith((SYNCED, SPARED))}
+    own = (key for key in keys if not key.endswith((SYNCED, TWIN, SPARED)))
+    return {key: re.split("[/-]", key)[-1] for key in own}
+
+
+def shard_of(key: str) -> str:
+    return key.removesuffix(SYNCED).removesuffix(TWIN)

@@ -8,6 +8,7 @@ import math
 import random
 import secrets
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from functools import partial
 from typing import Any, TypeVar
 
 import aiohttp
@@ -23,6 +24,7 @@ from cotune.storage.checkpoints.contents import (
     RECORDS,
     SPARED,
     SYNCED,
+    TWIN,
     Contents,
     Edition,
     hashed,
@@ -99,13 +101,13 @@ class Store:
         return await self._put(f"{generation}/{step}", data)
 
     async def put_record(self, edition: Edition, data: bytes) -> None:
-        await self._put("/".join(map(str, (RECORDS, *edition))), data)
+        await self._put("/".join(map(str, (RECORDS, *edition))), data, is_shard=False)
 
     async def spare(self, position: Position) -> None:
         key = "/".join(map(str, (self._folder, *position, SPARED)))
         await self._anywhere(f"save {key}", lambda bucket: bucket.put(key, b""))
 
-    async def _put(self, folder: str, data: bytes, tag: str = "") -> Shard:
+    async def _put(self, folder: str, data: bytes, tag: str = "", is_shard: bool = True) -> Shard:
         digest = await _digest(data)
         shard = Shard(f"{self._folder}/{folder}/{tag}{digest}", len(data), digest)
         naming = self._witnesses and asyncio.create_task(asyncio.to_thread(block_names, data))
@@ -117,6 +119,10 @@ class Store:
                 # An endpoint may hang up on a large body that it refuses. With none, it says why.
                 await bucket.put(shard.key + SYNCED, b"")
                 raise
+            if self._witnesses and is_shard:
+                # One damaged row, or a late try that fails, makes Garage drop an object. Its blocks
+                # stay while another uses them, and the gate makes this one a copy that does.
+                await bucket.put(shard.key + TWIN, b"")
             # Garage's database syncs a commit's last page only with the next commit, so a power cut
             # could undo the newest write of all. Let that be one that is only a spare.
             names = await naming if naming else []
@@ -164,23 +170,33 @@ class Store:
             raise
 
     async def mend(self, shard: Shard) -> None:
-        """Write it again if a damaged row has made Garage let go of its blocks."""
+        """Write it again if Garage has dropped it, and likewise its twin."""
 
         async def probe(bucket: Bucket) -> None:
             try:
                 await bucket.byte_at(shard.key, shard.size - 1)
             except Missing:
                 await self._salvage(bucket, shard, rewrite=True)
+            try:
+                await bucket.byte_at(shard.key + TWIN, shard.size - 1)
+            except Missing:
+                with contextlib.suppress(Missing):
+                    await bucket.put(shard.key + TWIN, b"")
 
         if self._witnesses:
             await self._anywhere(f"probe {shard.key}", probe)
 
     async def _salvage(self, bucket: Bucket, shard: Shard, rewrite: bool) -> bytes | None:
-        """From its blocks, which stay for ten minutes after Garage has let go of them."""
-        # Releases up to 0.3.0 wrote no list, so a node's guess at one comes second.
-        for listing in (shard.key + SYNCED, LIST_FOLDER + shard.key) if self._witnesses else ():
+        """From its twin, or its blocks, which stay ten minutes after Garage has let go of them."""
+        sources = (
+            partial(bucket.get, shard.key + TWIN, shard.size),
+            partial(_get_by_blocks, bucket, shard.key + SYNCED),
+            # Releases up to 0.3.0 wrote neither, so a node's guess at the list comes last.
+            partial(_get_by_blocks, bucket, LIST_FOLDER + shard.key),
+        )
+        for read in sources if self._witnesses else ():
             with contextlib.suppress(Failure, aiohttp.ClientError):
-                data = await _verified(await _get_by_blocks(bucket, listing), shard.digest)
+                data = await _verified(await read(), shard.digest)
                 if rewrite:
                     with contextlib.suppress(Failure, aiohttp.ClientError, OSError):
                         await bucket.put(shard.key, data)  # Its list stays as it is.
