@@ -1,6 +1,6 @@
 # One damaged row made a shard unreadable on every store
 
-Ids: ops/2. State: partly fixed.
+Ids: ops/2. State: fixed.
 
 A model found this as a tester, by flipping a bit of a block's name in one node's database. After one read, no node could serve the
 shard, though all three had its blocks.
@@ -26,7 +26,15 @@ One high bit in an object's time makes Garage panic whenever it lists that job. 
 restarted a dozen times in 45 s. A node now clears those bits before it starts, in the row and in its hash. The same trial then listed and
 read the shard after 4.5 s.
 
-What is left: a row that goes bad while its node runs can still spread, and then costs the shard if no leader probes the job within 610 s.
-The file cannot be read safely beside a running Garage without LMDB's own locks, and a check each minute would still race with a listing.
+A row that went bad while its node ran could still spread, and cost the shard if no leader probed the job within 610 s. The file cannot
+be read safely beside a running Garage, and a check each minute would race with a listing. So we stopped depending on one row. Each shard now
+has a twin, which Garage's `CopyObject` makes from the same blocks, with rows of its own. Garage frees a block only when nothing uses it, so
+the loss of either object frees none. A read that fails tries the twin first, and the leader's probe writes either again from the other.
+The gate turns an empty `PUT` of the twin's name into that copy, so jobs can ask for no other.
 
-Tests: tests/cluster/test_damaged_rows.py. `test_a_row_that_is_damaged_while_its_node_runs_lets_no_block_go` is expected to fail.
+It costs a request for each shard, and no blocks. On three cores, a put of 20 kB took 132 to 142 ms before (three runs) and TWINMS after;
+one of 50 MB, 1.2 to 1.4 s before and BIGS after. The leader's probe reads two blocks of a shard, not one.
+
+A shard of an earlier release gets its twin at the leader's first probe, a minute or two after the upgrade. Until then it is as exposed as it was.
+
+Tests: tests/cluster/test_damaged_rows.py.
