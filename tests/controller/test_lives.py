@@ -428,6 +428,26 @@ async def test_a_stopped_job_is_kept_until_it_ends_and_is_new_then(make, then):
 
 @pytest.mark.parametrize("steps", [0, 1])
 @with_store
+async def test_a_job_whose_stop_no_leader_saw_outlasts_a_launch_that_fails(make, steps):
+    await (world := make(kept=1)).checkpoint(job := await world.launch("stopped"), 10)
+    backup = dict(world.ledger)
+    job.lead.hurry()
+    job.do(job.lead.uploaded(world.now, await world.upload("stopped", 1, job.step_number - 1)))
+    await world.rest()
+    world.kill(job)
+    await world.restore(backup)
+    await wait(world, 200)
+    (job := await world.launch("stopped")).step(steps)
+    job.finish("failed")
+    await wait(world, 1)
+    world.kill(job)
+    assert world.status("stopped").state == ("failed" if steps else "stopped")
+    await world.train("other")
+    assert world.names == ({"other"} if steps else {"stopped", "other"})
+
+
+@pytest.mark.parametrize("steps", [0, 1])
+@with_store
 async def test_a_fork_has_not_ended_by_a_launch_that_fails_before_its_first_step(make, steps):
     await (world := make(kept=1)).fork("fork")
     (job := await world.launch("fork")).step(steps)

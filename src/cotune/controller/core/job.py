@@ -489,6 +489,8 @@ class Job:
             self.concluded = EXITED if self.is_stopped else self.ending or Ending("finished")
         elif self.checkpoint and not self.number:  # A fork, too, only waits to be launched.
             self.concluded = EXITED
+        elif self.request and not self.request.holds and self.with_account(self.latest).is_saved:
+            self.concluded = self.concluded or EXITED  # No leader need have seen it stop.
         self._ask(None)
         self.decision = self.lapsed = None
         self.rations = self.rations.widened()
