@@ -32,8 +32,8 @@ has a twin, which Garage's `CopyObject` makes from the same blocks, with rows of
 the loss of either object frees none. A read that fails tries the twin first, and the leader's probe writes either again from the other.
 The gate turns an empty `PUT` of the twin's name into that copy, so jobs can ask for no other.
 
-It costs a request for each shard, and no blocks. On three cores, a put of 20 kB took 132 to 142 ms before (three runs) and TWINMS after;
-one of 50 MB, 1.2 to 1.4 s before and BIGS after. The leader's probe reads two blocks of a shard, not one.
+It costs a request for each shard, and no blocks. On three cores of a busy machine, a put of 20 kB took 132 to 142 ms before (three runs) and 222 to 244 after;
+one of 50 MB, 1.2 to 1.4 s before and 1.3 to 1.5 s after. The leader's probe reads two blocks of a shard, not one.
 
 A shard of an earlier release gets its twin at the leader's first probe, a minute or two after the upgrade. Until then it is as exposed as it was.
 

@@ -11,7 +11,7 @@ As Garage's source reads, the node commits the later version to its own table, w
 later one aborted. Both facts then spread. The leader's probe would have mended it, but only if it came within 610 s.
 
 Each shard now has [a twin](a-damaged-row-made-a-shard-unreadable.md) under another key, which keeps the blocks and is read in its place. The same
-script then lost none, in RUNS runs. The cost is the twin's.
+script then lost none, in three runs. The cost is the twin's.
 
 A new key for each try was weighed. A snapshot would then hold some shards twice, and `adopt`, which goes by the listing, would not take it for whole.
 

@@ -96,45 +96,43 @@ def cut_short(processes, data, left=b""):
         path.write_bytes(left)
 
 
-def test_a_shard_is_saved_only_once_it_lies_whole_on_two_disks(rig):
-    async def run():
-        access, data = (await issue_ticket(rig.cluster, "mine")).store, os.urandom(8_050_000)
-        through_third = msgspec.structs.replace(access, endpoints=access.endpoints[2:])
-        store = Store(through_third, patience=0)
-        store._witnesses = Witnesses(access, None, 0)
-        # At its full length, or a supervisor's sweep might remove it before the block comes.
-        cut_short(rig.processes[:2], data[:BLOCK_BYTES], left=bytes(BLOCK_BYTES))
-        with pytest.raises(StoreError, match=r"fewer than two disks hold it whole.*disk is full"):
-            await store.put(2, 1, data)
-        assert await Store(access).get(await store.put(2, 1, data)) == data
-
-        data = os.urandom(50_000)
-        cut_short(rig.processes[:1], data)
-        await store.put(2, 2, data)
-        await eventually(lambda: asyncio.sleep(0, all(copies_on(each, data) for each in rig)))
-
-    asyncio.run(run())
+def through_third(access):
+    store = Store(msgspec.structs.replace(access, endpoints=access.endpoints[2:]), patience=0)
+    store._witnesses = Witnesses(access, None, 0)
+    return store
 
 
-def test_a_block_that_a_full_disk_left_empty_on_two_disks_does_not_count_as_saved(rig):
+@pytest.mark.parametrize("start, left", [(0, BLOCK_BYTES), (BLOCK_BYTES, 0)])
+def test_a_shard_is_saved_only_once_it_lies_whole_on_two_disks(rig, start, left):
+    """One of its blocks is zeros on two disks, or has been left empty by a full one."""
+
     async def run():
         access = (await issue_ticket(rig.cluster, "mine")).store
-        through_third = msgspec.structs.replace(access, endpoints=access.endpoints[2:])
-        store = Store(through_third, patience=0)
-        store._witnesses = Witnesses(access, None, 0)
+        store = through_third(access)
 
         async def refused_as_full():
-            """A supervisor's own sweep may remove the damage before or after the block comes."""
-            cut_short(rig.processes[:2], tail := (data := os.urandom(8_050_000))[BLOCK_BYTES:])
+            """A node's own repairs may remove the damage before or after the block comes."""
+            block = (data := os.urandom(8_050_000))[start : start + BLOCK_BYTES]
+            cut_short(rig.processes[:2], block, bytes(left))
             try:
                 await store.put(2, 1, data)
             except StoreError as error:
                 assert "fewer than two disks hold it whole" in str(error)
                 return "disk is full" in str(error) and data
-            assert sum(bool(copies_on(each, tail)) for each in rig) >= 2
+            assert sum(bool(copies_on(each, block)) for each in rig) >= 2
 
         data = await eventually(refused_as_full, timeout=300)
         assert await Store(access).get(await store.put(2, 1, data)) == data
+
+    asyncio.run(run())
+
+
+def test_a_block_that_one_disk_has_cut_short_is_saved_and_then_mended(rig):
+    async def run():
+        access, data = (await issue_ticket(rig.cluster, "mine")).store, os.urandom(50_000)
+        cut_short(rig.processes[:1], data)
+        await through_third(access).put(2, 2, data)
+        await eventually(lambda: asyncio.sleep(0, all(copies_on(each, data) for each in rig)))
 
     asyncio.run(run())
 
