@@ -55,7 +55,7 @@ def test_the_claim_and_the_forecast_do_not_flatter(runs):
 
 @pytest.mark.parametrize(
     ("guess", "least", "words"),
-    [(50, 40, "at least 40 s"), (5, -3, "perhaps some time"), (0, 0, ""), (-5, -9, "")],
+    [(120, 116, "at least 110 s"), (5, -3, "perhaps some time"), (0, 0, ""), (-5, -9, "")],
 )
 def test_a_forecast_names_no_most_that_tuning_could_save(guess, least, words):
     assert savings.forecast(Totals(forecast_s=guess, least_forecast_s=least)) == words

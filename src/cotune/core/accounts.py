@@ -23,6 +23,8 @@ _OPENING_STEPS = 2
 # The factors by which a predicted time may be off: for a round, and further for another batch,
 # whose worth no worker's test can see. journal/savings.md holds the ranges against paired runs.
 _ROUND_ERROR, _BATCH_ERROR = 1.15, 1.25
+# At a setting that has never run, a live round has taken about this many times the prediction.
+UNTRIED_ERROR = 1.5
 
 
 class Totals(Struct):
@@ -123,8 +125,9 @@ class Price(NamedTuple):
     def batch_s(self) -> float:
         return self.round_s / self.setting.batches
 
-    def error_against(self, other: "Price") -> float:
-        return _ROUND_ERROR * (_BATCH_ERROR if self.setting.batches != other.setting.batches else 1)
+    def error_against(self, other: "Price", is_untried: bool) -> float:
+        error = UNTRIED_ERROR if is_untried else _ROUND_ERROR
+        return error * (_BATCH_ERROR if self.setting.batches != other.setting.batches else 1)
 
 
 class Advice(NamedTuple):
@@ -284,7 +287,7 @@ class Account(Struct, omit_defaults=True):
         if is_forecast and step.step <= _OPENING_STEPS:
             tuned, is_forecast = own, False
         race = self.forecast if is_forecast else self.race
-        error = tuned.error_against(own)
+        error = tuned.error_against(own, is_untried=is_forecast)
         if tuned.setting == own.setting:
             race.add(seconds, *[batches] * 7)
         elif is_forecast:

@@ -50,7 +50,7 @@ def test_a_saving_counts_the_extra_batches():
 def test_a_forecast_mirrors_it_and_claims_no_saving():
     totals = run(Account(quote=Quote(OWN, TUNED, is_forecast=True)), range(3, 83), OWN)
     assert totals.forecast_s == pytest.approx(320 - 160)
-    assert totals.least_forecast_s == pytest.approx(320 - 160 * 1.15)
+    assert totals.least_forecast_s == pytest.approx(320 - 160 * 1.5)
     assert (totals.forecast_bytes, totals.saved_s) == pytest.approx((22_000, 0))
 
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from math import ceil, isfinite
 from statistics import median
 
-from cotune.core.accounts import Advice, Price
+from cotune.core.accounts import UNTRIED_ERROR, Advice, Price
 from cotune.core.configuration import Setting
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
@@ -12,8 +12,6 @@ from cotune.tuning.policy import Assessment
 
 # A smaller forecast gain is lost in the forecast's error.
 _WORTH_SAYING = 0.25
-# A live round has taken up to about this many times what the cost model says.
-_UNTRIED_ERROR = 1.5
 
 
 def price_of(spec: JobSpec, each: Assessment) -> Price | None:
@@ -109,8 +107,8 @@ def _advice(
 ) -> Advice | None:
     """No setting makes a batch quicker than its computing."""
     whole = now.batch_s * now.batches
-    slowest = then.batch_s * _UNTRIED_ERROR * then.worst_batches / whole
-    quickest = max(then.batch_s / _UNTRIED_ERROR, compute_s) * then.fewest_batches / whole
+    slowest = then.batch_s * UNTRIED_ERROR * then.worst_batches / whole
+    quickest = max(then.batch_s / UNTRIED_ERROR, compute_s) * then.fewest_batches / whole
     if then.batch_s * then.batches / whole > 1 - _WORTH_SAYING or quickest >= min(slowest, 1):
         return None
     return Advice(option, then.setting, 1 - slowest, 1 - quickest, can_hurt)

@@ -12,6 +12,8 @@ ASSUMPTIONS = (
     "that its settings needed; in one with none, any harm shows in the final loss instead."
 )
 _NOTHING_S = 0.05
+# The most by which two digits overstate a number.
+_ROUNDING_UP = 1.05
 # Workers' test is off by about this much where there is no harm.
 _HARM_NOISE = 0.06
 
@@ -33,7 +35,7 @@ def saved(totals: Totals, span: Span = duration) -> str:
 def forecast(totals: Totals, span: Span = duration) -> str:
     """It has no upper end, as live runs mostly passed that. See journal/savings.md."""
     if totals.least_forecast_s > _NOTHING_S:
-        return f"at least {span(totals.least_forecast_s, 2)}"
+        return f"at least {span(totals.least_forecast_s / _ROUNDING_UP, 2)}"
     return "perhaps some time" if totals.forecast_s > _NOTHING_S else ""
 
 
