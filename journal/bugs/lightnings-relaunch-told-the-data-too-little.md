@@ -1,15 +1,20 @@
 # A Lightning relaunch told the data too little
 
-Ids: fifth/1, fifth/2, fifth/4. State: partly fixed.
+Ids: fifth/1, fifth/2, fifth/4, loops/6. State: partly fixed.
 
-A model found these, testing from outside. A hook calls the dataset's `set_epoch`, and a relaunch repeats such calls (lightning/told.py). In four cases it then trained on other data than an unbroken run, without a word.
+Models found these, testing from outside. A hook calls the dataset's `set_epoch`, and a relaunch repeats such calls (lightning/told.py). It then trained on other data than an unbroken run, without a word, if:
 
-Fixed: a dataset inside a `Subset`, `ConcatDataset` or `ChainDataset` was not listened to, nor was a call with further arguments. Both now are, if those are numbers or text. A wrapper of the script's own is still not looked into.
+- the call went to a dataset inside a wrapper, or to a collate function, or had further arguments. Those are now listened to (lightning/roles.py), if the arguments are numbers or text.
+- `set_epoch` acted only in some epochs, as only the last call was repeated. Repeating all had been slow, and crashed where an old epoch's file was gone (third/8). Now each call notes which values it changed (lightning/glances.py),
+  and is left out only once later calls have changed all of those again. If an earlier call raises, so does the relaunch, unless the last call has done its work.
+- it had shuffled in place for over a dozen epochs, as the log had room for twelve states of a generator. One that follows from the previous call's is now left out, or noted by how far it has gone on.
+
+Cost, not measured: each call walks the dataset's attributes twice more, and a relaunch repeats every call that seemed to change nothing. A search for how far a generator has gone takes up to about a second.
 
 Open:
 
-- A `set_epoch` that acts only in some epochs. Only the last call is repeated, unless a forked copy shows that calls build on each other. Repeating all of them was tried first, but was slow, and crashed where an old epoch's file was gone (third/8).
-- A shuffle in place from the dataset's own generator. The log of its states has room for about twelve. It could leave out a state that the previous call left, and we had no time to try that.
-- With no fault, a stream that fixes its order as it is opened had other batches than under stock, in the first epoch only. Stock opens that epoch before `on_train_epoch_start`, and the job after it. No fix was tried.
+- A call that notes the epoch each time, and in some epochs also writes where the job does not look: outside the dataset, or to a few items of a long array or list. It seems outdone by the next.
+- A shuffle in place from a generator that the hook seeds anew each time. From about the twelfth epoch a relaunch cannot repeat it, and warns.
+- With no fault, a stream that fixes its order as it is opened has other batches than under stock, in the first epoch only. Stock opens that epoch before `on_train_epoch_start`, and the job after it.
 
 Tests: `tests/pytorch/test_told.py`, where two are expected to fail, as is `test_a_stream_that_the_first_epochs_hook_reorders_is_read_as_stock_does`.

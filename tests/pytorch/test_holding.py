@@ -13,6 +13,7 @@ from torchmetrics import CatMetric, MeanMetric
 
 from cotune.core.errors import CotuneError, InputError
 from cotune.lightning import Trainer
+from cotune.torch import holding
 from cotune.torch.loader_processes import states_of
 from tests.pytorch import hosting
 from tests.pytorch.test_lightning_like_stock import QUIET, Module
@@ -167,11 +168,30 @@ def test_an_aborted_step_moves_no_part_of_a_frozen_table(tmp_path, layout):
         assert counted(Trainer) == stock
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is copied only once seen to move")
-def test_a_teachers_very_first_move_is_taken_back_too(tmp_path):
-    stock = fit(pl.Trainer, Taught("on_before_backward"))
-    with hosting.ticket(tmp_path), hosting.aborting(None, aborts=2):
-        assert fit(Trainer, Taught("on_before_backward")) == pytest.approx(stock, abs=1e-6)
+class TaughtLate(Taught):
+    def teach(self):
+        if self.global_step >= 4:
+            super().teach()
+
+
+NO_ROOM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no copy")
+
+
+@pytest.mark.parametrize("spare", [1 << 20, 0, pytest.param(-1, marks=NO_ROOM)])
+@pytest.mark.parametrize(("kind", "step"), [(Taught, 2), (TaughtLate, 5)])
+def test_a_teachers_very_first_move_is_taken_back_too(tmp_path, monkeypatch, kind, step, spare):
+    monkeypatch.setattr(holding, "_SPARE_BYTES", spare)
+    stock = fit(pl.Trainer, kind("on_before_backward"))
+    with hosting.ticket(tmp_path), hosting.aborting(None, aborts=step):
+        assert fit(Trainer, kind("on_before_backward")) == pytest.approx(stock, abs=1e-6)
+
+
+@pytest.mark.parametrize("where", ["on_train_epoch_start", "on_train_batch_start"])
+def test_a_save_leaves_out_a_teachers_very_first_move(tmp_path, monkeypatch, where):
+    make = partial(TaughtLate, where)
+    stock = fit(pl.Trainer, make())
+    ours = fit_twice(tmp_path, monkeypatch, make, "on_before_backward", steps=[4])
+    assert ours == pytest.approx(stock, abs=1e-6)
 
 
 class Averaging(pl.Callback):
@@ -530,3 +550,48 @@ def test_hugging_face_counts_no_operations_for_an_aborted_step(tmp_path):
     with hosting.ticket(tmp_path), hosting.aborting(None, aborts=2):
         ours.train()
     assert ours.state.total_flos == stock.state.total_flos > 0
+
+
+def test_eval_on_start_does_not_stand_in_for_an_interrupted_evaluation(tmp_path, monkeypatch):
+    def run(leaves_at=None):
+        class Leaving(transformers.TrainerCallback):
+            def on_prediction_step(self, args, state, *_, **__):
+                if state.global_step == leaves_at:
+                    leave(trainer.job, tmp_path)
+
+        options = {"lr_scheduler_type": "reduce_lr_on_plateau", "metric_for_best_model": "loss"}
+        options["lr_scheduler_kwargs"] = {"patience": 0, "threshold": 0.9}
+        trainer, _ = build(tmp_path, eval_on_start=True, eval_steps=2, max_steps=7, **options)
+        trainer.add_callback(Leaving())
+        with suppress(hosting.Crash):
+            trainer.train()
+        return trainer.optimizer.param_groups[0]["lr"]
+
+    with hosting.ticket(tmp_path):
+        unbroken, _ = run(), run(leaves_at=4)
+    monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
+    assert run() == unbroken
+
+
+@pytest.mark.parametrize("step", [3, 5])
+def test_a_relaunchs_eval_on_start_brings_no_early_stop_nearer(tmp_path, monkeypatch, step):
+    def run(leaves_at=None):
+        trainer, _ = build(
+            tmp_path,
+            after_step=lambda now: now == leaves_at and leave(trainer.job, tmp_path),
+            eval_on_start=True,
+            eval_steps=2,
+            metric_for_best_model="loss",
+            max_steps=12,
+            save_strategy="steps",
+            save_steps=2,
+        )
+        trainer.add_callback(transformers.EarlyStoppingCallback(2, 9.0))
+        with suppress(hosting.Crash):
+            trainer.train()
+        return trainer.state.global_step
+
+    with hosting.ticket(tmp_path):
+        unbroken, _ = run(), run(leaves_at=step)
+    monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
+    assert run() == unbroken == 6

@@ -8,6 +8,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from copy import copy, deepcopy
 from dataclasses import dataclass, field
+from itertools import accumulate
 from typing import Any
 
 import torch
@@ -24,6 +25,8 @@ Options = Sequence[dict[str, Any]]
 
 
 _TRAINERS = "shared trainer"
+# Untrained weights that have not moved are copied up to the trained ones' size, and this.
+_SPARE_BYTES = 256 << 20
 
 
 @dataclass(frozen=True)
@@ -55,7 +58,9 @@ class Holding:
         self._progress, self._step = learner.state.progress, -1
         # For a save, and for an abort of the step under way.
         self._held = self._undo = Copies()
-        self.untrained = _Untrained(learner.gradients.frozen)
+        # An epoch or a step has begun since the last commit.
+        self._has_begun = False
+        self.untrained = _Untrained(learner.gradients.frozen, learner.gradients.parameters)
         learner.state.wrap_parts(self._wrap)
         learner.state.own |= {name: self._wrap(f"own {name}", it) for name, it in own.items()}
         learner.state.own["untrained"] = self.untrained
@@ -69,8 +74,8 @@ class Holding:
     @contextmanager
     def over_opening(self) -> Iterator[None]:
         """Of an epoch. What changes in here is held until the epoch's first step is committed."""
-        before, now = self._holds(), self._copy(without=self.frozen)
-        self._held = before.before(now)
+        now, before = self._copy(without=self.frozen), self._holds()
+        self._held, self._has_begun = before.before(now), True
         yield
         states = {name: it for name, it in now.states.items() if not is_same(it, self._now(name))}
         weights = {it: old for it, old in now.weights.items() if not torch.equal(it, old)}
@@ -101,15 +106,16 @@ class Holding:
 
     def begin_step(self, has_hooks: bool) -> None:
         """`has_hooks` if the script's own will run before the step is committed."""
-        self.untrained.look()
+        self._look()
         objects = filter(_is_scripts, self._parts if has_hooks else ())
         untrained = _copies(self.untrained.weights if self.untrained.moves else ())
         states = {name: copied(self._now(name)) for name in objects}
         self.hold(now := Copies(states, untrained, swap_options(self._optimizer)))
-        self._undo = now
+        self._undo, self._has_begun = now, True
 
     def take_back_step(self) -> None:
         """It was aborted, so its hooks will be called again."""
+        self._look()
         undo, self._undo = self._undo, Copies()
         if not is_same(undo.options, swap_options(self._optimizer)):
             swap_options(self._optimizer, deepcopy(undo.options))
@@ -128,7 +134,10 @@ class Holding:
     @contextmanager
     def earlier_weights(self) -> Iterator[None]:
         """A script that leaves from in here keeps them."""
-        later = _copies(self._holds().weights)
+        self._holds()
+        if self._has_begun:
+            self._look()
+        later = _copies(self._held.weights)
         for weight, old in self._held.weights.items():
             weight.data.copy_(old)
         yield
@@ -155,6 +164,13 @@ class Holding:
 
     def release(self) -> None:
         self._held = self._undo = Copies()
+        self._has_begun = False
+
+    def _look(self) -> None:
+        """Untrained weights that have just moved for the first time are held as they were."""
+        self._holds()
+        if (first := Copies(weights=self.untrained.look())).weights and self._has_begun:
+            self._held, self._undo = self._held.before(first), self._undo.before(first)
 
     @property
     def _moments(self) -> list[str]:
@@ -163,8 +179,8 @@ class Holding:
 
     def _copy(self, without: Collection[str], untrained: bool = False) -> Copies:
         """Of what is not held yet."""
-        held, weights = self._holds(), self._learner.gradients.parameters
-        self.untrained.look()
+        self._look()
+        held, weights = self._held, self._learner.gradients.parameters
         if untrained or self.untrained.moves:
             weights = weights + self.untrained.weights
         names = [name for name in self._parts if name not in (*held.states, *without)]
@@ -190,25 +206,40 @@ class Holding:
 
 
 class _Untrained:
-    """Parameters that the optimizer lacks. A teacher's move, and a backbone's are not copied."""
+    """Parameters that the optimizer lacks. A teacher's move, and a backbone's are copied once."""
 
-    def __init__(self, weights: list[nn.Parameter]) -> None:
+    def __init__(self, weights: list[nn.Parameter], trained: Sequence[Tensor]) -> None:
         self.weights = [it for it in weights if it.layout == torch.strided and all(it.stride())]
         self.moves = False
         # A subclass, such as a quantized tensor, may have no memory to read.
-        self._hashed = Hashed([it for it in self.weights if type(it) is nn.Parameter and it.is_cpu])
+        plain = [it for it in self.weights if type(it) is nn.Parameter and it.is_cpu]
+        self._hashed = Hashed(plain)
         self._seen: int | None = None
+        # A teacher has the shapes of its student.
+        shapes, room = {it.shape for it in trained}, sum(it.nbytes for it in trained)
+        likely = sorted(plain, key=lambda it: (it.shape not in shapes, it.nbytes))
+        sizes = zip(likely, accumulate(it.nbytes for it in likely), strict=True)
+        self._kept = [it for it, size in sizes if size <= room + _SPARE_BYTES]
+        self._unmoved: dict[Tensor, Tensor] = {}
 
-    def look(self) -> None:
-        if not self.moves:
-            before, self._seen = self._seen, self._hashed.digest()
-            self.moves = before not in (None, self._seen)
+    def look(self) -> dict[Tensor, Tensor]:
+        """If this shows their first move, it returns those that have moved, as they were."""
+        if self.moves:
+            return {}
+        before, self._seen = self._seen, self._hashed.digest()
+        if before is None:
+            self._unmoved = _copies(self._kept)
+        if before in (None, self._seen):
+            return {}
+        unmoved, self._unmoved, self.moves = self._unmoved, {}, True
+        return {it: old for it, old in unmoved.items() if not torch.equal(it, old)}
 
     def state_dict(self) -> dict[str, bool]:
         return {"moves": self.moves}
 
     def load_state_dict(self, saved: Any, /) -> None:
         self.moves, self._seen = self.moves or bool(saved and saved["moves"]), None
+        self._unmoved = {}
 
 
 class _Held:

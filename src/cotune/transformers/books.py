@@ -28,6 +28,9 @@ class Books:
         self.stops = False
         # For a log that a save left due: the step of the last, and this rank's loss since.
         self.unlogged: tuple[int, float] | None = None
+        # What that save left due, and how long each early stop had waited by then.
+        self._requests: list[str] = []
+        self._waits: list[tuple[Any, int]] = []
         # Callbacks have heard it begin, but not end.
         self.open_epoch: int | None = None
         self.step_is_open = False
@@ -60,7 +63,7 @@ class Books:
         self.unended = saved.get("unended", 0)
         trainer.state.stateful_callbacks |= state.pop("stateful_callbacks", {})
         vars(trainer.state).update(state)
-        self.stops, self.open_epoch = stops, open_epoch
+        self.stops, self.open_epoch, self._requests = stops, open_epoch, requests
         vars(trainer.control).update({name: name in requests for name in REQUESTS})
         trainer.control.should_training_stop = trainer.control.should_epoch_stop = False
         # As after the trainer's own resume, the means of the loss and the speed begin here.
@@ -76,6 +79,19 @@ class Books:
             if not os.path.isdir(trainer.state.best_model_checkpoint or os.curdir):
                 trainer.state.best_model_checkpoint = None
         self.was_restored = True
+        stoppers = (
+            it for it in self._callbacks().values() if isinstance(it, EarlyStoppingCallback)
+        )
+        self._waits = [(it, it.early_stopping_patience_counter) for it in stoppers]
+
+    def overlook_eval_on_start(self) -> None:
+        """An unbroken run has no evaluation here, so it stands in for none, and ends no run."""
+        control = self._trainer.control
+        vars(control).update(dict.fromkeys(self._requests, True))
+        for stopper, waited in () if self._resumes else self._waits:
+            if stopper.early_stopping_patience_counter != waited and _has_converged(stopper):
+                control.should_training_stop = False
+            stopper.early_stopping_patience_counter = waited
 
     def _callbacks(self) -> dict[str, Any]:
         callbacks = self._trainer.callback_handler.callbacks

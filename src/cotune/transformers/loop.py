@@ -111,6 +111,8 @@ class Loop:
         books.has_begun = True
         self._follow_evaluations_loaders()
         if books.was_restored:
+            if trainer.args.eval_on_start:
+                books.overlook_eval_on_start()
             if books.unlogged:
                 trainer._globalstep_last_logged, loss = books.unlogged
                 trainer._tr_loss = torch.tensor(loss)

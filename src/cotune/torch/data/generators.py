@@ -91,7 +91,7 @@ def parts_of(
     level = [(name, root)]
     for _ in range(depth + 1):
         fresh = [entry for entry in level if found.setdefault(id(entry[1]), entry) is entry]
-        held = ((f"{path}.{key}", item) for path, part in fresh for key, item in _held(part))
+        held = ((f"{path}.{key}", item) for path, part in fresh for key, item in held_by(part))
         level = [entry for entry in held if not isinstance(entry[1], without)]
     return dict(found.values())
 
@@ -104,7 +104,7 @@ def mix(*parts: object) -> int:
     return xxhash.xxh32_intdigest(repr(parts).encode())
 
 
-def _held(part: object) -> list[tuple[object, object]]:
+def held_by(part: object) -> list[tuple[object, object]]:
     if isinstance(part, dict):
         named = part.items() if len(part) <= LONGEST else ()
         return [(key, item) for key, item in named if isinstance(key, str | int)]

@@ -126,7 +126,12 @@ def _tell(parts: Sequence[Any], epoch: int) -> None:
         part.set_epoch(epoch)
 
 
-def builds_on(parts: Sequence[Any], epoch: int, generators: Generators) -> bool:
+def builds_on(
+    parts: Sequence[Any],
+    epoch: int,
+    generators: Generators,
+    tell: Callable[[Sequence[Any], int], object] = _tell,
+) -> bool:
     """A copy of the process tells that epoch before and after the next. False if in doubt."""
     if sys.platform != "linux":
         return False
@@ -136,7 +141,7 @@ def builds_on(parts: Sequence[Any], epoch: int, generators: Generators) -> bool:
     def after(*epochs: int) -> None:
         for each in epochs:
             with generators.seeded(each):
-                _tell(parts, each)
+                tell(parts, each)
 
     # What they hold comes first, as reading a sample may end the copy.
     for look in _held, lambda parts: list(map(variants.samples_of, parts)):
