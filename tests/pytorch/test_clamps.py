@@ -38,10 +38,19 @@ def test_a_bound_is_told_from_other_weights(name, dtype):
     assert is_bounded((BOUNDS | SWAPS)[name], dtype) == (name in BOUNDS)
 
 
-def test_so_is_an_average_that_is_very_near():
+@pytest.mark.parametrize(
+    ("then", "is_clamp"), [(-0.1, True), (0.1, True), ([-0.1, 0.0], True), ([0.1, 1.0], False)]
+)
+def test_a_clamp_may_leave_only_zeros(then, is_clamp):
+    (committed := CommittedWeights([gate := torch.tensor(then)])).note()
+    gate.zero_()
+    assert committed.are_only_bounded == is_clamp
+
+
+def test_an_average_that_is_very_near_is_no_bound():
     assert not is_bounded(lambda it: it + 1e-6 * torch.randn_like(it))
 
 
 @MASK
-def test_and_a_mask():
+def test_a_mask_is_told_from_other_weights():
     assert is_bounded(lambda it: it * (it.abs() > 0.5))

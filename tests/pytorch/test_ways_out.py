@@ -271,6 +271,21 @@ def test_a_script_that_clamps_its_weights_is_saved_in_a_long_evaluation(
     assert saved_steps(tmp_path) == [5]
 
 
+def clamp_from_step_3(job, model, step):
+    if step in (3, 4):
+        next(model.parameters()).data.clamp_(-0.3 / step, 0.3 / step)
+    if step == 4:
+        meet(job)
+        signal.raise_signal(signal.SIGTERM)
+        time.sleep(600)
+
+
+def test_so_is_one_whose_clamp_has_only_just_begun_to_bind(launch, tmp_path):
+    launch.environment["COTUNE_GRACE"] = 300
+    run_out(launch, script, clamp_from_step_3, {"state": {}})
+    assert saved_steps(tmp_path) == [4]
+
+
 def clamp_and_evaluate_an_average(job, model, step):
     if step == 5:
         for weight in model.parameters():

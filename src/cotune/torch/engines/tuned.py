@@ -145,7 +145,8 @@ class Tuned:
             if self._learner.workers > 1:
                 state.extra.sample(state.progress.step)
             self._trainer.soundness.note()
-            self._writes_weights |= not self._holds_its_weights()
+        if was_between_steps and not self._writes_weights:  # A clamp may first bind at any step.
+            self._writes_weights = not self._holds_its_weights()
         if self._writes_weights or self._preemption.pending:
             self._digest = None
 
