@@ -10,8 +10,11 @@ Guessing by distance would take an average for a clamp once training has slowed,
 Once a script is seen to write its weights, the job now keeps a copy of them at each commit. A save then checks, for every value, whether the model holds just that copy times one factor for each tensor, row or column, and clamped.
 That covers clamps, decay, unit rows and largest norms. An average fails it, even a millionth away.
 
-Cost: for such a script, one more copy of the weights, made at each step. It was not timed.
+A tester then lost all steps in two more ways. The job looked for writes only after steps 1, 2, 4, 8 and so on, so it missed a clamp that began to bind between them; it now looks after each. And a tensor of zeros counted as switched off, though
+`clamp_(min=0)` can leave one; it now passes if it is a single value, or had none above 0.
 
-Open: any other write, such as a mask. A lasting mask cannot be told from one that is tried for an evaluation.
+Cost, not timed: one more hash of the weights in each step until a write is seen, and from then on a copy of them.
 
-Tests: `test_a_script_that_clamps_its_weights_is_saved_in_a_long_evaluation`, `test_but_not_with_an_average_in_their_place`; `tests/pytorch/test_clamps.py`, whose last is expected to fail.
+Open: the very first write. Keeping a copy for every script would let through a scalar that is set only for an evaluation. Also any other write, such as a mask. A lasting mask cannot be told from one that is tried for an evaluation.
+
+Tests: `test_a_script_that_clamps_its_weights_is_saved_in_a_long_evaluation`, `test_so_is_one_whose_clamp_has_only_just_begun_to_bind`, `test_but_not_with_an_average_in_their_place`; `tests/pytorch/test_clamps.py`, whose last is expected to fail.

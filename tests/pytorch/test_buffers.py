@@ -7,6 +7,7 @@ import torch
 import torch.distributed as dist
 
 from cotune.torch import Job
+from cotune.torch.update.buffers import ROOM_BYTES, Buffers
 from tests.pytorch import toys
 from tests.pytorch.launching import Launcher, agreed_port
 from tests.pytorch.toys import Line
@@ -119,3 +120,26 @@ def grow(folder):
 def test_a_buffer_that_the_job_has_read_or_saved_can_still_be_resized(tmp_path, engine):
     first, second = Launcher(tmp_path, engine).run(grow, tmp_path / "export")
     assert first == second and len(first) == 15
+
+
+@pytest.mark.parametrize("is_persistent", [True, False])
+def test_a_step_that_is_dropped_leaves_no_trace_in_a_large_buffer(is_persistent):
+    model = Line()
+    model.register_buffer("bank", torch.zeros(ROOM_BYTES), is_persistent)
+    buffers = Buffers(model)
+    for kept in range(3):
+        for is_dropped in True, False:
+            buffers.begin()
+            model.bank.data[-1] += 1
+            if is_dropped:
+                buffers.undo()
+                assert model.bank[-1] == kept
+
+
+def test_a_cache_that_such_a_step_has_grown_stays_so():
+    model = Line()
+    model.register_buffer("cache", torch.zeros(ROOM_BYTES), persistent=False)
+    (buffers := Buffers(model)).begin()
+    model.cache = torch.zeros(2 * ROOM_BYTES)
+    buffers.undo()
+    assert len(model.cache) == 2 * ROOM_BYTES

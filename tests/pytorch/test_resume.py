@@ -3,6 +3,8 @@
 import os
 from collections import defaultdict, deque
 from contextlib import nullcontext
+from functools import partial
+from itertools import product
 
 import numpy as np
 import pytest
@@ -430,3 +432,44 @@ def test_a_cut_that_a_milestone_has_undone_is_not_made_again_at_another_size(tmp
         scheduler = optim.lr_scheduler.SequentialLR(optimizer, phases, [steps])
         job = Job(model, optimizer, loader, scheduler=scheduler, epochs=1, resume=resume)
         assert train(job, model, cut)[-1].lr == pytest.approx(0.1)
+
+
+def sequence(kind, optimizer, steps):
+    kinds = optim.lr_scheduler
+    last = {
+        "multiplied": partial(kinds.MultiplicativeLR, lr_lambda=lambda _: 1.0),
+        "with a floor": partial(kinds.CosineAnnealingLR, T_max=4 * steps, eta_min=0.04),
+    }.get(kind, partial(kinds.ExponentialLR, gamma=1.0))
+    phases = [kinds.ConstantLR(optimizer, 1.0, steps), last(optimizer)]
+    inner = kinds.SequentialLR(optimizer, phases, [steps])
+    if kind == "nested":
+        return kinds.SequentialLR(optimizer, [inner, kinds.StepLR(optimizer, steps)], [9 * steps])
+    return kinds.ChainedScheduler([inner]) if kind == "chained" else inner
+
+
+FLOOR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut is kept as a factor")
+
+
+@pytest.mark.parametrize(
+    ("kind", "cut_after"),
+    [
+        *product(["nested", "chained", "multiplied"], [2, 8]),
+        pytest.param("with a floor", 8, marks=FLOOR),
+    ],
+)
+def test_a_cut_lasts_at_another_size_as_in_the_scripts_own_sequence(tmp_path, kind, cut_after):
+    def cut(result):
+        if result.step == cut_after:
+            optimizer.param_groups[0]["lr"] /= 2
+        if result.step == 18:
+            job.export(tmp_path)
+
+    rates = []
+    for size, resume in (4, None), (8, tmp_path):
+        model, loader = classifier(), DataLoader(points(96).dataset, size)
+        optimizer = optim.SGD(model.parameters(), 0.1)
+        scheduler = sequence(kind, optimizer, len(loader) // 4)
+        job = Job(model, optimizer, loader, scheduler=scheduler, epochs=1, resume=resume)
+        train(job, model, cut)
+        rates.append(optimizer.param_groups[0]["lr"])
+    assert rates[1] == pytest.approx(rates[0], rel=0.01)

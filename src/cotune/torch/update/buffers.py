@@ -109,7 +109,11 @@ class Buffers:
         self._places = {name: place for place, name in enumerate(values)}
 
     def begin(self) -> None:
-        self._before = self._read(largest=ROOM_BYTES)
+        before, self._before = self._before, {}
+        for name, view in self._all_views():
+            # A large one is copied again only if it has changed.
+            is_same = len(view.data) > ROOM_BYTES and view.value(0).equals(before.get(name))
+            self._before[name] = before[name] if is_same else view.value(inf)
 
     def offer_changes(self) -> Offered:
         self._changed = {}
@@ -159,7 +163,13 @@ class Buffers:
 
     def undo(self) -> None:
         """A skipped step may have put NaN into running statistics."""
-        self._write(self._before)
+        self._write({name: it for name, it in self._before.items() if not self._has_grown(name)})
+
+    def _has_grown(self, name: str) -> bool:
+        """As a cache does, whose module may have noted its new length."""
+        held = getattr(*self._owner(name), None)
+        is_reshaped = held is not None and held.shape != self._before[name].shape
+        return is_reshaped and not self._is_persistent(name)
 
     def _in_brief(self, name: str, value: Value) -> tuple[str | int, Value | bytes]:
         place = self._places.get(name)
@@ -192,17 +202,20 @@ class Buffers:
     def _children_now(self) -> list[nn.Module | None]:
         return [child for module in self._modules.values() for child in module._modules.values()]
 
-    def _read(self, largest: float = inf) -> dict[str, Value]:
-        buffers = (each for each in self._named_buffers() if each[0] not in self._caches)
-        views = ((name, self._view(name, buffer, largest)) for name, buffer in buffers)
-        return {name: view.value(self.room) for name, view in views if view}
+    def _read(self) -> dict[str, Value]:
+        return {name: view.value(self.room) for name, view in self._all_views()}
 
-    def _view(self, name: str, buffer: Tensor, largest: float = inf) -> _View | None:
+    def _all_views(self) -> Iterator[tuple[str, _View]]:
+        for name, buffer in self._named_buffers():
+            if name not in self._caches and (view := self._view(name, buffer)):
+                yield name, view
+
+    def _view(self, name: str, buffer: Tensor) -> _View | None:
         kept, place, view = self._views.get(name, (None, None, None))
         if kept is buffer and place == _place(buffer) and view:
-            return view if len(view.data) <= largest else None
+            return view
         self._views.pop(name, None)
-        if not _is_plain(buffer) or buffer.nbytes > largest:
+        if not _is_plain(buffer):
             return None
         view = _View.of(buffer)
         if is_flat(buffer):

@@ -2,6 +2,7 @@
 
 import math
 import warnings
+from bisect import bisect_right
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
 from copy import deepcopy
@@ -13,10 +14,12 @@ from typing import Any, Literal, TypeAlias, get_args
 import torch
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import (
+    ChainedScheduler,
     ConstantLR,
     LambdaLR,
     LinearLR,
     LRScheduler,
+    MultiplicativeLR,
     OneCycleLR,
     SequentialLR,
 )
@@ -191,12 +194,8 @@ class Schedule:
         return tuple(map(math.prod, zip_longest(cuts, new, fillvalue=1.0)))
 
     def lasting(self, cuts: tuple[float, ...], steps: int) -> tuple[float, ...]:
-        """What those last steps have left of them. Each phase of a sequence begins anew."""
-        if not isinstance(self.scheduler, SequentialLR):
-            return cuts
-        now = self.scheduler.last_epoch
-        has_begun = any(now - steps < each <= now for each in self.scheduler._milestones)
-        return self._first_cuts if has_begun else cuts
+        """What those last steps have left of them."""
+        return self._first_cuts if _has_begun_anew(self.scheduler, steps) else cuts
 
     def replay(self, batches: float, cuts: tuple[float, ...]) -> tuple[float, ...]:
         """Drops a checkpoint's schedule for the script's own, as it stands after `batches`.
@@ -229,6 +228,18 @@ class Schedule:
             if type(group["lr"]) is float:
                 group["lr"] *= 1.0  # A new object, so that writing the same value shows too.
         self._left = tuple((group["lr"], float(group["lr"])) for group in self._groups)
+
+
+def _has_begun_anew(scheduler: object, steps: int) -> bool:
+    """In its last steps. A sequence's next phase sets the rate, unless it can only multiply it."""
+    if isinstance(scheduler, ChainedScheduler):
+        return any(_has_begun_anew(each, steps) for each in scheduler._schedulers)
+    if not isinstance(scheduler, SequentialLR):
+        return False
+    now, milestones, phases = scheduler.last_epoch, scheduler._milestones, scheduler._schedulers
+    first, last = (bisect_right(milestones, at) for at in (now - steps, now))
+    begun = (not isinstance(each, MultiplicativeLR) for each in phases[first + 1 : last + 1])
+    return any(begun) or _has_begun_anew(phases[last], steps)
 
 
 def _whole(batches: float) -> int:
