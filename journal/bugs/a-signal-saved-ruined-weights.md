@@ -19,4 +19,13 @@ Cost: such a save begins up to a fifth of the grace later. The factors are judge
 Open: weights that diverge with no leap before the save, or after a leap where no further step can be had, as at the job's end or in a long evaluation. No fix is possible within the promises. Only a further step can try
 weights, and it leaves new ones untried. Saving an earlier step loses committed steps at every signal, and going behind an acknowledged one breaks promise 4. So the job fails, and `cotune fork` is the remedy.
 
+Going back all the same was then built, and run on a cluster. A job that diverged within 20 steps of its checkpoint had the ledger drop that one, and began from the one before. In both runs a signal had saved step 120 in a long evaluation.
+
+| what was wrong | with the fallback | `cotune check` |
+| --- | --- | --- |
+| one bad read of a label, in step 120 | went back to step 112, and finished | promise 4 broken |
+| nothing in the weights, but steps 121 to 128 had NaN labels | dropped the sound step 120, went back to step 97, and failed all the same | promise 4 broken |
+
+The two cases look alike to the job. So the fallback cures the first only by throwing away acknowledged, sound steps in the second, and the lead's guard against a ledger that has gone back had to be loosened for it. It was not kept.
+
 Tests: `test_a_leap_that_no_step_can_follow_is_saved_without_regrouping_over_and_over`, `test_a_signal_just_after_a_leap_saves_only_what_further_steps_have_tried`; `tests/pytorch/test_soundness.py`, whose last is expected to fail.
