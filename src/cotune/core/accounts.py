@@ -41,7 +41,7 @@ class Totals(Struct):
     faults_s: float = 0.0
     setbacks_s: float = 0.0
     sent_bytes: float = 0.0
-    # The time for which the policy had a prediction. The rest is taken to have saved nothing.
+    # The time for which the policy had a prediction. The rest counts only in `most_saved_s`.
     priced_s: float = 0.0
     # Against the owner's setting. For the time, the twin shares its links with no other job.
     saved_s: float = 0.0
@@ -311,7 +311,9 @@ class Account(Struct, omit_defaults=True):
         totals.priced_s = race.seconds + forecast.seconds
         totals.saved_s = race.seconds * _gain(race.tuned, race.most_own) - totals.setbacks_s
         totals.least_saved_s = race.seconds * _gain(race.least_tuned, race.most_twin)
-        totals.most_saved_s = race.seconds * _gain(race.most_tuned, race.least_twin)
+        most_gain = _gain(race.most_tuned, race.least_twin)
+        # A short job makes many of its steps before its first prediction.
+        totals.most_saved_s = race.seconds * most_gain + totals.unpriced_s * max(most_gain, 0.0)
         totals.least_saved_s -= totals.setbacks_s
         totals.most_saved_s -= totals.setbacks_s
         totals.forecast_s = -forecast.seconds * _gain(forecast.own, forecast.least_tuned)

@@ -47,6 +47,14 @@ def test_a_saving_counts_the_extra_batches():
     assert totals.harm is None and totals.forecast_s == 0
 
 
+def test_steps_with_no_prediction_may_have_saved_as_much_as_the_rest_or_nothing():
+    run(account := Account(), range(1, 21))
+    account.quote = tuned().quote
+    totals = run(account, range(21, 101))
+    assert totals.least_saved_s == pytest.approx(40 * 3 / 1.15 - 80)
+    assert totals.most_saved_s == pytest.approx(100 * 4 * 1.15 - 100)
+
+
 def test_a_forecast_mirrors_it_and_claims_no_saving():
     totals = run(Account(quote=Quote(OWN, TUNED, is_forecast=True)), range(3, 83), OWN)
     assert totals.forecast_s == pytest.approx(320 - 160)

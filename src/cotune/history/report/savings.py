@@ -78,6 +78,6 @@ def _lines(totals: Totals, span: Span, own: str, advised: str) -> Iterator[str]:
         less = size(totals.forecast_bytes)
         yield f"Forecast against {own}: {advised} would have saved {time}, and about {less}."
     if (unpriced := totals.unpriced_s / totals.seconds) > 0.05:
-        yield f"No prediction is known for {unpriced:.0%} of the time; none is claimed for it."
+        yield f"No prediction is known for {unpriced:.0%} of the time; it may have saved nothing."
     elif not (saved(totals) or forecast(totals)):
         yield f"Nothing was known to beat {own}."
