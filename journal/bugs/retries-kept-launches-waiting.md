@@ -11,7 +11,8 @@ no bucket yet, so they failed again. Once a pass over them took 30 s, nothing be
 Retries now go to the back. In the same run, the longest time in which no launch began was about 12 s, and all had begun after 163 s, where 6 still waited after 223 s.
 A launch can still wait for one pass over the retries.
 
-The benchmark's pin also chose a setting that its jobs no longer offer. It now pins a tuned job to its owner's setting.
+The benchmark's pin also chose a setting that its jobs no longer offer. It now pins a tuned job to its owner's setting. With 100 jobs it runs to its end, faults included.
+With 400 it was not run to its end: on three cores, both before and after this fix, about 130 of the jobs that had begun late then read `out-of-reach`, probably as the leader lagged behind their reports.
 
 Cost: a retry waits for the work that is already queued.
 
