@@ -13,6 +13,8 @@ A forecast reads "at least" that, never rounded up, or "perhaps some time" if th
 One further run, of `conv-lm`, forecast at least 229 s and saved 234. But its tuned job claimed 165 to 221 s: the first 2 of its 10 s had no prediction, and counted for nothing at either end.
 The upper end of a saving now takes such time to have gained as much as the rest. Two more tuned runs claimed 166 to 282 and 180 to 288 s.
 
+Both changes were chosen after a miss. Only that one fresh pair of runs has judged the 50%. No fresh pair has judged the saving's upper end: the two later runs are held against the truth that it had missed.
+
 Cost: owners are not told the most that they might save, the least is lower, and `most_forecast_s` is gone from `totals`.
 
 Tests: `test_a_forecast_names_no_most_that_tuning_could_save`, `test_a_forecast_mirrors_it_and_claims_no_saving`,
