@@ -353,3 +353,18 @@ def test_a_global_that_is_named_as_an_attribute_is_no_number_of_the_rate(monkeyp
         return {"lr": lambda seen: warm.start}
 
     assert not admit(launch(1), lambda: launch(2))
+
+
+@pytest.mark.parametrize(
+    ("rank", "sharded", "is_refused"), [(0, None, True), (1, None, False), (0, True, False)]
+)
+def test_another_name_is_refused_at_another_size_unless_it_may_be_a_part(rank, sharded, is_refused):
+    def build(split, *place):
+        schedule = Schedule(torch.optim.SGD(classifier().parameters()), None, None, "none", 8, True)
+        data = Lazy(lambda it, at: f"{it.split} {at}", split=split)
+        return Recipe(schedule, DataLoader(data), *place, sharded)
+
+    saved = build("en", 0, 1).state_dict()
+    build("en", rank, 2).vet(saved, other_batch=True)
+    with pytest.raises(InputError, match="split has changed") if is_refused else nullcontext():
+        build("de", rank, 2).vet(saved, other_batch=True)
