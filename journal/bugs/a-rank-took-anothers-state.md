@@ -10,7 +10,9 @@ part of the last checkpoint, into which the lead copies the parts of absent rank
 
 Cost: a replacement [gets its part through the lead](a-replacement-stops-its-job-while-the-store-is-away.md). Small objects are hashed after every step, unless they hold over 16 KiB outside tensors; a rank that lives then keeps its own, out of date or not.
 
-Open: a killed rank's `state` is as old as the last checkpoint, and is another's if there is none. A fix would send every rank's objects to a peer at every step, and was not built.
+Open: a killed rank's `state` is as old as the last checkpoint, and is another's if there is none. Sending each rank's objects with every vote, in its keepsake, was built and run twice on a cluster, with 200 kB of `state` and a kill after step 40.
+A count that should have ended at 300 ended at 298, for 260 before, and a step took 12 and 26 ms, for 9 and 10. What a script does after its last commit exists only in the killed process, so no fix can be whole. As this one also
+sends up to 256 KiB a rank over the spine at each step, it was not kept.
 Expected to fail: `test_a_killed_rank_has_its_own_state_of_the_last_step`.
 
 Tests: `tests/pytorch/test_own_state.py`, `test_a_rank_with_its_own_data_is_replaced_and_has_its_own_state_if_that_was_saved`, `test_one_ranks_stash_will_do_for_ranks_that_split_the_data_themselves`.
