@@ -1,6 +1,6 @@
 # A relaunch at another size undid the script's cuts of the rate
 
-Ids: scripts/11, third/9, fifth/3. State: partly fixed.
+Ids: scripts/11, third/9, fifth/3. State: fixed.
 
 A model found it, testing from outside. The job's scheduler was a warm-up of `len(loader)` steps, and `ReduceLROnPlateau` cut the rate. On twice the workers the rate went from 0.0001 back to 0.01, with no word.
 
@@ -10,7 +10,7 @@ A checkpoint of 0.3.0 has no such factor.
 
 Another tester found the rate four times off where that sequence was inside another or in a `ChainedScheduler`, or where its next phase was a `MultiplicativeLR`, which undoes no cut. The job now follows the phases that are under way, at any depth.
 
-Open: under a cosine with `eta_min`, a cut is no factor, as the rate goes on towards the same floor. The tester's rate was 17% low. A replay would need the step of each cut, which a checkpoint does not hold; there was no time to add that.
+Under a cosine with `eta_min` it was 17% low, as the rate goes on towards the same floor. There the factor is now of the height above that floor; after a cut to below it, the checkpoint's rate is kept.
 
 Tests: `test_a_rate_that_the_script_has_cut_stays_so_at_another_size`, `test_a_milestone_cuts_such_a_rate_only_once`, `test_a_cut_that_a_milestone_has_undone_is_not_made_again_at_another_size`;
-`test_a_cut_lasts_at_another_size_as_in_the_scripts_own_sequence`, whose last case is expected to fail.
+`test_a_cut_lasts_at_another_size_as_in_the_scripts_own_sequence`.

@@ -4,7 +4,6 @@ import os
 from collections import defaultdict, deque
 from contextlib import nullcontext
 from functools import partial
-from itertools import product
 
 import numpy as np
 import pytest
@@ -439,6 +438,7 @@ def sequence(kind, optimizer, steps):
     last = {
         "multiplied": partial(kinds.MultiplicativeLR, lr_lambda=lambda _: 1.0),
         "with a floor": partial(kinds.CosineAnnealingLR, T_max=4 * steps, eta_min=0.04),
+        "below it": partial(kinds.CosineAnnealingLR, T_max=4 * steps, eta_min=0.08),
     }.get(kind, partial(kinds.ExponentialLR, gamma=1.0))
     phases = [kinds.ConstantLR(optimizer, 1.0, steps), last(optimizer)]
     inner = kinds.SequentialLR(optimizer, phases, [steps])
@@ -447,16 +447,8 @@ def sequence(kind, optimizer, steps):
     return kinds.ChainedScheduler([inner]) if kind == "chained" else inner
 
 
-FLOOR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut is kept as a factor")
-
-
-@pytest.mark.parametrize(
-    ("kind", "cut_after"),
-    [
-        *product(["nested", "chained", "multiplied"], [2, 8]),
-        pytest.param("with a floor", 8, marks=FLOOR),
-    ],
-)
+@pytest.mark.parametrize("cut_after", [2, 8])
+@pytest.mark.parametrize("kind", ["nested", "chained", "multiplied", "with a floor", "below it"])
 def test_a_cut_lasts_at_another_size_as_in_the_scripts_own_sequence(tmp_path, kind, cut_after):
     def cut(result):
         if result.step == cut_after:
@@ -472,4 +464,4 @@ def test_a_cut_lasts_at_another_size_as_in_the_scripts_own_sequence(tmp_path, ki
         job = Job(model, optimizer, loader, scheduler=scheduler, epochs=1, resume=resume)
         train(job, model, cut)
         rates.append(optimizer.param_groups[0]["lr"])
-    assert rates[1] == pytest.approx(rates[0], rel=0.01)
+    assert rates[1] == pytest.approx(rates[0], rel=0.02)  # A replay may be one step ahead.

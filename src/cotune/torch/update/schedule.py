@@ -16,6 +16,7 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import (
     ChainedScheduler,
     ConstantLR,
+    CosineAnnealingLR,
     LambdaLR,
     LinearLR,
     LRScheduler,
@@ -190,6 +191,8 @@ class Schedule:
         pairs = list(zip((float(group["lr"]) for group in self._groups), left, strict=False))
         if all(now == then for now, then in pairs):
             return cuts
+        floor = _floor(self.scheduler)
+        pairs = [(now - floor, then - floor) for now, then in pairs]
         new = (1.0 if now == then else now / then if then else math.nan for now, then in pairs)
         return tuple(map(math.prod, zip_longest(cuts, new, fillvalue=1.0)))
 
@@ -213,8 +216,10 @@ class Schedule:
         with warnings.catch_warnings(action="ignore"):  # That the optimizer has not stepped.
             self.advance(0, last := max(batches - 1, 0), may_overrun=True)
             # Before the last step, as a scheduler that ignores the last rate has undone them.
+            floor = _floor(self.scheduler)
             for group, cut, rate in zip(self._groups, later, rates, strict=False):
-                group["lr"] = group["lr"] * cut if 0 < cut < math.inf else rate
+                is_known = 0 < cut < math.inf
+                group["lr"] = group["lr"] * cut + floor * (1 - cut) if is_known else rate
             self.advance(last, batches, may_overrun=True)
         return cuts
 
@@ -228,6 +233,14 @@ class Schedule:
             if type(group["lr"]) is float:
                 group["lr"] *= 1.0  # A new object, so that writing the same value shows too.
         self._left = tuple((group["lr"], float(group["lr"])) for group in self._groups)
+
+
+def _floor(scheduler: object) -> float:
+    """A cosine scales only the rate's height above this, so that is what a cut is a factor of."""
+    if isinstance(scheduler, SequentialLR):
+        phase = bisect_right(scheduler._milestones, scheduler.last_epoch)
+        return _floor(scheduler._schedulers[phase])
+    return scheduler.eta_min if isinstance(scheduler, CosineAnnealingLR) else 0.0
 
 
 def _has_begun_anew(scheduler: object, steps: int) -> bool:
