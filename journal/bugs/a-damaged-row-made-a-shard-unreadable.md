@@ -38,3 +38,5 @@ one of 50 MB, 1.2 to 1.4 s before and 1.3 to 1.5 s after. The leader's probe rea
 A shard of an earlier release gets its twin at the leader's first probe, a minute or two after the upgrade. Until then it is as exposed as it was.
 
 Tests: tests/cluster/test_damaged_rows.py.
+
+The twin first showed in `status`, which named it in place of a shard that lacked a block, about half the time. `test_a_lost_block_fails_a_read_soon_and_shows_in_status_and_metrics` caught that, and it now names the shard.

@@ -12,6 +12,7 @@ from cotune.cluster.blocks import Blocks
 from cotune.cluster.garage import Garage, GarageError
 from cotune.cluster.tasks import race
 from cotune.core.backoff import pauses
+from cotune.storage.checkpoints.contents import shard_of
 
 _POLL_S, _LONGEST_POLL_S = 0.1, 1.0
 _RETRY_S = 0.5
@@ -137,7 +138,8 @@ async def _owner(garage: Garage, block: str) -> str | None:
             whole = (v["uuid"] for v in versions if not (v["uploading"] or v["aborted"]))
             if use["versionId"] in whole:
                 bucket = await garage.call("GetBucketInfo", id=place["bucketId"])
-                return f"{place['key']} of job {', '.join(key['name'] for key in bucket['keys'])}"
+                jobs = ", ".join(key["name"] for key in bucket["keys"])
+                return f"{shard_of(place['key'])} of job {jobs}"
     return None
 
 
