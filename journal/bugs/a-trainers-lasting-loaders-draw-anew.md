@@ -9,7 +9,9 @@ The augmentation still differed from an unbroken run's, which left the weights 0
 so dropout differed from then on. Now the job asks such a loader's processes for their generators after each epoch and each evaluation, through their own queues, so that what they have read ahead counts. A relaunch opens the loader
 without a draw, and gives them back (torch/loader_processes.py). Seeding them anew for each epoch would have been simpler, but an unbroken run would then differ from stock's.
 
-Open: a checkpoint has room for 128 KiB of each loader's states, which is about 16 processes. Above that the job warns, and they draw other numbers. `test_the_generators_of_many_processes_are_saved` is expected to fail.
+Open: a checkpoint has room for 128 KiB of each loader's states, which is about 12 processes, at 10.5 kB each. Above that the job warns, and they draw other numbers.
+Leaving out the generators that a process has not drawn from was measured: 3.2 kB each if it uses one, and no gain if it uses all three. That only moves the limit, and was not built. A rank's own part must fit in one message of 1 MiB.
+`test_the_generators_of_many_processes_are_saved` is expected to fail.
 
 Cost, not measured: an epoch's or an evaluation's end waits for the batches that were read ahead.
 

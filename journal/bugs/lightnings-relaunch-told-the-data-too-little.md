@@ -16,5 +16,6 @@ Open:
 - A call that notes the epoch each time, and in some epochs also writes where the job does not look: outside the dataset, or to a few items of a long array or list. It seems outdone by the next.
 - A shuffle in place from a generator that the hook seeds anew each time. From about the twelfth epoch a relaunch cannot repeat it, and warns.
 - With no fault, a stream that fixes its order as it is opened has other batches than under stock, in the first epoch only. Stock opens that epoch before `on_train_epoch_start`, and the job after it.
+  Opening it before the hooks was tried. The first step restores the job's start and so opens it again: the batches still differed, a sampler that counts its epochs then did too, and a relaunch in that epoch was refused. That was undone.
 
 Tests: `tests/pytorch/test_told.py`, where two are expected to fail, as is `test_a_stream_that_the_first_epochs_hook_reorders_is_read_as_stock_does`.

@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from contextlib import suppress
 from functools import partial
 
 import lightning.pytorch as pl
@@ -13,7 +14,7 @@ import transformers
 from cotune.lightning import Trainer
 from tests.pytorch.hosting import Crash, as_torchrun
 from tests.pytorch.launching import Launcher
-from tests.pytorch.test_holding import Average, Averaged, with_average
+from tests.pytorch.test_holding import Average, Averaged, leave, with_average
 from tests.pytorch.test_lightning_like_stock import QUIET
 from tests.pytorch.test_transformers import build
 from tests.pytorch.toys import points, weights
@@ -177,6 +178,36 @@ def test_a_hook_that_raises_on_all_ranks_counts_once(script, hook, launcher, tmp
     if hook == "on_train_batch_end":
         request.applymarker(pytest.mark.xfail(strict=True, reason="no relaunch has its batch"))
     assert began_at == (4, 4)
+
+
+def rows_read(leaves_at, folder):
+    rows = []
+
+    def subclass(kind):
+        class Noting(kind):
+            def training_step(self, model, inputs, *others):
+                if self.state.global_step == leaves_at:
+                    leave(self.job, folder)
+                rows.extend(map(tuple, inputs["input_ids"].tolist()))
+                return super().training_step(model, inputs, *others)
+
+        return Noting
+
+    options = {"max_steps": -1, "num_train_epochs": 1, "per_device_train_batch_size": 2}
+    trainer, _ = build(folder, "still", subclass=subclass, save_strategy="no", **options)
+    with suppress(Crash):
+        trainer.train()
+    return rows
+
+
+def test_one_worker_ends_an_epoch_that_two_began_under_hugging_face(launcher, tmp_path):
+    first = launcher(None).run(as_torchrun, partial(rows_read, 2), tmp_path)
+    alone = launcher(None)
+    alone.environment["COTUNE_RESUME"] = tmp_path / "export"
+    alone.workers = alone.environment["WORLD_SIZE"] = alone.environment["LOCAL_WORLD_SIZE"] = 1
+    [second] = alone.run(as_torchrun, partial(rows_read, None), tmp_path)
+    rows = [*first[0], *first[1], *second]
+    assert len(second) < len(rows) == len(set(rows)) == 40
 
 
 def dies_in_a_step(victim, _):

@@ -326,6 +326,42 @@ def test_a_validation_between_micro_batches_counts_once(twice, hook):
     assert twice(launch) == stock
 
 
+@pytest.mark.parametrize("batch", [2, 8])
+@pytest.mark.parametrize("epochs", [1, None])
+@pytest.mark.parametrize("at", [("on_before_backward", 10), ("on_validation_start", 12)])
+def test_validations_stay_as_far_apart_at_another_size(twice, batch, epochs, at):
+    def launch(leaves, kind=Trainer):
+        loader = DataLoader(ROWS, 4 if leaves or kind is pl.Trainer else batch)
+        options = {"val_check_interval": 4, "check_val_every_n_epoch": epochs}
+        return fit(CountsValidations(), loader, leaves, kind, at, **options).validated
+
+    stock = launch(None, pl.Trainer)
+    assert twice(launch) == stock
+
+
+class Overstated(Turned):
+    def __len__(self):
+        return 48
+
+
+DROPPED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="stock makes no short step")
+
+
+@pytest.mark.parametrize(
+    ("kind", "options"),
+    [pytest.param(Overstated, {}, marks=DROPPED), (Turned, {"val_check_interval": 2})],
+)
+def test_a_stream_that_does_not_tell_its_true_length_goes_as_under_stock(tmp_path, kind, options):
+    def launch(trainer):
+        loader = DataLoader(kind(), 4)
+        module = fit(Module(), loader, None, trainer, accumulate_grad_batches=3, **options)
+        return module.global_step, module.validated
+
+    stock = launch(pl.Trainer)
+    with hosting.ticket(tmp_path):
+        assert launch(Trainer) == stock
+
+
 def with_own_file(kind, folder, crashes_at=None):
     class Plateau(Module):
         def configure_optimizers(self):

@@ -79,6 +79,7 @@ class Books:
                 "should_stop": trainer.should_stop,
                 "epoch": (loop.open_epoch, loop.epoch_loop.has_ended_epoch),
                 "is_validating": loop.epoch_loop.is_validating,
+                "sizes": [trainer.val_check_batch, loop.max_batches],
                 # The end of an epoch may go by what was logged before the checkpoint.
                 "metrics": dict(trainer._logger_connector._callback_metrics),
             }
@@ -104,6 +105,7 @@ class Books:
             loop.epoch_loop.batch_progress.total.load_state_dict(saved["batches"])
         loop.open_epoch, loop.epoch_loop.has_ended_epoch = saved["epoch"]
         loop.epoch_loop.is_validating = saved.get("is_validating", False)
+        loop.epoch_loop.saved_sizes = saved.get("sizes", [])
         # A stop was a pause, unless the run has converged and nobody asks to go on.
         stops = (_has_converged(each, saved.get("metrics", {})) for each in trainer.callbacks)
         has_converged = self._own_step is None and any(stops)

@@ -53,7 +53,7 @@ class FitLoop(_FitLoop):
 
     def join(self) -> None:
         self.open_epoch, self.books = None, Books(self.trainer)
-        self.epoch_loop.measured_epoch = -1
+        self.epoch_loop.measured_epoch, self.epoch_loop.counts_anew = -1, False
         self.tallies = Tallies(self.trainer)
         as_written = swap_options(self.trainer.optimizers[0])
         self.job = self._make_job()
@@ -193,6 +193,7 @@ class FitLoop(_FitLoop):
         sharing = job.sharing_signals(lambda: not books.is_frozen)
         with sharing, signals.ending_all(job), self.held:
             steps.finish_validation(job)
+            self._space_validations(job.size_ratio)
             self._before_step(opens=not job.progress.step)
             while step := job.next_step(ends=self._before_step):
                 self.tallies.note()
@@ -206,6 +207,15 @@ class FitLoop(_FitLoop):
                     raise terminated(job)
         self._end_epoch()
         self.on_run_end()
+
+    def _space_validations(self, size_ratio: float) -> None:
+        """At another size, they stay as many of the first launch's steps apart."""
+        trainer, batches = self.trainer, self.trainer.val_check_interval
+        if size_ratio != 1 and isinstance(batches, int) and trainer.val_check_batch:
+            batches = max(1, round(batches / size_ratio))
+            is_in_epoch = trainer.check_val_every_n_epoch is not None
+            self.epoch_loop.counts_anew = not is_in_epoch and isinstance(self.max_batches, int)
+            trainer.val_check_batch = min(batches, self.max_batches) if is_in_epoch else batches
 
     def _for_validation_loaders(self, call: Callable[[str, Any], None]) -> None:
         combined = self.epoch_loop.val_loop._combined_loader

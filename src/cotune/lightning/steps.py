@@ -42,6 +42,10 @@ class StepLoop(_TrainingEpochLoop):
         self.has_ended_epoch = False
         # A step is committed, and any validation that is due after it has yet to end.
         self.is_validating = False
+        # The batches of an interval and of an epoch, in the launch that left it so.
+        self.saved_sizes: list[Any] = []
+        # All earlier epochs count in this launch's batches.
+        self.counts_anew = False
         # In a commit, but for its hooks. A schedule may count in other batches than these do.
         self.is_scheduling, self._had_backward = False, True
         # The owner's steps that the latest commit has completed.
@@ -62,6 +66,8 @@ class StepLoop(_TrainingEpochLoop):
         """Sets Lightning's counters from the job's, as a step may have been aborted."""
         batches, done = self.batch_progress, job.batches_done
         earlier = batches.total.ready - batches.current.ready
+        if self.counts_anew:
+            earlier = job.progress.epoch * int(self.trainer.num_training_batches)
         batches.reset()
         batches.total.increment_by(earlier + done)
         batches.current.increment_by(done)
@@ -79,8 +85,8 @@ class StepLoop(_TrainingEpochLoop):
         fetcher: Any = _Fetcher(step, self)
         self.take_batch = fetcher.take
         trainer = self.trainer
-        is_in_step = job.step_is_own and isinstance(trainer.num_training_batches, int)
-        is_in_step &= not step.setting.streams  # Each pod holds its own weights until the commit.
+        # A streaming pod holds its own weights until the commit.
+        is_in_step = job.step_is_own and not step.setting.streams
         self.hearers.begin_step(step.setting.accumulation)
         collective = [each for each in trainer.callbacks if isinstance(each, _HEAR_EVERY_STEP)]
         with ExitStack() as self._until_commit, ExitStack() as self._after_commit:
@@ -156,7 +162,10 @@ class StepLoop(_TrainingEpochLoop):
         """Begins it again, if the checkpoint was taken when a signal interrupted it."""
         if self.is_validating:
             self._passed, self._first_batch = range(0), self._batches_so_far() - 1
-            with job.drawing_on():
+            trainer, loop = self.trainer, self.trainer.fit_loop
+            every, whole = self.saved_sizes or (trainer.val_check_batch, loop.max_batches)
+            interval = swapped(trainer, val_check_batch=every)
+            with job.drawing_on(), interval, swapped(loop, max_batches=whole):
                 self._validate_if_due(None)
 
     def _validate_if_due(self, fetcher: Any) -> None:

@@ -19,7 +19,7 @@ from torch.utils.data._utils.worker import _ResumeIteration
 
 from cotune.torch.data.generators import Generators, States, parts_of
 
-# For one loader, which is about 16 processes. A rank's own part of a checkpoint is one message.
+# For one loader, which is about 12 processes. A rank's own part of a checkpoint is one message.
 _ROOM_BYTES = 128 * 1024
 
 

@@ -6,9 +6,10 @@ from copy import copy
 from itertools import chain, cycle, islice, tee
 from typing import Any
 
-from accelerate.data_loader import BatchSamplerShard, DataLoaderDispatcher
+from accelerate import PartialState
+from accelerate.data_loader import BatchSamplerShard, DataLoaderDispatcher, DataLoaderShard
 from accelerate.utils import concatenate, find_batch_size
-from torch.utils.data import BatchSampler, DataLoader, Sampler
+from torch.utils.data import BatchSampler, DataLoader, IterableDataset, Sampler
 
 from cotune.torch.data.order import Loaded
 
@@ -30,7 +31,12 @@ def unprepare(prepared: Any) -> tuple[Iterable[Any], bool]:
     loader = getattr(prepared, "base_dataloader", prepared)
     shard = getattr(loader, "batch_sampler", None)
     if not isinstance(shard, BatchSamplerShard):
-        return loader, not isinstance(prepared, DataLoaderDispatcher)
+        # One worker's is of all the data, so it can go on from several workers' checkpoint.
+        is_indexed = isinstance(prepared, DataLoaderShard) and not isinstance(
+            loader.dataset, IterableDataset
+        )
+        is_whole = is_indexed and PartialState().num_processes == 1
+        return loader, not (is_whole or isinstance(prepared, DataLoaderDispatcher))
     batches = shard.batch_sampler
     if type(batches) is BatchSampler and (shard.even_batches or batches.drop_last):
         samples = _Evened(
