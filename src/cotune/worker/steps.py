@@ -304,7 +304,7 @@ class Generation:
             stashed=False,
         )
         saved_step = start.checkpoint.step if start.checkpoint else 0
-        self._context.tasks.start(self._holdings.stash.drop(saved_step if since else math.inf))
+        self._context.tasks.start(self._holdings.stash.drop(saved_step if carried else math.inf))
         self.finished, self._apart = live.finished, live.apart
         if sharing and not (verdict.orders.last or self.finished):
             self._assign(verdict.orders)

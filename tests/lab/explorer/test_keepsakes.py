@@ -179,6 +179,16 @@ def test_a_rank_that_was_cut_off_from_a_save_finds_its_own_part_in_its_stash(slo
     assert world.ranks[3].model.found_own
 
 
+@pytest.mark.parametrize(("cut_s", "upload_s"), [(7, 5), (4, 2)], ids=["stashed", "not yet"])
+def test_so_it_does_if_it_came_back_in_time_to_hear_of_that_save(slow_reads, cut_s, upload_s):
+    world, _ = slow_reads
+    world.checkpoint_every, world.quorum, world.cluster.upload_s = 600, 0.75, upload_s
+    cut_off(world, 3, 4, cut_s)
+    world.at(5, Faults(world).pre_empt_all)
+    finish(world)
+    assert world.workers[3].ended_at < 20 and world.ranks[3].model.found_own
+
+
 def test_but_not_in_a_stash_of_a_path_that_the_job_has_left(slow_reads):
     world, _ = slow_reads
     world.checkpoint_every = 600

@@ -492,6 +492,46 @@ def test_a_stash_does_not_bring_back_a_trial_that_was_undone_since(monkeypatch):
     assert entered(world)[-1] == world.saved_step < world.workers[3].model.applied[1]
 
 
+def test_a_stash_outlasts_going_back_to_a_copy_of_a_later_step(monkeypatch):
+    plain = Decision(JOB, Setting(32, 1), Grant(1e7, 1e7), Reason("trial", ""))
+    trial, undo = replace(plain, setting=Setting(16, 1), risky=True), replace(plain, undo=True)
+
+    def decide(*_):
+        return plain if world.loop.time() < 40 else trial if world.loop.time() < 45 else undo
+
+    monkeypatch.setattr(Restless, "plan", lambda _, now, jobs: [decide()] if JOB in jobs else [])
+    monkeypatch.setattr(Restless, "start", decide)
+    world = unsaved(steps=1000)
+    cut_off(world, STORE, 2, 1000)
+    world.at(3, Faults(world).pre_empt_all)
+    world.at(50, kill_all, world, 5)
+    world.run(deadline=70)
+    assert [it.cause for it in given_up(world)] == ["undone", "gone"]
+    assert entered(world)[-2] > entered(world)[-1] == world.workers[0].model.applied[1] > 0
+
+
+@pytest.mark.parametrize("is_short", [False, True])
+@pytest.mark.parametrize("away_s", [20, 40])
+def test_a_lead_that_slept_since_a_divergence_does_not_send_the_job_back_again(is_short, away_s):
+    world = unsaved(steps=400)
+    world.pods, world.poison[1, 60] = [0, 1, 1], 0
+
+    def fall_asleep():
+        pause(world, world.ranks[0], away_s)
+        world.network.heal(blocks)
+        if is_short:
+            world.at(away_s - 2, world.kill, 1, 20)
+
+    def blocks(*ends):
+        return CONTROLLER in ends
+
+    when(world, lambda: world.front[1] == 59, lambda: world.network.cut(blocks))
+    when(world, lambda: world.front[1] == 63, lambda: world.at(2, fall_asleep))
+    finish(world)
+    again = [e.stamp.step for e in world.of(RoundApplied) if e.rank == 2 and e.stamp.generation > 1]
+    assert again == list(range(1, 401))
+
+
 def test_a_job_that_gives_up_on_a_rank_saves_first():
     world = unsaved()
     world.quorum = 1

@@ -35,7 +35,10 @@ def origin_of(job: Job, request: GenerationRequest) -> Origin:
         for held in (stashed, request.live, request.copy)
     )
     # A worker that was away may still have the steps that the job has left on purpose.
-    stashed, live = (it if it and it[0] >= job.latest.went_back else None for it in (stashed, live))
+    went_back, handovers = job.latest.went_back, dict(job.latest.carried)
+    live = live if live and live[0] >= went_back else None
+    if stashed and stashed[0] < went_back and not leads_to(stashed, (went_back, inf), handovers):
+        stashed = None
     # A stash is offered only if it is ahead of `live`.
     carried = copy if cause in ("diverged", "undone") else stashed or live or copy
     return Origin(cause, carried, carried[1] if carried else saved_step)
@@ -144,4 +147,8 @@ def _cause(job: Job, request: GenerationRequest) -> StartCause:
     owes_undo = pending and last and last[0] <= pending.undoes
     if owes_undo and request.cause != "diverged":
         return "undone"
+    # A lead that slept may ask to go back from steps that the job has long left.
+    is_stale = request.live and request.live[0] < job.trace.position[0]
+    if request.cause in ("diverged", "undone") and is_stale:
+        return "lost-worker"
     return "lost-worker" if request.cause == "first" and job.generation else request.cause

@@ -22,6 +22,7 @@ class Departure:
     """`steady` gives the trainer's state once nothing is changing it, and sees to that.
 
     `on_done` is called when the lead has done what it can, and the rest is in the stash.
+    Unless a save `is_whole`, it may lack a rank's own part, which only the stash then has.
     """
 
     def __init__(
@@ -34,7 +35,7 @@ class Departure:
         self._context, self._holdings = context, context.holdings
         self._steady, self._setbacks, self._on_done = steady, setbacks, on_done
         self._saved_step, self._released = 0, asyncio.Event()
-        self._has_asked_again = self.is_overdue = False
+        self._has_asked_again = self._is_whole = self.is_overdue = False
         # The state that has been stashed, or could not be.
         self._tried: Held | None = None
         self._task = context.tasks.start(self._run())
@@ -43,9 +44,10 @@ class Departure:
     def is_released(self) -> bool:
         return self._released.is_set()
 
-    def release(self, saved_step: int | None) -> bool:
+    def release(self, saved_step: int | None, is_whole: bool) -> bool:
         """False, once, if an earlier step was saved: this worker may have come too late."""
         self._saved_step, live = saved_step or 0, self._holdings.live
+        self._is_whole = is_whole
         is_ahead = saved_step is not None and live and live.position[1] > saved_step
         if is_ahead and not (self._has_asked_again or self.is_released):
             self._has_asked_again = True
@@ -53,9 +55,10 @@ class Departure:
         self._released.set()
         return True
 
-    async def conclude(self, saved_step: int) -> None:
+    async def conclude(self, saved_step: int, is_whole: bool) -> None:
         """No lead will do more. Returns once any later step is in the stash, or cannot be."""
         self._saved_step = max(self._saved_step, saved_step)
+        self._is_whole |= is_whole
         self._released.set()
         await asyncio.wait([self._task])
 
@@ -71,7 +74,8 @@ class Departure:
             self.is_overdue = True
             await self._keep_stashed(until=lambda: True)
         await self._keep_stashed(until=self._released.is_set)
-        await self._holdings.stash.drop(self._saved_step)
+        if self._is_whole:
+            await self._holdings.stash.drop(self._saved_step)
         self._on_done()
 
     async def _keep_stashed(self, until: Callable[[], bool]) -> None:

@@ -108,6 +108,8 @@ class JobLead:
         self.absent_parts: dict[int, bytes] = {}
         # The crew for which a generation was last requested, or that is in it.
         self._muster: Muster | None = None
+        # The generation that any cause for going back is about.
+        self._blamed = 0
         self._closed_at, self._whole_at = math.inf, self._clock()
         self._enter(generation=0, restored_step=0, crew=())
         self._timers = [self._tasks.start(work) for work in (self._keep_time(), self._watch())]
@@ -285,6 +287,7 @@ class JobLead:
             self._end_generation("diverged", why)
 
     def _end_generation(self, cause: StartCause, why: str) -> None:
+        self._blamed = self._generation
         self._gathering.post(self._roster.end_generation(cause, why))
         self._perform(self._lead.end_generation(self._clock()))
 
@@ -351,6 +354,8 @@ class JobLead:
         answers = self._roster.gathered(now)
         if not answers or place.rank not in answers or self._is_mustered():
             return
+        if self._roster.cause in ("diverged", "undone") and newest_of(answers)[0] > self._blamed:
+            return self._end_generation("lost-worker", "the job has gone on under another lead")
         if not (any(newest_of(answers)) or self._vetting.has_passed()):
             return
         if not (held := self._take_stock(answers)):
@@ -362,7 +367,7 @@ class JobLead:
         self._lead.inherit(muster.setbacks)
         cause = self._roster.cause
         if muster.has_diverged:
-            cause = "diverged"
+            cause, self._blamed = "diverged", muster.after
         elif muster.saving and cause != "diverged":
             cause = "pre-empted"
         self._roster.cause = cause

@@ -43,6 +43,7 @@ from cotune.worker.membership.succession import Succession
 from cotune.worker.saving.saved_parts import SavedParts
 from cotune.worker.saving.uploader import Uploader
 from cotune.worker.steps import Generation
+from cotune.worker.trainer import HasOwnPart
 
 _LOOK_AGAIN_S = 1.0
 # For a lead that has failed to close its door.
@@ -86,6 +87,8 @@ class Member:
         self._is_unsure = self._crew_is_short = False
         # The lead that it follows has it in a generation. Another's may be using the grant.
         self._is_led = False
+        # That generation is the lead's newest.
+        self._is_in_crew = False
         self._departure: Departure | None = None
         self._has_trained = False
         # A lead's own failure, for which this worker ends once another lead has saved its steps.
@@ -144,7 +147,7 @@ class Member:
     async def _follow_leads(self) -> Finished | Stop:
         ending: Finished | Stop | None = None
         while ending is None:
-            self._channel, self._is_led = None, False
+            self._channel, self._is_led, self._is_in_crew = None, False, False
             self._doubting.set()
             self._channel = await self._succession.reach()
             ending = await self._follow(self._channel) if self._channel else self._give_up()
@@ -187,7 +190,7 @@ class Member:
         self._succession.is_parting = True
         if saved_step is not None and self._placement.keeps_checkpoints and self._start:
             self._on_resigned()
-            await self._depart().conclude(saved_step)
+            await self._depart().conclude(saved_step, self._is_whole)
 
     def _depart(self) -> Departure:
         self._departure = self._departure or Departure(
@@ -213,7 +216,7 @@ class Member:
                 return None
             match order:
                 case RollCall():
-                    self._call = order
+                    self._call, self._is_in_crew = order, False
                     self._called.set()
                 case Wanted(ranks, since):
                     self._send(Given(batch_of(self._holdings.keepsakes, ranks, since)))
@@ -233,8 +236,9 @@ class Member:
                     self._setback = order
                 case Released():
                     self._saved_step = order.saved_step
+                    saved_step = None if self._is_left_out(order) else order.saved_step
                     self._unused_generation = max(self._unused_generation, order.unused)
-                    if self._departure and not self._departure.release(order.saved_step):
+                    if self._departure and not self._departure.release(saved_step, self._is_whole):
                         self._send(Leaving())
                     elif self._inherited:
                         return self._inherited
@@ -256,6 +260,19 @@ class Member:
 
     def _is_for_others(self, stop: Stop) -> bool:
         return (stop.is_fenced and not self._start) or (stop.is_newcomers and not self._is_new)
+
+    def _is_left_out(self, save: Released) -> bool:
+        """A generation that it missed has saved its step, and so without the script's `state`."""
+        trainer, live = self._context.trainer, self._holdings.live
+        has_state = isinstance(trainer, HasOwnPart) and trainer.wants_saved_part(False)
+        has_missed_one = not self._is_in_crew and save.unused != self._last_generation + 1
+        is_saved = live and live.position[1] <= (save.saved_step or 0)
+        return bool(has_state and has_missed_one and is_saved)
+
+    @property
+    def _is_whole(self) -> bool:
+        start = self._start
+        return bool(start and self._is_in_crew and len(start.crew) == self._placement.workers)
 
     @property
     def _is_new(self) -> bool:
@@ -326,7 +343,7 @@ class Member:
         if not self._call:  # It has just walked out.
             return
         assert generation and self._present and self._present.call == start.call
-        self._is_led = True
+        self._is_led = self._is_in_crew = True
         if generation.training:  # It comes again after each reconnection.
             self._doubting.set()
         else:
