@@ -161,6 +161,15 @@ def test_a_job_that_cannot_do_without_that_replacement_says_what_it_waits_for(sl
     assert world.ranks[0].model.found_own and "waiting for the store" in caplog.text
 
 
+def test_replacements_do_not_wait_for_a_read_that_only_they_can_let_begin(slow_reads):
+    world, _ = slow_reads
+    world.pods = [1] * 5
+    for rank, (at, back_after) in enumerate([(6, 1), (6, 10), (6, 11), (6, 12), (15, 4)]):
+        world.at(at, world.kill, rank, back_after)
+    finish(world)
+    assert entered(world)[0] == 0 < entered(world)[1]
+
+
 def test_no_checkpoint_leaves_out_the_saved_part_of_a_rank_that_is_away(slow_reads):
     world, _ = slow_reads
     world.at(6, world.kill, 3, 1000)

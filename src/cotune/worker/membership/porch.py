@@ -48,5 +48,5 @@ class Porch:
 
     def _can_spare(self, rank: int) -> bool:
         roster = self._roster
-        is_enough = len(roster.connected - {rank}) >= roster.least
-        return is_enough and self._has_trained() and not (roster.closed or roster.ending)
+        is_over = roster.closed or roster.ending
+        return roster.may_go_on_without(rank) and self._has_trained() and not is_over
