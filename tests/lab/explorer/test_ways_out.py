@@ -207,6 +207,25 @@ def test_a_second_launch_that_never_takes_a_step_leaves_the_job_to_the_first(
     assert not any(it.steps_done_again for it in regroups(world.events))
 
 
+@pytest.mark.xfail(strict=True, reason="only the lead knows that its launch stands by")
+def test_a_launch_that_stands_by_outlasts_its_lead():
+    world = unsaved(steps=200)
+
+    def launch():
+        second = [Worker(world, rank, 1) for rank in range(4)]
+        world.workers += second
+
+        def kill():
+            for worker in world.workers[0], *second:
+                worker.process.kill()
+
+        when(world, lambda: len(world.of(Regrouped)) == 2, kill)
+
+    world.at(3, launch)
+    world.run(deadline=300)
+    assert all(worker.returned for worker in world.workers[1:4])
+
+
 @pytest.mark.parametrize("quorum", [0.5, 1])
 def test_a_second_launch_that_loses_its_lead_as_it_loads_keeps_the_job(monkeypatch, quorum):
     async def get(store, shard, get=Store.get):
@@ -307,6 +326,20 @@ def test_the_leads_error_fails_the_job_once_the_others_have_saved(
     if not signalled:
         assert all("rank 0 failed" in str(worker.error) for worker in world.workers[1:])
         assert world.cluster.entries[-1].ending.why.startswith("rank 0 failed")
+
+
+def test_a_job_is_saved_though_the_lead_fails_and_then_its_heir():
+    def heir_fails():
+        async def no_room(*_, **__):
+            raise MemoryError("no room for a snapshot")
+
+        world.ranks[1].model.snapshot = no_room
+
+    world = unsaved()
+    world.at(3, lambda: world.ranks[0].model.crash())
+    world.at(3, heir_fails)
+    assert world.run()
+    assert world.saved_step == last_step(world)
 
 
 @pytest.mark.parametrize("rank", [0, 3])

@@ -116,7 +116,7 @@ class Member:
         )
         is_of_cluster = isinstance(error, StoreError | Refused)
         if lead := self._succession.lead:
-            lead.fail(failure, others_can_save=not (is_of_cluster or self._inherited))
+            lead.fail(failure, others_can_save=not is_of_cluster)
         self._send(failure)
         if is_of_cluster:
             await self._part(self._checkpoint_step)
