@@ -1,6 +1,6 @@
 # A Lightning hook's `set_epoch` failed, or was overruled
 
-Ids: loops/1, loops/7. State: fixed.
+Ids: loops2/1, loops2/7. State: fixed.
 
 A model found both from outside, with no fault. `set_epoch(epoch=n)` in an epoch's hook raised a `TypeError`, as the job's listener had a parameter of that name. It now passes the arguments on as they came.
 

@@ -1,6 +1,6 @@
 # A launch that stands by ends with its lead
 
-Ids: record/6. State: open.
+Ids: record2/6. State: open.
 
 A model saw this as a tester, and another repeated it in virtual time. A launch has saved its step for a second one, and waits to see whether that trains. If its lead is killed then, or a rank is replaced, it ends. Should the second launch
 fail too, nothing trains until the job is launched again. No step is lost.

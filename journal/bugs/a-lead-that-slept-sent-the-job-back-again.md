@@ -1,6 +1,6 @@
 # A lead that had slept sent the job back for an old divergence
 
-Ids: record/2. State: fixed.
+Ids: record2/2. State: fixed.
 
 A model found this as a tester. A job diverged while no controller was in reach, and its lead was paused. The others went back, and took 100 healthy steps. When the old lead woke, the job went back again.
 

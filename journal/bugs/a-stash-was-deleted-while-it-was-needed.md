@@ -1,6 +1,6 @@
 # A stash was deleted while it was the only copy
 
-Ids: record/1, record/3. State: fixed.
+Ids: record2/1, record2/3. State: fixed.
 
 A model found these as a tester.
 

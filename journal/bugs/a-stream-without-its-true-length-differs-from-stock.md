@@ -1,6 +1,6 @@
 # A stream without its true length differs from stock
 
-Ids: loops/12. State: partly fixed.
+Ids: loops2/12. State: partly fixed.
 
 A model found both from outside, under Lightning with accumulation, and with no fault.
 

@@ -1,6 +1,6 @@
 # A save ended when the lead's heir failed too
 
-Ids: record/5. State: fixed.
+Ids: record2/5. State: fixed.
 
 A model saw this once as a tester, and another repeated it in virtual time. The lead and the rank that took over both ran out of memory for a snapshot. The other two only stashed their step, though the store answered, and a relaunch on other
 machines lost 19 steps.

@@ -1,6 +1,6 @@
 # `eval_on_start` counted at a relaunch
 
-Ids: loops/8. State: fixed.
+Ids: loops2/8. State: fixed.
 
 A model found it from outside. Hugging Face evaluates at each launch under `eval_on_start`, which cleared the request for the evaluation that a signal had interrupted. The opening one steps no scheduler and notes no best model,
 so `load_best_model_at_end` gave checkpoint 12 for 18, and a plateau's cut was missed. The fixer then found that it also used up an early stop's patience: a run ended at step 4 for 6.

@@ -1,6 +1,6 @@
 # Hugging Face refused a relaunch on one worker in mid-epoch
 
-Ids: loops/10. State: fixed.
+Ids: loops2/10. State: fixed.
 
 A model found it from outside. With a plain indexed dataset, two workers' checkpoint was refused by one: "split the data 2 ways, not 1". Accelerate does not shard a single process's loader, and the job took any such loader
 for one that the script had split. One process's indexed loader now counts as whole. On a cluster, each of 48 samples was then trained on once in each epoch.

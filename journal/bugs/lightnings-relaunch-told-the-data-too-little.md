@@ -1,6 +1,6 @@
 # A Lightning relaunch told the data too little
 
-Ids: fifth/1, fifth/2, fifth/4, loops/6. State: partly fixed.
+Ids: fifth/1, fifth/2, fifth/4, loops2/6. State: partly fixed.
 
 Models found these, testing from outside. A hook calls the dataset's `set_epoch`, and a relaunch repeats such calls (lightning/told.py). It then trained on other data than an unbroken run, without a word, if:
 

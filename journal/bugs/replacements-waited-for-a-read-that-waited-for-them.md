@@ -1,6 +1,6 @@
 # Replacements waited for a read that waited for them
 
-Ids: record/4. State: fixed.
+Ids: record2/4. State: fixed.
 
 A model found this as a tester. The five workers of a job with `state` were killed and replaced, one of them 8 s after the rest. No step came again, though all five lived.
 

@@ -1,6 +1,6 @@
 # Lightning's validations came elsewhere at another size
 
-Ids: loops/9. State: fixed.
+Ids: loops2/9. State: fixed.
 
 A model found it from outside. A whole-number `val_check_interval` counted the new launch's batches. On one worker for two, validations came twice as often, and early stopping ended the run at step 17 for 28.
 The fixer found that a relaunch with a larger batch also dropped an interrupted validation, as it held the saved count of batches against the new epoch's length.
