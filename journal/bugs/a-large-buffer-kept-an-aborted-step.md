@@ -1,6 +1,6 @@
 # A large buffer kept an aborted step's change
 
-State: fixed.
+Ids: loops2/5. State: fixed.
 
 A model found it, testing from outside. `forward` moved a buffer of 1.2 MB, alike on all ranks. A signal in a step saved it with that step's change, so the resume made the change twice, without a word.
 

@@ -1,6 +1,6 @@
 # A relaunch at another size undid the script's cuts of the rate
 
-Ids: scripts/11, third/9, fifth/3. State: fixed.
+Ids: scripts/11, third/9, fifth/3, loops2/11. State: fixed.
 
 A model found it, testing from outside. The job's scheduler was a warm-up of `len(loader)` steps, and `ReduceLROnPlateau` cut the rate. On twice the workers the rate went from 0.0001 back to 0.01, with no word.
 

@@ -1,6 +1,6 @@
 # Clamped weights are not saved during a long evaluation
 
-Ids: ways/8. State: partly fixed.
+Ids: ways/8, loops2/2, loops2/3. State: partly fixed.
 
 A model found it, testing from outside. A script clamped its weights after each commit, and a signal came in an evaluation that outlasted the grace. No rank saved, each said so, and the steps since the last checkpoint were lost.
 

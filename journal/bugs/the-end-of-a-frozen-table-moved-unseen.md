@@ -1,6 +1,6 @@
 # The end of a frozen table moved unseen
 
-State: fixed.
+Ids: loops2/4. State: fixed.
 
 A model suspected it from reading, and another showed it on a cluster. A script moved the last rows of a frozen table in each step, as one does with a queue or a codebook.
 Under Lightning, after one signal, the table had moved 31 times in 30 steps. A streaming job failed with "the workers' weights differ after step 2".
