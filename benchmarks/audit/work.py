@@ -119,13 +119,13 @@ def one_side_goes_on(job: JobRecord):
                 for each in rounds[bisect_left(starts, since) : bisect_left(starts, until)]
                 if each.got["at"] < until
                 and (each.got["step"], each.sends[0]["before"]) not in own
-                and not _was_taken_over(job, each, [got["at"] for _, got in done])
+                and not _was_taken_over(job, each, done)
             ]
             yield unless(not beside, f"{beside[:1]} ran beside {process_of(life.restore)}")
 
 
-def _was_taken_over(job: JobRecord, by_others: Round, own_steps_at: list[float]) -> bool:
-    next_step = min(at for at in own_steps_at if at > by_others.began)
+def _was_taken_over(job: JobRecord, by_others: Round, own: list[tuple[dict, dict]]) -> bool:
+    next_step = min(sent["began"] for sent, got in own if got["at"] > by_others.began)
     kills = job.of("signal", action="kill")
     killed = {process_of(kill) for kill in kills if kill["at"] < next_step}
     return killed.issuperset(map(process_of, by_others.sends))

@@ -9,6 +9,8 @@ A model found these as a tester.
 - A job that had resumed from a stash diverged, and went back to its copy in memory. That deleted the stash, and the controller would have refused it as older than the return. After a kill of all workers the job began at step 1, not 42.
   The stash now stays, and is taken up if the job's present path descends from it.
 
+Going back to a checkpoint, rather than a copy, still deletes a later stash, as the job has given up those steps.
+
 Cost: after a save by part of the crew, stashes stay on disk until the next launch.
 
 Tests: `test_so_it_does_if_it_came_back_in_time_to_hear_of_that_save`, `test_a_stash_outlasts_going_back_to_a_copy_of_a_later_step`.

@@ -17,4 +17,4 @@ Cost, not timed: one more hash of the weights in each step until a write is seen
 
 Open: the very first write. Keeping a copy for every script would let through a scalar that is set only for an evaluation. Also any other write, such as a mask. A lasting mask cannot be told from one that is tried for an evaluation.
 
-Tests: `test_a_script_that_clamps_its_weights_is_saved_in_a_long_evaluation`, `test_so_is_one_whose_clamp_has_only_just_begun_to_bind`, `test_but_not_with_an_average_in_their_place`; `tests/pytorch/test_clamps.py`, whose last is expected to fail.
+Tests: `test_a_script_that_clamps_its_weights_is_saved_in_a_long_evaluation`, `test_so_is_one_whose_clamp_has_only_just_begun_to_bind`, `test_but_not_with_an_average_in_their_place`; `tests/pytorch/test_clamps.py`, whose last is expected to fail, as is `test_so_is_one_whose_clamp_first_binds_in_that_step`.

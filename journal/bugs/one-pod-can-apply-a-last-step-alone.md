@@ -7,8 +7,10 @@ second goes on, it does that step again (K8). If the first does, the second's sc
 
 No number of messages removes that moment: the last one can always be lost. Waiting for the silent side would make every lost machine cost
 the job two minutes, to save one step. Telling the script the truth would take holding `commit` until the next generation has begun, and
-handing it a result that only the other pod has. Neither was built. Nor was a third way, in which a pod applies a step only once the other holds its data, and a survivor applies what it holds. That costs every step a second trip, and
-mends K8 only by making K20 more frequent.
+handing it a result that only the other pod has. Neither was built.
+
+A third way was built, for summed steps: a pod applies a step only once every pod holds it. In 30 simulated cuts K8 fell from 18 to 0, and K20 rose from 7 to 10. A step took 0.323 s for 0.287, at a latency of 50 ms.
+It was not kept, as one of 1,500 schedules then saved a step whose loss had gone bad, which was not traced.
 
 What changed: the step that is done again is now named, by the worker that had applied it and, if the leader had heard of it, in `explain`.
 

@@ -286,6 +286,17 @@ def test_so_is_one_whose_clamp_has_only_just_begun_to_bind(launch, tmp_path):
     assert saved_steps(tmp_path) == [4]
 
 
+def clamp_in_step_5(job, model, step):
+    if step == 5:
+        clamp_and_evaluate(job, model, step)
+
+
+@pytest.mark.xfail(strict=True, reason="weights are copied only once a write has been seen")
+def test_so_is_one_whose_clamp_first_binds_in_that_step(launch, tmp_path):
+    run_out(launch, script, clamp_in_step_5, {"state": {}})
+    assert saved_steps(tmp_path) == [5]
+
+
 def clamp_and_evaluate_an_average(job, model, step):
     if step == 5:
         for weight in model.parameters():
