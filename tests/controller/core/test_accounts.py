@@ -47,6 +47,11 @@ def test_a_saving_counts_the_extra_batches():
     assert totals.harm is None and totals.forecast_s == 0
 
 
+@pytest.mark.xfail(strict=True, reason="the twin's rounds are predicted, and the job's are timed")
+def test_a_link_that_is_slower_than_predicted_does_not_turn_a_saving_into_a_loss():
+    assert run(tuned(), range(1, 101), TUNED._replace(round_s=5.0)).most_saved_s > 0
+
+
 def test_steps_with_no_prediction_may_have_saved_as_much_as_the_rest_or_nothing():
     run(account := Account(), range(1, 21))
     account.quote = tuned().quote
