@@ -20,9 +20,10 @@ A stream that made its own batches was then refused at another size (third/10), 
 Another tester (scripts/3) had sound resumes refused: features differed in their last bit with the number of threads, and a mapped cache had been filled. Each array's real numbers are now compared by their mean and three
 projections, within a thousandth of their spread. A first version pooled all arrays, missed other data with a large offset (third/4), and failed on a masked array (third/3). An array that is mapped for writing is known by its file alone, which counts only if the launch has not written it. Older checkpoints have only the exact hash.
 
-With another number of workers a setting may be the rank, so none was compared. A rank that has its own saved part now compares them, unless the script splits the data itself.
+With another number of workers a setting may be the rank, so none is compared. Comparing them on a rank that has its own saved part was tried, and undone: it refused a sound relaunch of a dataset that seeds its
+noise by the number of workers (retry2/4).
 
-Still open: the same difference in a dataset that must connect or write to give a sample, as a copy that could do that could also take from a queue; in a stream's number; or in data that the script splits, with another number of workers. There the settings and the samples both change in a sound resume too, so nothing is left to tell by.
-`test_a_dataset_on_a_server_that_differs_only_in_a_name_is_refused` is expected to fail.
+Still open: the same difference in a dataset that must connect or write to give a sample, as a copy that could do that could also take from a queue; in a stream's number; or with another number of workers. There the settings and the samples both change in a sound resume too, so nothing is left to tell by.
+`test_a_dataset_on_a_server_that_differs_only_in_a_name_is_refused` is expected to fail, as is the first case of `test_another_name_is_refused_at_another_size_unless_it_may_be_a_part`.
 
 Tests: the second half of `tests/pytorch/test_recipe.py`, and the last of `test_rehearsal.py`.

@@ -3,6 +3,7 @@
 import random
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 import torch
@@ -329,3 +330,10 @@ def test_a_stream_in_such_a_process_may_be_its_own_iterator(tmp_path):
     options["multiprocessing_context"] = "fork"
     seen = assert_resumes(tmp_path, lambda: DataLoader(ItsOwnIterator(), 4, **options), 4, 2)
     assert len(seen) == 6
+
+
+def test_a_log_without_twists_loads():
+    told = msgspec.msgpack.decode(
+        msgspec.msgpack.encode([[3, {"own": b""}]]), type=list[telling.Told]
+    )
+    assert told == [(3, {"own": b""}, {})]

@@ -224,6 +224,36 @@ def test_a_collate_function_is_told_again():
     assert second.stage == (2, None)
 
 
+class Decaying:
+    share = 1.0
+
+    def set_epoch(self, epoch):
+        self.share *= 0.5
+
+
+@pytest.mark.parametrize("is_restored_by_the_script", [False, True])
+def test_a_collate_function_decays_once_for_each_epoch(is_restored_by_the_script):
+    first, second = Decaying(), Decaying()
+    told, relaunched = (Told([DataLoader([0], collate_fn=each)]) for each in (first, second))
+    for epoch in range(3):
+        with told.listening(epoch):
+            first.set_epoch(epoch)
+    if is_restored_by_the_script:
+        second.share = first.share
+    relaunched.load_state_dict(saved(told))
+    relaunched.begin()
+    assert second.share == 0.125
+
+
+@pytest.mark.parametrize("kind", [classmethod, staticmethod])
+def test_a_helper_may_be_told_through_its_class(kind):
+    heard = []
+    helper = type("Helper", (), {"set_epoch": kind(lambda *given: heard.append(given[-1]))})
+    with Told([DataLoader([0], collate_fn=helper())]).listening(2):
+        helper.set_epoch(2)
+    assert heard == [2]
+
+
 @pytest.mark.parametrize("is_overruled", [False, True])
 def test_a_hook_has_the_last_word_to_a_sampler_that_lightning_has_wrapped(is_overruled):
     wrapper = DistributedSamplerWrapper(own := Staged(), 2, 0)

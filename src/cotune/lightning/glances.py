@@ -1,5 +1,6 @@
 """Shows which of a dataset's attributes a call has changed, at any depth."""
 
+from collections.abc import Iterable
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -20,6 +21,13 @@ def glance(root: object) -> Glance:
 
 def changes(before: Glance, after: Glance) -> set[int]:
     return {where for where, look in after.items() if before.get(where) != look}
+
+
+def numbers_at(seen: Glance, places: Iterable[int]) -> int:
+    """A hash that other processes can compare, or 0 unless all of those hold numbers."""
+    looks = [seen.get(where) for where in sorted(places)]
+    numbers = [it[0] for it in looks if isinstance(it, tuple) and len(it) == 1]
+    return mix(*map(str, numbers)) if looks and len(numbers) == len(looks) else 0
 
 
 def _look(value: Any) -> object:

@@ -1,6 +1,7 @@
 """The parts of a loader that a hook may tell the epoch, under names that a relaunch gives too."""
 
 from collections.abc import Iterator
+from inspect import getattr_static, isfunction
 from typing import Any
 
 import lightning.pytorch as pl
@@ -37,6 +38,10 @@ def is_sampler(name: str) -> bool:
     return name.endswith("sampler")
 
 
+def is_helper(name: str) -> bool:
+    return f"loader{WITHIN}" in name
+
+
 def _within(role: str, dataset: object) -> Iterator[tuple[str, object]]:
     """PyTorch's own wrappers have no `set_epoch`, so a hook tells what they hold."""
     held: Any = [dataset.dataset] if isinstance(dataset, Subset) else []
@@ -53,7 +58,8 @@ def _helpers(*holders: object) -> Iterator[tuple[str, object]]:
     for path, part in parts_of(holders, f"loader{WITHIN}", without=_NO_DATA).items():
         if hasattr(type(part), "set_epoch") and not path.startswith(tuple(found)):
             found.append(f"{path}.")
-            if not _has_state(part) and not is_sampler(path):
+            is_own = isfunction(getattr_static(type(part), "set_epoch", None))
+            if is_own and not _has_state(part) and not is_sampler(path):
                 yield path, part
 
 

@@ -12,8 +12,8 @@ from numbers import Integral
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
-from cotune.lightning.glances import changes, glance
-from cotune.lightning.roles import WITHIN, is_sampler, roles
+from cotune.lightning.glances import Glance, changes, glance, numbers_at
+from cotune.lightning.roles import WITHIN, is_helper, is_sampler, roles
 from cotune.torch.data import twists
 from cotune.torch.data.generators import Generators, States, mix, parts_of
 from cotune.torch.data.telling import builds_on
@@ -46,6 +46,8 @@ class _Call(NamedTuple):
     lasting: Sequence[int] | None = None
     # The number's name, if it was given by that.
     keyword: str = ""
+    # Of all that the part's calls had changed by then, as `numbers_at` gives it.
+    numbers: int = 0
 
     def tell(self, part: Any, number: int) -> None:
         if self.keyword:
@@ -157,7 +159,8 @@ class Told:
             call = _Call(
                 name, epoch, int(number), moved, more, named, chained, lasting or None, keyword
             )
-            self._calls = _within_room([*calls, call])
+            numbers = _numbers(now, [it for it in (*calls, call) if it.part == name])
+            self._calls = _within_room([*calls, call._replace(numbers=numbers)])
             self._heard = len(self._calls)
         return result
 
@@ -180,7 +183,10 @@ class Told:
         for name, part in self._parts.items():
             if not (calls := [it for it in due if it.part == name and not is_sampler(name)]):
                 continue
-            if calls[1:] and _needs_all(part, calls):
+            numbers = calls[-1].numbers if is_helper(name) else 0
+            if numbers and numbers == _numbers(glance(part), calls):
+                continue  # The script's own checkpoint has brought it there.
+            if numbers or (calls[1:] and _needs_all(part, calls)):
                 for call in calls:
                     self._repeat(call)
             else:  # An outdone one may be slow, or need a file that is gone.
@@ -218,6 +224,10 @@ class Told:
             generators.restore(states)
             call.tell(part, call.number)
             left |= {key: it for key, it in generators.capture().items() if key in call.generators}
+
+
+def _numbers(seen: Glance, calls: list[_Call]) -> int:
+    return numbers_at(seen, {where for call in calls for where in call.lasting or ()})
 
 
 def _needs_all(part: object, calls: list[_Call]) -> bool:

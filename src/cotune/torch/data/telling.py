@@ -41,7 +41,7 @@ class Told(NamedTuple):
     # The generators that `set_epoch` moved, as it found them. Empty: as it had left them.
     generators: States
     # Those that it found further on from there.
-    further: dict[str, twists.Further]
+    further: dict[str, twists.Further] = {}  # noqa: RUF012
 
 
 def is_dataset(part: object) -> bool:

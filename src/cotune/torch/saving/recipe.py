@@ -99,9 +99,7 @@ class Recipe:
         refused += self._changed_forms(saved, other_batch)
         if self._data_is_whole or saved["place"] == self._place:
             refused += self._changed_data(saved)
-        # A setting may be the rank, or say into how many parts the data is split.
-        is_same_rank = saved["place"][0] == self._place[0]
-        if saved["place"] == self._place or (is_same_rank and self._data_is_whole):
+        if saved["place"] == self._place:  # A setting may be the rank, or the number of workers.
             variant = Variant(**saved.get("variant", {}))
             if where := variant.changed_setting(self._variant):
                 refused.append(f"the dataset{where} has changed, and it gives other samples")

@@ -1,0 +1,12 @@
+# Repeating a helper's `set_epoch` did harm
+
+Ids: retry2/1, retry2/2, retry2/3. State: fixed.
+
+A model found these as a tester, in the fix that made a Lightning relaunch [repeat calls to collate functions and transforms](lightnings-relaunch-told-the-data-too-little.md).
+
+- A `set_epoch` that is a class method raised `TypeError` with no fault, as the listener took it for an object's. Such a helper is no longer listened to.
+- A collate function halved a number in each epoch, and the script saved that number itself. The relaunch restored it, and then repeated the calls on top. A helper is now left alone if its calls changed only numbers, and those
+  already are as the last call left them. If they are not, it is told of every epoch, where only the last had been repeated. By reading, a dataset, or a helper whose calls change more than numbers, is still told again; that is listed with the bug above.
+- A log of `set_epoch` calls that was saved before it had a field for generators' twists did not load. That field now has a default.
+
+Tests: `test_a_helper_may_be_told_through_its_class`, `test_a_collate_function_decays_once_for_each_epoch`, `test_a_log_without_twists_loads`.
