@@ -33,6 +33,11 @@ def test_a_worker_may_leave_its_step_in_a_stash_once_the_job_has_gone_on_from_a_
     assert explore(600499).breaches == []
 
 
+@pytest.mark.xfail(reason="not traced; any change to the workers may give a seed another schedule")
+def test_no_relaunch_gives_up_a_step_that_a_signalled_worker_still_holds():
+    assert explore(901234).breaches == []
+
+
 def test_racing_launches_give_up_no_step_whose_holders_are_in_reach():
     assert explore(27, ("relaunch",)).breaches == []
 
