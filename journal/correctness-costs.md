@@ -25,7 +25,7 @@ Each bug's file in [bugs/](bugs) has its own cost. These are the largest. No ben
 | datasets and streams are told apart, and `set_epoch` is repeated | a fork of the process at each launch | not timed |
 | weights that a script or a hook writes between steps are saved | a hash of them at each step, and a copy once a write is seen | not timed |
 | each shard has a twin | a put of 20 kB takes about 230 ms for 135, and one of 50 MB 1.3 to 1.5 s for 1.2 to 1.4 | a few runs, on three cores |
-| a move in any part of a frozen table is seen, and taken back | under a trainer or streaming, one or two hashes of it at each step, 20 to 25 ms for 200 MB; under a trainer, one copy | a few runs |
+| a move in any part of a frozen table is seen, and taken back | under a trainer or streaming, one or two hashes of it at each step, 20 to 25 ms for 200 MB; under a trainer, one copy. On a busy machine a step with 240 MB of it took 556 ms for 219 | a few runs; one |
 | an aborted step is taken out of large buffers too | a copy of them | by design |
 
 The protocol's number went from 3 to 4, so a cluster is upgraded all at once. The ledger's format went from 1 to 2, so there is no way back to 0.3.0.

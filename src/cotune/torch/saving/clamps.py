@@ -34,8 +34,7 @@ def _is_bounded(then: Tensor, now: Tensor) -> bool:
         return False
     rounding = _ROUNDING * torch.finfo(now.dtype).eps
     if torch.equal(then.clamp(now.min(), now.max()), now):
-        # All zeros are more likely a part that is switched off, unless 0 can have been the bound.
-        return bool(now.any() or now.numel() == 1 or then.max() <= 0)
+        return bool(now.any())  # All zeros may be a part that is switched off.
     pair = then.float(), now.float()
     views = [[it.reshape(1, -1) for it in pair]]
     if now.ndim > 1:

@@ -168,8 +168,10 @@ class Buffers:
     def _has_grown(self, name: str) -> bool:
         """As a cache does, whose module may have noted its new length."""
         held = getattr(*self._owner(name), None)
-        is_reshaped = held is not None and held.shape != self._before[name].shape
-        return is_reshaped and not self._is_persistent(name)
+        before = self._before[name]
+        is_reshaped = held is not None and held.shape != before.shape
+        is_large = len(before.data or b"") > ROOM_BYTES
+        return is_reshaped and (is_large or not self._is_persistent(name))
 
     def _in_brief(self, name: str, value: Value) -> tuple[str | int, Value | bytes]:
         place = self._places.get(name)
