@@ -1,6 +1,6 @@
 # A stash was deleted while it was the only copy
 
-Ids: record2/1, record2/3. State: fixed.
+Ids: record2/1, record2/3, judge2/1. State: partly fixed.
 
 A model found these as a tester.
 
@@ -10,6 +10,11 @@ A model found these as a tester.
   The stash now stays, and is taken up if the job's present path descends from it.
 
 Going back to a checkpoint, rather than a copy, still deletes a later stash, as the job has given up those steps.
+
+Open: a relaunch from that same step's checkpoint drops the stash as it opens. If it then ends before its own first checkpoint, without a save, that rank's `state` goes back: from step 92 to 46, in three runs of three (judge2/1), with a warning.
+Dropping only earlier steps' stashes passes the test below, but keeps those of paths that the job has left, and came too late to be tested further. Once, a rank that heard "saved" before its own signal also stashed nothing.
+
+Expected to fail: `test_so_it_does_after_a_relaunch_that_took_no_step`.
 
 Cost: after a save by part of the crew, stashes stay on disk until the next launch.
 

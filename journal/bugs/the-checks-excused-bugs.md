@@ -17,3 +17,7 @@ The bugs behind the two excuses that stay, in K49 and K50, each have a line in t
 With that, seeds 300000 to 300399, chosen beforehand, showed no breach. One of them met the ruinous last save. [A longer campaign](four-schedules-in-a-thousand-breached.md) had four.
 
 A model that wrote none of these reviewed them, and found two still too lenient. One was that excuse. The other, `benchmarks/savings.py`, holds advice to its forecast range again.
+
+The audit has since run three times on one machine, with seeds chosen beforehand. Seed 4101 found [a bug](a-rank-that-was-ahead-kept-a-stale-copy.md), and an error in its own judge. After those fixes, 4103 and 4102 had no breach.
+
+A run of all tests on two cores, with two processes, had six failures, and was stopped before it gave their causes. Two idle clusters took most of those cores, so `./cotune-test` now starts one process for every two. That whole run has not been repeated.

@@ -245,6 +245,20 @@ def test_a_collate_function_decays_once_for_each_epoch(is_restored_by_the_script
     assert second.share == 0.125
 
 
+@pytest.mark.xfail(
+    strict=True, reason="a restored value is known only if no hook has moved it since"
+)
+def test_a_collate_function_keeps_what_the_script_has_moved_on_and_restored():
+    first, second = Decaying(), Decaying()
+    told, relaunched = (Told([DataLoader([0], collate_fn=each)]) for each in (first, second))
+    with told.listening(0):
+        first.set_epoch(0)
+    second.share = 0.4
+    relaunched.load_state_dict(saved(told))
+    relaunched.begin()
+    assert second.share == 0.4
+
+
 @pytest.mark.parametrize("kind", [classmethod, staticmethod])
 def test_a_helper_may_be_told_through_its_class(kind):
     heard = []

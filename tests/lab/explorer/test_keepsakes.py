@@ -8,7 +8,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from cotune.history.events import CheckpointAcknowledged, RoundApplied
+from cotune.history.events import CheckpointAcknowledged, GenerationEntered, RoundApplied
 from rigs.explorer.cluster import Relay, Store
 from rigs.explorer.loop import CURRENT
 from rigs.explorer.model import StreamingModel
@@ -16,6 +16,7 @@ from rigs.explorer.network import STORE, Channel
 from rigs.explorer.schedule import Faults
 from rigs.explorer.world import TICKET
 from tests.lab.explorer.test_stories import calm, cut_off, entered, finish, no_trials  # noqa: F401
+from tests.lab.explorer.test_ways_out import kill_all, when
 
 WORKERS, KEEPSAKE_BYTES, MESSAGE_BYTES = 24, 50_000, 400_000
 
@@ -196,6 +197,21 @@ def test_so_it_does_if_it_came_back_in_time_to_hear_of_that_save(slow_reads, cut
     world.at(5, Faults(world).pre_empt_all)
     finish(world)
     assert world.workers[3].ended_at < 20 and world.ranks[3].model.found_own
+
+
+@pytest.mark.xfail(strict=True, reason="a start from a checkpoint drops every stash")
+def test_so_it_does_after_a_relaunch_that_took_no_step(slow_reads):
+    world, _ = slow_reads
+    world.checkpoint_every, world.quorum = 600, 0.75
+    cut_off(world, 3, 5, 30)
+    world.at(5, Faults(world).pre_empt_all)
+
+    def has_reopened():
+        return any(each.rank == 3 and each.at > 6 for each in world.of(GenerationEntered))
+
+    when(world, has_reopened, lambda: world.at(0.05, kill_all, world, 1))
+    finish(world)
+    assert world.ranks[3].model.found_own
 
 
 def test_but_not_in_a_stash_of_a_path_that_the_job_has_left(slow_reads):
