@@ -57,7 +57,7 @@ def on_cotune(run, tolerance):
     options = {"epochs": 1, "scheduler": run.scheduler, "max_grad_norm": workload.max_grad_norm}
     if run.to_target:
         options |= {"target_loss": workload.target_loss, "stop_at_target": False}
-    job = Job(run.model, run.optimizer, loader, tolerance=tolerance, **options)
+    job = Job(run.model, run.optimizer, loader, tolerance=tolerance, iid_data=True, **options)
     for step in job.steps():
         run.judge.begin_step()
         for batch in step:

@@ -338,7 +338,7 @@ def main(
     is_pinned = contender[0].isdigit()
     given = {"pin": (float(bits), 1, *landing)} if is_pinned else {}
     if contender == "joint":
-        given["tolerance"] = 0.02  # Or a job with a budget would not stream.
+        given |= {"tolerance": 0.02, "iid_data": True}  # Or it would not stream.
     if slow and (is_pinned or contender == "joint"):
         given["resize_batches"] = True
     if loop == "plain" and (is_pinned or contender == "joint"):

@@ -57,7 +57,7 @@ def train(plan: JobPlan, ends: float, note) -> None:
     optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
     loader = torch.utils.data.DataLoader(range(10**8), batch_size=MICRO_BATCH)
     bookmark = Bookmark(note)
-    options = {"lr_scaling": "none", "checkpoint_every": 2, **plan.options}
+    options = {"lr_scaling": "none", "checkpoint_every": 2, "iid_data": True, **plan.options}
     job = Job(model, optimizer, loader, state={"bookmark": bookmark}, **options)
 
     for step in job.steps():

@@ -31,7 +31,7 @@ from cotune.lab.workloads.judge import Judge
 from cotune.torch import Job
 
 from . import methods
-from .suite import RACES, recipe, sample_order
+from .suite import RACES, recipe, sampler
 
 LONGEST_START_S = 300
 
@@ -50,10 +50,16 @@ def train_with_cotune(workload, options, seed, to_target, wait_for_start):
     """An owner's script. Rank 0's outcome, from its weights at the moment that the clock stops."""
     model = timed = workload.seeded_model(seed)
     optimizer, scheduler = workload.scheduled_optimizer(model)
-    order, workers = sample_order(workload, seed).tolist(), int(os.environ["WORLD_SIZE"])
+    order, workers = sampler(workload, seed), int(os.environ["WORLD_SIZE"])
     # With a generator of its own it leaves dropout the very draws that it has under the peers.
     size = workload.batch_size // workers
-    loader = DataLoader(order, size, collate_fn=workload.batch, generator=torch.Generator())
+    loader = DataLoader(
+        range(workload.samples),
+        size,
+        sampler=order,
+        collate_fn=workload.batch,
+        generator=torch.Generator(),
+    )
     given = {"target_loss": workload.target_loss, "stop_at_target": False}
     given = given if to_target else {"epochs": 1}
     given |= {k: tuple(v) if isinstance(v, list) else v for k, v in options["job"].items()}

@@ -7,11 +7,12 @@ compute. The spine here is sized to keep that ratio, from this machine's measure
 
 import json
 from dataclasses import replace
-from math import ceil
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import torch
+from torch.utils.data import RandomSampler
 
 from cotune.core.errors import InputError
 from cotune.lab.workloads import schedules
@@ -117,11 +118,15 @@ def recipe(model, race, batches):
     return replace(at_constant_rate(model, goal["rate"]), budget=batches, target_loss=goal["loss"])
 
 
+def sampler(workload, seed):
+    """A stock shuffle, in a new order each epoch, for as long as the budget lasts."""
+    needed, generator = workload.budget * workload.batch_size, torch.Generator().manual_seed(seed)
+    return RandomSampler(range(workload.samples), num_samples=needed, generator=generator)
+
+
 def sample_order(workload, seed):
-    """Every contender is offered the same samples, in a new order each epoch."""
-    needed, random = workload.budget * workload.batch_size, np.random.default_rng(seed)
-    epochs = [random.permutation(workload.samples) for _ in range(ceil(needed / workload.samples))]
-    return np.concatenate(epochs)[:needed]
+    """Every contender is offered the same samples."""
+    return np.array(list(sampler(workload, seed)))
 
 
 def trained(model):

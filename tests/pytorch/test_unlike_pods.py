@@ -1,115 +1,110 @@
-"""Pods that hold different kinds of data go back to one model."""
+"""A job streams only on a stock shuffle that all workers share, or on its owner's word."""
 
-import os
+import re
 
 import pytest
 import torch
-from torch.nn.functional import cross_entropy
+from accelerate.data_loader import prepare_data_loader
 from torch.utils.data import DataLoader, DistributedSampler, Subset
 
+from cotune.controller.core.advice import options_for, terms_of
+from cotune.core.configuration import Setting
+from cotune.core.errors import InputError
 from cotune.torch import Job
-from rigs.ports import free_port
-from tests.pytorch.emulating import Script, emulated, trained
+from cotune.transformers.data import shuffles
+from cotune.worker.core.spine_wait import SpineWait
 from tests.pytorch.launching import Launcher
-from tests.pytorch.toys import classifier, points, train
+from tests.pytorch.toys import classifier, points
+from tests.tuning.test_no_harm import CONGESTED_S, TWO_PODS, NoisyRun, Run, declared
 
-DATA, STEPS = points(4000).dataset, 160
-BY_CLASS = DATA.tensors[1].argsort(stable=True)
-
-
-def job_on(model, loader, **options):
-    return Job(model, torch.optim.AdamW(model.parameters(), 0.01), loader, **options)
+DATA, USUAL = points(4000).dataset, Setting(0.35, 1, landing="split")
+SOME_CLASSES = Subset(DATA, DATA.tensors[1].argsort(stable=True).chunk(2)[0].tolist())
+ENDS = {"max_steps": 20}, {"max_steps": 10_000}, {"target_loss": 1.01}
 
 
-def streamed_steps(ports):
-    counts = []
-    for port, order in zip(ports, (BY_CLASS, torch.arange(len(DATA))), strict=True):
-        os.environ["COTUNE_PORT"], model = str(port), classifier()
-        own = Subset(DATA, order.chunk(2)[int(os.environ["RANK"])].tolist())
-        options = {"pin": (0.35, 1, "split"), "max_steps": STEPS, "sharded": True}
-        job = job_on(model, DataLoader(own, 16, shuffle=True), **options)
-        job._learner.doubts_split = True  # With no controller, only a pin streams.
-        applied = [result for result in train(job, model) if result.applied]
-        assert len(applied) == STEPS
-        counts.append(sum(result.setting.streams for result in applied))
-    return counts
-
-
-def test_pods_with_other_classes_stop_streaming_and_those_with_mixed_data_go_on(tmp_path):
-    for by_class, mixed in Launcher(tmp_path, "cotune").run(
-        streamed_steps, [free_port(), free_port()]
-    ):
-        assert 0 < by_class < mixed == STEPS
-
-
-@pytest.mark.xfail(strict=True, reason="the gradients show it only after 50 steps")
-def test_pods_with_other_classes_are_found_in_a_short_job():
-    def script(rank):
-        model, own = classifier(), Subset(DATA, BY_CLASS.chunk(2)[rank].tolist())
-        optimizer, loader = torch.optim.AdamW(model.parameters()), DataLoader(own, 16)
-        return Script(model, optimizer, loader, loss_of, sharded=True)
-
-    def loss_of(model, batch):
-        return cross_entropy(model(batch[0]), batch[1], reduction="sum"), len(batch[1])
-
-    trained(job := emulated(script), 20)
-    assert job.pods[0].streamed._will_unite
-
-
-class Wrapped:
-    def __init__(self, loader):
-        self._loader = loader
-
-    def __iter__(self):
-        return iter(self._loader)
-
-
-def may_stream(monkeypatch, folder, loader, **options):
-    place = Launcher(folder, "cotune").environment | {"RANK": 0, "COTUNE_POD": 0}
+@pytest.fixture
+def spec_of(monkeypatch, tmp_path):
+    place = Launcher(tmp_path, "cotune").environment | {"RANK": 0, "COTUNE_POD": 0}
     for name, value in place.items():
         monkeypatch.setenv(name, str(value))
-    return job_on(classifier(), loader, **{"tolerance": 0.02} | options)._spec.may_stream
+
+    def spec_of(loader, **options):
+        model = classifier()
+        job = Job(model, torch.optim.AdamW(model.parameters()), loader, tolerance=0.02, **options)
+        return job._spec.placed(TWO_PODS)
+
+    return spec_of
 
 
+def strided(shuffle):
+    return DataLoader(DATA, 4, sampler=DistributedSampler(DATA, 2, 0, shuffle=shuffle))
+
+
+@pytest.mark.parametrize("end", ENDS, ids=str)
 @pytest.mark.parametrize(
-    ("options", "may"),
+    ("loader", "options", "streams"),
     [
-        ({"max_steps": 399, "sharded": True}, False),
-        ({"max_steps": 400, "sharded": True}, True),
-        ({"max_steps": 20, "sharded": True, "min_bits": 0.35}, True),
-        ({"max_steps": 20}, True),
-        ({"max_steps": 20, "sharded": True, "tolerance": None}, True),  # On an operator's pin.
+        (points(shuffle=True), {}, True),
+        (strided(shuffle=True), {}, True),
+        (strided(shuffle=False), {}, False),
+        (points(), {}, False),
+        (list(points()), {}, False),
+        (DataLoader(DATA, batch_sampler=[[0], [1]]), {}, False),
+        (DataLoader(SOME_CLASSES, 16, shuffle=True), {"sharded": True}, False),
+        (points(), {"sharded": True, "iid_data": True}, True),
+        (points(), {"sharded": True, "min_bits": 0.35}, True),
+        (points(), {"sharded": True, "pin": (0.35, 1, "split")}, True),
     ],
 )
-def test_a_short_job_does_not_stream_on_data_that_may_be_unlike(
-    monkeypatch, tmp_path, options, may
+def test_only_a_stock_shuffle_or_the_owners_word_lets_a_job_stream(
+    spec_of, caplog, loader, options, end, streams
 ):
-    assert may_stream(monkeypatch, tmp_path, points(shuffle=True), **options) == may
+    spec = spec_of(loader, **options, **end)
+    streamed = [each for each in spec.offered if each.streams]
+    assert spec.permits(USUAL, None) == streams
+    assert any(spec.permits(each, "evidence") for each in streamed) == streams
+    assert ("iid_data=True" in caplog.text) != streams
+    assert spec.permits(USUAL, "pin")
+
+
+def test_the_word_is_true_or_false(spec_of):
+    with pytest.raises(InputError, match="iid_data is True or False"):
+        spec_of(points(), iid_data="no")
+
+
+@pytest.mark.parametrize("seedable", [False, True])
+@pytest.mark.parametrize("shuffle", [False, True])
+def test_accelerates_shuffle_is_a_stock_one(shuffle, seedable):
+    place = {"num_processes": 2, "process_index": 0, "use_seedable_sampler": seedable}
+    assert shuffles(prepare_data_loader(points(shuffle=shuffle), **place)) == shuffle
+
+
+@pytest.mark.parametrize("end", ENDS, ids=str)
+@pytest.mark.parametrize("word", [False, True])
+def test_the_tuner_streams_on_other_data_only_at_the_owners_word(end, word):
+    run = Run(declared(shuffle=False, tolerance=0.02, iid_data=word, **end), CONGESTED_S)
+    settings = run.train(100)
+    assert any(each.streams for each in settings) == word
+    assert settings[-1].bits <= 16
 
 
 @pytest.mark.parametrize(
-    ("loader", "options", "is_doubted"),
+    ("options", "advice"),
     [
-        (points(shuffle=True), {}, False),
-        (points(), {}, True),
-        (points(), {"sharded": True}, True),
-        (points(), {"sharded": True, "min_bits": 0.35}, False),
-        (list(points()), {}, True),
-        (DataLoader(DATA, batch_sampler=[[0], [1]]), {}, True),
+        ({"epochs": 50}, {"tolerance": 0.02}),
+        ({"epochs": 50, "shuffle": False}, {"tolerance": 0.02, "iid_data": True}),
+        ({"epochs": 50, "shuffle": False, "tolerance": 0.02}, {"iid_data": True}),
+        ({"target_loss": 1.01, "shuffle": False}, {"iid_data": True}),
     ],
+    ids=str,
 )
-def test_only_a_stock_shuffle_is_trusted(monkeypatch, loader, options, is_doubted):
-    for name, value in {"RANK": "0", "WORLD_SIZE": "2", "MASTER_ADDR": "127.0.0.1"}.items():
-        monkeypatch.setenv(name, value)
-    assert job_on(classifier(), loader, **options)._learner.doubts_split == is_doubted
-
-
-def test_a_short_job_on_a_stream_does_not_stream_either(monkeypatch, tmp_path):
-    assert not may_stream(monkeypatch, tmp_path, Wrapped(points()), epochs=1)
-    assert may_stream(monkeypatch, tmp_path, Wrapped(points()), max_steps=400)
-    assert may_stream(monkeypatch, tmp_path, Wrapped(points()), target_loss=0.1)
-
-
-def test_nor_does_one_whose_samples_may_alternate_with_the_ranks(monkeypatch, tmp_path):
-    loader = DataLoader(DATA, 4, sampler=DistributedSampler(DATA, 2, 0, shuffle=False))
-    assert not may_stream(monkeypatch, tmp_path, loader, max_steps=20)
+def test_what_is_advised_is_all_that_a_job_needs_to_stream(options, advice):
+    run, wait = NoisyRun(declared(**options), CONGESTED_S), SpineWait()
+    run.speed, run.stall = 1.0, 0.0
+    run.train(40)
+    spec, typed = run.job.spec, ", ".join(f"{name}={value}" for name, value in advice.items())
+    [hint] = [hint for step in run.steps if (hint := wait.hint(spec, step))]
+    assert re.search("With (.*) it may stream", hint)[1] == typed
+    assert f"({typed} would let it stream)" in terms_of(spec)
+    assert options_for(spec, USUAL) == advice
+    assert Run(declared(**options | advice), CONGESTED_S).train(40)[-1].streams

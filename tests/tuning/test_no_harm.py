@@ -30,14 +30,14 @@ IDLE_S, CONGESTED_S = 0.002, 40.0
 ANY_BATCH = {"target_loss": 1.01, "min_bits": 4, "max_local_steps": 1, "max_accumulation": 32}
 
 
-def declared(pods=TWO_PODS, scheduler=False, **options):
+def declared(pods=TWO_PODS, scheduler=False, shuffle=True, **options):
     """What a script with these options tells the controller."""
     model = Line((1000, GRADIENT_BYTES // 4000))
     optimizer = torch.optim.AdamW(model.parameters())
     if scheduler:
         schedule = CosineAnnealingLR(optimizer, 100)
         options["scheduler"] = None if scheduler == "kept by the script" else schedule
-    return Job(model, optimizer, DataLoader(range(400), 4), **options)._spec.placed(pods)
+    return Job(model, optimizer, DataLoader(range(400), 4, shuffle), **options)._spec.placed(pods)
 
 
 class Run:

@@ -11,6 +11,10 @@ HARMLESS_BITS = 16.0
 MILD_BITS = 8.0
 # What an owner passes to let a job stream. A job that ends only at its target has it unasked.
 USUAL_TOLERANCE = 0.02
+IID_ADVICE = (
+    "Pass iid_data=True only if every worker gets the same kind of data. A DataLoader with "
+    "shuffle=True over all the data needs no such word"
+)
 # Of a tolerance, what the harm that has been measured may take up.
 _MARGIN = 0.875
 # Streaming has been shown harmless on so many pods, and has been measured on so many.

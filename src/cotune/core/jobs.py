@@ -17,6 +17,13 @@ StartCause = Literal["first", "lost-worker", "rejoined", "pre-empted", "diverged
 
 DEFAULT_MAX_ACCUMULATION = 32
 
+# Of a `Job`, by name.
+Options = dict[str, float]
+
+
+def as_typed(options: Options) -> str:
+    return ", ".join(f"{name}={it is True or format(it, 'g')}" for name, it in options.items())
+
 
 class RungCost(Struct, frozen=True, array_like=True):
     """What one round at a rung takes inside a pod. Times are of one core, measured at start-up."""
@@ -68,6 +75,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     target_is_held_out: bool = False
     # One of `torch.optim`'s, or a subclass.
     has_stock_optimizer: bool = True
+    # All pods are known to get the same kind of data. If not, only a pin makes the job stream.
+    iid_data: bool = True
 
     @property
     def workers(self) -> int:
@@ -88,12 +97,16 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         return any(setting.streams for setting in self.offered)
 
     @property
-    def tolerance_to_stream(self) -> float | None:
-        """What its owner could pass, if only their word keeps the job from streaming."""
+    def options_to_stream(self) -> Options:
+        """All that its owner must pass, if only their word keeps the job from streaming."""
         streamed = [each for each in self.offered if each.streams]
-        if not self.finite or self.mode != "full" or not all(map(self.needs_evidence, streamed)):
-            return None
-        return min(filter(None, map(self.terms.tolerance_for, streamed)), default=None)
+        if not streamed or self.mode != "full" or not all(map(self.needs_evidence, streamed)):
+            return {}
+        of_data: Options = {} if self.iid_data else {"iid_data": True}
+        if not self.finite or any(map(self.terms.allow, streamed)):
+            return of_data
+        least = min(filter(None, map(self.terms.tolerance_for, streamed)), default=None)
+        return {"tolerance": least} | of_data if least else {}
 
     def allows(self, setting: Setting | None) -> bool:
         """An operator may pin a job to stream at any bits, down to the fewest on offer."""
@@ -107,6 +120,11 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     def needs_evidence(self, setting: Setting) -> bool:
         return setting != self.default and setting not in self.harmless
 
+    def needs_word(self, setting: Setting) -> bool:
+        """Whether no evidence can stand in for its owner's word."""
+        cannot_try = self.finite or (setting.streams and not self.iid_data)
+        return cannot_try and self.needs_evidence(setting)
+
     def permits(self, setting: Setting, warrant: Warrant | None) -> bool:
         """Whether this launch's options let it run so. The controller and the lead both ask."""
         if setting == self.default or warrant == "pin":
@@ -115,8 +133,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
             return False
         if not self.needs_evidence(setting) or warrant == "rival":
             return True
-        keeps_batch = setting.accumulation == self.default.accumulation
-        return warrant == "evidence" and not self.finite and (keeps_batch or not self.fixed_batch)
+        batch_is_free = setting.accumulation == self.default.accumulation or not self.fixed_batch
+        return warrant == "evidence" and batch_is_free and not self.needs_word(setting)
 
     def vouched(
         self,
@@ -136,6 +154,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
             for each in self.offered
             if each.bits * (spread if each.streams else 1) >= least
             and (each.accumulation == own.accumulation or frees_batch)
+            and (self.iid_data or not each.streams)
         )
         return replace(self, harmless=harmless, fixed_batch=not frees_batch)
 
@@ -147,7 +166,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         spec = replace(self, pod_sizes=pod_sizes)
         if len(pod_sizes) <= 1:
             return spec._at_full_bits(lambda setting: setting.streams or spec.workers == 1)
-        batches = {each.accumulation for each in self.harmless}
+        batches = {each.accumulation for each in self.harmless if self.iid_data}
         mild = (
             each for each in self.offered if each.accumulation in batches and spec.terms.allow(each)
         )

@@ -80,8 +80,6 @@ class Learner(Generic[Batch]):
     counts_skipped: bool = False
     # A trainer's hooks may change the data before an epoch, so only its first step opens it.
     hooks_open_epochs: bool = False
-    # The script decides which data a pod gets, and has not vouched for streaming on it.
-    doubts_split: bool = False
     _statistics: Statistics = field(init=False)
     shift: Shift = field(init=False)
     # Of the step that began last.

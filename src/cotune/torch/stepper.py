@@ -24,6 +24,7 @@ from cotune.collective.costs import rung_costs
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.entries import JobOutcome, outcome_of
 from cotune.core.errors import CotuneError, InputError
+from cotune.core.harm import IID_ADVICE
 from cotune.core.jobs import JobSpec, Mode
 from cotune.history.events import TargetReached
 from cotune.history.files import HistoryWriter
@@ -39,7 +40,6 @@ from cotune.torch.groups import seal_groups
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
 from cotune.torch.limits import Limits, Pin, require_mode, require_positive
-from cotune.torch.methods.disparity import STEPS_TO_RECOVER
 from cotune.torch.methods.weights import have_extremes, share_memory
 from cotune.torch.saving import snapshots
 from cotune.torch.saving.optimizer_part import OptimizerPart
@@ -92,6 +92,7 @@ class Stepper(Generic[Batch]):
         # What the tuner may do.
         tolerance: float | None = None,
         extra_training: float | None = None,
+        iid_data: bool = False,
         mode: Mode = "full",
         pin: Pin | None = None,
         min_bits: float | None = None,
@@ -121,6 +122,8 @@ class Stepper(Generic[Batch]):
         require_positive(float, checkpoint_every=checkpoint_every)
         require_positive(int, max_steps=max_steps)
         require_positive(float, quorum=quorum)
+        if not isinstance(iid_data, bool):
+            raise InputError(f"iid_data is True or False, not {iid_data!r}")
         if quorum > 1:
             raise InputError(f"quorum is a share of the workers, at most 1, not {quorum!r}")
 
@@ -166,7 +169,7 @@ class Stepper(Generic[Batch]):
         holders = generators, optimizer, *model.modules()
         recipe = Recipe(schedule, loader, self.rank, self.workers, sharded)
         batches = Batches(loader, self.rank, self.workers, seed, sharded, holders)
-        is_mixed = batches.elastic and is_shuffled(loader)
+        iid_data |= bool(pin) or min_bits is not None or (batches.elastic and is_shuffled(loader))
         self._learner = Learner(
             rank=self.rank,
             workers=self.workers,
@@ -182,7 +185,6 @@ class Stepper(Generic[Batch]):
                 parts, extra, list(model.parameters()), self.rank, recipe, PassingBuffers(model)
             ),
             goal=Goal(target_loss, max_samples, epochs, stop_at_target, max_steps),
-            doubts_split=not is_mixed and pin is None and min_bits is None,
         )
         codes = self._placement and self.workers > 1
         if codes:
@@ -206,6 +208,7 @@ class Stepper(Generic[Batch]):
             weight=weight,
             mode=mode,
             has_stock_optimizer=is_stock(optimizer),
+            iid_data=iid_data,
             target_is_held_out=held_out_target is not None,
         )
         self._limits, self._spec = limits, limits.vouch(spec, may_magnify_rounding(optimizer))
@@ -220,13 +223,9 @@ class Stepper(Generic[Batch]):
             self._learner.terms = self._spec.terms
         if share_memory(gradients.parameters) or have_extremes(gradients.parameters):
             self._spec = self._spec.as_one_model()
-        may_be_short = spec.finite and (spec.length or 0) < STEPS_TO_RECOVER
         would_stream = codes and (tolerance or extra_training) and self._spec.may_stream
-        if would_stream and may_be_short and self._learner.doubts_split and not batches.is_dealt:
-            self._spec = self._spec.as_one_model()
-            if self.rank == 0:
-                words = "the job may be too short to find out whether its pods' data is alike"
-                _log.warning("%s, so it does not stream: pass min_bits if it is", words)
+        if would_stream and not iid_data and self.rank == 0:
+            _log.warning("the job does not stream, as its pods' data may differ. %s", IID_ADVICE)
         self._learner.updater.could_stream = bool(codes) and self._spec.may_stream
         self._started = False
         self._running: Engine | None = None

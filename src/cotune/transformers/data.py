@@ -7,9 +7,14 @@ from itertools import chain, cycle, islice, tee
 from typing import Any
 
 from accelerate import PartialState
-from accelerate.data_loader import BatchSamplerShard, DataLoaderDispatcher, DataLoaderShard
+from accelerate.data_loader import (
+    BatchSamplerShard,
+    DataLoaderDispatcher,
+    DataLoaderShard,
+    SeedableRandomSampler,
+)
 from accelerate.utils import concatenate, find_batch_size
-from torch.utils.data import BatchSampler, DataLoader, IterableDataset, Sampler
+from torch.utils.data import BatchSampler, DataLoader, IterableDataset, RandomSampler, Sampler
 
 from cotune.torch.data.order import Loaded
 
@@ -47,6 +52,14 @@ def unprepare(prepared: Any) -> tuple[Iterable[Any], bool]:
         batches = _Rounds(shard)
     options = {name: getattr(loader, name) for name in _KEPT}
     return DataLoader(loader.dataset, batch_sampler=batches, **options), shard.num_processes == 1
+
+
+def shuffles(prepared: Any) -> bool:
+    """Whether the workers share one stock shuffle, which `unprepare` hides from the job."""
+    shard = getattr(prepared, "batch_sampler", None)
+    batches: Any = shard.batch_sampler if isinstance(shard, BatchSamplerShard) else None
+    stock = RandomSampler, SeedableRandomSampler
+    return type(batches) is BatchSampler and type(batches.sampler) in stock
 
 
 def untold(prepared: Any) -> list[object]:

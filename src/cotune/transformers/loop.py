@@ -19,7 +19,7 @@ from cotune.torch.holding import Copies
 from cotune.torch.hosts import Hosted, has_own_hook, refuse, swapped
 from cotune.torch.loader_processes import Evaluations
 from cotune.transformers.books import REQUESTS, Books, Flops
-from cotune.transformers.data import as_dispatched, unprepare, untold
+from cotune.transformers.data import as_dispatched, shuffles, unprepare, untold
 from cotune.transformers.passes import Passes
 
 _OTHER_ORDER = (
@@ -68,7 +68,7 @@ class Loop:
             scaler=trainer.accelerator.scaler,
             sharded=sharded,
             own={"flops": Flops(trainer, self._books), "evaluations": self._evaluations},
-            **{**options, "shared": shared},
+            **{"iid_data": shuffles(prepared), **options, "shared": shared},
         )
         self.job.cut_epochs(reads_on=True, recast=partial(as_dispatched, prepared))
         self.job.leave_untold(untold(prepared))

@@ -6,7 +6,7 @@ from statistics import median
 
 from cotune.core.accounts import UNTRIED_ERROR, Advice, Price
 from cotune.core.configuration import Setting
-from cotune.core.jobs import JobSpec
+from cotune.core.jobs import JobSpec, Options, as_typed
 from cotune.core.measurements import Measurement
 from cotune.tuning.policy import Assessment
 
@@ -25,15 +25,18 @@ def price_of(spec: JobSpec, each: Assessment) -> Price | None:
     return Price(each.setting, each.round_s, each.alone_s, each.sent_bytes, batches, worst, fewest)
 
 
-def options_for(spec: JobSpec, setting: Setting) -> dict[str, float]:
+def options_for(spec: JobSpec, setting: Setting) -> Options:
     """The options by which an owner vouches for a setting that could do harm."""
     safe = (spec.default, *spec.harmless)
-    options: dict[str, float] = {}
-    if all(setting.bits < each.bits for each in safe if each.streams == setting.streams):
+    options: Options = {}
+    is_coarser = all(setting.bits < each.bits for each in safe if each.streams == setting.streams)
+    if is_coarser and (spec.iid_data or not spec.terms.allow(setting)):
         tolerance = spec.terms.tolerance_for(setting)
         options |= {"tolerance": tolerance} if tolerance else {"min_bits": setting.bits}
     if all(setting.accumulation != each.accumulation for each in safe):
         options["max_accumulation"] = max(setting.accumulation, spec.default.accumulation)
+    if setting.streams and not (spec.iid_data or "min_bits" in options):
+        options["iid_data"] = True
     return options
 
 
@@ -43,7 +46,7 @@ def why_not(spec: JobSpec, setting: Setting, recent: Sequence[Measurement]) -> s
         return "its script sets the rate by a count of steps, so the batch must stay"
     if not spec.needs_evidence(setting):
         return "its gain is too small, too unsure or too costly to other jobs"
-    options = _written(options_for(spec, setting))
+    options = as_typed(options_for(spec, setting))
     return "it is not shown to be harmless" + f"; allow it with {options}" * bool(options)
 
 
@@ -61,14 +64,15 @@ def advise(
         found = own and _advice('mode="full"', own, preferred, compute_s, can_hurt=False)
         return (found,) if found else ()
     best: dict[str, Advice | None] = {}
-    to_stream = spec.tolerance_to_stream
+    to_stream = spec.options_to_stream.get("tolerance")
     for each in sorted(usable, key=lambda each: each.left_s or 0.0):
         price, options = prices.get(each.setting), options_for(spec, each.setting)
-        key = next(iter(options)) if len(options) == 1 else ""
+        names = options.keys() - {"iid_data"} or {"streaming"}
+        key = names.pop() if len(names) == 1 else ""
         if key == "tolerance" and options[key] == to_stream:
             key = "streaming"  # The least word is named, though a wider one may gain more.
         if price and options and key not in best and not _upsets_count(spec, each.setting, recent):
-            best[key] = _advice(_written(options), preferred, price, compute_s, can_hurt=True)
+            best[key] = _advice(as_typed(options), preferred, price, compute_s, can_hurt=True)
             if key == "tolerance" and spec.length:
                 best["extra_training"] = _making_up(spec, preferred, price, compute_s)
     several = best.pop("", None)
@@ -81,15 +85,15 @@ def advise(
 def _making_up(spec: JobSpec, now: Price, then: Price, compute_s: float) -> Advice | None:
     share = ceil(100 * spec.terms._replace(tolerance=0.0).shortfall(then.setting)) / 100
     longer = then._replace(batches=1 + share, worst_batches=1 + share, fewest_batches=1 + share)
-    option = _written({"extra_training": share})
+    option = as_typed({"extra_training": share} | ({} if spec.iid_data else {"iid_data": True}))
     return _advice(option, now, longer, compute_s, can_hurt=False) if share <= 1 else None
 
 
 def terms_of(spec: JobSpec) -> str:
     """What its owner has asked of its loss."""
     terms = [f"tolerance={spec.tolerance:g} on the final loss"]
-    if to_stream := spec.tolerance_to_stream:
-        terms[0] += f" (tolerance={to_stream:g} would let it stream)"
+    if to_stream := spec.options_to_stream:
+        terms[0] += f" ({as_typed(to_stream)} would let it stream)"
     if spec.extra_training:
         terms.append(f"extra_training={spec.extra_training:g} to make up for harm")
     if spec.target_is_held_out:
@@ -112,7 +116,3 @@ def _advice(
     if then.batch_s * then.batches / whole > 1 - _WORTH_SAYING or quickest >= min(slowest, 1):
         return None
     return Advice(option, then.setting, 1 - slowest, 1 - quickest, can_hurt)
-
-
-def _written(options: dict[str, float]) -> str:
-    return ", ".join(f"{name}={value:g}" for name, value in options.items())

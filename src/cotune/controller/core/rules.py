@@ -79,7 +79,7 @@ def _objection(
             return _safe(held, spec, failed), Reason(
                 "harm", f"nothing shows that {wanted} does no harm"
             )
-    elif spec.finite and spec.needs_evidence(wanted):
+    elif spec.needs_word(wanted):
         return _safe(held, spec, failed), Reason(
             "harm", f"only the owner's word can allow {wanted}"
         )

@@ -23,7 +23,6 @@ from cotune.torch.learner import Learner, Offer
 from cotune.torch.methods import drifts, moments, news
 from cotune.torch.methods.absences import Absence, Debt, Landing, Posted, Remains
 from cotune.torch.methods.counts import Counts
-from cotune.torch.methods.disparity import Disparity
 from cotune.torch.methods.news import Heard, Readings, Update
 from cotune.torch.methods.riders import UNCODED, WEIGHTED, apart, take_uncoded, uncoded, with_rider
 from cotune.torch.methods.weights import PodWeights
@@ -75,7 +74,6 @@ class Streamed:
         self._posted: Posted = Posted()
         # Of the step before, and of the step under way.
         self._last_readings = self._readings = Readings()
-        self._disparity = Disparity()
         # The script has written to weights that all pods must share.
         self._is_written = False
         self._has_dropped = self.owes_settling = False
@@ -116,8 +114,6 @@ class Streamed:
         result = learner.skipped_step(setting, arrivals.non_finite_ranks)
         heard, offer = Heard(result.step, arrivals.tallies), Offer.unpack(arrivals.offer)
         self._match.observe(heard.samples, arrivals.shares)
-        if learner.doubts_split:
-            self._disparity.observe(heard.samples, learner.leads)
         tally, needs_one_model = heard.tally, heard.needs_one_model or self._will_unite
         was_to_unite, self._will_unite = self._will_unite, needs_one_model
         if tally.more:  # An epoch's last step says nothing of the others.
@@ -350,7 +346,7 @@ class Streamed:
         one_model = self._is_written or learner.updater.needs_one_model
         # Only the job's count can say what a loss weighs that has none of its own.
         one_model |= bool(learner.buffers.too_large() or (tally.loss and not tally.count))
-        one_model |= self._disparity.is_lasting or self._books.counts.are_uneven
+        one_model |= self._books.counts.are_uneven
         told = result.applied, result.grad_norm, one_model, self._has_dropped
         return Update(*told, result.lr, result.lr_factor)
 

@@ -169,6 +169,8 @@ class Belief:
         enough to show that its final loss would be within the promise."""
         barred = self._other_batch & (self.spec.fixed_batch or self._signals.counts_steps)
         has_fallen = self.memory.trace.is_cooling or self._signals.rate_has_fallen
+        if not self.spec.iid_data:
+            barred = barred | self.grid.streams & self.trials.can_hurt
         return np.asarray(barred | self.trials.can_hurt & (self.spec.finite or has_fallen))
 
     def _progress_left(self) -> float:

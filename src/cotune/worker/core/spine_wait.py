@@ -1,6 +1,7 @@
 """Notices a job that the spine holds up, and that only its owner's word keeps from streaming."""
 
-from cotune.core.jobs import JobSpec
+from cotune.core.harm import IID_ADVICE
+from cotune.core.jobs import JobSpec, as_typed
 from cotune.core.measurements import Measurement
 
 # The wait is judged over this many steps or more, and this long or longer.
@@ -24,11 +25,10 @@ class SpineWait:
             return None
         share = self._spine_s / self._step_s
         self._steps, self._step_s, self._spine_s = 0, 0.0, 0.0
-        if share < _WORTH_SAYING or step.setting.streams or not spec.tolerance_to_stream:
+        if share < _WORTH_SAYING or step.setting.streams or not (options := spec.options_to_stream):
             return None
         self._has_said = True
         return (
             f"the job waits for the spine for {share:.0%} of its time. With "
-            f"tolerance={spec.tolerance_to_stream:g} it may stream, which sends far less, "
-            "but can raise its final loss"
-        )
+            f"{as_typed(options)} it may stream, which sends far less, but can raise its final loss"
+        ) + f". {IID_ADVICE}" * (not spec.iid_data)
