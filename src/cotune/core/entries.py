@@ -51,6 +51,8 @@ class Ending(Struct, frozen=True, omit_defaults=True):
     outcome: JobOutcome
     # For a failure.
     why: str = ""
+    # Some worker's weights were wrong, so no state but a checkpoint may be taken up.
+    is_unsound: bool = False
 
     @property
     def is_presumed(self) -> bool:
@@ -67,13 +69,16 @@ def outcome_of(target_loss: float | None, reached: bool) -> JobOutcome:
     return "reached" if reached else "finished" if target_loss is None else "missed"
 
 
-LossCause = Literal["diverged", "undone", "gone", "silent", "unusable"]
+LossCause = Literal["diverged", "undone", "gone", "silent", "unusable", "rank-state", "unsound"]
 _LOSSES: dict[LossCause, str] = {
     "diverged": "training diverged",
     "undone": "a trial was undone",
     "gone": "no worker that held them is left",
     "silent": "no worker that held them came back or saved them in time",
     "unusable": "what the workers hold of them is not whole, or may not be sound",
+    "rank-state": "a rank's own `state` lacks them. Pass objects that are alike on all ranks in "
+    "`shared=`, and the job trains on through such a fault",
+    "unsound": "some worker's weights had gone wrong, or could not be shown to match another's",
 }
 
 

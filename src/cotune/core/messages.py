@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Struct
 
 from cotune.core.configuration import Position, Reason
-from cotune.core.entries import Ending, Entry, Manifest
+from cotune.core.entries import Ending, Entry, LossCause, Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
 from cotune.core.tickets import Address
@@ -69,6 +69,8 @@ class GenerationRequest(Struct, frozen=True):
     unheard_pods: int = 0
     # A snapshot that they are still uploading, or that no steps have vouched for yet.
     upload: Position | None = None
+    # Why they cannot go on from their last step. The job then leaves that path for good.
+    lost: LossCause | None = None
 
 
 class Report(Struct, frozen=True, tag=True, omit_defaults=True):

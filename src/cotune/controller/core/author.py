@@ -133,7 +133,7 @@ class Author:
         assert record.entry
         entry = replace(record.entry, upload=carried_upload(job, request, origin))
         record = replace(record, entry=entry, first_version=configuration.version)
-        if origin.cause in ("diverged", "undone"):
+        if origin.goes_back:
             record = replace(record, went_back=generation)
         if origin.carried:
             carried = (*record.carried, (generation, origin.carried))[-KEPT_HANDOVERS:]

@@ -23,11 +23,19 @@ class Origin(NamedTuple):
     # None for the newest checkpoint.
     carried: Position | None
     step: int
+    # Why the workers' last step is of no use, if it is not.
+    lost: LossCause | None = None
+
+    @property
+    def goes_back(self) -> bool:
+        return self.cause in ("diverged", "undone") or self.lost is not None
 
 
 def origin_of(job: Job, request: GenerationRequest) -> Origin:
     cause, checkpoint = _cause(job, request), job.checkpoint
     stashed, saved_step = request.stashed, checkpoint.step if checkpoint else 0
+    if job.ending and job.ending.is_unsound:
+        return Origin(cause, None, saved_step, "unsound")
     if stashed and not (_may_have_left(job, request) and stashed[1] > saved_step):
         stashed = None
     stashed, live, copy = (
@@ -37,11 +45,12 @@ def origin_of(job: Job, request: GenerationRequest) -> Origin:
     # A worker that was away may still have the steps that the job has left on purpose.
     went_back, handovers = job.latest.went_back, dict(job.latest.carried)
     live = live if live and live[0] >= went_back else None
+    copy = copy if copy and (copy[0] >= went_back or _leads_to(copy, job)) else None
     if stashed and stashed[0] < went_back and not leads_to(stashed, (went_back, inf), handovers):
         stashed = None
     # A stash is offered only if it is ahead of `live`.
     carried = copy if cause in ("diverged", "undone") else stashed or live or copy
-    return Origin(cause, carried, carried[1] if carried else saved_step)
+    return Origin(cause, carried, carried[1] if carried else saved_step, request.lost)
 
 
 def carried_upload(job: Job, request: GenerationRequest, origin: Origin) -> Position | None:
@@ -49,8 +58,8 @@ def carried_upload(job: Job, request: GenerationRequest, origin: Origin) -> Posi
     upload, live = request.upload, request.live
     if not (upload and live and origin.carried == live and job.latest.may_acknowledge(upload)):
         return None
-    goes_back = origin.cause in ("diverged", "undone")
-    return upload if upload[0] <= live[0] and upload[1] <= live[1] and not goes_back else None
+    is_behind = upload[0] <= live[0] and upload[1] <= live[1]
+    return upload if is_behind and not origin.goes_back else None
 
 
 def _may_have_left(job: Job, request: GenerationRequest) -> bool:
@@ -101,6 +110,8 @@ def given_up(job: Job, request: GenerationRequest, origin: Origin) -> GivenUp | 
     cause: LossCause = "unusable" if own > origin.step else "silent"
     if origin.cause == "diverged" or origin.cause == "undone":
         cause = origin.cause
+    elif origin.lost:
+        cause = origin.lost
     elif cause == "silent" and (job.ending or job.holders.are_gone(request, job.generation)):
         cause = "gone"
     return GivenUp(last, cause)

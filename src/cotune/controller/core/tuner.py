@@ -77,7 +77,7 @@ class Tuner:
         if job.admitted != request.spec:
             self.release(now, job)
             self._admit(now, job, request.spec)
-        (cause, _, step), newest = origin_of(job, request), job.newest
+        (cause, _, step, _), newest = origin_of(job, request), job.newest
         if cause == "diverged" and job.confirmed and job.confirmed.setting == job.pinned:
             job.pin(None)  # Or the job would diverge again and again.
         self.has_lesson |= newest is not None

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
+from cotune.core.entries import LossCause
 from cotune.core.tickets import Address
 from cotune.worker.core.own_parts import newest_by_rank
 from cotune.worker.core.round_messages import Held, OwnPart, Present, Stashed, Wanted
@@ -30,6 +31,8 @@ class Inventory:
     ) -> None:
         self._answers, self._shards, self._own_shard = answers, shards, own_shard
         self._workers, self._personal = workers, personal
+        # Why the job cannot go on from the last step that some of them hold.
+        self.lost: LossCause | None = None
         everyone = set(range(workers))
         offered = (part for answer in answers.values() for part in answer.keepsakes)
         self._keepsakes = newest_by_rank([*keepsakes, *offered]) if personal else {}
@@ -53,11 +56,16 @@ class Inventory:
             if lacking := everyone - self._live.keys() - fresh:
                 self.wanted = Wanted(tuple(sorted(lacking)), since)
         if personal and everyone - self._live.keys() - self._keepsakes.keys():
-            self._live = {}
+            self._give_up("unusable")
         if (personal and everyone - self._copy.keys()) or not all(self._holders(self._copy)):
             self._copy = {}
         self._stashes = {rank: its.stashed for rank, its in answers.items() if its.stashed}
         self.stashed = self._best_stash(everyone if personal else set())
+
+    def _give_up(self, cause: LossCause) -> None:
+        """The last step is neither saved nor trained on. All go back to a copy or a checkpoint."""
+        if self._live:
+            self._live, self.lost = {}, cause
 
     @property
     def behind(self) -> set[int]:

@@ -17,7 +17,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from cotune.core.configuration import Configuration, Position, Reason, Setting
-from cotune.core.entries import Ending, Entry, Manifest
+from cotune.core.entries import Ending, Entry, LossCause, Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
 from cotune.core.messages import (
@@ -173,6 +173,7 @@ class Lead:
         only_saves: bool = False,
         unheard_pods: int = 0,
         upload: Position | None = None,
+        lost: LossCause | None = None,
     ) -> list[Work]:
         """Call only with a crew that is gathered and out of the old generation.
 
@@ -189,7 +190,7 @@ class Lead:
         rest = doors, stashed, self._holds or held[0], stashed_life, only_saves, unheard_pods
         upload = upload if self._snapshots.is_under_way else None
         self._request = GenerationRequest(
-            after, token, spec, cause, held[0], held[1], *rest, upload
+            after, token, spec, cause, held[0], held[1], *rest, upload, lost
         )
         return self._follow_ledger(now) or self._report(now)
 
@@ -224,7 +225,8 @@ class Lead:
         # A crew that has missed a generation, and may not overrule it, has no way to go on.
         is_left_behind = after < generation and self._request and self._overrules_at == inf
         if ending and (is_left_behind or not ending.is_presumed):
-            return Reason("failed", f"the job has failed: {ending.why}")
+            code = "unsound" if ending.is_unsound else "failed"
+            return Reason(code, f"the job has failed: {ending.why}")
         return None
 
     def _follow_ledger(self, now: float) -> list[Work]:

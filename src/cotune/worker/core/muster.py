@@ -53,7 +53,7 @@ class Muster:
         if left_out := behind - self.awaited:
             answers = {rank: its for rank, its in answers.items() if rank not in left_out}
             inventory = inventory.of(answers)
-        self.answers, self._inventory = answers, inventory
+        self.answers, self._inventory, self.lost = answers, inventory, inventory.lost
         self.crew = (lead, *(rank for rank in answers if rank != lead))
         self.pods = tuple(answers[r].pod if r in answers else pod for r, pod in enumerate(pods))
         self._old_pods = set(pods)

@@ -1,7 +1,7 @@
 """The lead of a job that has no controller."""
 
 from cotune.core.configuration import Configuration, Grant, Position, Reason
-from cotune.core.entries import Ending, Entry
+from cotune.core.entries import Ending, Entry, GivenUp, LossCause
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.tickets import Address
 from cotune.worker.core.lead import Lead
@@ -29,6 +29,7 @@ class SoloLead(Lead):
         only_saves: bool = False,
         unheard_pods: int = 0,
         upload: Position | None = None,
+        lost: LossCause | None = None,
     ) -> list[Work]:
         if not unopposed:  # There is no ledger to choose between two crews.
             return []
@@ -37,7 +38,8 @@ class SoloLead(Lead):
         generation = max(self._generation, after) + 1
         step = live[1] + 1 if live else 1
         own = Configuration(spec.name, generation, 1, step, spec.default, UNLIMITED, reason)
-        return [self._begin(now, Entry(generation, "generation", own, carried=live))]
+        gone = GivenUp(self._holds[1], lost) if lost and self._holds and self._holds[1] else None
+        return [self._begin(now, Entry(generation, "generation", own, carried=live, given_up=gone))]
 
     def snapshot_due(self, now: float, step: int, every: float) -> bool:
         return False

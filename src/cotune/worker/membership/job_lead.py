@@ -389,6 +389,7 @@ class JobLead:
             muster.saving,
             len({self._pods[rank] for rank in self._roster.unheard} - {UNKNOWN_POD}),
             self._uploads.survivor(senders) if senders else None,
+            muster.lost,
         )
         self._recorder.record(GenerationAsked, muster.launch, cause, muster.after, muster.spec)
         self._perform(self._lead.request_generation(now, muster.spec, cause, token, *crew))
