@@ -42,7 +42,7 @@ PATIENCE_S = 60.0
 CAPACITY = 1e8
 UNKNOWN_POD = 99
 _CALM_S = 1.0
-STORE = StoreAccess(endpoints=(), bucket="", region="", key_id="", secret="")
+STORE = StoreAccess(endpoints=(), bucket="", region="", own_network=True)
 TICKET = Ticket(
     job=JOB, key=b"", controllers=(Address("", 0),), store=STORE, control_interval=INTERVAL_S
 )

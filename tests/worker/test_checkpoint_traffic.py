@@ -117,7 +117,8 @@ def restore_all(gone=(), corrupt=(), store_pod=None):
 
     async def main():
         plan, tasks = Plan(PODS, 1000), Tasks()
-        store = StoreAccess(endpoints=(), bucket="", region="", key_id="", secret="", pod=store_pod)
+        where = {"pod": store_pod, "own_network": store_pod is None}
+        store = StoreAccess(endpoints=(), bucket="", region="", **where)
         placed = [
             replace(p, ticket=replace(p.ticket, store=store), patience=0) for p in places(PODS)
         ]

@@ -101,6 +101,7 @@ def create_cluster(
     history: Path | None = None,
     buffer: float = FleetTable().buffer,
     protect_tenants: bool = False,
+    own_network: bool | None = None,
 ) -> Cluster:
     """A new cluster whose nodes, at these addresses, all run on this machine's disk."""
     folder = folder.absolute()
@@ -114,7 +115,7 @@ def create_cluster(
         "etcd": best_etcd_series(),
         "history": history and str(history.absolute()),
         "fleet": _given(_fleet_keys(fleet, buffer, protect_tenants)),
-        "checkpoints": _given({"pod": fleet.store_pod}),
+        "checkpoints": _given({"pod": fleet.store_pod, "own_network": own_network}),
         "controllers": [{"host": host, "port": next(ports)} for host in controllers],
         "stores": [{"host": host, "port": next(ports)} for host in stores],
         "pods": [_given(_pod_keys(link)) for link in fleet.links],

@@ -12,7 +12,7 @@ from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.messages import JOB, KEEPER
 from cotune.core.text import read_text
-from cotune.core.tickets import Address, Credentials, StoreAccess, Ticket, derive_key
+from cotune.core.tickets import Address, Credentials, StoreAccess, Ticket, derive_key, locate_store
 from cotune.storage.ledger import LedgerAccess
 from cotune.storage.ledger.members import CERTIFICATE_NAME
 from cotune.transport.certificates import issue
@@ -115,15 +115,25 @@ class Cluster:
             LinkSpec(number, pod.spine, pod.min_share, pod.fleet_cap, pod.monitor is not None)
             for number, pod in enumerate(self.file.pods)
         )
-        fleet, store_pod = self.file.fleet, self.file.checkpoints.pod
+        fleet, checkpoints = self.file.fleet, self.file.checkpoints
+        store_pod = locate_store(checkpoints.pod, self._store_endpoints, self._host_pods)
         return FleetSpec(
             links,
             fleet.control_interval,
             fleet.policy,
             fleet.seed,
-            store_pod=store_pod,
+            store_pod=None if checkpoints.own_network else store_pod,
             ended_jobs_kept=fleet.ended_jobs_kept,
         )
+
+    @property
+    def _host_pods(self) -> dict[str, int]:
+        return {host: number for number, pod in enumerate(self.file.pods) for host in pod.hosts}
+
+    @property
+    def _store_endpoints(self) -> tuple[str, ...]:
+        s3 = self.file.checkpoints.s3
+        return s3.endpoints if s3 else tuple(f"https://{each.address}" for each in self.file.stores)
 
     def key(self, purpose: str) -> bytes:
         return derive_key(self.secret, purpose)
@@ -160,14 +170,16 @@ class Cluster:
     ) -> StoreAccess:
         """In Garage each job has its own bucket; in another service, its own prefix and key."""
         name, pod = self._store_name(job), self.file.checkpoints.pod
+        own_network = self.file.checkpoints.own_network
         if (s3 := self.file.checkpoints.s3) is None:
             return StoreAccess(
-                endpoints=tuple(f"https://{table.address}" for table in self.file.stores),
+                endpoints=self._store_endpoints,
                 bucket=name,
                 region=GARAGE_REGION,
                 credentials=self.credentials(role + job),
                 identity=role + job,
                 pod=pod,
+                own_network=own_network,
             )
         s3_key = s3_key or read_s3_key(self.folder / "s3-key")
         return StoreAccess(
@@ -178,6 +190,7 @@ class Cluster:
             secret=s3_key.secret,
             prefix=f"{name}/",
             pod=pod,
+            own_network=own_network,
         )
 
     def garage_access(self, job: str) -> StoreAccess:
@@ -195,14 +208,13 @@ class Cluster:
         return "job-" + self.lasting_key(f"store-name:{job}").hex()[:32]
 
     def ticket(self, job: str, s3_key: S3Key | None = None) -> Ticket:
-        pods = enumerate(self.file.pods)
         return Ticket(
             job=job,
             key=self.key(JOB + job),
             credentials=self.credentials(JOB + job),
             controllers=self.controllers,
             store=self.store_access(job, s3_key, JOB),
-            host_pods={host: number for number, pod in pods for host in pod.hosts},
+            host_pods=self._host_pods,
             pods=len(self.file.pods),
             control_interval=self.file.fleet.control_interval,
             spine_buffer=self.file.fleet.buffer,

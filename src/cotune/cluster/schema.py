@@ -100,7 +100,14 @@ class S3Table(Table):
 
 class CheckpointsTable(Table):
     pod: Index | None = None
+    own_network: bool = False
     s3: S3Table | None = None
+
+    @model_validator(mode="after")
+    def _one_place(self) -> Self:
+        if self.own_network and self.pod is not None:
+            raise ValueError("give either `pod` or `own_network`")
+        return self
 
 
 class MonitorTable(Table):

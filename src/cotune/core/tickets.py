@@ -2,8 +2,10 @@
 
 import hmac
 import shlex
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import NamedTuple
+from urllib.parse import urlsplit
 
 import msgspec
 from msgspec import Struct
@@ -13,6 +15,8 @@ from cotune.core.text import read_text
 
 TICKET_FORMAT = 2
 MAX_TICKET_BYTES = 8_000_000
+# In place of the pod of a store that could be anywhere, and so is across the spine from all.
+ELSEWHERE = -1
 
 
 class Address(NamedTuple):
@@ -44,8 +48,9 @@ class StoreAccess(Struct, frozen=True, kw_only=True):
     identity: str = ""
     # The job's objects all have names that start with this.
     prefix: str = ""
-    # The one pod that has the store. None: every pod reaches it without the spine.
+    # The operator's word: the pod that has the store, or that all reach it without the spine.
     pod: int | None = None
+    own_network: bool = False
 
     @property
     def is_garage(self) -> bool:
@@ -74,6 +79,21 @@ class Ticket(Struct, frozen=True, kw_only=True):
     dscp: int = 0
     # Workers listen on a port in this inclusive range; None lets the kernel choose.
     ports: tuple[int, int] | None = None
+
+    @property
+    def store_pod(self) -> int | None:
+        """None if no checkpoint crosses the spine."""
+        if not (store := self.store) or store.own_network:
+            return None
+        return locate_store(store.pod, store.endpoints, self.host_pods)
+
+
+def locate_store(stated: int | None, endpoints: Iterable[str], host_pods: Mapping[str, int]) -> int:
+    """The pod that was stated, or else the one that lists all of the store's hosts."""
+    if stated is not None:
+        return stated
+    pods = {host_pods.get(urlsplit(url).hostname or "", ELSEWHERE) for url in endpoints}
+    return pods.pop() if len(pods) == 1 else ELSEWHERE
 
 
 def derive_key(secret: bytes, identity: str) -> bytes:

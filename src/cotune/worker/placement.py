@@ -44,9 +44,9 @@ class Placement(Struct, frozen=True, kw_only=True):
 
     @property
     def store_pod(self) -> int | None:
-        return self.ticket.store.pod if self.ticket.store else None
+        return self.ticket.store_pod
 
     @property
     def is_far_from_store(self) -> bool:
         """The store is across the spine."""
-        return bool(self.ticket.store and self.ticket.store.pod not in (None, self.pod))
+        return self.store_pod not in (None, self.pod)

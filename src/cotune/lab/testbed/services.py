@@ -46,6 +46,7 @@ class Services:
             stores=[host.address for host in hosts["store"]],
             buffer=links.buffer,
             protect_tenants=links.protect_tenants,
+            own_network=links.store_pod is None,
             history=stage.out,
         )
         self._nodes: dict[model.Node, Node] = {}
