@@ -17,6 +17,7 @@ from cotune.torch.data import anatomy, dealing
 from cotune.torch.data.anatomy import OF_SAMPLERS
 from cotune.torch.data.attributes import Attributes, Changes
 from cotune.torch.data.bookmark import Bookmark, Layout, format_1_draws, refuse_mid_epoch
+from cotune.torch.data.copying import copy_batch, may_reuse_memory
 from cotune.torch.data.generators import Generators, States, helpers_of, mix, parts_of
 from cotune.torch.data.lasting import LastingLoaders
 from cotune.torch.data.loading import Loading, Processes, counting, fetch
@@ -62,6 +63,7 @@ class Batches(Generic[Batch]):
         self._indexed = stock and not isinstance(self._loader.dataset, IterableDataset)
         copied = self._indexed or (stock and self._loader.persistent_workers)
         self._loading = Loading(self._loader) if copied else None
+        self._copies = may_reuse_memory(loader)
         self._layout = Layout(rank, workers, anatomy.batch_size(loader))
 
         parts = parts_of(loader, "loader")
@@ -130,8 +132,8 @@ class Batches(Generic[Batch]):
         self._batches: Iterator[Batch] = iter(())
 
     @property
-    def is_dealt(self) -> bool:
-        return self._dealt
+    def _is_trainers(self) -> bool:
+        return self.as_epoch is not iter
 
     @property
     def per_epoch(self) -> int | None:
@@ -153,12 +155,18 @@ class Batches(Generic[Batch]):
     def more(self) -> bool:
         return bool(self._ahead) or self._read()
 
+    @property
+    def may_have_more(self) -> bool:
+        """Unlike `more`, it loads no batch."""
+        return not self._indexed or self.more
+
     def take(self) -> tuple[Batch, int]:
         """The next micro-batch, and how many samples it holds. Call it only if there is `more`."""
         item = self._ahead.popleft()
         if self._indexed:
             is_batch = self._loader.batch_sampler is not None and isinstance(item, Sized)
-            item = Loaded(len(item) if is_batch else None, next(self._batches))
+            make = self._kept if self._is_trainers else Loaded  # A trainer may load several first.
+            item = make(len(item) if is_batch else None, next(self._batches))
         elif self._tape and self.keeps_marks and not isinstance(self._loader, Sequence):
             self._tape.protect(item)
         most = self._layout.batch_size or sys.maxsize
@@ -514,21 +522,24 @@ class Batches(Generic[Batch]):
         def start() -> Iterator[Any]:
             if loading is None:
                 is_stock = anatomy.is_stock(loader)
-                items = starmap(Loaded, counting(loader) if is_stock else zip(repeat(None), loader))
-                is_trainers = (
-                    self.as_epoch is not iter
-                )  # Which saves its loaders' processes itself.
-                return items if is_trainers else self._lasting.noting_end(epoch, items)
+                counted = counting(loader) if is_stock else zip(repeat(None), loader)
+                items = starmap(self._kept, counted)
+                # A trainer saves its loaders' processes itself.
+                return items if self._is_trainers else self._lasting.noting_end(epoch, items)
             sampler = loader.sampler if loader.batch_sampler is None else loader.batch_sampler
             indices: Iterator[Any] = iter(sampler)
             seeding = loading.draw_seed() if loading.draws_seed(epoch) else None
             if not resumed:
                 loading.begin_epoch(seeding)
             if not self._indexed:
-                return starmap(Loaded, loading.stream())
+                return starmap(self._kept, loading.stream())
             if refit:
                 return refit.batches(sampler, self._generators)
-            return iter(sampler) if seeding and loader.num_workers else indices
+            indices = iter(sampler) if seeding and loader.num_workers else indices
+            if type(sampler) is BatchSampler:
+                return indices
+            # A loop over a sampler that is its own iterator would open it again.
+            return map(copy_batch, map(next, repeat(indices)))
 
         before = loading.seeder.get_state() if loading else None
         # Hashing all of a stream would cost too much, and another order shows at once.
@@ -547,6 +558,9 @@ class Batches(Generic[Batch]):
             if before.equal(loading.seeder.get_state()):  # The order had another rank's generator.
                 loading.begin_epoch(loading.draw_seed())
         return order
+
+    def _kept(self, samples: int | None, batch: Any) -> Loaded:
+        return Loaded(samples, copy_batch(batch) if self._copies else batch)
 
     def _skip(self, done: int) -> Iterator[Any]:
         size, order = self._layout.batch_size or 1, self._tape
