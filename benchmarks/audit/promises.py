@@ -81,11 +81,11 @@ def _runs_under(sent: dict, entry: Entry) -> bool:
 
 
 def no_version_skipped(job: JobRecord):
-    """Before a version is replaced, a round has committed under it, or it is withdrawn."""
+    """Before a version is replaced, a round has committed under it. Clients see no empty one."""
     done = [(sent, got) for life in job.lives for sent, got in life.done]
     for old, new in pairwise(job.entries):
-        is_withdrawn = old.version == new.withdrawn and _has_failed_at(job, old.setting, new.seen)
-        if old.version != new.version and not is_withdrawn:
+        ran_empty = old.is_empty and _has_failed_at(job, old.setting, new.seen)
+        if old.version != new.version and not ran_empty:
             # It may have run just before a restart that still found it pending.
             named = (entry for versions in job.generations.values() for entry in versions)
             steps = {entry.step for entry in named if entry.version == old.version}
@@ -99,7 +99,7 @@ def no_version_skipped(job: JobRecord):
 
 
 def _has_failed_at(job: JobRecord, setting: list, by: float) -> bool:
-    """All of a job's launches have the same options, so only this can withdraw a version."""
+    """All of a job's launches have the same options, so only this can empty a round."""
     skipped = (got for got in job.of("got", outcome="skipped") if got["at"] < by)
     return any(got["setting"] == setting for got in skipped)
 

@@ -33,7 +33,7 @@ class Entry:
     warrant: str | None
     absent: float
     seen: float
-    withdrawn: int = 0
+    is_empty: bool = False
 
 
 @dataclass
@@ -138,7 +138,7 @@ class JobRecord:
                         **{name: c[name] for name in ("undoes", "risky", "warrant")},
                         absent=max(lacking, default=0.0),
                         seen=read["at"],
-                        withdrawn=raw.get("withdrawn", 0),
+                        is_empty=bool(c.get("why_empty")),
                     )
         return [found[number] for number in sorted(found)]
 

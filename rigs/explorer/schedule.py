@@ -336,6 +336,7 @@ def _seen(world: World) -> Counter[str]:
         bool(e.carried) and e.configuration.generation in world.cluster.went_back
         for e in world.cluster.entries
     )
+    seen["empty rounds"] = len({each.stamp for each in world.of(RoundApplied) if each.empty})
     seen["streamed steps"] = sum(each.setting.streams for each in world.of(RoundApplied))
     seen["generations: united"] = sum("one model" in each.why for each in world.of(Regrouped))
     seen.update(

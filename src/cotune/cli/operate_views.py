@@ -179,6 +179,8 @@ def _entry_row(entry: Choice) -> tuple[str, ...]:
     if entry.kind in ("checkpoint", "finish"):
         return (str(entry.number), entry.kind, _number(entry.checkpoint_step, "{}"))
     why = _DEFERRED if entry.kind == "deferral" else configuration.reason.text
+    if configuration.why_empty:
+        why = f"one empty round, as {configuration.why_empty}"
     return (
         str(entry.number),
         _KINDS.get(entry.kind, entry.kind),

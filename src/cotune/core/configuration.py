@@ -134,6 +134,8 @@ class Configuration(Struct, frozen=True):
     warrant: Warrant | None = None
     # Before it runs, the job goes back to before the trial that this generation was in.
     undoes: int = 0
+    # If given, this generation must not train at the setting. It runs one empty round, and ends.
+    why_empty: str = ""
 
 
 class Stamp(Struct, frozen=True, order=True, array_like=True):

@@ -116,7 +116,7 @@ class Entry(Struct, frozen=True):
     given_up: GivenUp | None = None
     # Tells a fork from the earlier jobs of its name. 0 for any other job.
     life: int = 0
-    # The pending version that this generation's replaces, as its launch must not run it.
+    # Only 0.4.0 stored this: the pending version that it replaced, and so skipped.
     withdrawn: int = 0
     # A snapshot of an earlier generation that may yet be acknowledged: all since went on from it.
     upload: Position | None = None

@@ -123,6 +123,8 @@ class RoundApplied(Event, frozen=True):
     warrant: Warrant | None = None
     # While pods stream, `digest` is of the weights that they agree on.
     local: InPod | None = None
+    # No gradient was computed, and the weights stayed as they were.
+    empty: bool = False
 
 
 class PodWeightsHeld(Event, frozen=True):

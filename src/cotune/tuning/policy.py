@@ -45,7 +45,7 @@ class Decision(Struct, frozen=True):
     undo: bool = False
     # The settings at which the job has stalled or diverged. The controller falls back on none.
     failed: tuple[Setting, ...] = ()
-    # Those at which it diverged. A pending version at one of them is withdrawn.
+    # Those at which it diverged. A pending version at one of them trains nothing.
     diverged: tuple[Setting, ...] = ()
 
 

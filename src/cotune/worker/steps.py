@@ -165,6 +165,8 @@ class Generation:
     async def _train(self, start: Start, shards: Shards) -> None:
         verdict = await self._open(start, shards)
         await self._obey(verdict, shards)
+        if start.configuration.why_empty and not self.finished:
+            return await self._run_empty_round(start.configuration)
         self._stepping = True
         while not (self.finished or verdict.orders.last):
             verdict = await self._step(verdict.orders)
@@ -173,6 +175,14 @@ class Generation:
         self._on_doubt()
         if not start.saving:
             await self._rounds.compare(self._digest)
+
+    async def _run_empty_round(self, configuration: Configuration) -> None:
+        """The script takes no part in it, and the next generation takes its step."""
+        if commit := await self._rounds.compare(self._digest):
+            ran = self._placement.rank, commit.stamp, configuration.setting, self._digest
+            self._context.recorder.record(RoundApplied, *ran, empty=True)
+            if self._lead:
+                self._lead.applied_empty_round()
 
     async def _obey(self, verdict: Committed, shards: Shards) -> None:
         generation, step, rank = verdict.stamp.generation, verdict.stamp.step, self._placement.rank

@@ -1,14 +1,12 @@
 """Every setting passes the present launch's limits, the freeze, and what has failed."""
 
-import math
-
 import pytest
 from msgspec.structs import replace
 
 from cotune.controller.core.work import Freeze
 from cotune.core.configuration import Grant
 from cotune.history.check import check
-from cotune.history.events import GenerationAsked
+from cotune.history.events import EntrySaved, RoundApplied
 from cotune.tuning.policy import Decision
 from cotune.worker.core.lead_work import Alarm
 from tests.controller.core.world import BAD, FAST, OPEN, SAFE, WHY, World, fleet_of, spec_of
@@ -22,6 +20,10 @@ def left_pending(world, setting, grant=OPEN):
     assert world.newest().version == 2
     del world.wishes["job"]
     return job
+
+
+def rounds(world):
+    return [(it.stamp.version, it.empty) for it in world.history if isinstance(it, RoundApplied)]
 
 
 def relaunched(world, job, **limits):
@@ -40,31 +42,12 @@ def relaunched(world, job, **limits):
         ({"mode": "observe"}, SAFE),
     ],
 )
-def test_a_pending_version_runs_unless_the_relaunch_forbids_it(limits, runs):
+def test_a_pending_version_runs_and_trains_unless_the_relaunch_forbids_it(limits, runs):
     world = World()
     job = relaunched(world, left_pending(world, FAST), **limits)
     assert job.ran[0][1:] == (2 if runs == FAST else 3, runs)
-    assert world.log()[-1].withdrawn == (0 if runs == FAST else 2)
+    assert (2, runs != FAST) in rounds(world)
     assert check(world.history).violations == []
-
-
-@pytest.mark.parametrize(
-    ("losses", "breaches"),
-    [((math.inf, 2.0), []), ((1.0, 1.9), []), ((2.0, 1.0), ["saved-first"]), ((), ["saved-first"])],
-)
-def test_the_check_lets_a_version_be_withdrawn_only_if_workers_saw_it_diverge(losses, breaches):
-    world = World()
-    job = world.start()
-    world.change(job, BAD)
-    for loss in losses:
-        job.step(loss=loss)
-    world.wish(job, BAD, Grant(500.0, 1.0))
-    world.settle()
-    world.tick()
-    world.settle()
-    world.wishes["job"] = Decision("job", SAFE, OPEN, WHY, failed=(BAD,), diverged=(BAD,))
-    assert relaunched(world, job).ran[0][1:] == (4, SAFE)
-    assert [each.promise for each in check(world.history).violations] == breaches
 
 
 def test_a_pending_version_runs_though_its_setting_has_stalled():
@@ -72,15 +55,6 @@ def test_a_pending_version_runs_though_its_setting_has_stalled():
     job = left_pending(world, FAST)
     world.wishes["job"] = Decision("job", SAFE, OPEN, WHY, failed=(FAST,))
     assert relaunched(world, job).ran[0][1:] == (2, FAST)
-
-
-def test_the_check_holds_a_withdrawal_to_the_options_of_the_launch_that_began():
-    world = World()
-    world.note(GenerationAsked, "job", 99, "first", 0, spec_of("job", mode="observe"))
-    job = left_pending(world, FAST)
-    world.wishes["job"] = Decision("job", SAFE, OPEN, WHY, diverged=(FAST,))
-    relaunched(world, job)
-    assert [each.promise for each in check(world.history).violations] == ["saved-first"]
 
 
 def test_a_pending_version_runs_though_others_have_taken_its_room():
@@ -128,10 +102,37 @@ def test_a_lead_refuses_a_setting_that_its_options_forbid():
     assert job.heard_of(Alarm) and {setting for *_, setting in job.ran} == {SAFE}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no restart can do both")
-def test_a_version_that_is_pending_at_a_divergence_runs_and_the_bad_setting_does_not():
+def diverged_with_a_version_pending():
     world = World()
     job = left_pending(world, FAST)
     world.wishes["job"] = Decision("job", SAFE, OPEN, WHY, failed=(FAST,), diverged=(FAST,))
-    _, version, setting = relaunched(world, job).ran[0]
-    assert version == 2 and setting != FAST
+    return world, relaunched(world, job)
+
+
+def test_a_version_that_is_pending_at_a_divergence_runs_and_the_bad_setting_does_not():
+    world, job = diverged_with_a_version_pending()
+    assert rounds(world) == [(1, False), (2, True), (3, False)]
+    assert job.ran == [(1, 3, SAFE)]
+    assert check(world.history).violations == []
+
+
+@pytest.mark.parametrize(
+    ("change", "breach"),
+    [(None, "saved-first"), ({"empty": False}, "never-guessed"), ({"digest": 1}, "one-version")],
+)
+def test_the_check_wants_the_empty_round_and_wants_it_empty(change, breach):
+    history = diverged_with_a_version_pending()[0].history
+    (at,) = [at for at, it in enumerate(history) if isinstance(it, RoundApplied) and it.empty]
+    history[at : at + 1] = [replace(history[at], **change)] if change else []
+    assert [each.promise for each in check(history).violations] == [breach]
+
+
+def test_the_check_names_a_withdrawal_in_an_old_history():
+    def as_of_old(event):
+        if isinstance(event, EntrySaved) and event.entry.configuration.version == 3:
+            return replace(event, entry=replace(event.entry, withdrawn=2))
+        return None if isinstance(event, RoundApplied) and event.empty else event
+
+    history = diverged_with_a_version_pending()[0].history
+    (violation,) = check(filter(None, map(as_of_old, history))).violations
+    assert "withdraws version 2" in str(violation)

@@ -181,16 +181,12 @@ def test_no_version_of_a_diverging_setting_is_left_pending(world):
     assert not world.writes
 
 
-def test_a_diverged_job_that_runs_on_as_told_does_not_restart_in_the_bad_setting(world):
+def test_a_diverged_job_does_not_train_at_the_bad_setting_of_a_pending_version(world):
     job = world.start()
     world.change(job, BAD)
     late_change(world, job, BAD, grant=Grant(10, 1))
     job.step(seconds=0.02, loss=NAN)
-    assert job.lead.would_repeat_setting
-    for _ in range(10):
-        world.settle()
-        if job.lead.would_repeat_setting:
-            job.step(seconds=0.02, loss=NAN)
+    world.settle()
     job.request("diverged")
     world.settle()
     assert job.configuration.setting == SAFE

@@ -110,11 +110,19 @@ class Runner:
                 world.note(events.GenerationEntered, self.name, 0, generation, after, 0)
                 recipe = self.spec.default, self.spec.harmless, self.spec.finite, self.launch
                 world.note(events.RecipeDeclared, self.name, generation, *recipe)
+                if item.configuration.why_empty:
+                    self.run_empty_round(item.configuration)
             elif isinstance(item, Acknowledged):
                 saved = item.checkpoint
                 world.note(events.CheckpointAcknowledged, self.name, saved.generation, saved.step)
             elif isinstance(item, Dismissed):
                 self.stopped, self.configuration = item.reason.code, None
+
+    def run_empty_round(self, ran):
+        stamp = Stamp(ran.generation, ran.effective_step, 0, ran.version)
+        applied = events.RoundApplied(self.world.now, self.name, 0, stamp, ran.setting, 0)
+        self.world.history.append(msgspec.structs.replace(applied, empty=True))
+        self.request(self.lead.committed_empty_round().cause, ran.generation)
 
     def request(self, cause="first", after=0, doors=()):
         self.configuration = None

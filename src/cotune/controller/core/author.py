@@ -8,7 +8,7 @@ from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
 from cotune.controller.core.origins import awaited_by, carried_upload, given_up, origin_of
 from cotune.controller.core.records import KEPT_CHECKPOINTS, KEPT_HANDOVERS, JobRecord
-from cotune.controller.core.rules import why_withdrawn, within_limits
+from cotune.controller.core.rules import why_empty, within_limits
 from cotune.controller.core.turns import Turns
 from cotune.core.configuration import Configuration, Grant, Position, Reason
 from cotune.core.entries import Ending, Entry, EntryKind, GivenUp, Manifest
@@ -105,15 +105,8 @@ class Author:
             unlimited = Grant(self._links.capacity(spec), decision.grant.floor)
             decision = replace(decision, grant=unlimited)
         grant = self._links.bounded(now, decision.grant, job, spec)
-        pending, withdrawn = job.pending, 0
         # No round would run a version that a saving generation was given.
-        kept = newest if request.only_saves else pending
-        if pending and not request.only_saves and (why := why_withdrawn(pending, decision, spec)):
-            text = f"version {pending.version} is withdrawn, as {why}; {decision.reason.text}"
-            decision = replace(decision, reason=Reason("withdrawn", text))
-            version = _version(job, generation, step, decision, grant)
-            configuration, withdrawn = replace(version, undoes=pending.undoes), pending.version
-        elif kept:
+        if kept := newest if request.only_saves else job.pending:
             # Others may have taken some of the room that it names.
             grant = kept.grant.lowered(self._links.bounded(now, kept.grant, job, spec).ceiling)
             configuration = replace(kept, generation=generation, effective_step=step, grant=grant)
@@ -121,15 +114,16 @@ class Author:
             configuration = replace(newest, generation=generation, effective_step=step)
         else:
             configuration = _version(job, generation, step, decision, grant)
+        has_diverged = origin.cause == "diverged"
+        why = "" if request.only_saves else why_empty(job, decision, spec, has_diverged)
+        configuration = replace(configuration, why_empty=why)
         if not self._links.lets_start(configuration.grant, job, spec):
             return None
         if newest and _moves(newest, configuration) and not self._turns.take(now, spec):
             return None
         lost = given_up(job, request, origin)
         job.generation_opened(now, step)
-        record = _appended(
-            job, "generation", configuration, carried=origin.carried, lost=lost, withdrawn=withdrawn
-        )
+        record = _appended(job, "generation", configuration, carried=origin.carried, lost=lost)
         assert record.entry
         entry = replace(record.entry, upload=carried_upload(job, request, origin))
         record = replace(record, entry=entry, first_version=configuration.version)
@@ -191,10 +185,9 @@ def _appended(
     ending: Ending | None = None,
     carried: Position | None = None,
     lost: GivenUp | None = None,
-    withdrawn: int = 0,
 ) -> JobRecord:
     kept = checkpoints or job.latest.checkpoints
     checkpoint = kept[-1] if kept else None
     entry = Entry(job.number + 1, kind, configuration, checkpoint, ending, carried, lost)
-    entry = replace(entry, withdrawn=withdrawn, upload=None if checkpoints else job.latest.upload)
+    entry = replace(entry, upload=None if checkpoints else job.latest.upload)
     return replace(job.latest, entry=entry, checkpoints=kept)

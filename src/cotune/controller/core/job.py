@@ -557,5 +557,5 @@ class Job:
         if newest.risky:
             # Or a failover and a lost lead together would have the trial deferred, and run again.
             self._save_at_once()
-        else:
+        elif not newest.why_empty:
             self.proven = newest.setting

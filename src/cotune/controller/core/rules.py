@@ -5,7 +5,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from cotune.controller.core.job import Job
-from cotune.core.configuration import Configuration, Reason, Setting
+from cotune.core.configuration import Reason, Setting
 from cotune.core.jobs import JobSpec
 from cotune.tuning.policy import LONGEST_TRIAL_S, Decision
 
@@ -28,13 +28,16 @@ def within_limits(
     return replace(decision, warrant=warrant if strays else None)
 
 
-def why_withdrawn(pending: Configuration, opening: Decision, spec: JobSpec) -> str | None:
-    """Why a new generation must not run the version that is pending, if it must not."""
+def why_empty(job: Job, opening: Decision, spec: JobSpec, has_diverged: bool) -> str:
+    """Why a new generation must not train under the version that is pending, if it must not."""
+    if not (pending := job.pending):
+        return ""
     if not spec.permits(pending.setting, pending.warrant):
         return f"the job's options forbid {pending.setting}"
-    if pending.setting in opening.diverged and pending.setting != opening.setting:
+    last = job.confirmed.setting if has_diverged and job.confirmed else None
+    if pending.setting in (last, *opening.diverged) and pending.setting != opening.setting:
         return f"the job has diverged at {pending.setting}"
-    return None
+    return ""
 
 
 def _forced(

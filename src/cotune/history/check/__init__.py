@@ -13,7 +13,6 @@ from cotune.history.check.harm import check_harm
 from cotune.history.check.rates import check_rates
 from cotune.history.check.rounds import check_rounds
 from cotune.history.check.verdict import PROMISES, Verdict, Violation
-from cotune.history.check.withdrawals import check_withdrawals
 from cotune.history.events import Event
 
 __all__ = ["PROMISES", "Verdict", "Violation", "check"]
@@ -27,7 +26,6 @@ def check(events: Iterable[Event]) -> Verdict:
         if job.ledger_was_read:
             check_log(job, verdict)
             check_switches(job, verdict)
-            check_withdrawals(job, verdict)
             check_rates(job, verdict)
         check_checkpoints(job, verdict)
         check_harm(job, verdict)

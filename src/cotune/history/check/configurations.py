@@ -31,8 +31,8 @@ def _log_fault(earlier: Entry, later: Entry) -> str | None:
         return f"goes from version {old.version} to {new.version}"
     if new.generation != old.generation + (later.kind == "generation"):
         return f"({later.kind}) goes from generation {old.generation} to {new.generation}"
-    if later.withdrawn and (later.kind, later.withdrawn) != ("generation", new.version - 1):
-        return f"withdraws version {later.withdrawn}, which no new generation replaces"
+    if later.withdrawn:
+        return f"withdraws version {later.withdrawn}, as release 0.4.0 could, and so skips it"
     # A generation may keep a version under a lower ceiling.
     grant = old.grant.lowered(new.grant.ceiling) if later.kind == "generation" else old.grant
     if new.version == old.version and (new.setting, new.grant) != (old.setting, grant):
@@ -49,7 +49,7 @@ def check_switches(job: JobEvidence, verdict: Verdict) -> None:
             configuration = event.entry.configuration
             named[configuration.generation, configuration.version] = event
     versions_run = {event.stamp.version for event in job.rounds.values()}
-    withdrawn = {event.entry.withdrawn for event in job.log}
+    withdrawn = {event.entry.withdrawn for event in job.log[1:]}  # `check_log` reports these.
     first_skipped = min(job.versions.keys() - versions_run - withdrawn, default=inf)
 
     previous: RoundApplied | None = None
@@ -78,6 +78,8 @@ def _switch_fault(
     configuration = saved.entry.configuration
     if applied.setting != configuration.setting:
         return "never-guessed", f"{ran} at {applied.setting}, not {configuration.setting} as saved"
+    if applied.empty != bool(configuration.why_empty):
+        return "never-guessed", f"{ran}, which was {'not ' * applied.empty}saved to run empty"
     if previous is not None and previous.stamp.generation == stamp.generation:
         if stamp.version == previous.stamp.version:
             return None

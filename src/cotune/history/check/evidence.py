@@ -6,12 +6,10 @@ from dataclasses import dataclass, field
 from functools import cached_property
 
 from cotune.core.configuration import Configuration
-from cotune.core.measurements import Measurement
 from cotune.history.events import (
     CheckpointAcknowledged,
     EntrySaved,
     Event,
-    GenerationAsked,
     GenerationEntered,
     GrantHeard,
     PodWeightsHeld,
@@ -19,7 +17,6 @@ from cotune.history.events import (
     RoundApplied,
     RunStarted,
     SpineCounted,
-    StepMeasured,
 )
 
 
@@ -32,8 +29,6 @@ class JobEvidence:
     # Live, the ledger's reader lags, so the time of an entry says nothing about when it was saved.
     exact_times: bool = False
     saved: list[EntrySaved] = field(default_factory=list)
-    asked: list[GenerationAsked] = field(default_factory=list)
-    measured: list[Measurement] = field(default_factory=list)
     entered: list[GenerationEntered] = field(default_factory=list)
     acknowledged: list[CheckpointAcknowledged] = field(default_factory=list)
     heard: list[GrantHeard] = field(default_factory=list)
@@ -92,10 +87,6 @@ def gather(events: Iterable[Event]) -> list[JobEvidence]:
                 jobs[event.job].heard.append(event)
             case EntrySaved():
                 jobs[event.entry.configuration.job].saved.append(event)
-            case StepMeasured():
-                jobs[event.measurement.job].measured.append(event.measurement)
-            case GenerationAsked():
-                jobs[event.job].asked.append(event)
             case GenerationEntered():
                 jobs[event.job].entered.append(event)
             case PodWeightsHeld():

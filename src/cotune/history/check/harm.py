@@ -9,7 +9,7 @@ from cotune.history.check.verdict import Verdict
 
 def check_harm(job: JobEvidence, verdict: Verdict) -> None:
     for (generation, step), applied in job.rounds.items():
-        if (recipe := job.recipes.get(generation)) is None:
+        if applied.empty or (recipe := job.recipes.get(generation)) is None:
             continue
         verdict.evidence["no-harm"] += 1
         is_opening = applied.stamp.version == generation == 1

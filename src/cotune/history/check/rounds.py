@@ -10,6 +10,7 @@ from cotune.history.events import RoundApplied
 
 def check_rounds(job: JobEvidence, verdict: Verdict) -> None:
     restored = {(event.generation, event.rank): event.after_step for event in job.entered}
+    began_with = {(event.generation, event.rank): event.digest for event in job.entered}
     pod_witnesses: dict[tuple[int, int, int], RoundApplied] = {}
     for (generation, rank), log in job.applied.items():
         last_step = restored.get((generation, rank), log[0].stamp.step - 1)
@@ -20,6 +21,8 @@ def check_rounds(job: JobEvidence, verdict: Verdict) -> None:
             if event.local and not fault:
                 key = generation, event.stamp.step, event.local.pod
                 fault = _local_fault(event, pod_witnesses.setdefault(key, event))
+            if event.empty and event.digest != began_with.get((generation, rank)):
+                fault = fault or "an empty round left other weights than its generation began with"
             if fault:
                 where = f"rank {rank}, step {event.stamp.step} of generation {generation}"
                 verdict.breach("one-version", event.at, job.name, f"{where}: {fault}")

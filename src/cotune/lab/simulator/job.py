@@ -242,9 +242,19 @@ class JobActor:
         spec = self.job.spec()
         self._record(ev.RecipeDeclared(now, name, generation, spec.default, spec.harmless))
         self.phase = Phase.TRAINING
+        if self._configuration.why_empty:
+            return self._run_empty_round()
         self._begin_step(self._lead.decide(now, self._step - 1, None).orders.copy)
         if not self._crew.is_whole:
             self._steps.abort()
+
+    def _run_empty_round(self) -> None:
+        stamp = Stamp(self._generation, self._step, 0, self._configuration.version)
+        ran = self.job.name, 0, stamp, self._configuration.setting, self._digest
+        self._record(ev.RoundApplied(self._clock.now, *ran, empty=True))
+        regroup = self._lead.committed_empty_round()
+        self._end_generation(regroup.cause, regroup.why)
+        self._review()
 
     def _begin_step(self, copies: bool, saves: bool = False) -> None:
         pause_s, setting = saves * self._storage.cost.pause_s, self._configuration.setting
@@ -281,7 +291,7 @@ class JobActor:
             now, measurement, self.job.checkpoint_every
         )
         self._perform(work)
-        if why := self._health.diverged(measurement, wait=lead.would_repeat_setting):
+        if why := self._health.diverged(measurement):
             self._recover(why)
         elif self._setbacks.hopeless:
             self.give_up(f"its loss has long stood still, now at {current.setting}")

@@ -4,6 +4,7 @@ One `Lead` lasts as long as its worker leads, through any number of generations:
 
     request_generation -> Begin
     for each step s:  decide(s), then committed(measurement of s); or `step`, which is both
+    or, if the configuration says why it is empty:  committed_empty_round -> Regroup
     finish -> Dismissed, or end_generation and request the next
 
 Beside that, call `connected` whenever a controller replica takes the lead, `receive` with what it
@@ -16,7 +17,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from cotune.core.configuration import Configuration, Position, Reason, Setting
+from cotune.core.configuration import Configuration, Position, Reason
 from cotune.core.entries import Ending, Entry, LossCause, Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
@@ -96,7 +97,6 @@ class Lead:
         self._taken: Configuration | None = None
         self._missed = False
         self._committed_version = 0
-        self._committed_setting: Setting | None = None
         self._cut_version = 0
         self._share, self._capacity, self._unanswered = 1.0, inf, 0
         self._hurried, self._trusted_from = False, 0
@@ -105,17 +105,6 @@ class Lead:
     @property
     def unsaved_measurements(self) -> int:
         return len(self._backlog)
-
-    @property
-    def would_repeat_setting(self) -> bool:
-        """Whether a restart now would begin with a pending version that keeps the setting.
-
-        So a diverged job runs on while this holds: a few wasted steps, and no second divergence.
-        """
-        newest = self._entry.configuration if self._entry else None
-        if newest is None or newest.version <= self._committed_version:
-            return False
-        return newest.setting == self._committed_setting
 
     @property
     def weights_in_doubt(self) -> bool:
@@ -250,6 +239,13 @@ class Lead:
         self._leave_generation()
         return self._report(now)
 
+    def committed_empty_round(self) -> Regroup:
+        """The generation's version has run, so the next may be given another."""
+        assert self._in_force and self._in_force.why_empty
+        version = self._committed_version = self._in_force.version
+        why = f"version {version} ran one empty round, as {self._in_force.why_empty}"
+        return Regroup("rejoined", why)
+
     def step(
         self, now: float, measurement: Measurement, every: float | None = None
     ) -> tuple[Sequel, list[Work]]:
@@ -303,7 +299,6 @@ class Lead:
         urgent = measurement.version > self._committed_version
         if urgent:
             self._committed_version = measurement.version
-            self._committed_setting = measurement.setting
         snapshots.in_doubt = is_in_doubt(
             measurement.signals, measurement.skipped, snapshots.in_doubt
         )
@@ -493,7 +488,7 @@ class Lead:
 
     def _objection(self, offer: Configuration) -> Reason | None:
         assert self._spec
-        if self._spec.permits(offer.setting, offer.warrant):
+        if offer.why_empty or self._spec.permits(offer.setting, offer.warrant):
             return None
         text = f"version {offer.version} is at {offer.setting}, which the job's options forbid"
         return Reason("refused", text)
@@ -511,7 +506,8 @@ class Lead:
         elif lacks_copy:
             self._trusted_from = 0
         assert self._spec
-        self._copies = Copies(now, self._spec, lacks_copy, self._trusted_from)
+        was_empty = bool(self._in_force and self._in_force.why_empty)  # So it took no copy.
+        self._copies = Copies(now, self._spec, lacks_copy or was_empty, self._trusted_from)
         self._request, self._hurried = None, False
         self._phase = "running"
         self._generation = configuration.generation

@@ -123,7 +123,8 @@ class Muster:
         """Only a summed step calls for uniting pods, and they first settle in a generation."""
         live = self._inventory.live
         waits = live and (live.finished or (live.spread and self.spec.may_stream))
-        return begin.configuration.setting.streams or self.saving or bool(waits)
+        takes_no_step = self.saving or begin.configuration.why_empty
+        return begin.configuration.setting.streams or bool(takes_no_step or waits)
 
     def starts(self, call: int, begin: Begin) -> dict[int, Start]:
         answers, plan = self.answers, self.plan

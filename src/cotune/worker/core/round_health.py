@@ -30,8 +30,8 @@ class Health:
         self._restored_step = restored_step
         self._skipped = self._non_finite = 0
 
-    def diverged(self, measurement: Measurement, wait: bool = False) -> str | None:
-        """Call for each step. Says why the generation must end, if it must and need not `wait`."""
+    def diverged(self, measurement: Measurement) -> str | None:
+        """Call for each step. Says why the generation must end, if it must."""
         if not (self._non_finite or self._skipped):
             self._suspect = measurement.setting
         loss = measurement.signals.loss
@@ -42,8 +42,6 @@ class Health:
         )
         self._non_finite = 0 if finite else self._non_finite + (not excused)
         self._skipped = self._skipped + 1 if measurement.skipped else 0
-        if wait:
-            return None
         if self._non_finite >= NON_FINITE_LIMIT:
             sign = f"the loss was not finite in {self._non_finite} steps in a row"
         elif self._skipped >= SKIP_LIMIT:

@@ -128,7 +128,7 @@ class JobLead:
         # The lead has applied the last step; and so has every rank.
         self._trained = self._all_trained = self._reached = False
         self._last_step = 0
-        self._wants_proof = False
+        self._wants_proof = self._is_empty = False
         # The ranks that keep a generation which only saves from opening.
         self._fetching = self._muster.awaited if self._muster else set[int]()
 
@@ -208,6 +208,8 @@ class JobLead:
             self._all_trained = True
             self._review_uploads()
             return Sequel(self._lead.announce(step), snapshot=False)
+        elif self._is_empty:
+            return Sequel(self._lead.announce(self._restored_step + 1), snapshot=False)
         else:
             self._vote, self._roster.committed = vote, (self._generation, step)
             # No other generation could begin, so this one goes on.
@@ -264,14 +266,16 @@ class JobLead:
         if not self._roster.running:
             return
         self._share_setback(measurement)
-        wait = self._lead.would_repeat_setting and not applied.finished
-        if why := self._health.diverged(measurement, wait):
+        if why := self._health.diverged(measurement):
             self._on_divergence(why)
         elif applied.finished and self._placement.keeps_checkpoints and self._lead.weights_in_doubt:
             self._way_out.end_job(Stop(self._unsaved(measurement.step, "its loss was not finite")))
         elif applied.finished and self._placement.keeps_checkpoints and not self._stopping:
             self._last_step = measurement.step
             self._uploads.expect(measurement.step)
+
+    def applied_empty_round(self) -> None:
+        self._perform([self._lead.committed_empty_round()])
 
     def _share_setback(self, measurement: Measurement) -> None:
         earlier = self._setback.steps
@@ -405,6 +409,7 @@ class JobLead:
         self._pods, carried = muster.pods, muster.carried(begin, self._placement.rank)
         since = carried.made_in if carried and muster.saving else 0
         self._enter(generation, step, muster.crew, muster.saving)
+        self._is_empty = bool(begin.configuration.why_empty)
         new = {rank for rank, its in muster.answers.items() if its.is_new}
         self._uploads.enter(generation, since, bool(begin.upload), muster.crew, new)
         self.absent_parts = muster.absent_parts(begin)
