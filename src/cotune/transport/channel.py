@@ -11,6 +11,7 @@ from typing import Self
 from cotune.core.tickets import Address
 from cotune.transport import tcp
 from cotune.transport.certificates import Key
+from cotune.transport.control_traffic import CONTROL_TRAFFIC
 from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Listener, anybody, dial
 from cotune.transport.tls import Admits, Session
 
@@ -19,8 +20,6 @@ MAX_MESSAGE_BYTES = 16 << 20
 MAX_BACKLOG_BYTES = 4 * MAX_MESSAGE_BYTES
 
 _HEADER = struct.Struct("!I")
-# That, and a record of TLS 1.3.
-FRAMING_BYTES = _HEADER.size + 22
 # OpenSSL's buffer keeps the size of the most that it was ever given at once.
 _READ_BYTES = 1 << 12
 # The kernel ends a connection whose other machine has answered nothing for about a minute.
@@ -63,6 +62,7 @@ class Channel:
         self._tls = session.tls
         # Kept here so that a `receive` that is cancelled halfway loses nothing.
         self._plain = bytearray()
+        self._traffic, self._counted = CONTROL_TRAFFIC.get(None), 0
 
     @classmethod
     async def open(cls, session: Session) -> Self:
@@ -99,6 +99,16 @@ class Channel:
             # Sending has the kernel delay its acknowledgements, on which `was_repelled` rests.
             with contextlib.suppress(OSError):
                 tcp.acknowledge_now(self._socket)
+            self._count_sent()
+
+    def _count_sent(self) -> None:
+        """By the kernel's count, which has handshakes, keepalives and retransmissions too."""
+        if self._traffic:
+            with contextlib.suppress(OSError):
+                counts = tcp.info(self._socket)
+                sent = counts.payload_bytes + counts.packets * tcp.header_bytes(self._socket)
+                self._traffic.add(max(0, sent - self._counted))
+                self._counted = sent
 
     async def receive(self) -> bytes:
         """The next message, or `ChannelClosed`. Safe to cancel."""
@@ -112,6 +122,7 @@ class Channel:
             raise ChannelClosed(str(error)) from None
         message = bytes(self._plain[_HEADER.size : end])
         del self._plain[:end]
+        self._count_sent()
         return message
 
     async def _fill(self, size: int) -> None:

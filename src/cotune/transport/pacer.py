@@ -87,9 +87,9 @@ class Pacer:
         now = time.monotonic()
         return max(bucket.take(wire_bytes(size), now) for bucket in (self._uploads, self.bucket))
 
-    def charge(self, size: int) -> None:
-        """For a message that could not wait, and for the packet that acknowledges its answer."""
-        self.bucket.repay(wire_bytes(size) + PACKET_HEADER_BYTES, time.monotonic(), self.interval)
+    def charge(self, sent_bytes: int) -> None:
+        """For packets that could not wait, headers included."""
+        self.bucket.repay(sent_bytes, time.monotonic(), self.interval)
 
     async def spend(self, size: int) -> None:
         """Wait until `size` bytes may be written to some other socket that crosses the spine."""

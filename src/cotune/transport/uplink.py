@@ -20,7 +20,7 @@ from cotune.core.backoff import pauses
 from cotune.core.messages import CUT_OFF_S, SILENCE_S, Presence, Reading, Report, Update
 from cotune.core.tickets import Address, Ticket
 from cotune.transport.certificates import Key
-from cotune.transport.channel import FRAMING_BYTES, Channel, connect
+from cotune.transport.channel import Channel, connect
 from cotune.transport.tls import Refused, Revoked
 
 _CONNECT_TIMEOUT_S = 3.0
@@ -47,8 +47,6 @@ class Uplink:
     ) -> None:
         self._replicas, self._identity, self._key, self._dscp = replicas, identity, key, dscp
         self._on_leader, self._on_update = on_leader, on_update
-        # Told the size of each message, so that a grant can pay for it.
-        self.charge: Callable[[int], None] = lambda _: None
         self._terms: dict[Channel, int] = {}
         self._leader: Channel | None = None
         self._term: int | None = None
@@ -80,11 +78,7 @@ class Uplink:
     def send(self, message: Report | Reading) -> None:
         """Never waits. With no leader, the message is dropped."""
         if self._leader:
-            self._send(self._leader, messages.encode(message))
-
-    def _send(self, channel: Channel, data: bytes) -> None:
-        channel.send(data)
-        self.charge(len(data) + FRAMING_BYTES)
+            self._leader.send(messages.encode(message))
 
     async def run(self) -> None:
         """Until cancelled or `Revoked`. Raises `Refused` if all refuse, and none ever accepted."""
@@ -135,7 +129,7 @@ class Uplink:
                     _log.warning("a controller replica sent a malformed message: %s", error)
                     break
                 if isinstance(message, Presence):
-                    self._send(channel, _HEARTBEAT)
+                    channel.send(_HEARTBEAT)
                     self._follow(channel, message.term)
                     self._heard_at[address] = now = time.monotonic()
                     self._led_at = now if channel is self._leader else self._led_at

@@ -9,6 +9,7 @@ import xxhash
 from cotune.collective import OpenExchange, TreeExchange
 from cotune.core.errors import InputError
 from cotune.core.jobs import JobSpec
+from cotune.transport.control_traffic import CONTROL_TRAFFIC, ControlTraffic
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Hello
 from cotune.worker.membership.member import Member
@@ -34,6 +35,7 @@ async def run_worker(
     raised there, and as a `CotuneError` on the others. Cancelling is like being killed.
     """
     _check(placement, spec)
+    CONTROL_TRAFFIC.set(ControlTraffic())
     randomness, tasks = random.SystemRandom(), Tasks()
     agreed = (spec.name, spec.gradient_bytes, trainer.shapes, trainer.shards, trainer.elastic)
     fingerprint = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(agreed))

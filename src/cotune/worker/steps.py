@@ -15,6 +15,7 @@ from cotune.core.errors import WeightsDiffer
 from cotune.core.labels import Kind
 from cotune.core.tickets import Address
 from cotune.history.events import GenerationEntered, InPod, RoundApplied
+from cotune.transport.control_traffic import CONTROL_TRAFFIC
 from cotune.worker.context import Context
 from cotune.worker.core.pulse import Doubt
 from cotune.worker.core.round import TALLY_TYPE
@@ -62,7 +63,7 @@ class Generation:
     ) -> None:
         self._context, self._on_doubt, self._stands = context, on_doubt, stands
         self._placement, self._trainer = context.placement, context.trainer
-        self._holdings = context.holdings
+        self._holdings, self._control_traffic = context.holdings, CONTROL_TRAFFIC.get()
         self._rounds, self._opening = Rounds(context, on_doubt, self._on_part), Opening(context)
         self._shards: Shards | None = None
         self._lead: JobLead | None = None
@@ -123,8 +124,7 @@ class Generation:
             self._trainer.follow(plan.pod_of, self._rounds.exchange.pacer)
         if lead:
             lead.relay_cuts(self._rounds.cut)
-            if pacer := self._rounds.exchange.pacer:
-                lead.pay_with(pacer)
+        self._control_traffic.pay_with(self._rounds.exchange.pacer)
         self.training = self._context.tasks.start(self._train(start, self._shards))
 
     async def wind_down(self, committed: Position) -> None:
@@ -155,6 +155,7 @@ class Generation:
             await rounds.exchange.drained()
 
     def close(self) -> None:
+        self._control_traffic.pay_with(None)
         self._rounds.close()
         if self._streaming:
             self._streaming.in_pod.close()

@@ -9,7 +9,7 @@ from cotune.history.check import check
 from cotune.history.events import EntrySaved, RoundApplied
 from cotune.tuning.policy import Decision
 from cotune.worker.core.lead_work import Alarm
-from tests.controller.core.world import BAD, FAST, OPEN, SAFE, WHY, World, fleet_of, spec_of
+from tests.controller.core.world import BAD, FAST, OPEN, SAFE, WHY, World, fleet_of
 
 
 def left_pending(world, setting, grant=OPEN):

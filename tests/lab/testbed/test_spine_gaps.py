@@ -87,7 +87,6 @@ def readable_packets(by_method=False):
     return count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they pass outside every pacer")
 def test_roll_calls_count_against_the_grant():
     assert probed(unpaid_bytes) <= BURST_BYTES
 

@@ -79,7 +79,6 @@ class JobLead:
         kind = Lead if ticket.controllers else SoloLead
         self._lead = kind(ticket.control_interval, place.keeps_checkpoints)
         self._liaison = Liaison(context, self._lead, self._perform)
-        self.pay_with = self._liaison.pay_with
         self._pods = last.pods if last else (UNKNOWN_POD,) * workers
         self._launch = last.launch if last else 1 + self._randomness.getrandbits(30)
         self._roster = Roster(

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from cotune.core.messages import Report, Update
 from cotune.core.tickets import Ticket
-from cotune.transport.pacer import Pacer
 from cotune.transport.uplink import Uplink
 from cotune.worker.context import Context
 from cotune.worker.core.lead import Lead
@@ -65,9 +64,6 @@ class Liaison:
 
     def send(self, report: Report) -> None:
         self._uplink.send(replace(report, epoch=_EPOCH))
-
-    def pay_with(self, pacer: Pacer) -> None:
-        self._uplink.charge = pacer.charge
 
     def share(self) -> float:
         """Of its grant, that the job may use now. Call at each tick of a pulse."""
