@@ -174,16 +174,54 @@ class TaughtLate(Taught):
             super().teach()
 
 
-NO_ROOM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no copy")
-
-
-@pytest.mark.parametrize("spare", [1 << 20, 0, pytest.param(-1, marks=NO_ROOM)])
+@pytest.mark.parametrize("spare", [1 << 20, 0])
 @pytest.mark.parametrize(("kind", "step"), [(Taught, 2), (TaughtLate, 5)])
 def test_a_teachers_very_first_move_is_taken_back_too(tmp_path, monkeypatch, kind, step, spare):
     monkeypatch.setattr(holding, "_SPARE_BYTES", spare)
     stock = fit(pl.Trainer, kind("on_before_backward"))
     with hosting.ticket(tmp_path), hosting.aborting(None, aborts=step):
         assert fit(Trainer, kind("on_before_backward")) == pytest.approx(stock, abs=1e-6)
+
+
+@pytest.mark.parametrize(("kind", "step"), [(Taught, 2), (TaughtLate, 5)])
+def test_a_first_move_with_no_copy_fails_the_launch_if_its_step_is_aborted(
+    tmp_path, monkeypatch, kind, step
+):
+    monkeypatch.setattr(holding, "_SPARE_BYTES", -1)
+    module = kind("on_before_backward")
+    fails = pytest.raises(CotuneError, match="first changed frozen parameters")
+    with hosting.ticket(tmp_path), hosting.aborting(None, aborts=step), fails:
+        fit(Trainer, module)
+
+
+def shrink_the_weights(model, optimizer):
+    for weight in model.parameters() if model.global_step else ():
+        weight.data *= 0.9
+
+
+@pytest.mark.parametrize("change", [shrink_the_weights, halve_the_moments])
+def test_an_aborted_write_to_what_is_trained_is_taken_back_or_fails_the_launch(tmp_path, change):
+    make = partial(Changing, "on_train_batch_start", change)
+    stock = fit(pl.Trainer, make())
+    with hosting.ticket(tmp_path):
+        with hosting.aborting(None, aborts=3):
+            assert fit(Trainer, make()) == pytest.approx(stock, abs=1e-6)
+        with hosting.aborting(None, aborts=2), pytest.raises(CotuneError, match="launch it again"):
+            fit(Trainer, make())
+
+
+def test_an_aborted_training_step_does_not_move_a_shared_object(tmp_path):
+    class AveragedEarly(Averaged):
+        on_train_batch_end = Module.on_train_batch_end
+
+        def training_step(self, batch, batch_idx):
+            self.average.update()
+            return super().training_step(batch, batch_idx)
+
+    stock, module = fit(pl.Trainer, AveragedEarly()), AveragedEarly()
+    with hosting.ticket(tmp_path), hosting.aborting(None, aborts=3):
+        ours = fit(Trainer, module, cotune={"shared": {"average": module.average}})
+    assert ours == pytest.approx(stock, abs=1e-6)
 
 
 @pytest.mark.parametrize("where", ["on_train_epoch_start", "on_train_batch_start"])

@@ -168,16 +168,15 @@ def crashing(script, folder):
         (raises_under_lightning, "on_train_batch_end"),
     ],
 )
-def test_a_hook_that_raises_on_all_ranks_counts_once(script, hook, launcher, tmp_path, request):
+def test_a_hook_that_raises_on_all_ranks_counts_once(script, hook, launcher, tmp_path):
     script, job = partial(script, hook), f"exits-{hook}".replace("_", "-")
     launcher(job).run(as_torchrun, partial(crashing, script), tmp_path)
     (_, unbroken), _ = launcher(None).run(as_torchrun, partial(script, False), tmp_path)
     runs = launcher(job).run(as_torchrun, partial(script, False), tmp_path)
     began_at, ours = zip(*runs, strict=True)
     assert ours == (pytest.approx(unbroken, abs=1e-5),) * 2
-    if hook == "on_train_batch_end":
-        request.applymarker(pytest.mark.xfail(strict=True, reason="no relaunch has its batch"))
-    assert began_at == (4, 4)
+    # No relaunch has that hook's batch, so the steps are done again.
+    assert began_at == ((0, 0) if hook == "on_train_batch_end" else (4, 4))
 
 
 def rows_read(leaves_at, folder):

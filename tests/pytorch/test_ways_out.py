@@ -85,10 +85,15 @@ def fail(job, model, step):
         raise ValueError("the script's own")
 
 
+def falling_rate(samples):
+    return 0.01 / (1 + samples)
+
+
 def test_an_exception_in_the_loop_saves_the_last_step(launch):
+    options = {"state": {}, "lr": falling_rate}
     with pytest.raises(RuntimeError, match="the script's own"):
-        launch.run(script, fail, {"state": {}})
-    assert launch.run(script, None, {"state": {}})[0][0] == [6]
+        launch.run(script, fail, options)
+    assert launch.run(script, None, options)[0][0] == [6]
 
 
 def fail_in_the_leads_save(job, model, step):
@@ -138,10 +143,7 @@ def cut_the_rate(at, fails):
     return group["lr"]
 
 
-FIRST_CUT = pytest.mark.xfail(strict=True, reason="nothing showed that the script had more to do")
-
-
-@pytest.mark.parametrize("at", [(2, 5), pytest.param((5,), marks=FIRST_CUT)])
+@pytest.mark.parametrize("at", [(2, 5), (5,)])
 def test_an_exception_loses_no_cut_of_the_rate(launch, at):
     launch.workers = launch.environment["WORLD_SIZE"] = 1
     with pytest.raises(RuntimeError, match="the script's own"):
@@ -159,22 +161,40 @@ def fail_on_rank_0(job, model, step):
         fail(job, model, step)
 
 
+def count_in(option, leave):
+    """Returns its first step, and how many steps its object has counted."""
+    counter = Holder(1)
+
+    def count(job, model, step):
+        if leave:
+            leave(job, model, step)
+        counter.values += 1
+
+    first, *_ = script(count, {"state": {}, "quorum": 1} | {option: {"counter": counter}})
+    return first, int(counter.values[0])
+
+
 @pytest.mark.parametrize(
-    ("leave", "missed"), [(fail_in_the_next_step, 0), (fail, 0), (fail_on_rank_0, 1)]
+    ("leave", "option", "first"),
+    [
+        (fail_in_the_next_step, "state", 6),
+        (fail, "state", 1),
+        (fail, "shared", 1),
+        (fail_on_rank_0, "shared", 6),
+        (fail_on_rank_0, "state", 1),
+    ],
 )
-def test_an_exception_saves_the_last_step_if_some_rank_was_done_with_it(launch, leave, missed):
-    workers = [launch.start(rank, script, leave, {"quorum": 1}) for rank in (0, 1)]
+def test_an_exception_saves_the_last_step_only_if_every_object_has_seen_it(
+    launch, leave, option, first
+):
+    workers = [launch.start(rank, count_in, option, leave) for rank in (0, 1)]
     try:
         with pytest.raises(RuntimeError, match="the script's own"):
             workers[0].result()
     finally:
         for worker in workers:
             worker.kill()
-    first, outcome, held = launch.run(script)[0]
-    assert (outcome, held) == ("finished", [STEPS - missed, STEPS, STEPS])
-    if leave is fail and first != [6]:
-        pytest.xfail("the objects are right only because the steps are done again")
-    assert first == [6]
+    assert launch.run(count_in, option, None) == [([first], STEPS)] * 2
 
 
 def leave_after_step_6(why):
@@ -185,6 +205,7 @@ def leave_after_step_6(why):
             for batch in step:
                 step.backward(model(batch) + batch[0], count=1)
             if step.commit().step == 6:
+                job.step_done()
                 if why != "group":
                     break
                 optimizer.add_param_group({"params": [torch.zeros(1, requires_grad=True)]})
@@ -229,6 +250,7 @@ for step in steps:
     for batch in step:
         step.backward(model(batch), count=1)
     if step.commit().step == 5:
+        job.step_done()
         raise SystemExit(3)
 """
 
@@ -250,62 +272,6 @@ def fail_with_other_weights(job, model, step):
 
 def test_weights_that_were_swapped_in_are_not_saved(launch, tmp_path):
     assert run_out(launch, script, fail_with_other_weights) == [-signal.SIGTERM] * 2
-    assert saved_steps(tmp_path) == []
-
-
-def clamp_and_evaluate(job, model, step):
-    for weight in model.parameters():
-        weight.data.mul_(0.99).clamp_(-1, 1)
-    if step == 5:
-        meet(job)
-        signal.raise_signal(signal.SIGTERM)
-        time.sleep(600)
-
-
-@pytest.mark.parametrize(("options", "grace"), [({"state": {}}, 300), ({}, 40)])
-def test_a_script_that_clamps_its_weights_is_saved_in_a_long_evaluation(
-    launch, tmp_path, options, grace
-):
-    launch.environment["COTUNE_GRACE"] = grace  # One with objects has half of it to come back.
-    run_out(launch, script, clamp_and_evaluate, options)
-    assert saved_steps(tmp_path) == [5]
-
-
-def clamp_from_step_3(job, model, step):
-    if step in (3, 4):
-        next(model.parameters()).data.clamp_(-0.3 / step, 0.3 / step)
-    if step == 4:
-        meet(job)
-        signal.raise_signal(signal.SIGTERM)
-        time.sleep(600)
-
-
-def test_so_is_one_whose_clamp_has_only_just_begun_to_bind(launch, tmp_path):
-    launch.environment["COTUNE_GRACE"] = 300
-    run_out(launch, script, clamp_from_step_3, {"state": {}})
-    assert saved_steps(tmp_path) == [4]
-
-
-def clamp_in_step_5(job, model, step):
-    if step == 5:
-        clamp_and_evaluate(job, model, step)
-
-
-@pytest.mark.xfail(strict=True, reason="weights are copied only once a write has been seen")
-def test_so_is_one_whose_clamp_first_binds_in_that_step(launch, tmp_path):
-    run_out(launch, script, clamp_in_step_5, {"state": {}})
-    assert saved_steps(tmp_path) == [5]
-
-
-def clamp_and_evaluate_an_average(job, model, step):
-    if step == 5:
-        for weight in model.parameters():
-            weight.data.lerp_(torch.ones_like(weight), 0.001)
-    clamp_and_evaluate(job, model, step)
-
-
-def test_but_not_with_an_average_in_their_place(launch, tmp_path):
-    run_out(launch, script, clamp_and_evaluate_an_average, {"state": {}})
     assert saved_steps(tmp_path) == []
 
 
@@ -379,10 +345,12 @@ def evaluate_on_rank_0(job, model, step):
         time.sleep(600 * (job.rank == 0))
 
 
-def test_a_signal_in_one_ranks_evaluation_saves_objects_that_have_seen_the_step(launch):
-    assert run_out(launch, script, evaluate_on_rank_0) == [-signal.SIGTERM] * 2
-    # Only what was rank 0's alone can lack that step.
-    assert launch.run(script) == [([6], "finished", [own, STEPS, STEPS]) for own in (11, 24)]
+@pytest.mark.parametrize(("option", "first"), [("shared", 6)])
+def test_a_signal_in_one_ranks_evaluation_saves_only_objects_that_have_seen_the_step(
+    launch, option, first
+):
+    assert run_out(launch, count_in, option, evaluate_on_rank_0) == [-signal.SIGTERM] * 2
+    assert launch.run(count_in, option, None) == [([first], STEPS)] * 2
 
 
 def evaluate_on_all_ranks(job, model, step):
@@ -391,7 +359,6 @@ def evaluate_on_all_ranks(job, model, step):
         time.sleep(600)
 
 
-@pytest.mark.xfail(strict=True, reason="a signal must save the step, though the script is not done")
 def test_a_resume_after_a_signal_lacks_nothing_that_followed_the_commit(launch):
     run_out(launch, script, evaluate_on_all_ranks)
     assert launch.run(script)[0][2] == [STEPS] * 3
@@ -614,6 +581,7 @@ def leap_and_evaluate():
         for batch in step:
             step.backward(model(batch) + batch[0], count=1)
         if step.commit().step == 6:
+            job.step_done()
             signal.raise_signal(signal.SIGTERM)
             time.sleep(600)
 

@@ -15,6 +15,7 @@ from lightning.pytorch.trainer import call
 from torch import Tensor
 
 from cotune.core.errors import CotuneError, InputError
+from cotune.torch.holding import copied, is_same
 from cotune.torch.hosts import has_own_hook, swapped
 from cotune.torch.saving import snapshots
 from cotune.torch.saving.parts import ModelPart
@@ -38,7 +39,7 @@ class Books:
         self._latest: dict[str, Any] | None = None
         self._is_checked = self.is_frozen = False
         # Objects with their states, from before a step that has yet to be committed.
-        self.noted: list[tuple[Any, dict[str, Any]]] = []
+        self._noted: list[tuple[Any, dict[str, Any]]] = []
         self.asker = _Asker(self)
 
     def outdate(self) -> None:
@@ -52,7 +53,23 @@ class Books:
         self._latest, self.is_frozen = deepcopy(self.state_dict()), True
 
     def thaw(self) -> None:
-        self.is_frozen, self._latest, self.noted = False, None, []
+        self.is_frozen, self._latest, self._noted = False, None, []
+
+    def begin_step(self) -> None:
+        """If the step is given up, its hooks are called again, maybe by the next launch."""
+        trainer = self._trainer
+        owners = [it for it in (*trainer.callbacks, trainer.datamodule) if it is not None]
+        owners = [it for it in owners if has_own_hook([it], "state_dict", "lightning")]
+        self._noted = [(each, copied(each.state_dict())) for each in owners]
+
+    def take_back_step(self) -> None:
+        """The job keeps the batches that it has read, so the data module stays as it is."""
+        for owner, state in self._noted:
+            if owner is not self._trainer.datamodule:
+                with suppress(InputError):  # Only a pickle can hold it.
+                    if is_same(state, owner.state_dict()):
+                        continue
+                owner.load_state_dict(copied(state))
 
     @contextmanager
     def frozen(self, until_commit: bool) -> Iterator[None]:
@@ -131,7 +148,7 @@ class Books:
         trainer = self._trainer
         dump = trainer._checkpoint_connector.dump_checkpoint
         with ExitStack() as stack:
-            for owner, state in self.noted:
+            for owner, state in self._noted:
                 stack.enter_context(swapped(owner, state_dict=partial(copy, state)))
             try:
                 return dict(dump(False)), True

@@ -13,7 +13,6 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from cotune.core.errors import InputError
 from cotune.lightning.books import Books
-from cotune.lightning.hearers import Hearers
 from cotune.lightning.loaders import LoaderStates, Unopened, as_one
 from cotune.lightning.signals import terminated
 from cotune.lightning.steps import StepLoop
@@ -59,7 +58,6 @@ class FitLoop(_FitLoop):
         self.job = self._make_job()
         self.job.holding.frozen.append("shared trainer")
         self.job.holding.frozen.remove("own told")
-        self.epoch_loop.hearers = Hearers(self.trainer, self.job, self.books)
         self.job.cut_epochs(reads_on=False, own_state=self._loader_states, most=self.max_batches)
         self.job.leave_untold(self._told.by_hooks_alone, self._told)
         if getattr(self.trainer.strategy, "_ddp_kwargs", {}).get("broadcast_buffers") is False:
@@ -173,7 +171,8 @@ class FitLoop(_FitLoop):
             reset()
 
         def validate_and_report() -> None:
-            held = job.holding.over_evaluation(steps.is_in_step, steps.hearers.average)
+            job.step_has_ended()
+            held = job.holding.over_evaluation(steps.is_in_step, steps.averages)
             # If a signal interrupts it, the next launch begins it again.
             with (
                 books.frozen(until_commit=steps.is_in_step),
@@ -190,7 +189,7 @@ class FitLoop(_FitLoop):
         )
         self.held.enter_context(self.tallies.running())
         self.held.enter_context(job.before_updates(steps.before_update))
-        sharing = job.sharing_signals(lambda: not books.is_frozen)
+        sharing = job.sharing_signals(lambda: not (books.is_frozen or steps.is_resumable))
         with sharing, signals.ending_all(job), self.held:
             steps.finish_validation(job)
             self._space_validations(job.size_ratio)
@@ -236,8 +235,7 @@ class FitLoop(_FitLoop):
             if opens and not (self.stops or progress.finished):
                 self._count_epochs(progress.epoch, is_open=False)
                 self.open_epoch = progress.epoch
-                is_heard = self.epoch_loop.hearers.hear("on_train_epoch_start")
-                opening = self.job.opening_epoch(is_held=is_heard and self.books.is_frozen)
+                opening = self.job.opening_epoch(is_held=self.books.is_frozen)
                 with opening, self._told.listening(progress.epoch):
                     self.on_advance_start()
                 if not progress.position:
@@ -261,10 +259,10 @@ class FitLoop(_FitLoop):
         if self.open_epoch < self.job.progress.epoch:
             self.epoch_loop.end_epoch()
         self.books.outdate()
-        is_heard = self.epoch_loop.hearers.hear("on_train_epoch_end")
+        self.job.step_has_ended()
         with (
             self.job.drawing_on(),
-            self.job.ending(is_heard),
+            self.job.repeatable("on_train_epoch_end"),
             self._told.listening(self.open_epoch + 1),
         ):
             self.on_advance_end()

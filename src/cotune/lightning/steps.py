@@ -6,6 +6,7 @@ from contextlib import ExitStack
 from typing import Any
 
 from lightning.fabric.utilities.data import sized_len
+from lightning.pytorch import callbacks
 from lightning.pytorch.callbacks import Checkpoint, ModelCheckpoint, Timer
 from lightning.pytorch.loops.optimization.automatic import _AutomaticOptimization
 from lightning.pytorch.loops.training_epoch_loop import _TrainingEpochLoop
@@ -13,12 +14,13 @@ from lightning.pytorch.trainer import call
 from torch import Tensor
 
 from cotune.core.errors import InputError
-from cotune.lightning.hearers import AVERAGING, Hearers
 from cotune.torch import Step, StepResult
-from cotune.torch.hosts import Hosted, refuse, swapped
+from cotune.torch.hosts import Hosted, has_own_hook, refuse, swapped
 
+# Lightning 2.5 has none.
+_AVERAGING: Any = getattr(callbacks, "WeightAveraging", ())
 # Even on a worker that had no batch. These meet in the process group, or keep an average.
-_HEAR_EVERY_STEP: tuple[Any, ...] = Checkpoint, Timer, AVERAGING
+_HEAR_EVERY_STEP: tuple[Any, ...] = Checkpoint, Timer, _AVERAGING
 
 
 class _Aborted(Exception):
@@ -29,7 +31,6 @@ class StepLoop(_TrainingEpochLoop):
     """The stock `advance` runs each micro-batch. The last one of a step commits it."""
 
     step: Step[Any]
-    hearers: Hearers
     take_batch: Callable[[], None]
 
     def __init__(self, trainer: Any, min_steps: int | None, max_steps: int) -> None:
@@ -42,6 +43,8 @@ class StepLoop(_TrainingEpochLoop):
         self.has_ended_epoch = False
         # A step is committed, and any validation that is due after it has yet to end.
         self.is_validating = False
+        # A step is committed, and a relaunch would do all that is left of it.
+        self.is_resumable = False
         # The batches of an interval and of an epoch, in the launch that left it so.
         self.saved_sizes: list[Any] = []
         # All earlier epochs count in this launch's batches.
@@ -61,6 +64,10 @@ class StepLoop(_TrainingEpochLoop):
     @property
     def is_in_step(self) -> bool:
         return hasattr(self, "step") and not self.step.committed
+
+    @property
+    def averages(self) -> bool:
+        return any(isinstance(each, _AVERAGING) for each in self.trainer.callbacks)
 
     def follow(self, job: Hosted) -> None:
         """Sets Lightning's counters from the job's, as a step may have been aborted."""
@@ -87,15 +94,15 @@ class StepLoop(_TrainingEpochLoop):
         trainer = self.trainer
         # A streaming pod holds its own weights until the commit.
         is_in_step = job.step_is_own and not step.setting.streams
-        self.hearers.begin_step(step.setting.accumulation)
+        job.holding.begin_step(step.setting.streams)
+        trainer.fit_loop.books.begin_step()
         collective = [each for each in trainer.callbacks if isinstance(each, _HEAR_EVERY_STEP)]
         with ExitStack() as self._until_commit, ExitStack() as self._after_commit:
             for each in collective:
                 self._until_commit.enter_context(swapped(each, on_train_batch_end=_nothing))
             while step.has_more:
                 try:
-                    with ExitStack() as self._ending:
-                        self.advance(fetcher)
+                    self.advance(fetcher)
                 except _Aborted:
                     break
                 except StopIteration:
@@ -118,7 +125,8 @@ class StepLoop(_TrainingEpochLoop):
                         trainer, trainer.lightning_module, None, None, self.batch_idx
                     )
             if self._result.outcome == "aborted":
-                self.hearers.take_back_step()
+                job.holding.take_back_step()
+                trainer.fit_loop.books.take_back_step()
                 trainer.fit_loop.tallies.take_back()
                 return None
             self._log_job()
@@ -146,8 +154,6 @@ class StepLoop(_TrainingEpochLoop):
             self.commit_if_whole()
         if self.step.committed and self._result.outcome == "aborted":
             raise _Aborted
-        if self.step.committed:
-            self._ending.enter_context(self.hearers.ending_step())
 
     def _batches_in_own_step(self) -> int:
         """Of the owner's step that holds the present batch."""
@@ -171,6 +177,7 @@ class StepLoop(_TrainingEpochLoop):
     def _validate_if_due(self, fetcher: Any) -> None:
         """Every validation during training begins here, on all ranks alike."""
         self.is_validating = not self.is_in_step  # A relaunch does that whole step again.
+        self.is_resumable = False
         self.on_advance_end(fetcher)
         self.is_validating, self._first_batch = False, self._batches_so_far()
 
@@ -188,6 +195,7 @@ class StepLoop(_TrainingEpochLoop):
         if self.step.has_more:
             return
         job, trainer = self._job, self.trainer
+        job.holding.note_writes()
         with swapped(self, is_scheduling=True):
             self._result = self.step.commit()
         if self._result.outcome == "aborted":
@@ -217,6 +225,10 @@ class StepLoop(_TrainingEpochLoop):
             self.scheduler_progress.increment_by(len(passed))
         if passed:
             self._batches_that_stepped = (_due(passed, trainer.log_every_n_steps) or passed[-1]) - 1
+        # No relaunch can call this hook again, as it needs the batch and its outputs.
+        hearers = trainer.lightning_module, *trainer.callbacks
+        is_heard = has_own_hook(hearers, "on_train_batch_end", "lightning")
+        self.is_resumable = not (is_heard or self.averages)
 
     def before_update(self) -> None:
         """Under DDP too, a step's last backward pass ends with the gradients exchanged."""
@@ -231,15 +243,17 @@ class StepLoop(_TrainingEpochLoop):
     def update_lr_schedulers(self, interval: str, update_plateau_schedulers: bool) -> None:
         strategy = self.trainer.strategy
         left = [c for c in strategy.lr_scheduler_configs if c.scheduler is not self.jobs_scheduler]
+        was_resumable, self.is_resumable = self.is_resumable, False
         with swapped(strategy, lr_scheduler_configs=left):
             if interval != "step":
-                return self._update_learning_rates(interval, update_plateau_schedulers)
+                self._update_learning_rates(interval, update_plateau_schedulers)
             batches, own = self.batch_progress.current, self.trainer.accumulate_grad_batches
-            for later in reversed(range(len(self._passed))):
+            for later in reversed(range(len(self._passed) if interval == "step" else 0)):
                 # A `frequency` counts the epoch's batches, as they were at each of those steps.
                 ready = math.ceil(batches.ready * self._job.size_ratio) - later * own
                 with swapped(batches, ready=ready):
                     self._update_learning_rates(interval, update_plateau_schedulers)
+        self.is_resumable = was_resumable  # Not if a scheduler has raised.
 
     def _should_check_val_fx(self, data_fetcher: Any) -> bool:
         is_last = self.batch_idx + 1 >= self.trainer.num_training_batches

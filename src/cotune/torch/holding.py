@@ -1,31 +1,31 @@
-"""Keeps out of a checkpoint what a trainer's hooks do that the next launch will do again.
+"""Copies of a whole step, which a save uses while the script's own objects have moved on.
 
-A save may come at any time, and is always of the last whole step. By then the next epoch or step
-may have begun, or an evaluation may have swapped an average in.
+An evaluation may have swapped an average in, or a trainer's hooks may have begun the next epoch or
+step, which a relaunch does again.
 """
 
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from copy import copy, deepcopy
 from dataclasses import dataclass, field
-from itertools import accumulate
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from cotune.core.errors import CotuneError
 from cotune.torch.learner import Learner
 from cotune.torch.saving.hashed import Hashed
 from cotune.torch.saving.state import Stateful
 from cotune.torch.saving.trees import fingerprint
-from cotune.torch.update.optimizers import is_stock
+from cotune.torch.update.optimizers import is_stock, tensors_in
 
 Options = Sequence[dict[str, Any]]
 
 
 _TRAINERS = "shared trainer"
-# Untrained weights that have not moved are copied up to the trained ones' size, and this.
+# Untrained weights that have not moved are copied if they exceed the trained ones by at most this.
 _SPARE_BYTES = 256 << 20
 
 
@@ -49,9 +49,7 @@ class Copies:
 class Holding:
     """What it holds lapses when the job takes a step, or loads a checkpoint."""
 
-    def __init__(
-        self, learner: Learner[Any], model: nn.Module, own: Mapping[str, Stateful]
-    ) -> None:
+    def __init__(self, learner: Learner[Any], model: nn.Module) -> None:
         self._learner, self._model = learner, model
         self._optimizer = learner.updater.schedule.optimizer
         self._parts: dict[str, Stateful] = {}
@@ -61,11 +59,20 @@ class Holding:
         # An epoch or a step has begun since the last commit.
         self._has_begun = False
         self.untrained = _Untrained(learner.gradients.frozen, learner.gradients.parameters)
-        learner.state.wrap_parts(self._wrap)
-        learner.state.own |= {name: self._wrap(f"own {name}", it) for name, it in own.items()}
-        learner.state.own["untrained"] = self.untrained
+        self._trained = _InStepWrites(Hashed(learner.gradients.parameters).digest)
+        self._optimizer_state = _InStepWrites(self._count_writes)
+        # What has changed since the last commit, though there is no copy of it.
+        self._lost = ""
         # The parts that hold themselves back.
-        self.frozen = [f"own {name}" for name in own]
+        self.frozen: list[str] = []
+        learner.state.wrap_parts(self._wrap)
+
+    def add_trainer(self, own: Mapping[str, Stateful]) -> None:
+        saved = self._learner.state.own
+        saved |= {name: self._wrap(f"own {name}", it) for name, it in own.items()}
+        saved |= {"untrained": self.untrained, "weights written": self._trained}
+        saved |= {"optimizer written": self._optimizer_state}
+        self.frozen += (f"own {name}" for name in own)
 
     def _wrap(self, name: str, part: Stateful) -> Stateful:
         self._parts[name] = part
@@ -104,18 +111,47 @@ class Holding:
         """Before hooks that a relaunch could call again. It is not held yet."""
         return self._copy(without=self._moments)
 
-    def begin_step(self, has_hooks: bool) -> None:
-        """`has_hooks` if the script's own will run before the step is committed."""
+    def hold_everything(self) -> None:
+        self.hold(self._copy(without=(), untrained=True))
+
+    @property
+    def has_copy(self) -> bool:
+        return bool(self._holds().weights)
+
+    def begin_step(self, streams: bool) -> None:
+        """Before a step's hooks. A streaming pod looks after what a step writes by itself."""
         self._look()
-        objects = filter(_is_scripts, self._parts if has_hooks else ())
-        untrained = _copies(self.untrained.weights if self.untrained.moves else ())
-        states = {name: copied(self._now(name)) for name in objects}
-        self.hold(now := Copies(states, untrained, swap_options(self._optimizer)))
+        names = [*filter(_is_scripts, self._parts)]
+        weights = self.untrained.weights * self.untrained.moves
+        if not streams:
+            names += ["optimizer"] * self._optimizer_state.begin()
+            weights += self._learner.gradients.parameters * self._trained.begin()
+        states = {name: copied(self._now(name)) for name in names}
+        self.hold(now := Copies(states, _copies(weights), swap_options(self._optimizer)))
         self._undo, self._has_begun = now, True
+
+    def note_writes(self) -> None:
+        """Before a commit. What this step has written is copied before each later one."""
+        if self._trained.is_first():
+            self._lost = "trained parameters"
+        if self._optimizer_state.is_first():
+            self._lost = "the optimizer's state"
+
+    def uncopied_change(self) -> str:
+        """What has changed since the last commit, and cannot be taken back. Empty if nothing."""
+        self._holds()
+        if self._has_begun:
+            self._look()
+            self.note_writes()
+        return self._lost
 
     def take_back_step(self) -> None:
         """It was aborted, so its hooks will be called again."""
-        self._look()
+        if lost := self.uncopied_change():
+            raise CotuneError(
+                f"a step was aborted just as the script first changed {lost} inside one, and the "
+                "job has no copy to take that back with: launch it again"
+            )
         undo, self._undo = self._undo, Copies()
         if not is_same(undo.options, swap_options(self._optimizer)):
             swap_options(self._optimizer, deepcopy(undo.options))
@@ -125,11 +161,14 @@ class Holding:
             if not is_same(state, self._now(name)):
                 self._parts[name].load_state_dict(copied(state))
 
-    def digest(self, *own: str) -> object:
-        """Of the model, the generators, the optimizer's options, and these of a rank's own."""
-        names = "model", "buffers", "data", *(f"own {name}" for name in own)
-        parts = {name: self._parts[name].state_dict() for name in names}
-        return fingerprint(parts | {"options": swap_options(self._optimizer)}, "held")[0]
+    def fingerprint(self) -> object:
+        """Of the model's buffers and the optimizer. It is quick enough for every step."""
+        options = repr(swap_options(self._optimizer, copies=False))
+        return self._learner.buffers.digests(), options, self._count_writes()
+
+    def _count_writes(self) -> int:
+        """PyTorch counts each tensor's changes in place. A hash would read all the moments."""
+        return hash(tuple((id(it), it._version) for it in tensors_in(self._optimizer.state)))
 
     @contextmanager
     def earlier_weights(self) -> Iterator[None]:
@@ -164,12 +203,18 @@ class Holding:
 
     def release(self) -> None:
         self._held = self._undo = Copies()
-        self._has_begun = False
+        self._has_begun, self._lost = False, ""
+        self._trained.end()
+        self._optimizer_state.end()
 
     def _look(self) -> None:
         """Untrained weights that have just moved for the first time are held as they were."""
         self._holds()
-        if (first := Copies(weights=self.untrained.look())).weights and self._has_begun:
+        moved = self.untrained.look()
+        if moved is None and self._has_begun:
+            self._lost = "frozen parameters"
+        elif moved and self._has_begun:
+            first = Copies(weights=moved)
             self._held, self._undo = self._held.before(first), self._undo.before(first)
 
     @property
@@ -205,6 +250,35 @@ class Holding:
         return self._held
 
 
+class _InStepWrites:
+    """Finds out whether the script writes to something inside a step. Few do, and copies cost."""
+
+    def __init__(self, digest: Callable[[], int]) -> None:
+        self._digest, self._are_known = digest, False
+        self._before: int | None = None
+
+    def begin(self) -> bool:
+        """Whether the step needs a copy."""
+        if self._before is None and not self._are_known:
+            self._before = self._digest()
+        return self._are_known
+
+    def is_first(self) -> bool:
+        if self._before is None or self._before == self._digest():
+            return False
+        self._are_known, self._before = True, None
+        return True
+
+    def end(self) -> None:
+        self._before = None
+
+    def state_dict(self) -> dict[str, bool]:
+        return {"known": self._are_known}
+
+    def load_state_dict(self, saved: Any, /) -> None:
+        self._are_known |= bool(saved and saved["known"])
+
+
 class _Untrained:
     """Parameters that the optimizer lacks. A teacher's move, and a backbone's are copied once."""
 
@@ -215,15 +289,12 @@ class _Untrained:
         plain = [it for it in self.weights if type(it) is nn.Parameter and it.is_cpu]
         self._hashed = Hashed(plain)
         self._seen: int | None = None
-        # A teacher has the shapes of its student.
-        shapes, room = {it.shape for it in trained}, sum(it.nbytes for it in trained)
-        likely = sorted(plain, key=lambda it: (it.shape not in shapes, it.nbytes))
-        sizes = zip(likely, accumulate(it.nbytes for it in likely), strict=True)
-        self._kept = [it for it, size in sizes if size <= room + _SPARE_BYTES]
+        room = sum(it.nbytes for it in trained) + _SPARE_BYTES
+        self._kept = plain if sum(it.nbytes for it in plain) <= room else []
         self._unmoved: dict[Tensor, Tensor] = {}
 
-    def look(self) -> dict[Tensor, Tensor]:
-        """If this shows their first move, it returns those that have moved, as they were."""
+    def look(self) -> dict[Tensor, Tensor] | None:
+        """At their first move: those that have moved, as they were; None if there is no copy."""
         if self.moves:
             return {}
         before, self._seen = self._seen, self._hashed.digest()
@@ -232,6 +303,8 @@ class _Untrained:
         if before in (None, self._seen):
             return {}
         unmoved, self._unmoved, self.moves = self._unmoved, {}, True
+        if not unmoved:
+            return None
         return {it: old for it, old in unmoved.items() if not torch.equal(it, old)}
 
     def state_dict(self) -> dict[str, bool]:

@@ -22,10 +22,11 @@ from cotune.torch.contents import digest
 from cotune.torch.engines.plain import OnDDP
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.groups import seal_groups
-from cotune.torch.holding import Copies, Holding
+from cotune.torch.holding import Copies
 from cotune.torch.launch import Launch
 from cotune.torch.meeting import Meeting
 from cotune.torch.peers import Peers, interruptible_collectives
+from cotune.torch.saving.boundary import StepBoundary
 from cotune.torch.saving.state import Stateful
 from cotune.torch.step import Step
 from cotune.torch.stepper import Stepper
@@ -48,8 +49,9 @@ class Hosted(Stepper[Any]):
         self._own = own
         self._peers: Peers | None = None
         self.meeting = Meeting(1)
-        # A hook has raised, but a relaunch would miss nothing by that.
-        self.may_save_unheard = False
+        # The trainer's hooks for which it has a copy; and whether all ranks were stopped in those.
+        self._hooks = ""
+        self._agreed: dict[object, bool] = {}
         # The option by which the script has asked that each worker keep its own buffers.
         self.own_buffers_by = ""
         super().__init__(*parts, **options)
@@ -62,10 +64,12 @@ class Hosted(Stepper[Any]):
 
     def _take_up(self, export: str | Path | None) -> None:
         self._learner.loss_scale.is_given_sums = False
-        self.holding = Holding(self._learner, self._model, self._own)
+        self.holding.add_trainer(self._own)
+        self._boundary = StepBoundary(str)
         super()._take_up(export)
 
     def next_step(self, ends: Callable[[], bool] = bool) -> Step[Any] | None:
+        self._drop_copy()
         with ExitStack() as saving:
             saving.enter_context(self.holding.earlier_weights())
 
@@ -74,10 +78,6 @@ class Hosted(Stepper[Any]):
                 return ends()
 
             return super().next_step(after_saves)
-
-    def export(self, folder: str | Path) -> None:
-        with self.holding.earlier_weights():
-            super().export(folder)
 
     @contextmanager
     def opening_epoch(self, is_held: bool) -> Iterator[None]:
@@ -93,30 +93,33 @@ class Hosted(Stepper[Any]):
             yield
 
     @contextmanager
-    def ending(self, is_heard: bool) -> Iterator[Copies]:
-        """Around hooks that end a step or an epoch, and that a relaunch can call again.
-
-        If they raise on all ranks, the save is of the copies from before them.
-        """
-        copies = None
+    def repeatable(self, hooks: str) -> Iterator[Copies]:
+        """Around hooks that a relaunch can call again. A save from in here is from before them."""
+        copies = Copies()
         with suppress(Exception):  # The script's state may need what these hooks will give.
-            copies = self.holding.copy_all() if is_heard and self._running else None
-        try:
-            yield copies or Copies()
-        except Exception:
-            with suppress(dist.DistError):
-                place = "raised", self.progress.step
-                if copies and not self.must_leave and self.meeting.all_come(place):
-                    self.holding.hold(copies)
-                    self.may_save_unheard = True
-            raise
+            copies = self.holding.copy_all() if self._running else copies
+        outer, self._hooks = self._hooks, hooks
+        with self.holding.over(copies):
+            yield copies
+        self._hooks = outer
 
-    @property
-    def is_changed_by_script(self) -> bool:
-        """It has objects to be saved, or has written a rate or an untrained weight."""
-        learner = self._learner
-        has_written = learner.updater.schedule.was_set_by_hand or self.holding.untrained.moves
-        return learner.state.has_scripts_objects or has_written
+    def step_done(self) -> None:
+        if self._boundary.is_open and not self.holding.has_copy:  # Elsewhere the trainer has one.
+            super().step_done()
+
+    def step_has_ended(self) -> None:
+        """Its last hook has run, so the weights are those that the stock trainer would save."""
+        self._accept_weights()
+
+    def _copies_agree(self) -> bool:
+        """Each rank saves its own `state`, so all must be stopped in the same hooks."""
+        place = self.progress.step, self._hooks
+        if place not in self._agreed:
+            has_state = bool(self._learner.state.extra.objects)
+            self._agreed[place] = not has_state
+            with suppress(dist.DistError):
+                self._agreed[place] = not has_state or self.meeting.all_come(place)
+        return self._agreed[place]
 
     def cut_epochs(
         self, reads_on: bool, recast: Recast = iter, own_state: Any = None, most: float = math.inf
@@ -286,7 +289,7 @@ class Hosted(Stepper[Any]):
     def sharing_signals(self, hooks_lag: Callable[[], bool]) -> Iterator[None]:
         """Enter it on all ranks together, and leave it after `running`.
 
-        `hooks_lag` while some have yet to hear of the last step, for which a signal then waits.
+        `hooks_lag` while some have yet to hear of the last step. Only a copy is then saved.
         """
         with ExitStack() as stack:
             if self.workers > 1 and dist.is_initialized():
@@ -295,8 +298,8 @@ class Hosted(Stepper[Any]):
                 self.meeting = Meeting(self.workers)
             if isinstance(self._running, Tuned):
                 self._running.peers = self._peers
-                self._running.hooks_lag = lambda: hooks_lag() and not self.may_save_unheard
-                self._running.earlier_weights = self.holding.earlier_weights
+                self._running.copies_agree = self._copies_agree
+            self._boundary.pending = lambda: "end the step in a hook" * hooks_lag()
             yield
 
     def pass_on(self, signal: int) -> None:

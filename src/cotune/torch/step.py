@@ -118,6 +118,10 @@ class Step(Generic[Batch]):
         return result
 
     @property
+    def is_under_way(self) -> bool:
+        return self._has_begun and not self.committed
+
+    @property
     def has_more(self) -> bool:
         return bool(self._loaded) or self._can_load
 

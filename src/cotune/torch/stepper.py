@@ -37,11 +37,13 @@ from cotune.torch.engines.plain import Alone, OnDDP
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.gauges import ScalarWriter
 from cotune.torch.groups import seal_groups
+from cotune.torch.holding import Holding
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
 from cotune.torch.limits import Limits, Pin, require_mode, require_positive
 from cotune.torch.methods.weights import have_extremes, share_memory
 from cotune.torch.saving import snapshots
+from cotune.torch.saving.boundary import StepBoundary
 from cotune.torch.saving.optimizer_part import OptimizerPart
 from cotune.torch.saving.parts import ModelPart, PassingBuffers
 from cotune.torch.saving.recipe import Recipe
@@ -232,6 +234,8 @@ class Stepper(Generic[Batch]):
         self._step: Step[Batch] | None = None
         # None until the job has ended.
         self.outcome: JobOutcome | None = None
+        self.holding = Holding(self._learner, model)
+        self._boundary = StepBoundary(self._pending, self.holding.fingerprint)
         self._take_up(resume or launch.path("COTUNE_RESUME"))
 
     def _take_up(self, export: str | Path | None) -> None:
@@ -264,6 +268,7 @@ class Stepper(Generic[Batch]):
 
     def end_epoch(self) -> None:
         """Drops the rest of the epoch. Call it between steps, on every rank."""
+        self._drop_copy()
         self.progress.pass_data(0, epoch_ends=True)
         self.progress.finished |= self._learner.goal.met(self.progress)
 
@@ -300,6 +305,7 @@ class Stepper(Generic[Batch]):
         assert self._running
         if self._step and not self._step.committed:
             raise CotuneError("the last step was left without step.commit()")
+        self._drop_copy()
         learner = self._learner
         while (setting := self._running.next_step()) is not None and not learner.state.refusal:
             if ends():
@@ -312,6 +318,38 @@ class Stepper(Generic[Batch]):
         if learner.state.refusal:
             raise learner.state.refusal
         return None
+
+    def step_done(self) -> None:
+        """Say that all your work for the last step is done, before you evaluate or leave the loop.
+
+        The job copies its state. Until the next step, a signal or an exit saves that copy.
+        """
+        if self._step and self._step.is_under_way:
+            raise CotuneError("call job.step_done() between steps, not inside one")
+        if self._running and self._placement and self._placement.keeps_checkpoints:
+            self._drop_copy()
+            self._accept_weights()
+            self.holding.hold_everything()
+            self._boundary.is_done = True
+
+    def _accept_weights(self) -> None:
+        """What the script has written to them since the commit belongs to the step."""
+        is_uncopied = self._boundary.is_open and not self.holding.has_copy
+        if isinstance(self._running, Tuned) and is_uncopied:
+            self._running.note_weights()
+
+    def _drop_copy(self) -> None:
+        if self._boundary.is_done:
+            self._boundary.is_done = False
+            self.holding.release()
+
+    def _pending(self) -> str:
+        learner = self._learner
+        if learner.state.has_scripts_objects:
+            return "update its `state` or `shared` objects"
+        if learner.goal.script_judges:
+            return "judge the target"
+        return "" if learner.updater.schedule.is_given else "set the rate, which no schedule sets"
 
     def stop(self, *, reached_target: bool = False) -> None:
         """End the job on every worker after the next step. Any one rank may call it."""
@@ -339,7 +377,9 @@ class Stepper(Generic[Batch]):
 
     def export(self, folder: str | Path) -> None:
         """Write all training state, for `resume`. Call it between steps, on every rank."""
-        self._learner.state.export(Path(folder))
+        self._drop_copy()
+        with self.holding.earlier_weights():
+            self._learner.state.export(Path(folder))
 
     def _engine(self, stack: ExitStack) -> Engine:
         learner = self._learner
@@ -356,7 +396,8 @@ class Stepper(Generic[Batch]):
             self._spec = self._limits.vouch(self._spec, magnifies_rounding=True)
         if not may_stream(optimizer):
             self._spec = self._spec.as_one_model()
-        return Tuned(learner, self._placement, self._spec, self._launch.grace_s)
+        grace_s = self._launch.grace_s
+        return Tuned(learner, self._placement, self._spec, grace_s, self._boundary, self.holding)
 
     def _on_commit(self, result: StepResult) -> None:
         learner = self._learner

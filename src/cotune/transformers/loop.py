@@ -82,7 +82,7 @@ class Loop:
         )
         self._passes = Passes(trainer, model, self._epoch_batches)
         self._is_sized = has_length(prepared)
-        # Callbacks are hearing that a step or an epoch has ended.
+        # Callbacks have yet to hear all of a step's or an epoch's end, or of a log.
         self._is_ending = False
         # Of the latest step, for the log.
         self._grad_norm: float | None = None
@@ -101,6 +101,18 @@ class Loop:
             with self.job.holding.over_evaluation(in_step=False), self._evaluations.evaluating():
                 return evaluate(*arguments, **options)
 
+        handler = self._trainer.callback_handler
+        on_log, on_save = handler.on_log, handler.on_save
+
+        def hear_log(*arguments: Any) -> Any:
+            with self._ending() if self._is_heard("on_log") else nullcontext():
+                return on_log(*arguments)
+
+        def hear_save(*arguments: Any) -> Any:
+            with self.job.repeatable("on_save"):
+                return on_save(*arguments)
+
+        held.enter_context(swapped(handler, on_log=hear_log, on_save=hear_save))
         held.enter_context(swapped(self._trainer, _evaluate=evaluate_held))
         self.job.join(has_own_checkpoint=bool(self._checkpoint))
         self._trainer.state.max_steps = self.job.max_steps
@@ -163,7 +175,7 @@ class Loop:
         if books.open_epoch != progress.epoch:
             self._end_epoch()
             if opens and not (books.stops or progress.finished or self._is_out_of_epochs):
-                with self.job.opening_epoch(is_held=self._is_heard("on_epoch_begin")):
+                with self.job.opening_epoch(is_held=True):
                     books.open_epoch = progress.epoch
                     self._tell("on_epoch_begin")
         self.job.refuse_changes()
@@ -178,7 +190,8 @@ class Loop:
 
     def _end_epoch(self) -> None:
         if self._books.open_epoch is not None:
-            with self.job.ending(self._is_heard("on_epoch_end")) as copies:
+            self.job.step_has_ended()
+            with self._ending(), self.job.repeatable("on_epoch_end") as copies:
                 self._books.open_epoch = None
                 self._tell("on_epoch_end")
             self._follow_hooks(copies)
@@ -186,7 +199,8 @@ class Loop:
 
     def _follow_hooks(self, before: Copies) -> None:
         """They may have swapped an average in. If a save comes now, a relaunch calls them again."""
-        is_swapped = self._trainer.control.should_evaluate and before.has_other_weights
+        is_due = any(getattr(self._trainer.control, name) for name in REQUESTS)
+        is_swapped = is_due and before.has_other_weights
         with self.job.holding.over(before) if is_swapped else nullcontext():
             self._log_evaluate_save()
 
@@ -196,6 +210,12 @@ class Loop:
             self._books.step_is_open = True
             self._trainer.state.global_step = max(0, self.job.global_step - unended)
             self._end_steps()
+
+    @contextmanager
+    def _ending(self) -> Iterator[None]:
+        self._is_ending = True
+        yield
+        self._is_ending = False  # Not if a callback has raised, as the others have then missed it.
 
     def _is_heard(self, event: str) -> bool:
         return has_own_hook(self._trainer.callback_handler.callbacks, event, "transformers")
@@ -207,8 +227,7 @@ class Loop:
     def _train(self, step: Step[Any]) -> None:
         trainer, job, passes = self._trainer, self.job, self._passes
         trainer.state.global_step, done = job.global_step, job.batches_done
-        has_hooks = step.setting.accumulation > 1 and self._is_heard("on_substep_end")
-        job.holding.begin_step(has_hooks or self._is_heard("on_step_begin"))
+        job.holding.begin_step(step.setting.streams)
         for number, _ in enumerate(passes.run(job, step)):
             if number:
                 self._tell("on_substep_end")
@@ -222,11 +241,13 @@ class Loop:
             elif not self._books.step_is_open:
                 self._books.step_is_open = True
                 self._tell("on_step_begin")
-                job.holding.begin_step(has_hooks)  # An abort does not repeat that hook.
+                job.holding.begin_step(step.setting.streams)  # An abort does not repeat that hook.
             done += step.has_more
         refuse(
             _CLIPS_OTHERS, trainer.args.max_grad_norm > 0 and job.has_unsummed_gradients, _FREEZE
         )
+        job.holding.note_writes()
+        self._is_ending = True
         result = self._commit(step)
         if result.outcome == "aborted":
             return job.holding.take_back_step()
@@ -238,9 +259,12 @@ class Loop:
         trainer.state.epoch = result.epoch + done / self._epoch_batches
         if unended := job.global_step - trainer.state.global_step:
             self._books.unended, trainer.state.global_step = unended, job.global_step
-            with job.ending(self._is_heard("on_step_end")) as copies:
+            is_heard = self._is_heard("on_step_end")  # Or else a copy is not worth its time.
+            hooks = job.repeatable("on_step_end") if is_heard else nullcontext(Copies())
+            with self._ending(), hooks as copies:
                 self._end_unended()
             self._follow_hooks(copies)
+        self._is_ending = False
         self._note_stop()
         if trainer.control.should_epoch_stop and job.progress.epoch == result.epoch:
             job.end_epoch()
@@ -332,6 +356,4 @@ class Loop:
     def _tell(self, event: str) -> None:
         trainer = self._trainer
         handle = getattr(trainer.callback_handler, event)
-        self._is_ending = event in ("on_step_end", "on_epoch_end")
         trainer.control = handle(trainer.args, trainer.state, trainer.control)
-        self._is_ending = False  # Not if one has raised, as the others have then missed it.

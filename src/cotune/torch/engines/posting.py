@@ -101,8 +101,8 @@ class PostingTrainer:
         self.soundness = Soundness(learner.gradients.parameters)
         # The step after which the generation began.
         self.opened_at = 0
-        # The script has failed between two steps. A resume would skip what it had yet to do there.
-        self.has_broken_off = False
+        # During a save: the script was stopped between two steps; and why it may not be done.
+        self.is_interrupted, self.doubt = False, ""
         self._is_fetching = self._keeps_optimizer = False
 
     @property
@@ -116,10 +116,6 @@ class PostingTrainer:
     @property
     def resizable(self) -> int:
         return self._learner.resizer.resizable
-
-    @property
-    def is_interrupted(self) -> bool:
-        return self._learner.state.is_interrupted
 
     def note_start(self) -> snapshots.Spilled:
         if not self._start:
@@ -155,12 +151,23 @@ class PostingTrainer:
         return await self._call(lambda: self.streamed.settle(arrivals))
 
     async def snapshot(self, shard: int) -> bytes:
-        pack = self._learner.state.shared_shard
+        pack = self._if_whole(shard, self._learner.state.shared_shard)
         return await self._of_pod(lambda: pack(shard, self._shared_shards), packs=True)
 
     async def lend(self, shard: int, apart: bool) -> Sequence[Blob]:
-        lend, stream = self._learner.state.lend, self.streamed.state if apart else lambda: None
+        lend = self._if_whole(shard, self._learner.state.lend)
+        stream = self.streamed.state if apart else lambda: None
         return await self._call(lambda: lend(shard, self._shared_shards, stream()), packs=True)
+
+    def _if_whole(self, shard: int, work: Callable[..., T]) -> Callable[..., T]:
+        """Only the first shard holds what a script updates. A request may predate the doubt."""
+
+        def checked(*arguments: object) -> T:
+            if self.doubt and shard == 0:
+                raise Unsavable(self.doubt)
+            return work(*arguments)
+
+        return checked
 
     def keep_optimizer(self, is_so: bool) -> None:
         self._keeps_optimizer = is_so
@@ -215,11 +222,10 @@ class PostingTrainer:
 
     async def vouch(self, has_first_shard: bool) -> None:
         progress = self._learner.state.progress
-        if has_first_shard and self.has_broken_off:
-            raise Unsavable("its script broke off after the commit, and may not have been done")
         if progress.calm.is_running_away and not progress.finished:
             raise Unsavable("its loss is growing tenfold with each step")
-        if objection := await self._of_pod(self.soundness.objection):
+        survey = self._if_whole(0 if has_first_shard else 1, self.soundness.objection)
+        if objection := await self._of_pod(survey):
             raise Unsavable(objection)
 
     def recipe(self) -> bytes:

@@ -18,7 +18,7 @@ SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT
 _ALL_SIGNALS = tuple(map(int, signal.valid_signals()))
 # A script that has stayed away from the job for this long is interrupted where it is.
 _PATIENCE_S = 3.0
-# If that may leave its own state behind the step, it has this share of the grace to come back.
+# If it may not be done with its step, it has this share of the grace to come back.
 _PATIENT_SHARE = 0.5
 _REMIND_S = 0.5
 # Ctrl-C again after this long is the user's, and not a launcher passing the first one on.

@@ -16,7 +16,6 @@ from cotune.core.configuration import Setting
 from cotune.core.errors import Unsound
 from cotune.core.jobs import JobSpec
 from cotune.torch.engines.exiting import at_exit
-from cotune.torch.engines.leaving import is_by_error, loops_code
 from cotune.torch.engines.posting import (
     Apply,
     Call,
@@ -28,9 +27,10 @@ from cotune.torch.engines.posting import (
 )
 from cotune.torch.engines.preemption import Preemption
 from cotune.torch.engines.shared_loop import SharedLoop
+from cotune.torch.holding import Holding
 from cotune.torch.learner import Learner
 from cotune.torch.peers import Peers
-from cotune.torch.saving.clamps import CommittedWeights
+from cotune.torch.saving.boundary import StepBoundary
 from cotune.torch.saving.hashed import glimpse
 from cotune.torch.tolls import Toll
 from cotune.torch.update.updater import StepResult
@@ -52,15 +52,26 @@ SWITCH_INTERVAL_S = 0.0005
 # A script that leaves by itself is saved only after so many steps. It may be leaving because of
 # the weights that it began with, and each save pushes out a sound checkpoint.
 _FIRST_STEPS = 4
+_GIVEN_UP = (
+    "rank %d cannot save step %d, as %s. Unless another rank can, the steps since the last "
+    "checkpoint are done again. To keep them, call `job.step_done()` once your work for a step is "
+    "done, before you evaluate or leave the loop"
+)
 
 _log = logging.getLogger(__name__)
 
 
 class Tuned:
     def __init__(
-        self, learner: Learner[Any], placement: Placement, spec: JobSpec, grace_s: float
+        self,
+        learner: Learner[Any],
+        placement: Placement,
+        spec: JobSpec,
+        grace_s: float,
+        boundary: StepBoundary,
+        holding: Holding,
     ) -> None:
-        self._learner = learner
+        self._learner, self._boundary, self._holding = learner, boundary, holding
         self._trainer = trainer = PostingTrainer(learner, placement.pod)
         learner.batches.keeps_marks, Toll.current = True, trainer.toll
         self._requests, self._streamed = trainer.requests, trainer.streamed
@@ -69,12 +80,6 @@ class Tuned:
         # Of the weights that the script was given last. A streamed step takes only a glimpse.
         self._digest: int | None = None
         self._glimpse: int | None = None
-        # The script changes them between steps, as by clamping.
-        self._writes_weights = False
-        self._committed = CommittedWeights(learner.gradients.parameters)
-        # It has been told of a step, and has not come back for the next.
-        self._is_between_steps = False
-        self._loop_code = loops_code()
         self._applied_steps, self._groups = 0, self._groups_now()
         self._grace_s, self._keeps_checkpoints = grace_s, placement.keeps_checkpoints
         # The script's thread is in here; and the job is over for it, or it has been let go.
@@ -82,12 +87,10 @@ class Tuned:
         self._left_at = time.monotonic()
         # For a trainer: see `Hosted.sharing_signals`.
         self.peers: Peers | None = None
-        self.hooks_lag: Callable[[], bool] | None = None
-        self.earlier_weights: Callable[[], contextlib.AbstractContextManager[None]]
-        self.earlier_weights = contextlib.nullcontext
+        self.copies_agree: Callable[[], bool] = lambda: True
         # The job is saved, and the signal is taking its course in the middle of the script's work.
         self.has_interrupted = False
-        # In `_without_average`, which a reminder of the signal must not enter again.
+        # In `_with_copied_weights`, which a reminder of the signal must not enter again.
         self._is_swapped = False
         self._notice = notice = Notice(self._release)
         self._loop = SharedLoop(
@@ -113,7 +116,12 @@ class Tuned:
             self._serve(request)
         if isinstance(request, Ended) and request.error is not None:
             self._end(request)
-        self._unserved, self._digest = request, self._learner.state.digest()
+        self._unserved = request
+        self.note_weights()
+
+    def note_weights(self) -> None:
+        """These are the ones to save."""
+        self._digest = self._learner.state.digest()
 
     def next_step(self) -> Setting | None:
         self._trainer.note_start()
@@ -134,7 +142,7 @@ class Tuned:
 
     def _look_over(self) -> None:
         """The script has done what it does after a step, so all of its state is of that step."""
-        was_between_steps, self._is_between_steps = self._is_between_steps, False
+        was_between_steps, committed = self._boundary.is_open, self._digest
         state = self._learner.state
         steps = state.progress.step - self._trainer.opened_at
         if was_between_steps and self._learner.workers > 1:
@@ -145,17 +153,14 @@ class Tuned:
             if self._learner.workers > 1:
                 state.extra.sample(state.progress.step)
             self._trainer.soundness.note()
-        if was_between_steps and not self._writes_weights:  # A clamp may first bind at any step.
-            self._writes_weights = not self._holds_its_weights()
-        if self._writes_weights or self._preemption.pending:
-            self._digest = None
+        if was_between_steps or self._preemption.pending:
+            self.note_weights()
+        self._boundary.close(has_written_weights=self._digest != committed)
 
     def _holds_its_weights(self) -> bool:
         if self._digest is None:
             return self._glimpse in (None, glimpse(self._learner.gradients.parameters))
-        if self._digest == self._learner.state.digest():
-            return True
-        return self._is_between_steps and self._committed.are_only_bounded
+        return self._digest == self._learner.state.digest()
 
     @property
     def step_is_aborted(self) -> bool:
@@ -200,9 +205,8 @@ class Tuned:
             self._learner.state.awaits_script = False
             if self._streamed.owes_settling and isinstance(self._unserved, Ended):
                 self._end(self._unserved)
-            self._is_between_steps = bool(result)
-            if result and self._writes_weights and self._keeps_checkpoints:
-                self._committed.note()
+            if result:
+                self._boundary.open()
             self._learner.state.saw_unsettled = self._streamed.owes_settling
             if self._learner.has_ended and self._streamed.is_unsettled and result:
                 words = "rank %d holds the final weights only once its loop has ended"
@@ -263,10 +267,6 @@ class Tuned:
         if self._applied_steps < _FIRST_STEPS:
             _log.warning("rank %d leaves unsaved, as it has only begun", rank)
             return None
-        learner = self._learner
-        has_more = learner.state.has_scripts_objects or learner.updater.schedule.was_set_by_hand
-        may_lag = self.hooks_lag() if self.hooks_lag else has_more and is_by_error(self._loop_code)
-        self._trainer.has_broken_off = self._is_between_steps and may_lag
         self._save_unasked()
         return None
 
@@ -275,9 +275,9 @@ class Tuned:
         deadline.daemon = True
         deadline.start()
         try:
-            with self._without_average():
+            with self._with_copied_weights():
                 if not self._save():
-                    self._say_unsaved()
+                    self._say_unsaved(self._other_state() or self._doubt())
         finally:
             deadline.cancel()
 
@@ -338,41 +338,58 @@ class Tuned:
         if self.inside or self._over or self._is_swapped:
             return
         if self._preemption.is_too_late:
-            if not self._holds_its_weights():
-                self._say_unsaved()
+            with self._with_copied_weights():
+                self._say_unsaved(self._other_state() or self._doubt())
             self._let_go()
         elif self._preemption.is_overdue(self._left_at, self._may_lag):
-            with self._without_average():
+            with self._with_copied_weights():
                 if self._save():
                     self.has_interrupted = True
                     self._let_go()
                     self.has_interrupted = False
 
     @contextlib.contextmanager
-    def _without_average(self) -> Iterator[None]:
+    def _with_copied_weights(self) -> Iterator[None]:
         """A script that leaves from in here keeps the trained weights."""
         self._is_swapped = True
-        with self.earlier_weights():
+        with self._holding.earlier_weights():
             yield
         self._is_swapped = False
 
     @property
     def _may_lag(self) -> bool:
-        """The script may have yet to update its objects for the last step, or to report on it."""
-        has_more = self._learner.state.has_scripts_objects or self._learner.goal.script_judges
-        return self._is_between_steps and (self.hooks_lag() if self.hooks_lag else has_more)
+        """The script is worth waiting for, as it may have more to do for the last step."""
+        boundary = self._boundary
+        return bool(boundary.doubt()) or (boundary.is_open and self._learner.goal.script_judges)
+
+    def _other_state(self) -> str:
+        """Why this rank holds no part of the last step, or empty."""
+        if lost := self._holding.uncopied_change():
+            return f"the script has since changed {lost}"
+        return "" if self._holds_its_weights() else "its model holds other weights just now"
+
+    def _doubt(self) -> str:
+        """Why its script may not be done with that step, or empty."""
+        if self._boundary.is_open and self._holding.has_copy:
+            return "" if self.copies_agree() else "other ranks' `state` is of another moment"
+        return self._boundary.doubt()
 
     def _save(self) -> bool:
-        """Away from `next_step`. False if the model holds other weights, such as an average."""
-        if not self._holds_its_weights():
+        """Away from `next_step`. False if this rank can take no part in a save just now."""
+        state, trainer = self._learner.state, self._trainer
+        if self._other_state():
             return False
+        # Another rank that is done may supply all that the script updates, but for its `state`.
+        if (doubt := self._doubt()) and (state.extra.objects or self._learner.workers == 1):
+            return False
+        self._say_unsaved(doubt)
         if self._groups_now() != self._groups:
             _log.error("no launch could load a save, as the optimizer's groups have changed")
             return True
         if not self._preemption.pending:
             self._loop.tell(self._notice.give)
-        state = self._learner.state
-        state.is_interrupted = self._is_between_steps
+        trainer.is_interrupted, trainer.doubt = self._boundary.is_open, doubt
+        state.is_interrupted = self._boundary.rests_on_check
         with self._serving():
             unserved: Request | None = None
             while not isinstance(unserved, Ended):
@@ -383,6 +400,7 @@ class Tuned:
                 else:
                     unserved = request
             self._unserved, state.is_interrupted = unserved, False
+            trainer.is_interrupted, trainer.doubt = False, ""
         if isinstance(unserved, Ended) and unserved.error:
             _log.error("the job ended before this worker could save it: %s", unserved.error)
         return True
@@ -391,10 +409,9 @@ class Tuned:
         groups = self._learner.updater.schedule.optimizer.param_groups
         return [len(group["params"]) for group in groups]
 
-    def _say_unsaved(self) -> None:
-        if self._keeps_checkpoints:
-            words = "rank %d cannot save step %d, as its model holds other weights just now"
-            _log.error(words, self._learner.rank, self._learner.state.progress.own_steps)
+    def _say_unsaved(self, why: str) -> None:
+        if why and self._keeps_checkpoints:
+            _log.error(_GIVEN_UP, self._learner.rank, self._learner.state.progress.own_steps, why)
 
     def _let_go(self) -> None:
         """Returns only if the script's own handler does, and then training goes on."""

@@ -127,6 +127,9 @@ class Buffers:
         self._too_large = {name: value.digest for name, value in fitted if value.data is None}
         return dict(self._in_brief(name, value) for name, value in fitted)
 
+    def digests(self) -> dict[str, int]:
+        return {name: view.value(0).digest for name, view in self._all_views()}
+
     def too_large(self) -> dict[str, int]:
         """The hashes of the changed buffers that cannot be sent, and so must change alike."""
         return self._too_large

@@ -47,8 +47,6 @@ class Schedule:
     has_fallen: bool = False
     # In the last update, the optimizer's step itself changed a rate.
     was_written_in_step: bool = False
-    # The script has written one between two updates.
-    was_set_by_hand: bool = False
     _position: int | None = None
     # Each group's rate in the last update; and as the job left it, with its value at the time.
     _used: tuple[float, ...] = ()
@@ -97,8 +95,11 @@ class Schedule:
 
         A script that gives the job no schedule may yet write its first rate at any step.
         """
-        is_given = self.scheduler is not None or not (self.lr is None or self._lr_ignores_samples)
-        return not is_given or self._is_rewritten
+        return not self.is_given or self._is_rewritten
+
+    @property
+    def is_given(self) -> bool:
+        return self.scheduler is not None or not (self.lr is None or self._lr_ignores_samples)
 
     @property
     def _is_rewritten(self) -> bool:
@@ -141,7 +142,6 @@ class Schedule:
         if getattr(self.scheduler, "last_epoch", None) != self._position:
             raise CotuneError("remove scheduler.step(), as the job steps the scheduler itself")
         groups = self._groups
-        self.was_set_by_hand |= self._is_rewritten
         if self.lr is not None:
             rate = self.lr(samples_seen)
             for group in groups:
