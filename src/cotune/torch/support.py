@@ -22,6 +22,8 @@ REFUSED = {
     "DTensor": "every worker must hold the whole model",
     "SyncBatchNorm": "it makes exchanges of its own; use BatchNorm or GroupNorm",
     "UninitializedParameter": "run one forward pass first, so that lazy modules have shapes",
+    "AcceleratedOptimizer": "pass the optimizer as it was before `accelerator.prepare`",
+    "AcceleratedScheduler": "pass the scheduler as it was before `accelerator.prepare`",
     "LBFGS": "it computes the loss again inside its step",
     "LayerWiseDummyOptimizer": "it updates during the backward pass, before any exchange",
     "Lomo": "it updates during the backward pass, before any exchange",
@@ -29,6 +31,12 @@ REFUSED = {
     "SparseAdam": "gradients are exchanged dense; use Adam",
     "ZeroRedundancyOptimizer": "every worker must hold the whole optimizer state",
     "ReduceLROnPlateau": "it follows a metric, so step it yourself and name it in `state`",
+}
+# The same, by module and class, where a script's own class may well have that name.
+_REFUSED_FROM = {
+    "torch.distributed._composable.replicate.DDP": (
+        "replicate() is not supported: leave that call out, as the job exchanges the gradients"
+    ),
 }
 
 
@@ -39,6 +47,8 @@ def refuse_unsupported(model: nn.Module, optimizer: Optimizer, scheduler: object
         for kind in type(part).__mro__:
             if why := REFUSED.get(kind.__name__):
                 raise InputError(f"{kind.__name__} is not supported: {why}")
+            if refusal := _REFUSED_FROM.get(f"{kind.__module__}.{kind.__name__}"):
+                raise InputError(refusal)
     for name, parameter in model.named_parameters():
         if parameter.device.type != "cpu":
             device = parameter.device.type.upper()
