@@ -9,6 +9,7 @@ from typing import Any, Generic
 
 import msgspec
 import numpy as np
+import torch
 
 from cotune.collective.core.statistics import contributors
 from cotune.core.configuration import Setting
@@ -30,6 +31,7 @@ from cotune.torch.update.slowdown import SlowdownMeter
 from cotune.torch.update.statistics import Statistics
 from cotune.torch.update.tally import Tally, digits_agree, spread
 from cotune.torch.update.updater import Goal, StepResult, Updater, smooth_loss
+from cotune.worker.core.outliers import OutlierCheck
 from cotune.worker.core.quotas import share_out
 from cotune.worker.trainer import Blob, Commit, Contribution, Shift
 
@@ -90,11 +92,15 @@ class Learner(Generic[Batch]):
     _large_state: dict[str, int] = field(default_factory=dict)
     _budget: StepBudget = field(init=False)
     meter: SlowdownMeter = field(init=False)
+    outliers: OutlierCheck = field(init=False)
     gauges: Gauges = field(default_factory=Gauges)
 
     def __post_init__(self) -> None:
         self.state.own["data"] = self.batches
         self.shift = Shift(tuple(range(self.workers)))
+        self.outliers = OutlierCheck(self.rank)
+        weights = *self.gradients.parameters, *self.gradients.frozen
+        self.loss_scale.has_fp16 = any(each.dtype == torch.float16 for each in weights)
         self._forget_statistics()
         self.aim_for(self.goal)
 
@@ -221,8 +227,10 @@ class Learner(Generic[Batch]):
         step, bits = self.state.progress.step + 1, setting.gradient_bits
         norm, norm_sketch = self.gradients.survey_local(bits, step)
         finite = math.isfinite(loss) and math.isfinite(norm)
+        sizes = self.outliers.measure(self.state.progress.gradient_baseline, norm, count * finite)
         tally = msgspec.structs.replace(
             tally,
+            sizes=np.array(sizes, np.float32),
             sketch=self._statistics.sketch(count * finite, step, setting.streams),
             norm_sketch=norm_sketch,
             sample=self.meter.sample(bits, count),
@@ -286,6 +294,7 @@ class Learner(Generic[Batch]):
             smooth_loss(progress, result.loss, tally.micro_batches / self.workers)
             clipped = min(result.grad_norm, self.updater.max_grad_norm or math.inf)
             progress.calm.observe(result.loss, result.lr, clipped)
+            self._look_for_outliers(tally)
             result = replace(result, samples_seen=progress.samples_seen)
         if not progress.finished:
             self.batches.adopt(offer.next_opening)
@@ -302,6 +311,11 @@ class Learner(Generic[Batch]):
         )
         self._was_spoiled = bool(result.non_finite_ranks) or math.isinf(result.grad_norm)
         return result, signals
+
+    def _look_for_outliers(self, tally: Tally) -> None:
+        progress = self.state.progress
+        if self.outliers.judge(progress.gradient_baseline, tally.sizes.tolist(), tally.count):
+            _log.warning("in step %d, %s", progress.step, self.outliers.finding)
 
     def estimate_noise(self, tally: Tally) -> None:
         in_counts = self._statistics.noise_scale(tally.sketch)

@@ -21,6 +21,11 @@ _TYPE_NAMES |= {f"int{bits}": f"I{bits}" for bits in (8, 16, 32, 64)}
 _TYPE_NAMES |= {f"float{bits}": f"F{bits}" for bits in (16, 32, 64)}
 
 
+def uncompiled_name(name: str) -> str:
+    """`torch.compile` wraps a module, and so adds a step to the path of all that is in it."""
+    return ".".join(part for part in name.split(".") if part != "_orig_mod")
+
+
 def model_file(shards: Iterable[bytes]) -> bytes | None:
     """None if the shards name no tensor of a model, as those of replays do not."""
     try:
@@ -39,6 +44,7 @@ def model_file(shards: Iterable[bytes]) -> bytes | None:
         model = {name.removeprefix(MODEL_PREFIX): tensor for name, tensor in tensors.items()}
         if header:
             model |= _empty_and_complex(json.loads(bytes(header["data"]))["state"], model)
+    model = {uncompiled_name(name): tensor for name, tensor in model.items()}
     return as_safetensors(model) if model else None
 
 

@@ -59,8 +59,16 @@ class Generators:
         return {name: _state(generator) for name, generator in self._all.items()}
 
     def restore(self, states: States) -> None:
-        for name in states.keys() & self._all.keys():
-            _set_state(self._all[name], states[name])
+        for name, state in self._by_own_names(states).items():
+            _set_state(self._all[name], state)
+
+    def _by_own_names(self, states: States) -> States:
+        """A module's generators go by its number, which each wrapper of `torch.compile` shifts."""
+        saved, own = ([n for n in it if n.startswith("other ")] for it in (states, self._all))
+        attributes = [[name.rpartition(".")[2] for name in names] for names in (saved, own)]
+        if set(saved) != set(own) and attributes[0] == attributes[1]:
+            states = states | {new: states[old] for old, new in zip(saved, own, strict=True)}
+        return {name: state for name, state in states.items() if name in self._all}
 
     @contextmanager
     def seeded(self, seed: int) -> Iterator[None]:
@@ -79,8 +87,8 @@ class Generators:
 
     def branches(self, states: States, label: int) -> States:
         """For each state another, whose numbers have nothing to do with its own."""
-        known = states.keys() & self._all.keys()
-        return {name: self.from_seed(mix(states[name], label))[name] for name in known}
+        known = self._by_own_names(states).items()
+        return {name: self.from_seed(mix(state, label))[name] for name, state in known}
 
 
 def parts_of(

@@ -2,7 +2,7 @@
 
 import gc
 import math
-from contextlib import nullcontext
+from contextlib import ExitStack, nullcontext
 from functools import cache
 from itertools import count
 from typing import Any
@@ -91,8 +91,15 @@ class OnDDP(Alone):
         tables = (m for m in model.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag))
         self._sparse = [table.weight for table in tables if table.sparse]
         self._set_aside: dict[Tensor, Tensor | None] = {}
+        # DDP would hold the sum of the gradients in fp16, where only their mean fits.
+        self._sums_itself = any(it.dtype == torch.float16 for it in learner.gradients.parameters)
+        self._hooks = ExitStack()
+        if self._sums_itself:
+            self._hooks.enter_context(learner.gradients.collected_during_backward())
 
     def backward(self, loss: Tensor, last: bool) -> None:
+        if self._sums_itself:
+            return super().backward(loss, last)
         self._put_back()
         if self._is_reentrant is None:
             self._is_reentrant = _is_reentrant(loss)
@@ -110,14 +117,21 @@ class OnDDP(Alone):
             self._set_aside[parameter], parameter.grad = parameter.grad, None
 
     def end_backward(self) -> None:
-        if not self._reduced:
+        if not (self._reduced or self._sums_itself):
             # The others wait for this worker, though no pass of its own has exchanged.
             self._put_back()
             self._pass(0 * self._learner.gradients.parameters[0].sum(), last=True)
         self._reduced = False
         self._put_back()
 
+    def commit(self, contribution: Contribution, setting: Setting) -> StepResult:
+        if self._sums_itself:
+            own = torch.from_numpy(self._learner.gradients.local)
+            dist.all_reduce(own.div_(self._learner.workers), group=self._group)
+        return super().commit(contribution, setting)
+
     def close(self) -> None:
+        self._hooks.close()
         # If DDP outlives the group, its destructor joins gloo's threads while it holds the GIL,
         # which they may need: a deadlock.
         del self._ddp

@@ -11,7 +11,7 @@ import numpy as np
 from cotune.collective.core.statistics import SKETCH_LENGTH
 from cotune.core.gradients import Floats
 from cotune.torch.update.statistics import streams_sketch
-from cotune.torch.update.tally import COUNTS, SCALARS, Tally
+from cotune.torch.update.tally import COUNTS, SCALARS, SIZES, Tally
 from cotune.torch.update.updater import StepResult
 
 _UPDATE = struct.Struct("<4d")
@@ -63,7 +63,8 @@ class Heard:
         self._counts = {pod: news[_COUNTS_AT:stop].tolist() for pod, news in pods}
         self.counts = {pod: counts[0] for pod, counts in self._counts.items()}
         sums: list[Any] = [sum(each) for each in zip(*self._counts.values(), strict=True)]
-        sums[SCALARS:] = np.array(sums[SCALARS:COUNTS]), np.array(sums[COUNTS:])
+        vectors = sums[SCALARS : COUNTS - SIZES], sums[COUNTS - SIZES : COUNTS], sums[COUNTS:]
+        sums[SCALARS:] = map(np.array, vectors)
         self.tally = Tally(*sums)
 
     def outcome(self, skipped: StepResult, lr: float, lr_factor: float) -> StepResult:

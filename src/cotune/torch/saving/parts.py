@@ -7,16 +7,20 @@ import torch
 from torch import Tensor, nn
 from torch.nn.utils import prune
 
+from cotune.storage.checkpoints.weights import uncompiled_name
+from cotune.torch.saving.compiled import named_like, uncompiled
+
 
 class ModelPart:
     def __init__(self, model: nn.Module) -> None:
         self._model = model
 
-    def state_dict(self) -> Mapping[str, Any]:
-        return self._model.state_dict()
+    def state_dict(self) -> Any:
+        return uncompiled(self._model.state_dict())
 
     def load_state_dict(self, saved: Any) -> None:
-        self._prune_as(saved)
+        self._prune_as(uncompiled(saved))
+        saved = named_like(saved, self._model.state_dict())
         for name, buffer in self._model.named_buffers(remove_duplicate=False):
             if name in saved and saved[name].shape != buffer.shape:
                 owner, _, attribute = name.rpartition(".")  # It changed size in training.
@@ -35,7 +39,7 @@ class ModelPart:
     def _prune_as(self, saved: Mapping[str, Any]) -> None:
         """PyTorch's pruning renames a parameter, and gives it a mask."""
         for path, module in self._model.named_modules(remove_duplicate=False):
-            prefix = path and f"{path}."
+            prefix = uncompiled_name(path and f"{path}.")
             for name in list(module._parameters):
                 plain = name.removesuffix("_orig")
                 if {f"{prefix}{name}_orig", f"{prefix}{name}_mask"} <= saved.keys():
@@ -61,8 +65,14 @@ class PassingBuffers:
         }
 
     def load_state_dict(self, saved: Mapping[str, Tensor]) -> None:
-        for name, buffer in self.state_dict().items():
+        saved = {_path(name): value for name, value in saved.items()}
+        for key, buffer in self.state_dict().items():
+            name = _path(key)
             # One of another size is a cache, which its module fills again.
             fits = name in saved and saved[name].shape == buffer.shape
             if fits and not torch.equal(buffer, saved[name].to(buffer.dtype)):
                 buffer.detach().copy_(saved[name])
+
+
+def _path(name: str) -> str:
+    return uncompiled_name(name).removeprefix(".")

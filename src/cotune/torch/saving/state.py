@@ -12,12 +12,14 @@ from torch import Tensor
 from cotune.core.errors import InputError
 from cotune.torch.saving import snapshots
 from cotune.torch.saving.calm import Calm
+from cotune.torch.saving.compiled import named_like
 from cotune.torch.saving.hashed import Hashed
 from cotune.torch.saving.own_state import OWN_EXTRA_BYTES, OwnState
 from cotune.torch.saving.own_state import Stateful as Stateful
 from cotune.torch.saving.own_state import refuse_differing_state as refuse_differing_state
 from cotune.torch.saving.recipe import Recipe
 from cotune.torch.saving.trees import with_factories
+from cotune.worker.core.outliers import Baseline
 from cotune.worker.trainer import Blob
 
 RESERVED = {"model", "optimizer", "scheduler", "scaler"}
@@ -76,6 +78,7 @@ class Progress(msgspec.Struct):
     # As in `Schedule.with_cuts`.
     rate_cuts: tuple[float, ...] = ()
     calm: Calm = msgspec.field(default_factory=Calm)
+    gradient_baseline: Baseline = msgspec.field(default_factory=Baseline)
 
     @property
     def own_steps(self) -> int:
@@ -221,7 +224,8 @@ class TrainingState:
             if name in self.scripts_objects():
                 if self.awaits_script and progress.step == self.progress.step:
                     continue
-                saved[name] = with_factories(saved[name], part.state_dict())
+                present = part.state_dict()
+                saved[name] = with_factories(named_like(saved[name], present), present)
             _load(name, part, saved)
         self._buffers.load_state_dict(tree.get("buffers", {}))
         if "samples" not in tree["progress"]:  # Format 1, whose counts may be of tokens.

@@ -144,9 +144,9 @@ class Gradients:
         return self.halves if self.is_halved else self.local
 
     def survey_local(self, bits: float, step: int) -> Survey:
-        """Once it is complete. If it is halved, the norm says only whether it is finite."""
+        """Once it is complete. If it is halved, the norm is rough and there is no sketch."""
         if self.is_halved:
-            return Survey(float(self.halves.own.sum()), np.empty(0, np.float32))
+            return Survey(float(torch.linalg.vector_norm(self.halves.own)), np.empty(0, np.float32))
         self._local_survey = survey(self.local, bits, step, cores.each)
         return self._local_survey
 

@@ -12,6 +12,8 @@ class LossScale:
         self.scaler = scaler if scaler is not None and scaler.is_enabled() else None
         # A trainer's losses are means already.
         self.is_given_sums = True
+        # The model has weights in fp16, where a summed loss's gradient may not fit.
+        self.has_fp16 = False
         # A scaler learns of an overflow only by finding it in some optimizer's gradients.
         self._messenger = torch.zeros((), requires_grad=True)
         self._messenger_optimizer = torch.optim.SGD([self._messenger]) if self.scaler else None
@@ -26,8 +28,8 @@ class LossScale:
         return self.value > 1.0
 
     def divisor(self, count: float) -> float:
-        """Makes a sum into about the mean that a scaler expects. A power of two rounds nothing."""
-        is_needed = self.scaler and self.is_given_sums and 1 < count < math.inf
+        """Makes a sum into about the mean, which fp16 needs. A power of two rounds nothing."""
+        is_needed = (self.scaler or self.has_fp16) and self.is_given_sums and 1 < count < math.inf
         return 2.0 ** math.ceil(math.log2(count)) if is_needed else 1.0
 
     def adapt_to_means(self, count: float) -> None:

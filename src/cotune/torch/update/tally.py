@@ -9,12 +9,14 @@ from cotune.collective.core.norms import sketch_length
 from cotune.collective.core.shadow import sample_length
 from cotune.collective.core.statistics import SKETCH_LENGTH
 from cotune.core.gradients import Floats
+from cotune.worker.core.outliers import Sums
 
 SCALARS = 8
 # Digits this small keep the sum of their squares exact in fp32 over 65,536 workers.
 DIGIT_BASE = 16
 DIGITS = 4
-COUNTS = SCALARS + 2 * DIGITS
+SIZES = len(Sums._fields)
+COUNTS = SCALARS + 2 * DIGITS + SIZES
 _NONE: Floats = np.empty(0, np.float32)
 
 
@@ -32,6 +34,8 @@ class Tally(Struct, frozen=True):
     objections: float
     # From `spread`.
     fingerprint: Floats
+    # Of the workers' gradients, as in `Sums`.
+    sizes: Floats = _NONE
     sketch: Floats = _NONE
     norm_sketch: Floats = _NONE
     sample: Floats = _NONE
@@ -39,10 +43,10 @@ class Tally(Struct, frozen=True):
     used: Floats = _NONE
 
     def counts(self) -> Floats:
-        """All that is not about the gradient."""
+        """What streaming pods tell each other at every step."""
         sums = self.count, self.loss, self.micro_batches, self.samples
         votes = self.more, self.stop, self.reached, self.objections
-        return np.concatenate([sums, votes, self.fingerprint], dtype=np.float32)
+        return np.concatenate([sums, votes, self.fingerprint, self.sizes], dtype=np.float32)
 
     def pack(self) -> Floats:
         vectors = self.sketch, self.norm_sketch, self.sample, self.used
@@ -50,7 +54,8 @@ class Tally(Struct, frozen=True):
 
     @classmethod
     def unpack(cls, values: Floats, bits: float) -> "Tally":
-        lengths = SCALARS, 2 * DIGITS, SKETCH_LENGTH, sketch_length(bits), sample_length(bits)
+        sketches = SKETCH_LENGTH, sketch_length(bits), sample_length(bits)
+        lengths = SCALARS, 2 * DIGITS, SIZES, *sketches
         edges = pairwise([0, *accumulate(lengths), None])
         scalars, *vectors = (values[start:stop] for start, stop in edges)
         return cls(*scalars.tolist(), *vectors)
