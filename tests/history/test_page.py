@@ -1,4 +1,5 @@
 import json
+import math
 import re
 from html.parser import HTMLParser
 from statistics import fmean
@@ -19,7 +20,7 @@ from cotune.history.report.content import Content, LinkContent, LinkPoint
 from cotune.history.report.page import render
 from cotune.history.report.runs import content_of
 from cotune.history.results import results
-from cotune.history.results.holds import note_hold
+from cotune.history.results.holds import Episodes
 from cotune.lab.simulator.comparison import run_policy
 from cotune.lab.simulator.simulation import simulate
 from tests.controller.rig import synchronous
@@ -108,14 +109,13 @@ def test_a_fault_names_the_job_that_it_held_up(tmp_path):
     assert held["kill controller:leader"] == {}
 
 
-def test_a_restart_that_waits_for_the_controllers_is_blamed_on_them(tmp_path):
+def test_a_restart_that_waits_for_the_controllers_is_one_episode_with_their_loss(tmp_path):
     faults = fault(17, "kill", "controller:all", 60) + fault(20, "kill", "worker:a:1", 2)
     events = simulate(sample(tmp_path, rest=JOB.format(name="b") + faults), "untuned")
-    held = {each.text: each.held for each in content_of(events).faults}
-    assert held.keys() == {"kill controller:all", "kill worker:a:1"}
-    assert held["kill controller:all"] == {"a": pytest.approx(58, abs=2)}
+    (episode,) = content_of(events).faults
+    assert episode.text == "kill controller:all; kill worker:a:1"
     stood_s = results(events).jobs[0].totals.faults_s
-    assert sum(each.get("a", 0) for each in held.values()) == pytest.approx(stood_s, abs=0.2)
+    assert episode.held == {"a": pytest.approx(stood_s, abs=0.2)} and stood_s > 57
 
 
 def test_a_replica_that_stands_by_or_one_store_holds_up_nobody(tmp_path):
@@ -126,15 +126,15 @@ def test_a_replica_that_stands_by_or_one_store_holds_up_nobody(tmp_path):
 
 
 def held(tmp_path, rest):
-    outages = content_of(simulate(sample(tmp_path, rest=rest), "untuned")).faults
-    return {(each.text, each.at): (each.until, round(each.held.get("a", 0))) for each in outages}
+    episodes = content_of(simulate(sample(tmp_path, rest=rest), "untuned")).faults
+    return {(each.text, each.at): (each.end, round(each.held.get("a", 0))) for each in episodes}
 
 
-def test_workers_that_die_together_share_the_blame_and_an_outage_meanwhile_has_none(tmp_path):
+def test_workers_that_die_together_are_one_episode_without_an_outage_meanwhile(tmp_path):
     kills = "".join(fault(20, "kill", f"worker:a:{rank}", 60) for rank in range(2))
     found = held(tmp_path, kills + fault(20, "kill", "controller:all", 50))
     assert found["kill controller:all", 20] == (70, 0)
-    assert all(found[f"kill worker:a:{rank}", 20][1] >= 30 for rank in range(2))
+    assert found["kill worker:a:0; kill worker:a:1", 20][1] >= 60
 
 
 def test_a_fault_that_never_heals_takes_no_later_ones_healing(tmp_path):
@@ -142,7 +142,7 @@ def test_a_fault_that_never_heals_takes_no_later_ones_healing(tmp_path):
         tmp_path,
         fault(10, "kill", "controller:leader") + fault(50, "kill", "controller:leader", 20),
     )
-    assert [until for until, _ in found.values()] == [None, 70]
+    assert [until for until, _ in found.values()] == [math.inf, 70]
 
 
 def test_a_pause_that_a_step_sits_out_is_blamed(tmp_path):
@@ -154,9 +154,10 @@ def test_a_pause_that_a_step_sits_out_is_blamed(tmp_path):
 
 
 def test_a_worker_is_not_known_to_be_back_because_the_job_trains_on():
-    lost = note_hold(found := [], "a", Hold(1, 2, "lost-worker"))
+    (found := Episodes()).add("a", Hold(1, 2, "lost-worker"))
+    (lost,) = found.in_order()[0].outages
     assert lost.may_last
-    note_hold(found, "a", Hold(8, 9, "rejoined"))
+    found.add("a", Hold(8, 9, "rejoined"))
     assert (lost.until, lost.may_last) == (9, False)
 
 
@@ -168,10 +169,10 @@ def test_a_job_whose_last_steps_have_no_loss_shows_no_recent_one(tmp_path):
 
 
 def test_a_workers_return_is_no_fault_of_its_own():
-    found = []
-    note_hold(found, "a", Hold(10, 12, "lost-worker"))
-    note_hold(found, "a", Hold(30, 33, "rejoined"))
-    assert [(each.text, each.held) for each in found] == [("a lost a worker", {"a": 5})]
+    found = Episodes()
+    found.add("a", Hold(10, 12, "lost-worker"))
+    found.add("a", Hold(30, 33, "rejoined"))
+    assert [(each.text, each.held) for each in found.in_order()] == [("a lost a worker", {"a": 5})]
 
 
 def test_json_has_the_saving_the_load_and_who_finished(tmp_path):

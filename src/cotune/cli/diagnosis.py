@@ -3,7 +3,8 @@
 from collections.abc import Iterator
 
 from cotune.controller.core.status import ENDED, Explanation, Suggestion
-from cotune.history.report.formats import rate
+from cotune.history.report.formats import duration, rate
+from cotune.history.report.savings import at_least
 
 # Each part of an account that is not the script's own work, and what to do about it.
 _HINDRANCES = {
@@ -11,14 +12,16 @@ _HINDRANCES = {
     "stragglers": ("waiting for its slowest worker", "Look for a slow or shared machine."),
     "pod": ("exchanging gradients inside its pods", "A larger batch for each worker would help."),
     "coding": ("compressing gradients", "More cores or a larger batch for each worker would help."),
-    "faults": ("restarts and steps done again", "The entries below show each start."),
+    "faults": ("standstills, restarts and steps done again", "The entries below show each start."),
     "setbacks": ("undoing settings that failed", "A higher min_bits would keep it from them."),
 }
-_WORTH_SAYING = 0.1
+_WORTH_SAYING, _WORTH_SAYING_S = 0.1, 1.0
 
 
 def lines(explanation: Explanation) -> Iterator[str]:
     job, lately = explanation.job, explanation.lately
+    if explanation.overdue_s:
+        yield f"What holds it back: it has reported no step for {duration(explanation.overdue_s)}."
     if not lately.seconds:
         return
     has_ended = job.state in ENDED
@@ -27,13 +30,17 @@ def lines(explanation: Explanation) -> Iterator[str]:
     for name in ("faults", "setbacks"):
         shares[name] = job.totals.parts[name] / max(job.totals.seconds, lately.seconds)
     heading = "What held it back" if has_ended else "What holds it back"
+    heading = "Until then" if explanation.overdue_s else heading
     if (share := shares[worst := max(_HINDRANCES, key=shares.__getitem__)]) < _WORTH_SAYING:
         own = shares["compute"] + shares["update"]
         yield f"{heading}: nothing much. Its own computing takes {own:.0%} of its time."
     else:
         what, remedy = _HINDRANCES[worst]
         remedy = remedy or _why_the_spine_is_slow(explanation)
-        yield f"{heading}: {what}, for {share:.0%} of its time. {remedy}".strip()
+        least = at_least(job.totals) * (worst == "faults")
+        yield f"{heading}: {what}, for {least}{share:.0%} of its time. {remedy}".strip()
+    if job.totals.faults_s >= _WORTH_SAYING_S:
+        yield f"Faults have cost it {at_least(job.totals)}{duration(job.totals.faults_s)} in all."
     if job.pinned and not has_ended:
         yield f"It is pinned at {job.pinned}; `cotune unpin` lets the tuner choose."
     elif explanation.frozen and not has_ended:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.job import Job
-from cotune.controller.core.status import ENDED, job_status
+from cotune.controller.core.status import ENDED, job_status, present_hold
 from cotune.controller.core.trace import Span
 from cotune.core.configuration import Configuration, Reason
 from cotune.core.entries import Entry
@@ -26,7 +26,7 @@ from cotune.history.report.content import (
     StepPoint,
 )
 from cotune.history.report.formats import count, duration
-from cotune.history.results.holds import Outage, note_hold
+from cotune.history.results.holds import Episodes
 
 WINDOW_S = 1800.0
 # Drawing a job takes about 10 ms of the leader's time.
@@ -64,10 +64,10 @@ class Recent:
         starts = (points[0].at - points[0].seconds for points in steps.values() if points)
         origin = max(since, min([self._since, *starts]))
         decisions = (each for job in shown for each in _decisions(job, spans[job], log, now))
-        faults: list[Outage] = []
+        faults = Episodes()
         for job in shown:
-            for hold in job.books.account.holds:
-                note_hold(faults, job.name, hold)
+            for hold in filter(None, [*job.books.account.holds, present_hold(job, now)]):
+                faults.add(job.name, hold)
         links = [self._link(controller, pod, now, origin) for pod in controller.links.specs]
         return Content(
             title="cotune",
@@ -79,7 +79,7 @@ class Recent:
             links=links,
             jobs=[_job(job, points, origin, now) for job, points in steps.items()],
             decisions=sorted((each for each in decisions if each.at > since), key=attrgetter("at")),
-            faults=sorted((each for each in faults if each.end > origin), key=attrgetter("at")),
+            faults=[each for each in faults.in_order() if each.end > origin],
             notes=list(self._notes(controller, len(jobs), origin, first)),
             totals=controller.totals(),
         )

@@ -17,7 +17,9 @@ from cotune.core.measurements import Measurement
 from cotune.core.odometer import Odometer
 
 _KEPT_HOLDS = 8
-_SAME_EPOCH_S = 0.1
+_SAME_EPOCH_S, _AGREEING_S = 0.1, 1.0
+# A job stands still once its next step has taken this many times the last, and this long.
+_OVERDUE_STEPS, _OVERDUE_S = 3, 5.0
 # A tuned job too makes these at its own setting, before a change can land.
 _OPENING_STEPS = 2
 # The factors by which a predicted time may be off: for a round, and further for another batch,
@@ -37,7 +39,7 @@ class Totals(Struct):
     coding_s: float = 0.0
     spine_s: float = 0.0
     update_s: float = 0.0
-    # Restarts, retried rounds and steps done again: after a fault, and after a bad setting.
+    # Standstills, retried rounds and steps done again: after a fault, and after a bad setting.
     faults_s: float = 0.0
     setbacks_s: float = 0.0
     sent_bytes: float = 0.0
@@ -59,6 +61,8 @@ class Totals(Struct):
     # The same two, in the steps whose harm the workers measured, and by that measurement.
     measured_batches: float = 0.0
     measured_extra_batches: float = 0.0
+    # Where clocks disagreed about a stop: how much longer than `faults_s` says it may have been.
+    disputed_s: float = 0.0
 
     @property
     def parts(self) -> dict[str, float]:
@@ -150,7 +154,8 @@ class Quote(NamedTuple):
 class Hold(NamedTuple):
     began: float
     ended: float
-    # A `StartCause`; or "retry", for a round that was done again.
+    # A `StartCause`; "retry", for a round that was done again; "paused", for one that waited for
+    # a frozen worker; or "overdue", where no step has followed.
     cause: str = ""
 
 
@@ -214,6 +219,11 @@ class Account(Struct, omit_defaults=True):
             self.ended_at = ended_at - step.since_s  # Another leader's clock may have dated that.
         if step.generation > self.position[0] > 0:
             self._restart(step.step, ended_at - seconds)
+        elif step.paused_s > seconds:  # Between two steps.
+            self._pause(ended_at - seconds - step.paused_s, step.paused_s)
+        if 0 < step.paused_s <= seconds:
+            self._pause(ended_at - seconds, step.paused_s)
+            seconds -= step.paused_s
         if step.attempts > 1 and seconds > self.step_s > 0:
             totals.faults_s += seconds - self.step_s
             self._hold(Hold(ended_at - seconds, ended_at - self.step_s, "retry"))
@@ -245,13 +255,16 @@ class Account(Struct, omit_defaults=True):
     def redate(self, clock: LeadClock, began_at: float) -> None:
         """Another leader dated the last step, so the workers' clocks time the stop since then too.
 
-        If they are two machines', either pair may disagree. The shorter time then counts.
+        If they are two machines', either pair may disagree. The shorter time is then the least.
         """
         if before := self.lead_clock:
             by_workers = self.ended_at + before.ahead_s - clock.ahead_s
             is_one_machine = abs(before.epoch - clock.epoch) < _SAME_EPOCH_S
             possible = [at for at in (self.ended_at, by_workers) if at <= began_at]
             self.ended_at = by_workers if is_one_machine else max(possible, default=began_at)
+            disputed_s = self.ended_at - min(possible, default=began_at)
+            if disputed_s > _AGREEING_S and not (is_one_machine or self.is_rest):
+                self.totals.disputed_s += disputed_s
 
     def stalled(self) -> None:
         """Its last setting made no progress for part of its stay: say half, and at worst all."""
@@ -337,6 +350,7 @@ class Account(Struct, omit_defaults=True):
         self.totals = replace(
             Totals(*(kept * each for each in astuple(old))),
             sent_bytes=old.sent_bytes,
+            disputed_s=old.disputed_s,
             faults_s=old.faults_s + lost_s * (not self.is_setback),
             setbacks_s=old.setbacks_s + lost_s * self.is_setback,
         )
@@ -347,8 +361,17 @@ class Account(Struct, omit_defaults=True):
                     self.totals, f"{name}_s", getattr(self.totals, f"{name}_s") + share * seconds
                 )
 
+    def _pause(self, began_at: float, seconds: float) -> None:
+        self.totals.faults_s += seconds
+        self._hold(Hold(began_at, began_at + seconds, "paused"))
+
     def _hold(self, hold: Hold) -> None:
         self.holds = (*self.holds, hold)[-_KEPT_HOLDS:]
+
+
+def is_overdue(waited_s: float, step_s: float) -> bool:
+    """Whether the time since a job's last step is more than a step under way explains."""
+    return waited_s > max(_OVERDUE_STEPS * step_s, _OVERDUE_S)
 
 
 def _gain(made: float, twin_made: float) -> float:

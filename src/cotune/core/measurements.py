@@ -90,6 +90,8 @@ class Measurement(Struct, frozen=True, array_like=True):
     # The lead adds these for the controller: its steady clock, and the time since its last step.
     clock: float | None = None
     since_s: float | None = None
+    # Since the generation's last step: the time in which the lead's process did not run.
+    paused_s: float = 0.0
 
     @property
     def is_spoiled(self) -> bool:

@@ -4,9 +4,10 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from cotune.cli import diagnosis
 from cotune.controller.core import retention
 from cotune.controller.core.bookkeeper import Bookkeeper
-from cotune.controller.core.status import fleet_status, job_status
+from cotune.controller.core.status import explain, fleet_status, job_status
 from cotune.controller.live import Recent
 from cotune.core.accounts import Account, Price, Quote
 from cotune.core.configuration import Reason, Setting
@@ -116,22 +117,25 @@ def stop_booked(leaders_skew, machines_skew=0.0, uptime_s=0.0):
         report = Report(generation=number, measurements=(step,), clock=clock, epoch=epoch)
         books.add(step, *books.ends(1e9 + at + leader_ahead_s, report), None, ())
         account = msgpack.decode(msgpack.encode(account), type=Account)
-    return account.totals.faults_s
+    return account.totals
 
 
 @pytest.mark.parametrize("skew", [3600, 10, -10, -3600])
 def test_a_relaunch_on_the_same_machine_is_timed_whatever_the_leaders_clocks_say(skew):
-    assert stop_booked(skew) == pytest.approx(40)
+    totals = stop_booked(skew)
+    assert (totals.faults_s, totals.disputed_s) == pytest.approx((40, 0))
 
 
 @pytest.mark.parametrize("skews", [(3600, 0), (10, 0), (-3600, 0), (0, 3600), (0, -3600)])
 def test_a_leader_or_lead_whose_clock_is_off_books_no_time_to_faults(skews):
-    assert stop_booked(*skews, uptime_s=5000.0) == pytest.approx(40)
+    assert stop_booked(*skews, uptime_s=5000.0).faults_s == pytest.approx(40)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing shows which of two pairs of clocks disagrees")
 def test_a_clock_that_is_a_little_behind_hides_no_part_of_a_stop():
-    assert stop_booked(-10, uptime_s=5000.0) == pytest.approx(40)
+    totals = stop_booked(-10, uptime_s=5000.0)
+    assert (totals.faults_s, totals.faults_s + totals.disputed_s) == pytest.approx((30, 40))
+    assert savings.time_by_part(totals).endswith("faults at least 94%")
+    assert savings.time_by_part(stop_booked(0, uptime_s=5000.0)).endswith("faults 95%")
 
 
 def test_no_saving_is_claimed_for_sparse_gradients_until_a_sum_has_shown_their_size():
@@ -148,6 +152,14 @@ def test_a_retried_round_is_a_fault():
     run(account, [1])
     totals = run(account, [2], attempts=2, step_s=31.0)
     assert (totals.faults_s, totals.seconds) == pytest.approx((30, 32))
+
+
+@pytest.mark.parametrize("step_s", [51.0, 1.0], ids=["in a step", "between steps"])
+def test_a_pause_is_a_fault_and_no_saving(step_s):
+    run(account := tuned(), range(1, 100))
+    totals = run(account, [100], step_s=step_s, paused_s=50.0, gap=51 - step_s)
+    assert (totals.faults_s, totals.seconds, totals.saved_s) == pytest.approx((50, 150, 140))
+    assert account.holds == ((99, 149, "paused"),)
 
 
 class Pricing(Wishful):
@@ -217,6 +229,36 @@ def test_a_job_with_no_target_saves_all_of_the_time_that_its_steps_were_shorter(
 def test_harm_within_the_tests_noise_is_not_given_as_a_figure():
     totals = run(tuned(), range(1, 11), signals=Signals(1.0, slowdown=-0.036))
     assert savings.harm(totals) == "under 6% more batches"
+
+
+def diagnosed(world):
+    return " ".join(diagnosis.lines(explain(world.controller, world.now, "job", 0, 10**9, [])))
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_a_job_that_stands_still_now_is_said_to(world, fails_over):
+    world.start().step(5)
+    world.settle()
+    if fails_over:
+        world.tick()
+        world.settle()
+        world.elect()
+        world.settle()
+    assert "no step" not in diagnosed(world)
+    world.now += 50
+    assert diagnosed(world).startswith("What holds it back: it has reported no step for 50 s.")
+    (fault,) = Recent(0).content(world.controller, world.now, "", world.log).faults
+    assert fault.held == {"job": 50}
+
+
+def test_a_standstill_is_told_even_if_it_is_a_small_part_of_the_run(world):
+    (job := world.start()).step(600)
+    world.settle()
+    last = world.controller.jobs["job"].books.recent[-1]
+    world.now += 51
+    job.commit(replace(last, step=last.step + 1, step_s=51.0, paused_s=50.0))
+    world.settle()
+    assert "Faults have cost it 50 s in all." in diagnosed(world)
 
 
 def test_a_rest_after_a_jobs_end_is_no_fault(world):

@@ -11,11 +11,11 @@ _SHORTEST_STEP_S = 1e-3
 
 
 class StepEstimate:
-    __slots__ = ("_doublings", "_report_gap", "announced", "heard_at", "step_s")
+    __slots__ = ("_doublings", "_report_gap", "announced", "heard_at", "known_since", "step_s")
 
     def __init__(self, now: float, control_interval: float) -> None:
         self.announced = 0
-        self.heard_at = now
+        self.heard_at = self.known_since = now
         self.step_s = control_interval
         self._report_gap = REPORT_GAP * control_interval
         self._doublings = 0.0

@@ -13,7 +13,7 @@ from cotune.controller.core.controller import Controller
 from cotune.controller.core.job import Job
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.trace import Span
-from cotune.core.accounts import Account, Totals
+from cotune.core.accounts import Account, Hold, Totals, is_overdue
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.entries import Entry, EntryKind, JobOutcome
 from cotune.core.jobs import Mode
@@ -141,6 +141,8 @@ class Explanation(Struct, frozen=True, kw_only=True):
     lately: Totals
     capped: float | None
     frozen: bool
+    # The time since its last step, if another should have been reported by now.
+    overdue_s: float = 0.0
 
 
 _LOSS_STEPS = 10
@@ -231,7 +233,17 @@ def explain(
         lately=lately.totals if recent and job.live else replace(account.totals),
         capped=sum(each.capped_s for each in transfers) / busy_s if busy_s else None,
         frozen=controller.tuner.frozen,
+        overdue_s=now - hold.began if (hold := present_hold(job, now)) else 0.0,
     )
+
+
+def present_hold(job: Job, now: float) -> Hold | None:
+    account = job.books.account
+    if not job.live or not account.step_s or account.is_rest or _state(job, now) in ENDED:
+        return None
+    # Only this leader's clock can be compared with `now`.
+    began = account.ended_at if job.books.recent else job.progress.known_since
+    return Hold(began, now, "overdue") if is_overdue(now - began, account.step_s) else None
 
 
 def _in_range(entries: list[Choice], first: int, last: int) -> list[Choice]:

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from cotune.core.accounts import Totals
 from cotune.core.configuration import Configuration, Setting
-from cotune.history.results.holds import Outage
+from cotune.history.results.holds import Episode
 
 
 class Figure(NamedTuple):
@@ -96,7 +96,7 @@ class Content(Struct, frozen=True, kw_only=True):
     jobs: Sequence[JobContent] = ()
     # In order of time.
     decisions: Sequence[DecisionContent] = ()
-    faults: Sequence[Outage] = ()
+    faults: Sequence[Episode] = ()
     violations: Sequence[str] = ()
     notes: Sequence[str] = ()
     # Of the whole fleet.

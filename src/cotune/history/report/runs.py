@@ -21,7 +21,7 @@ from cotune.history.report.content import (
 )
 from cotune.history.report.formats import clock, count
 from cotune.history.results import Results, results
-from cotune.history.results.holds import outages
+from cotune.history.results.holds import episodes
 from cotune.history.results.timeline import JobTimeline, LinkTimeline, Timeline
 
 
@@ -50,7 +50,7 @@ def content_of(events: Sequence[Event]) -> Content:
         links=_links(run),
         jobs=[_job(job, is_run) for job in run.jobs.values()],
         decisions=sorted(decisions, key=attrgetter("at")),
-        faults=outages(run, outcome.regroups),
+        faults=episodes(run, outcome.regroups),
         violations=[str(violation) for violation in outcome.violations],
         notes=outcome.notes,
         totals=outcome.totals,

@@ -24,7 +24,13 @@ Span = Callable[[float, int], str]
 def time_by_part(totals: Totals) -> str:
     whole = totals.seconds
     parts = [(name, seconds) for name, seconds in totals.parts.items() if seconds > whole / 200]
-    return ", ".join(f"{name} {seconds / whole:.0%}" for name, seconds in parts)
+    least = {"faults": at_least(totals)}
+    return ", ".join(f"{name} {least.get(name, '')}{s / whole:.0%}" for name, s in parts)
+
+
+def at_least(totals: Totals) -> str:
+    """Goes before the time lost to faults."""
+    return "at least " if totals.disputed_s else ""
 
 
 def saved(totals: Totals, span: Span = duration) -> str:

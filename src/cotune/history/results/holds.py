@@ -1,8 +1,13 @@
-"""When jobs made no steps, and which fault is to blame. Each second is blamed on one."""
+"""When jobs made no steps, and the faults that were in play then.
+
+Nothing shows how much of one standstill is due to each of several faults. So faults that share a
+standstill form an episode, and only the episode has a cost.
+"""
 
 import math
+from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 from operator import attrgetter
@@ -14,13 +19,9 @@ from cotune.history.results.regroups import Regroup
 from cotune.history.results.timeline import JobTimeline, Timeline
 
 _LEAST_HOLD_S = 0.1
-# A job waits this long for a silent worker before it needs a controller at all.
-_SILENCE_S = 10.0
 # An entry may be noted this long after it was saved.
 _LAG_S = 1.0
 _SILENT = "pause", "isolate"
-# Workers of one job that are struck so close together share the blame.
-_TOGETHER_S = 1.0
 _CAUSES = {
     "lost-worker": "lost a worker",
     "rejoined": "waited for a worker to join",
@@ -28,7 +29,11 @@ _CAUSES = {
     "diverged": "diverged",
     "undone": "undid a trial",
     "retry": "did a step again",
+    "paused": "stood still, as its lead's process did not run",
+    "overdue": "reported no further step",
 }
+# No machine's fault explains these.
+_SETBACKS = "diverged", "undone"
 
 
 @dataclass(eq=False)
@@ -37,11 +42,9 @@ class Outage:
     at: float
     # None if it never healed.
     until: float | None
-    # The job that it struck, if it struck one.
+    # The job that it struck, if it struck one; and the worker, if that is known.
     job: str | None = None
-    # The seconds for which it held up each job, and the steps that each had to do again.
-    held: dict[str, float] = field(default_factory=dict)
-    again: dict[str, int] = field(default_factory=dict)
+    rank: int | None = None
     # The job trained on at `until`, but nothing says whether its worker has come back.
     may_last: bool = False
 
@@ -49,94 +52,166 @@ class Outage:
     def end(self) -> float:
         return math.inf if self.until is None else self.until
 
-    def charge(self, job: str, seconds: float) -> None:
-        if seconds >= _LEAST_HOLD_S:
+
+@dataclass(eq=False)
+class Episode:
+    # In order of time.
+    outages: list[Outage]
+    # The seconds for which it held up each job, and the steps that each had to do again.
+    held: dict[str, float] = field(default_factory=dict)
+    again: dict[str, int] = field(default_factory=dict)
+
+    @property
+    def text(self) -> str:
+        return "; ".join(each.text for each in self.outages)
+
+    @property
+    def at(self) -> float:
+        return self.outages[0].at
+
+    @property
+    def end(self) -> float:
+        return max(each.end for each in self.outages)
+
+    @property
+    def jobs(self) -> list[str]:
+        return sorted({*self.held, *(each.job for each in self.outages if each.job)})
+
+    def charge(self, job: str, seconds: float, again: int = 0) -> None:
+        if seconds >= _LEAST_HOLD_S or again:
             self.held[job] = self.held.get(job, 0.0) + seconds
+        if again:
+            self.again[job] = self.again.get(job, 0) + again
 
 
-class _Claim(NamedTuple):
-    """A time in which an outage would explain a hold."""
+class Episodes:
+    def __init__(self, faults: Iterable[Outage] = ()) -> None:
+        self._of = {each: Episode([each]) for each in faults}
+
+    def in_order(self) -> list[Episode]:
+        return sorted(dict.fromkeys(self._of.values()), key=attrgetter("at"))
+
+    def add(
+        self, job: str, hold: Hold, faults: Sequence[Outage] = (), why: str = "", again: int = 0
+    ) -> None:
+        """A hold that none of the known `faults` explains is listed under its own cause."""
+        if hold.cause == "rejoined" and not faults:
+            faults = [each for each in self._of if each.job == job and each.may_last]
+            if len(faults) == 1:
+                faults[0].until, faults[0].may_last = hold.ended, False
+        if hold.cause in _SETBACKS or not faults:
+            text = f"{job} {_CAUSES.get(hold.cause, 'restarted')}{why and ': '}{why}"
+            until = None if hold.cause == "overdue" else hold.ended
+            own = Outage(text, hold.began, until, job, may_last=hold.cause == "lost-worker")
+            self._of[own], faults = Episode([own]), [*faults, own]
+        episode, *others = dict.fromkeys(self._of[each] for each in faults)
+        for other in others:
+            episode.outages += other.outages
+            self._of.update(dict.fromkeys(other.outages, episode))
+            for name, seconds in other.held.items():
+                episode.charge(name, seconds, other.again.get(name, 0))
+        episode.outages.sort(key=attrgetter("at"))
+        episode.charge(job, hold.ended - hold.began, again)
+
+
+class _Downtime(NamedTuple):
+    """A time in which the ledger or the store could not serve, and the faults that caused it."""
 
     began: float
     ended: float
-    outage: Outage
+    faults: list[Outage]
 
 
-def holds_of(job: JobTimeline) -> list[Hold]:
+def episodes(run: Timeline, regroups: Sequence[Regroup]) -> list[Episode]:
+    faults = _faults(run)
+    found, downtimes = Episodes(faults), [*_leaderless(run, faults), *_storeless(faults)]
+    for job in run.jobs.values():
+        restarts = [each for each in regroups if each.job == job.name]
+        suspects = _Suspects(job, [it for it in faults if it.job == job.name], downtimes, restarts)
+        holds = _holds_of(job)
+        for hold in holds:
+            around = (it for it in restarts if it.at <= hold.began < it.at + it.held_up_s)
+            if regroup := next(around, None):
+                hold = hold._replace(cause=next(iter(regroup.causes), ""))
+                found.add(job.name, hold, suspects.of(hold), regroup.why, regroup.steps_done_again)
+            else:
+                found.add(job.name, hold, suspects.of(hold))
+        for hold in _waits(job, suspects.faults, holds):
+            if struck := suspects.of(hold):
+                found.add(job.name, hold, struck)
+        # A job takes time to start anyway, so only the time inside a fault counts.
+        first = job.steps[0].at - job.steps[0].measurement.step_s if job.steps else job.ended
+        if struck := suspects.of(Hold(job.submitted, first, "" if job.steps else "overdue")):
+            began, ended = min(it.at for it in struck), max(it.end for it in struck)
+            found.add(job.name, Hold(max(began, job.submitted), min(ended, first)), struck)
+    return found.in_order()
+
+
+class _Suspects(NamedTuple):
+    job: JobTimeline
+    # Those that struck its workers.
+    faults: list[Outage]
+    downtimes: list[_Downtime]
+    regroups: list[Regroup]
+
+    def of(self, hold: Hold) -> list[Outage]:
+        """Every fault that the job can have been waiting for."""
+        since, stopped_at = self._last_step(hold)
+        absent = self._absent_before(stopped_at)
+        # A worker that was killed in the step before is missed only now, however brief the fault.
+        during = [
+            it
+            for it in self.faults
+            if it.at < hold.ended
+            and it.end > (stopped_at if it.text.startswith(_SILENT) else since)
+        ]
+        # The job has got over a fault once it has made a step without that worker.
+        found = [it for it in during if it.rank not in absent or it.at > since]
+        if hold.cause == "rejoined":
+            latest = {it.rank: it for it in self.faults if it.at < hold.ended}
+            back = absent - self._absent_before(hold.ended)
+            found += [latest[rank] for rank in sorted(back or absent) if rank in latest]
+        if hold.cause in ("retry", "paused"):  # A generation that goes on needs no service.
+            return found
+        # Unless it is saving, it needs none before it asks for a generation, or with no worker.
+        asks = (at for at in self.job.asked_at if hold.began <= at < hold.ended)
+        needed_at = hold.began if hold.cause == "pre-empted" else next(asks, hold.began)
+        for began, ended, faults in self.downtimes:
+            is_awaited = ended <= hold.ended or (hold.cause == "overdue" and began < hold.ended)
+            ended = min(ended, hold.ended)
+            away = {it.rank for it in during if it.at <= ended < it.end}
+            if is_awaited and ended > needed_at and len(away) < self.job.workers:
+                found += faults
+        return found
+
+    def _last_step(self, hold: Hold) -> tuple[float, float]:
+        """When the last step before the hold's end began, and ended."""
+        if not (index := bisect_left(self.job.steps, hold.ended, key=attrgetter("at"))):
+            return hold.began, hold.began
+        last = self.job.steps[index - 1]
+        return last.at - last.measurement.step_s, last.at
+
+    def _absent_before(self, at: float) -> set[int]:
+        return set(next((it.absent for it in reversed(self.regroups) if it.at < at), ()))
+
+
+def _holds_of(job: JobTimeline) -> list[Hold]:
     account, holds = Account(), dict[Hold, None]()
     for event in job.steps:
         account.add(event.measurement, event.at)
         holds.update(dict.fromkeys(account.holds))
-    return list(holds)
+    return [*holds, *filter(None, [job.last_hold])]
 
 
 def _waits(job: JobTimeline, faults: list[Outage], holds: list[Hold]) -> Iterator[Hold]:
     """Where a step simply sat out a worker's silence, and so took longer than the one before."""
-    silences = [each for each in faults if each.text.startswith(_SILENT)]
-    for before, event in pairwise(job.steps if silences else ()):
+    for before, event in pairwise(job.steps if faults else ()):
         began, late_s = before.at, event.at - before.at - before.measurement.step_s
-        # The step before may have been as good as done when the worker was struck.
         since = began - before.measurement.step_s
-        struck = [it.at for it in silences if since < it.at and began < it.end <= event.at]
+        struck = [it.at for it in faults if since < it.at and began < it.end <= event.at]
         if struck and not any(it.began < event.at and it.ended > began for it in holds):
             start = max(began, min(struck))
-            yield Hold(start, min(start + max(late_s, 0.0), event.at))
-
-
-def note_hold(found: list[Outage], job: str, hold: Hold, why: str = "") -> Outage:
-    """For a hold that no known fault explains. A worker's return counts toward its loss."""
-    earlier = [each for each in found if each.job == job and each.at < hold.began]
-    if hold.cause == "rejoined" and earlier:
-        healed = [each for each in earlier if each.end <= hold.ended]
-        outage = max(healed or earlier, key=attrgetter("end"))
-        if outage.may_last:
-            outage.until, outage.may_last = hold.ended, False
-    else:
-        text = f"{job} {_CAUSES.get(hold.cause, 'restarted')}{why and ': '}{why}"
-        found.append(outage := Outage(text, hold.began, hold.ended, job))
-        outage.may_last = hold.cause == "lost-worker"
-    outage.charge(job, hold.ended - hold.began)
-    return outage
-
-
-def outages(run: Timeline, regroups: Iterable[Regroup]) -> list[Outage]:
-    faults = _faults(run)
-    found, blocks = list(faults), [*_leaderless(run, faults), *_storeless(faults)]
-    restarts = {(each.job, each.at): each for each in regroups}
-    for job in run.jobs.values():
-        own = [each for each in faults if each.job == job.name]
-        holds = holds_of(job)
-        for hold in *holds, *_waits(job, own, holds):
-            regroup = restarts.get((job.name, hold.began))
-            cause = regroup.causes[0] if regroup and regroup.causes else hold.cause
-            struck = [each for each in own if each.at < hold.ended and each.end > hold.began]
-            struck = [] if cause == "rejoined" else struck
-            # It was not waiting for the ledger or the store if it went on before that came back,
-            # or only once a worker had, later.
-            back = max((each.end for each in struck if each.end <= hold.ended), default=-math.inf)
-            claims = [*_silences(struck), *(it for it in blocks if back < it.ended <= hold.ended)]
-            claims += [_Claim(each.at, math.inf, each) for each in reversed(struck)]
-            claims += [_Claim(-math.inf, math.inf, each) for each in struck[:1]]
-            rest_s = _blame(job.name, hold, claims)
-            rest = Hold(hold.began, hold.began + rest_s, cause)
-            why = regroup.why if regroup else ""
-            outage = struck[0] if struck else note_hold(found, job.name, rest, why)
-            if regroup and regroup.steps_done_again:
-                outage.held.setdefault(job.name, 0.0)
-                outage.again[job.name] = outage.again.get(job.name, 0) + regroup.steps_done_again
-        # Before its first step and after its last, only the time inside a fault counts.
-        claims = [*blocks, *(_Claim(each.at, each.end, each) for each in own)]
-        first = job.steps[0].at - job.steps[0].measurement.step_s if job.steps else job.ended
-        _blame(
-            job.name, Hold(job.submitted, first), [c for c in claims if _outlasts(first, c, job)]
-        )
-        if job.steps and not job.reached:
-            _blame(job.name, Hold(job.steps[-1].at, min(job.ended, job.left_at)), claims)
-    return sorted(found, key=attrgetter("at"))
-
-
-def _outlasts(first: float, claim: _Claim, job: JobTimeline) -> bool:
-    return claim.ended <= first or not job.steps or claim.outage.job is not None
+            yield Hold(start, min(start + max(late_s, 0.0), event.at), "paused")
 
 
 def _faults(run: Timeline) -> list[Outage]:
@@ -145,9 +220,11 @@ def _faults(run: Timeline) -> list[Outage]:
     for event in run.faults:
         text, (kind, _, rest) = f"{event.do} {event.target}", event.target.partition(":")
         if not event.healed:
-            job = rest.rpartition(":")[0] if kind == "worker" and event.do != "skew" else None
-            found.append(Outage(text, event.at, None, job))
-            unhealed[text].append(found[-1])
+            found.append(fault := Outage(text, event.at, None))
+            unhealed[text].append(fault)
+            job, _, rank = rest.rpartition(":")
+            if kind == "worker" and event.do != "skew" and rank.isdecimal():
+                fault.job, fault.rank = job, int(rank)
         elif unhealed[text]:
             alike = unhealed[text]
             alike.remove(healed := next((it for it in alike if it.at == event.began), alike[0]))
@@ -163,40 +240,16 @@ def _of_kind(faults: list[Outage], kind: str) -> Iterator[tuple[Outage, list[Out
         yield fault, [each for each in alike[:index] if each.end > fault.at]
 
 
-def _leaderless(run: Timeline, faults: list[Outage]) -> Iterator[_Claim]:
+def _leaderless(run: Timeline, faults: list[Outage]) -> Iterator[_Downtime]:
     for fault, away in _of_kind(faults, "controller"):
         elected = next((each.at for each in run.elections if each.at > fault.at), math.inf)
         saved = next((each.at for each in run.entries if each.at > fault.at + _LAG_S), math.inf)
         if (away or hits_leader(run, fault.text.partition(" ")[2], fault.at)) and elected <= saved:
-            yield _Claim(fault.at, elected, fault)
+            yield _Downtime(fault.at, elected, [*away, fault])
 
 
-def _storeless(faults: list[Outage]) -> Iterator[_Claim]:
+def _storeless(faults: list[Outage]) -> Iterator[_Downtime]:
     for fault, away in _of_kind(faults, "store"):
         if away:
-            yield _Claim(fault.at, min(fault.end, max(each.end for each in away)), fault)
-
-
-def _silences(struck: list[Outage]) -> Iterator[_Claim]:
-    for each in struck:
-        if each.text.startswith(_SILENT):
-            yield _Claim(each.at, min(each.end, each.at + _SILENCE_S), each)
-
-
-def _struck_together(one: Outage, other: Outage) -> bool:
-    is_near = abs(one.at - other.at) < _TOGETHER_S
-    return one is other or (one.job is not None and one.job == other.job and is_near)
-
-
-def _blame(job: str, hold: Hold, claims: list[_Claim]) -> float:
-    """Each moment goes to the first claim on it. Returns the seconds that none had."""
-    edges = {at for claim in claims for at in claim[:2] if hold.began < at < hold.ended}
-    seconds: dict[Outage | None, float] = defaultdict(float)
-    for began, ended in pairwise([hold.began, *sorted(edges), max(hold.began, hold.ended)]):
-        claimants = [each.outage for each in claims if each.began <= began < each.ended]
-        sharers = {each for each in claimants if _struck_together(each, claimants[0])}
-        for outage in sharers or [None]:
-            seconds[outage] += (ended - began) / max(len(sharers), 1)
-    for outage in filter(None, seconds):
-        outage.charge(job, seconds[outage])
-    return seconds[None]
+            ended = min(fault.end, max(each.end for each in away))
+            yield _Downtime(fault.at, ended, [*away, fault])

@@ -9,9 +9,10 @@ from functools import cached_property
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from cotune.core.accounts import Account
+from cotune.core.accounts import Account, Hold, is_overdue
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.entries import Ending
 from cotune.core.errors import InputError
@@ -33,6 +34,8 @@ class JobTimeline:
     # When it reached its target, or else when the run ended.
     ended: float = math.inf
     reached: bool = False
+    # A harness submitted it, so the history covers it until `ended`.
+    is_watched: bool = False
     # As the ledger, and the leader's account, last had them.
     ending: Ending | None = None
     left_at: float = math.inf
@@ -43,6 +46,8 @@ class JobTimeline:
     generations: int = 0
     versions: list[Version] = field(default_factory=list)
     steps: list[ev.StepMeasured] = field(default_factory=list)
+    # When it asked for each generation.
+    asked_at: list[float] = field(default_factory=list)
     # When each setting first stalled or diverged.
     failed: dict[Setting, float] = field(default_factory=dict)
 
@@ -52,10 +57,37 @@ class JobTimeline:
     @cached_property
     def account(self) -> Account:
         """The leader's, and the steps since. From steps alone it has no savings."""
-        account = copy.deepcopy(self.accounted) or Account()
+        account = self._with_steps(copy.deepcopy(self.accounted) or Account())
+        if self.accounted and self.is_watched and self.generations > 1:
+            totals, seen = account.totals, self._with_steps(Account()).totals
+            if (
+                seen.sent_bytes > totals.sent_bytes
+            ):  # The leader had to guess at a lost lead's steps.
+                parts = {f"{name}_s": seconds for name, seconds in seen.parts.items()}
+                parts["faults_s"] = max(seen.faults_s - totals.setbacks_s, 0.0)
+                account.totals = replace(totals, **parts | {"setbacks_s": totals.setbacks_s})
+        if hold := self.last_hold:
+            account.totals.faults_s += hold.ended - hold.began
+        return account
+
+    def _with_steps(self, account: Account) -> Account:
         for event in self.steps:
             account.add(event.measurement, event.at)
         return account
+
+    @property
+    def last_hold(self) -> Hold | None:
+        """From its last step to its end, if it should have trained on."""
+        is_done = self.ending.outcome != "failed" if self.ending else self.left_at < math.inf
+        if self.reached or is_done or not (self.is_watched and self.steps):
+            return None
+        at, step = self.steps[-1].at, self.steps[-1].measurement
+        if self.accounted and self.accounted.position > (step.generation, step.step):
+            return None  # It went on, but the history lacks those steps.
+        # One whose lead was lost is only presumed to have failed, and may be launched again.
+        has_left = self.ending and not self.ending.is_presumed
+        ended = min(self.ended, self.left_at) if has_left else self.ended
+        return Hold(at, ended, "overdue") if is_overdue(ended - at, step.step_s) else None
 
     @property
     def own_steps(self) -> int:
@@ -162,7 +194,7 @@ class Timeline:
             case ev.JobSubmitted():
                 job = self._job(event.job)
                 job.submitted, job.workers, job.pods = event.at, event.workers, event.pods
-                job.target_loss = event.target_loss
+                job.target_loss, job.is_watched = event.target_loss, True
             case ev.TargetReached():
                 job = self._job(event.job)
                 job.reached, job.ended = True, min(job.ended, event.at)
@@ -175,6 +207,8 @@ class Timeline:
                 job = self._job(event.job)
                 job.workers = max(job.workers, event.rank + 1)
                 job.generations = max(job.generations, event.generation)
+            case ev.GenerationAsked():
+                self._job(event.job).asked_at.append(event.at)
             case ev.Fault():
                 self.faults.append(event)
             case ev.LeaderElected():
@@ -191,6 +225,8 @@ class Timeline:
         job.left_at = event.at if event.entry.kind == "finish" else math.inf
         if not job.versions or configuration.version > job.versions[-1].configuration.version:
             job.versions.append(Version(event.at, configuration))
+        elif event.entry.kind == "deferral":
+            job.versions[-1] = job.versions[-1]._replace(configuration=configuration)
 
 
 _KINDS_USED = (
@@ -201,6 +237,7 @@ _KINDS_USED = (
     ev.EntrySaved,
     ev.JobAccounted,
     ev.GenerationEntered,
+    ev.GenerationAsked,
     ev.LinkCounted,
     ev.Fault,
     ev.LeaderElected,
