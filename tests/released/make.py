@@ -3,6 +3,7 @@
 python make.py format-1.tar.xz    # 0.1.0
 python make.py format-2.tar.xz    # 0.2.0
 python make.py release-0.3.0.tar.xz
+python make.py release-0.4.0.tar.xz
 """
 
 import json
@@ -17,10 +18,11 @@ from pathlib import Path
 
 FOLDER = Path("/tmp/cotune-release")
 TRAIN = Path(__file__).with_name("train.py")
+SCRIPTS_0_4 = Path(__file__).with_name("scripts_0_4.py")
 # Nodes write these afresh when they start. Garage keeps the old ports in `peer_list`, and the old
 # folder's path in `data_layout`.
 LEFT_OUT = ("*.log", "*.log.*", "*.pem", "*.sock", "*.pid", "garage.toml", "lock.mdb")
-LEFT_OUT += ("peer_list", "data_layout")
+LEFT_OUT += ("peer_list", "data_layout", "reserve")
 SIMULATED_EVENTS = 2500
 
 ENVIRONMENT = os.environ | {"COTUNE_CLUSTER": str(FOLDER / "cluster"), "OMP_NUM_THREADS": "1"}
@@ -31,22 +33,27 @@ def cotune(*arguments):
     subprocess.run(command, env=ENVIRONMENT, check=True)
 
 
-def start(job, *arguments):
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return str(probe.getsockname()[1])
+
+
+def start(job, *arguments, script=TRAIN, **variables):
     """Two workers in two pods."""
     ticket = FOLDER / "tickets" / job
     ticket.parent.mkdir(exist_ok=True)
     cotune("ticket", job, "--out", ticket)
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
     shared = ENVIRONMENT | {
         "WORLD_SIZE": "2",
         "MASTER_ADDR": "127.0.0.1",
-        "COTUNE_PORT": str(port),
+        "MASTER_PORT": free_port(),
+        "COTUNE_PORT": free_port(),
         "COTUNE_TICKET": str(ticket),
         "COTUNE_HISTORY": str(FOLDER / "live-history"),
         "COTUNE_STASH": str(FOLDER / "stash"),
+        **variables,
     }
-    command = [sys.executable, TRAIN, json.dumps(arguments)]
+    command = [sys.executable, script, json.dumps(arguments)]
     return [
         subprocess.Popen(command, env=shared | {"RANK": r, "COTUNE_POD": r}, stdout=subprocess.PIPE)
         for r in "01"
@@ -111,8 +118,43 @@ def release_0_3():
     shutil.rmtree(FOLDER / "live-history")
 
 
+def release_0_4():
+    """Jobs that were pre-empted in mid-epoch, and what each rank ends with when 0.4.0 resumes."""
+
+    def printed(job, *arguments, **variables):
+        workers = start(job, *arguments, script=SCRIPTS_0_4, **variables)
+        return [worker.communicate()[0] for worker in workers]
+
+    def results(*arguments, **variables):
+        return [json.loads(text.splitlines()[-1]) for text in printed(*arguments, **variables)]
+
+    jobs = "stateful", "sampled", "streamed", "hugging-face", "lightning", "stashed"
+    stopped = FOLDER.with_name("cotune-release-stopped")
+    cotune("up", "--detach")
+    try:
+        for job in jobs:
+            if job == "stashed":  # It takes the cluster down.
+                cotune("export", "stateful", FOLDER / "export")
+                cotune("backup", FOLDER / "stopped.backup")
+            printed(job, job, 17, COTUNE_GRACE="10")
+        cotune("down")
+        shutil.copytree(FOLDER, stopped, ignore=shutil.ignore_patterns("*.sock"))
+        cotune("up", "--detach")
+        ends = {job: results(job, job) for job in jobs}
+        ends["export"] = results("export", "stateful", COTUNE_RESUME=str(FOLDER / "export"))
+    finally:
+        cotune("down")
+    shutil.rmtree(FOLDER)
+    stopped.rename(FOLDER)
+    (FOLDER / "ends.json").write_text(json.dumps(ends))
+    shutil.copytree("examples", FOLDER / "examples", ignore=shutil.ignore_patterns("__pycache__"))
+
+
 def main(pack):
     FOLDER.mkdir()
+    if Path(pack).name == "release-0.4.0.tar.xz":
+        release_0_4()
+        return write(pack)
     if Path(pack).name == "release-0.3.0.tar.xz":
         release_0_3()
         return write(pack)
