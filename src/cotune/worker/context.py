@@ -10,7 +10,7 @@ from cotune.worker.placement import Placement
 from cotune.worker.recorder import Recorder
 from cotune.worker.saving.holdings import Holdings
 from cotune.worker.tasks import Tasks
-from cotune.worker.trainer import Trainer
+from cotune.worker.trainer import HasRankState, Trainer
 
 
 class Context(NamedTuple):
@@ -25,7 +25,11 @@ class Context(NamedTuple):
     holdings: Holdings
 
     @property
+    def has_rank_state(self) -> bool:
+        return isinstance(self.trainer, HasRankState) and self.trainer.has_rank_state
+
+    @property
     def least(self) -> int:
         """The fewest workers with which the job trains."""
-        share = self.placement.quorum if self.trainer.elastic else 1.0
+        share = self.placement.quorum if self.trainer.elastic and not self.has_rank_state else 1.0
         return max(1, math.ceil(round(share * self.placement.workers, 6)))

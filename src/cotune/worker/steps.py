@@ -13,10 +13,12 @@ from cotune.collective.core.plan import Plan
 from cotune.core.configuration import FULL_BITS, Configuration, Position, Stamp
 from cotune.core.errors import WeightsDiffer
 from cotune.core.labels import Kind
+from cotune.core.messages import ORIGIN
 from cotune.core.tickets import Address
 from cotune.history.events import GenerationEntered, InPod, RoundApplied
 from cotune.transport.control_traffic import CONTROL_TRAFFIC
 from cotune.worker.context import Context
+from cotune.worker.core.ballots import NO_DIGEST
 from cotune.worker.core.pulse import Doubt
 from cotune.worker.core.round import TALLY_TYPE
 from cotune.worker.core.round_messages import (
@@ -50,6 +52,8 @@ from cotune.worker.trainer import (
 
 # A roll call may overtake the last commit. Waiting for that is cheaper than fetching the state.
 _LAST_COMMIT_S = 1.0
+# A rank with `state` that misses it sends the whole job back, so it waits this share of the grace.
+_LAST_COMMIT_SHARE, _LONGEST_LAST_COMMIT_S = 0.125, 5.0
 
 
 class Generation:
@@ -127,24 +131,29 @@ class Generation:
         self._control_traffic.pay_with(self._rounds.exchange.pacer)
         self.training = self._context.tasks.start(self._train(start, self._shards))
 
-    async def wind_down(self, committed: Position) -> None:
-        """Stops training, but never in the middle of an update."""
+    async def wind_down(self, committed: Position | None) -> None:
+        """Stops training, but never in the middle of an update. None: no lead has called."""
         if not self.training:
             return
+        longer_s = min(_LAST_COMMIT_SHARE * self._placement.grace, _LONGEST_LAST_COMMIT_S)
+        wait_s = max(_LAST_COMMIT_S, longer_s * self._context.has_rank_state)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_LAST_COMMIT_S):
+            async with asyncio.timeout(wait_s):
                 await self._finish_step(committed)
         async with self._applying:
             self._opening.interrupted()
             self.training.cancel()
         await asyncio.wait([self.training])
 
-    async def _finish_step(self, committed: Position) -> None:
+    async def _finish_step(self, committed: Position | None) -> None:
         live, rounds, generation = self._holdings.live, self._rounds, self._rounds.stamp.generation
-        if rounds.configuration.setting.streams:
+        if committed is None and self._context.has_rank_state:
+            is_due = self._stepping  # The others may apply the step under way.
+        elif rounds.configuration.setting.streams:
             # Every pod has taken the step, so another may have landed it.
             is_due = rounds.parcels.has_all(rounds.stamp, Kind.BALLOT)
         else:
+            committed = committed or ORIGIN
             is_due = bool(live and live.position == (generation, committed[1] - 1) < committed)
             # In one trip the lead decides on its own pod's vote, which a lost worker's may not be.
             is_due &= not (rounds.trip and rounds.troubled)
@@ -246,6 +255,11 @@ class Generation:
         doubt = is_in_doubt(applied.signals, skipped, bool(before and before.in_doubt))
         live = Held(position, streams, None, *ending, spread=spread, in_doubt=doubt)
         self._holdings.live = replace(live, unproven=applied.signals.unproven)
+        if streams:
+            was_written = applied.digest == NO_DIGEST and bool(applied.pod_digest)
+        else:
+            was_written = applied.digest_before not in (0, self._digest)
+        self._holdings.note_applied(position, applied, was_written and len(self._plan.ranks) > 1)
         self._applied.set()
         self._digest, self._pod_digest = applied.digest, applied.pod_digest
         self.finished, self._apart = applied.finished, streams

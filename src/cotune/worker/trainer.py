@@ -102,6 +102,8 @@ class Applied(Struct, frozen=True):
     needs_one_model: bool = False
     # Of a streamed step: its learning rate, over the highest that this worker has seen.
     rate_share: float = 1.0
+    # Of a summed step: a hash of the weights just before the update, if one was taken.
+    digest_before: int = 0
 
 
 class Sending(Struct, frozen=True):
@@ -290,6 +292,13 @@ class HasOwnPart(Protocol):
 
     def part_in(self, last_shard: bytes, rank: int) -> bytes:
         """A bundle of what that has of a rank's own, to `restore` beside the rest; or empty."""
+
+
+@runtime_checkable
+class HasRankState(Protocol):
+    # Nothing can stand in for a rank's own part. So the job needs every rank, and goes back if
+    # one's part lacks a step.
+    has_rank_state: bool
 
 
 @runtime_checkable

@@ -54,7 +54,8 @@ def last_step(world):
 
 
 def stashed(world):
-    return {label.state.position[1] for disk in world.disks.values() for label in disk}
+    states = (label.state for disk in world.disks.values() for label in disk)
+    return {state.position[1] for state in states if not state.is_tombstone}
 
 
 @pytest.mark.parametrize("seconds", [15, 100])

@@ -34,8 +34,6 @@ class Origin(NamedTuple):
 def origin_of(job: Job, request: GenerationRequest) -> Origin:
     cause, checkpoint = _cause(job, request), job.checkpoint
     stashed, saved_step = request.stashed, checkpoint.step if checkpoint else 0
-    if job.ending and job.ending.is_unsound:
-        return Origin(cause, None, saved_step, "unsound")
     if stashed and not (_may_have_left(job, request) and stashed[1] > saved_step):
         stashed = None
     stashed, live, copy = (
@@ -48,6 +46,9 @@ def origin_of(job: Job, request: GenerationRequest) -> Origin:
     copy = copy if copy and (copy[0] >= went_back or _leads_to(copy, job)) else None
     if stashed and stashed[0] < went_back and not leads_to(stashed, (went_back, inf), handovers):
         stashed = None
+    if job.ending and job.ending.is_unsound:  # Only a later step shows that a stash was sound.
+        stashed = stashed if stashed and stashed[1] < _front(job)[1] else None
+        return Origin(cause, stashed, stashed[1] if stashed else saved_step, "unsound")
     # A stash is offered only if it is ahead of `live`.
     carried = copy if cause in ("diverged", "undone") else stashed or live or copy
     return Origin(cause, carried, carried[1] if carried else saved_step, request.lost)

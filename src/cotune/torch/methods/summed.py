@@ -11,9 +11,12 @@ from cotune.worker.trainer import Applied, Commit
 def apply_sum(
     learner: Learner[Any], commit: Commit, setting: Setting
 ) -> tuple[StepResult, Applied]:
+    before = learner.state.digest()
     result, signals = learner.apply(commit, setting)
     share = learner.updater.clipping.take_residual_share()
     digest = learner.state.digest()
     ends = learner.has_ended, learner.reached_target
     one_model = learner.updater.needs_one_model
-    return result, Applied(signals, digest, *ends, share, needs_one_model=one_model)
+    return result, Applied(
+        signals, digest, *ends, share, needs_one_model=one_model, digest_before=before
+    )

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import msgspec
 from msgspec.structs import replace
 
-from cotune.core.errors import CotuneError
+from cotune.core.errors import WeightsDiffer
 from cotune.worker.core.round import Decide, Sequel, combine, commit_of
 from cotune.worker.core.round_messages import Ballot, Committed, Ready
 
@@ -30,7 +30,7 @@ def count(ballots: Sequence[Ballot]) -> tuple[Committed, Ready]:
     (sequel,) = (ballot.sequel for ballot in ballots if ballot.sequel)
     vote = combine([ballot.vote for ballot in ballots])
     if vote.digest is None and all(ballot.vote.digest != NO_DIGEST for ballot in ballots):
-        raise CotuneError(f"the workers' weights differ after step {vote.stamp.step - 1}")
+        raise WeightsDiffer(f"the workers' weights differ after step {vote.stamp.step - 1}")
     offer = vote.offer[1] if vote.offer else b""
     commit = replace(sequel, tally=vote.tally, non_finite_ranks=vote.non_finite_ranks, offer=offer)
     return commit, vote

@@ -8,6 +8,7 @@ from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
 from cotune.core.entries import LossCause
 from cotune.core.tickets import Address
+from cotune.worker.core.digests import unsound_states
 from cotune.worker.core.own_parts import newest_by_rank
 from cotune.worker.core.round_messages import Held, OwnPart, Present, Stashed, Wanted
 
@@ -18,7 +19,11 @@ _SHARD_BYTES = 32_000_000
 
 
 class Inventory:
-    """`own_shard`: the last shard differs by rank. `personal`: no rank can do without its own."""
+    """`own_shard`: the last shard differs by rank.
+
+    `personal`: no rank can do without its own, or else its keepsake. With `has_rank_state`, only
+    its own of the very same step will do.
+    """
 
     def __init__(
         self,
@@ -28,15 +33,22 @@ class Inventory:
         own_shard: bool,
         personal: bool,
         keepsakes: Iterable[OwnPart] = (),
+        has_rank_state: bool = False,
     ) -> None:
         self._answers, self._shards, self._own_shard = answers, shards, own_shard
         self._workers, self._personal = workers, personal
+        self.has_rank_state = has_rank_state
+        # The ranks whose `state` is not of the last step.
+        self.without_state: set[int] = set()
         # Why the job cannot go on from the last step that some of them hold.
         self.lost: LossCause | None = None
         everyone = set(range(workers))
         offered = (part for answer in answers.values() for part in answer.keepsakes)
         self._keepsakes = newest_by_rank([*keepsakes, *offered]) if personal else {}
         self._live = _newest({rank: answer.live for rank, answer in answers.items()})
+        unsound = unsound_states(answers.values())
+        if unsound and all(its.progress in unsound for its in self._live.values()):
+            self._live, self.lost = {}, "unsound"
         # The ranks that can hand on the pieces of the last step, and those that lack only these.
         last = next(iter(self._live.values()), None)
         self.landed = {r for r, its in self._live.items() if answers[r].landed == its.position}
@@ -46,7 +58,14 @@ class Inventory:
             spread = next((its.spread for r in self.landing if (its := answers[r].live)), None)
             once_landed = replace(last, updated=0, revised=0, spread=spread)
             self._live |= dict.fromkeys(self.landing, once_landed)
+        if has_rank_state and last:
+            exact = {rank for rank, its in answers.items() if _own_progress(its) == last.progress}
+            self.without_state = everyone - self._live.keys() - exact
+            if self.without_state:
+                self._give_up("rank-state")
         self._copy = _newest({rank: answer.copy for rank, answer in answers.items()})
+        if any(its.progress in unsound for its in self._copy.values()):
+            self._copy = {}
         # The keepsakes that are needed for the last step, and those that may have them.
         self.wanted: Wanted | None = None
         self.keepers = {rank: answers[rank] for rank in self._live}
@@ -57,10 +76,14 @@ class Inventory:
                 self.wanted = Wanted(tuple(sorted(lacking)), since)
         if personal and everyone - self._live.keys() - self._keepsakes.keys():
             self._give_up("unusable")
-        if (personal and everyone - self._copy.keys()) or not all(self._holders(self._copy)):
+        needed = everyone if personal or has_rank_state else set()
+        if needed - self._copy.keys() or not all(self._holders(self._copy)):
             self._copy = {}
-        self._stashes = {rank: its.stashed for rank, its in answers.items() if its.stashed}
-        self.stashed = self._best_stash(everyone if personal else set())
+        stashes = ((rank, its.stashed) for rank, its in answers.items() if its.stashed)
+        self._stashes = {rank: its for rank, its in stashes if its.progress not in unsound}
+        self.stashed = self._best_stash(needed)
+        if has_rank_state and self._stashes and not (self.stashed or self._live):
+            self.lost = self.lost or "rank-state"
 
     def _give_up(self, cause: LossCause) -> None:
         """The last step is neither saved nor trained on. All go back to a copy or a checkpoint."""
@@ -74,7 +97,7 @@ class Inventory:
 
     def of(self, answers: Mapping[int, Present]) -> "Inventory":
         """Of a part of the crew."""
-        rest = self._own_shard, self._personal, self._keepsakes.values()
+        rest = self._own_shard, self._personal, self._keepsakes.values(), self.has_rank_state
         return Inventory(answers, self._workers, self._shards, *rest)
 
     def _best_stash(self, needed: set[int]) -> Stashed | None:
@@ -84,6 +107,7 @@ class Inventory:
         level = self._level(best)
         with_own_part = {rank for rank in level if self._answers[rank].has_own_part}
         has_keepsakes = all(self._stashes[rank].has_keepsakes for rank in level)
+        has_keepsakes &= not self.has_rank_state
         return best if has_keepsakes or needed <= with_own_part else None
 
     def _level(self, best: Stashed) -> set[int]:
@@ -165,6 +189,12 @@ class Inventory:
         whole = set.intersection(*({pod_of[rank] for rank in it} for it in by_shard[:shared]))
         able = {rank for rank in copies if pod_of[rank] in whole}
         return [ranks & able for ranks in by_shard[:shared]] + by_shard[shared:]
+
+
+def _own_progress(answer: Present) -> Position | None:
+    """Of the state of which it has its own part, in memory or else on its disk."""
+    held = answer.live or (answer.stashed if answer.has_own_part else None)
+    return held.progress if held else None
 
 
 def _newest(held: Mapping[int, Held | None]) -> dict[int, Held]:

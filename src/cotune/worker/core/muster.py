@@ -49,7 +49,8 @@ class Muster:
         # A transfer may outlast a signal's grace. So a save waits for one only for a while, and
         # only if the rank has a part of its own to add.
         behind = inventory.behind if self.saving else set()
-        self.awaited = {r for r in behind if r == lead or (has_time and answers[r].live)}
+        adding = {rank for rank in behind if answers[rank].live or inventory.has_rank_state}
+        self.awaited = {rank for rank in behind if rank == lead or (has_time and rank in adding)}
         if left_out := behind - self.awaited:
             answers = {rank: its for rank, its in answers.items() if rank not in left_out}
             inventory = inventory.of(answers)
@@ -160,7 +161,7 @@ class Muster:
                 begin.life,
                 begin.upload,
                 self._source(self._above(rank), rank),
-                _has_stashed_part(answers[rank], begin),
+                _has_stashed_part(answers[rank], begin, carried[self.pods[rank]]),
             )
 
         return {rank: start(rank) for rank in self.crew}
@@ -176,7 +177,7 @@ class Muster:
         return Source(self.answers[giver].ports.relay, self.pods[giver] != self.pods[rank])
 
 
-def _has_stashed_part(answer: Present, begin: Begin) -> bool:
+def _has_stashed_part(answer: Present, begin: Begin, carried: Held | None) -> bool:
     """A stash that an earlier launch did not find is of a path that the job has left."""
     stashed, state = (
         answer.stashed,
@@ -184,7 +185,10 @@ def _has_stashed_part(answer: Present, begin: Begin) -> bool:
     )
     if not (stashed and state and answer.has_own_part and stashed.life == begin.life):
         return False
-    return leads_to(stashed.progress, state, dict(begin.handovers))
+    if carried and carried.progress == stashed.progress:
+        return True
+    progress = stashed.progress
+    return progress[1] == state[1] and leads_to(progress, state, dict(begin.handovers))
 
 
 def newest_of(answers: Mapping[int, Present]) -> tuple[int, int]:

@@ -268,10 +268,27 @@ class Stashed(Struct, frozen=True, order=True):
     life: int = 0
     # Each own part in it comes with all other ranks' keepsakes.
     has_keepsakes: bool = False
+    # Of its weights. Releases up to 0.4.0 noted none.
+    digest: int = 0
+
+    @property
+    def is_tombstone(self) -> bool:
+        """It holds nothing, and says that no stash of this step may be taken up."""
+        return not self.shards
 
     @property
     def merit(self) -> tuple[object, ...]:
         return self.life, self.progress, self.position, self.revised, not self.updated
+
+
+class Digests(Struct, frozen=True, array_like=True):
+    """Of the weights that a worker's last step gave it, as in `Applied`."""
+
+    position: Position
+    shared: int
+    of_pod: int
+    # Something else than an update has changed them since they were last compared.
+    needs_match: bool = False
 
 
 class Uploading(Struct, frozen=True, array_like=True):
@@ -308,6 +325,9 @@ class Present(Message, frozen=True):
     is_overdue: bool = False
     # It has never held a state, and was to get one from other workers.
     was_fetching: bool = False
+    digests: Digests | None = None
+    # The `progress` of states that its machine's stash shows to be wrong.
+    unsound: tuple[Position, ...] = ()
 
 
 class Given(Message, frozen=True):
@@ -439,7 +459,7 @@ class Start(Message, frozen=True):
     upload: Position | None = None
     # Hands on the checkpoint's own parts, which the lead has or reads; None for the lead.
     saved_parts: Source | None = None
-    # The receiver's stash has its own part, of the state that is taken up or of one before that.
+    # The receiver's stash has its own part of the state that is taken up.
     has_stashed_part: bool = False
 
 
@@ -461,11 +481,5 @@ class Spare(Message, frozen=True):
     """Another process holds this rank, and answers."""
 
 
-class Kept(Message, frozen=True):
-    """Why the receiver has not been let in yet."""
-
-    why: str
-
-
-_News = Setback | Ration | Spare | Kept | Released
+_News = Setback | Ration | Spare | Released
 FromLead = RollCall | Wanted | Start | _News | Finished | Stop | Ping | Pong

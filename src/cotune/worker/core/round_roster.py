@@ -143,12 +143,6 @@ class Roster:
             return None
         return dict(sorted(self._present.items()))
 
-    def may_go_on_without(self, rank: int) -> bool:
-        """Processes that have never entered a generation begin none until all ranks are there."""
-        others = self.connected - {rank}
-        new = {other for other, its in self._present.items() if not its.last_generation}
-        return len(others) >= self.least and (self.running or not others <= new)
-
     def leaving_for(self, now: float) -> float:
         return now - min(now, self.must_save_since, *self.leaving.values())
 

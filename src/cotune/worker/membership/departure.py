@@ -96,6 +96,10 @@ class Departure:
         if not live.has_outlived(self._setbacks()):
             self._tried = live
             return _log.error("step %d is not saved, as its loss was not finite", step)
+        if self._holdings.digests and self._holdings.digests.needs_match:
+            self._tried = live
+            words = "step %d is not stashed, as its weights were written to and not compared since"
+            return _log.error(words, step)
         try:
             self._tried = await Opening(self._context).stash(
                 lambda: self._unsaved and self._steady()

@@ -16,6 +16,7 @@ from cotune.history.events import CheckpointAcknowledged, GenerationAsked, Recip
 from cotune.transport import Channel
 from cotune.worker.context import Context
 from cotune.worker.core import lead_work as ledger_side
+from cotune.worker.core.digests import differing_step
 from cotune.worker.core.handover import Inventory, uploaders
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.muster import UNKNOWN_POD, Muster, newest_of
@@ -43,11 +44,9 @@ from cotune.worker.core.steering import Steering
 from cotune.worker.membership.departure import OVERDUE_SHARE
 from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.liaison import Liaison
-from cotune.worker.membership.porch import Porch
 from cotune.worker.membership.vacancy import landmarks
 from cotune.worker.membership.vetting import Vetting
 from cotune.worker.membership.way_out import WayOut
-from cotune.worker.saving.saved_parts import SavedParts
 from cotune.worker.trainer import Applied, HasOwnPart, Resizes, ShowsSteps
 
 # How often a job that cannot go on says what it is waiting for.
@@ -65,13 +64,13 @@ class JobLead:
         self,
         context: Context,
         fingerprint: int,
-        saved_parts: SavedParts,
         last: Start | None,
         doubt: Callable[[], Doubt],
         hears: Callable[[int], bool],
     ) -> None:
         place, self._trainer, self._recorder, self._tasks, self._randomness, *_ = context
         self._placement, self._holdings = place, context.holdings
+        self._has_rank_state = context.has_rank_state
         self._steering = Steering(context.spec, place.workers, self._trainer.elastic)
         self._resizes = self._trainer if isinstance(self._trainer, Resizes) else None
         self._clock, self._doubt = asyncio.get_running_loop().time, doubt
@@ -98,7 +97,6 @@ class JobLead:
             context, self._lead, self._roster, self._gathering, self._perform, self._review
         )
         self.fail = self._way_out.fail
-        self._porch = Porch(context, self._roster, saved_parts, lambda: self._way_out.has_veterans)
         self._vetting = Vetting(context, self._review)
         self._health = Health(context.spec.default.accumulation)
         self._spine_wait, self._uploads = SpineWait(), Uploads(self._trainer.shards)
@@ -124,6 +122,8 @@ class JobLead:
         # Why the generation is to end at a commit, and whether that commit has gone out.
         self._regroup: tuple[StartCause, str] | None = None
         self._stopping, self._saving = False, saving
+        # All have taken up one state. At the very start, each has its own weights.
+        self._has_one_start = restored_step > 0
         # The lead has applied the last step; and so has every rank.
         self._trained = self._all_trained = self._reached = False
         self._last_step = 0
@@ -160,7 +160,6 @@ class JobLead:
         return self._roster.leaving_for(self._clock()) < OVERDUE_SHARE * self._placement.grace
 
     async def attend(self, channel: Channel, hello: Hello) -> None:
-        await self._porch.hold(channel, hello, self._lead.checkpoint)
         await self._way_out.attend(channel, hello)
 
     async def close(self) -> None:
@@ -191,8 +190,8 @@ class JobLead:
             return None
         if vote.digest is None:
             why = f"the workers' weights differ after step {step if opening else step - 1}"
-            if not opening:
-                self._way_out.end_job(Stop(why))
+            if not opening or self._has_one_start:
+                self._way_out.end_job(Stop(why, is_unsound=True))
             return Objection(vote.stamp, why)
         if opening and (self._saving or self._trained):
             self._fetching = set()
@@ -297,6 +296,9 @@ class JobLead:
     def _review(self) -> None:
         """Call whenever a rank may have come, gone or answered."""
         roster = self._roster
+        if not roster.running and (step := differing_step(roster.answers.values())):
+            why = f"the workers' weights differ after step {step}"
+            return self._way_out.end_job(Stop(why, is_unsound=True))
         self._way_out.offer_newest()
         if roster.running and self._liaison.lacks_leader:
             return  # No other generation could begin, and this one may yet go on.
@@ -343,7 +345,8 @@ class JobLead:
         own_shard = isinstance(trainer, HasOwnPart)
         personal = own_shard and not trainer.elastic
         keepsakes = *self._holdings.keepsakes.values(), *recovery.parts
-        held = Inventory(answers, place.workers, trainer.shards, own_shard, personal, keepsakes)
+        needs = own_shard, personal, keepsakes, self._has_rank_state
+        held = Inventory(answers, place.workers, trainer.shards, *needs)
         if held.wanted and (keeper := recovery.ask(held.keepers, place.pod)) is not None:
             self._gathering.post([(keeper, held.wanted)])
             return None
@@ -368,6 +371,10 @@ class JobLead:
         muster = Muster(place.rank, answers, held, self._pods, spec, self._launch, *save)
         self._muster, self._launch = muster, muster.launch
         self._lead.inherit(muster.setbacks)
+        newest = max((its.live.position[1] for its in answers.values() if its.live), default=0)
+        if held.without_state and newest > self._lead.checkpoint_step:
+            words = "step %d can be neither saved nor trained on without the `state` of ranks %s"
+            _log.warning(words, newest, sorted(held.without_state))
         cause = self._roster.cause
         if muster.has_diverged:
             cause, self._blamed = "diverged", muster.after
@@ -542,7 +549,6 @@ class JobLead:
                     self._recorder.record(
                         CheckpointAcknowledged, manifest.generation, manifest.step
                     )
-                    self._porch.note(manifest)
                     if self._saving and self._roster.running:
                         self._way_out.release(manifest.step)
                 case ledger_side.Dismissed(reason):

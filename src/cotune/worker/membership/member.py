@@ -9,7 +9,6 @@ import msgspec
 from msgspec.structs import replace
 
 from cotune.core.errors import CotuneError, InputError, Unsound
-from cotune.core.messages import ORIGIN
 from cotune.storage.checkpoints import StoreError
 from cotune.transport import Channel, ChannelClosed, Refused
 from cotune.worker.context import Context
@@ -21,7 +20,6 @@ from cotune.worker.core.round_messages import (
     Given,
     Held,
     Hello,
-    Kept,
     Leaving,
     Ping,
     Pong,
@@ -43,7 +41,6 @@ from cotune.worker.membership.succession import Succession
 from cotune.worker.saving.saved_parts import SavedParts
 from cotune.worker.saving.uploader import Uploader
 from cotune.worker.steps import Generation
-from cotune.worker.trainer import HasOwnPart
 
 _LOOK_AGAIN_S = 1.0
 # For a lead that has failed to close its door.
@@ -63,7 +60,6 @@ class Member:
         self._succession = Succession(
             context,
             hello.fingerprint,
-            self._saved_parts,
             self._doubt,
             self._hears,
             self._on_resigned,
@@ -90,7 +86,7 @@ class Member:
         # That generation is the lead's newest.
         self._is_in_crew = False
         self._departure: Departure | None = None
-        self._has_trained = False
+        self._has_trained = self._is_unsound = False
         # A lead's own failure, for which this worker ends once another lead has saved its steps.
         self._inherited: Stop | None = None
         notice.on_change = self._on_notice
@@ -108,18 +104,26 @@ class Member:
     async def fail(self, error: Exception) -> None:
         """Tells the others. The trainer is whole only after an error that came from outside it."""
         why = f"rank {self._placement.rank} failed: {type(error).__name__}: {error}"
-        failure = self._inherited or Stop(
-            why,
-            is_newcomers=self._is_new,
-            is_unsound=isinstance(error, Unsound),
-            is_of_input=isinstance(error, InputError),
-        )
+        is_of_input = isinstance(error, InputError)
+        failure = self._inherited or Stop(why, is_newcomers=self._is_new, is_of_input=is_of_input)
+        if isinstance(error, Unsound):
+            failure = Stop(why, is_unsound=True)
         is_of_cluster = isinstance(error, StoreError | Refused)
         if lead := self._succession.lead:
             lead.fail(failure, others_can_save=not is_of_cluster)
         self._send(failure)
         if is_of_cluster:
             await self._part(self._checkpoint_step)
+        elif failure.is_unsound:
+            await self._disown_weights()
+
+    async def _disown_weights(self) -> None:
+        """Neither this worker nor a launch on its machine will go on from its last step."""
+        if self._departure:
+            self._departure.cancel()
+        self._succession.is_parting = self._is_unsound = True
+        if held := self._holdings.live or (self._start and self._start.carried):
+            await self._holdings.stash.condemn(held.progress)
 
     def close(self) -> None:
         """Call once the tasks have stopped."""
@@ -140,6 +144,7 @@ class Member:
         if isinstance(ending, Stop):
             await self._part(ending.saved_step)
             kind = InputError if ending.is_of_input else CotuneError
+            kind = Unsound if ending.is_unsound else kind
             raise kind(f"job {self._placement.ticket.job}: {ending.why}")
         await self._holdings.stash.drop()
         self._context.tasks.settle()
@@ -230,13 +235,10 @@ class Member:
                     return None
                 case Spare():
                     self._hello = replace(self._hello, is_spare=not self._start)
-                case Kept(why):
-                    _log.warning("%s", why)
                 case Setback():
                     self._setback = order
                 case Released():
-                    self._saved_step = order.saved_step
-                    saved_step = None if self._is_left_out(order) else order.saved_step
+                    self._saved_step = saved_step = order.saved_step
                     self._unused_generation = max(self._unused_generation, order.unused)
                     if self._departure and not self._departure.release(saved_step, self._is_whole):
                         self._send(Leaving())
@@ -260,14 +262,6 @@ class Member:
 
     def _is_for_others(self, stop: Stop) -> bool:
         return (stop.is_fenced and not self._start) or (stop.is_newcomers and not self._is_new)
-
-    def _is_left_out(self, save: Released) -> bool:
-        """A generation that it missed has saved its step, and so without the script's `state`."""
-        trainer, live = self._context.trainer, self._holdings.live
-        has_state = isinstance(trainer, HasOwnPart) and trainer.wants_saved_part(False)
-        has_missed_one = not self._is_in_crew and save.unused != self._last_generation + 1
-        is_saved = live and live.position[1] <= (save.saved_step or 0)
-        return bool(has_state and has_missed_one and is_saved)
 
     @property
     def _is_whole(self) -> bool:
@@ -302,7 +296,7 @@ class Member:
             if not (call and self._present and self._present.call == call.call):
                 await self._leave_generation(call)
                 self._doubting.set()
-            if call and call is self._call and not self._is_let_go:
+            if call and call is self._call and not (self._is_let_go or self._is_unsound):
                 self._present = self._present or self._answer(call)
                 self._send(self._present)
 
@@ -329,12 +323,14 @@ class Member:
             self._uploader.uploading,
             bool(self._departure and self._departure.is_overdue),
             bool(start and start.carried and self._is_new and not holdings.live),
+            digests=holdings.digests,
+            unsound=tuple(holdings.stash.unsound),
         )
 
     async def _leave_generation(self, call: RollCall | None) -> None:
         self._present = None
         if generation := self._generation:
-            await generation.wind_down(call.committed if call else ORIGIN)
+            await generation.wind_down(call.committed if call else None)
             generation.close()
         self._generation = None
 
@@ -405,7 +401,10 @@ class Member:
                 await stash.load()
         if self._present and not self._start:
             self._present = replace(
-                self._present, stashed=stash.found, has_own_part=stash.has_own_part
+                self._present,
+                stashed=stash.found,
+                has_own_part=stash.has_own_part,
+                unsound=tuple(stash.unsound),
             )
             self._send(self._present)
 

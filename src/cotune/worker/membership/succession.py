@@ -17,7 +17,6 @@ from cotune.worker.core.round_messages import Hello, Start, Whereabouts
 from cotune.worker.membership.inquiry import Inquiry
 from cotune.worker.membership.job_lead import REMINDER_S, JobLead
 from cotune.worker.membership.meeting import Door
-from cotune.worker.saving.saved_parts import SavedParts
 from cotune.worker.trainer import HasRecipe, TakesRoom
 
 _FIRST_PAUSE_S = 0.02
@@ -41,14 +40,13 @@ class Succession:
         self,
         context: Context,
         fingerprint: int,
-        saved_parts: SavedParts,
         doubt: Callable[[], Doubt],
         hears: Callable[[int], bool],
         on_resigned: Callable[[], None],
     ) -> None:
         self._context, self._placement = context, context.placement
         self._fingerprint, self._doubt, self._on_resigned = fingerprint, doubt, on_resigned
-        self._hears, self._saved_parts = hears, saved_parts
+        self._hears = hears
         recipe = context.trainer.recipe if isinstance(context.trainer, HasRecipe) else bytes
         self.door = Door(context.placement, self._whereabouts, self._attend, recipe)
         self.lead: JobLead | None = None
@@ -163,7 +161,6 @@ class Succession:
         self.lead = JobLead(
             self._context,
             self._fingerprint,
-            self._saved_parts,
             self._start,
             self._doubt,
             self._hears,

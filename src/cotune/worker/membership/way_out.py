@@ -202,7 +202,8 @@ class WayOut:
             await self._gathering.see_off()
         is_failure = isinstance(ending, Stop) and not self._spares_the_job(ending)
         if isinstance(ending, Stop) and is_failure and self._lead.holds_generation:
-            self._perform(self._lead.finish(self._clock(), Ending("failed", ending.why)))
+            failure = Ending("failed", ending.why, ending.is_unsound)
+            self._perform(self._lead.finish(self._clock(), failure))
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LAST_WORD_S):
                     await self._recorded.wait()
@@ -224,6 +225,8 @@ class WayOut:
         return failure.is_newcomers and self.has_veterans
 
     def _stop_for(self, reason: Reason) -> Stop:
+        if reason.code == "unsound":
+            return Stop(reason.text, is_fenced=True, is_unsound=True)
         finished_in = self._lead.finished_in if reason.code == "too-late" else 0
         is_over = reason.code in ("finished", "too-late", "cancelled")
         saved_step = None if is_over else self._lead.checkpoint_step

@@ -10,10 +10,10 @@ from typing import IO, NamedTuple
 
 from cotune.core.configuration import Configuration, Position, Stamp
 from cotune.worker.core.own_parts import newest_by_rank
-from cotune.worker.core.round_messages import Held, OwnPart
+from cotune.worker.core.round_messages import Digests, Held, OwnPart
 from cotune.worker.saving.room import Room
 from cotune.worker.saving.stash import Stash
-from cotune.worker.trainer import Arrivals, Shift
+from cotune.worker.trainer import Applied, Arrivals, Shift
 
 # A larger shard of a copy is left to the kernel's file cache.
 _COPY_IN_MEMORY_BYTES = 32 << 20
@@ -37,10 +37,18 @@ class Holdings:
         # What the trainer holds. None while it may be loading another state.
         self.live: Held | None = None
         self.copy: Held | None = None
+        # Of the last step that it applied, until a generation has opened since.
+        self.digests: Digests | None = None
+        self._was_written = False
         self.keepsakes: dict[int, OwnPart] = {}
         # In the vote tree of the last generation.
         self.neighbours: Sequence[int | None] = ()
         self._files: dict[int, IO[bytes]] = {}
+
+    def note_applied(self, position: Position, applied: Applied, was_written: bool) -> None:
+        """A script that clamps writes in every step, and the last write has just passed a vote."""
+        needs_match, self._was_written = was_written and not self._was_written, was_written
+        self.digests = Digests(position, applied.digest, applied.pod_digest, needs_match)
 
     def keep(self, part: OwnPart) -> None:
         self.keepsakes = newest_by_rank([*self.keepsakes.values(), part])

@@ -3,8 +3,11 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 
+from msgspec.structs import replace
+
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
+from cotune.core.errors import CotuneError
 from cotune.history.events import PodWeightsHeld
 from cotune.storage.checkpoints import Pacer
 from cotune.worker.context import Context
@@ -20,6 +23,7 @@ class Opening:
     def __init__(self, context: Context) -> None:
         self._placement, self._trainer = context.placement, context.trainer
         self._holdings, self._recorder = context.holdings, context.recorder
+        self._has_rank_state = context.has_rank_state
         self.relay = Relay(context, self._holdings.room)
         # The trainer has been told to load another state, and is waiting for so many shards of it.
         self._restoring, self._awaited = False, 0
@@ -76,38 +80,41 @@ class Opening:
         self._restoring, self._start, self._holdings.landed = True, start, None
         count = len(start.sources) + len(self._own_shards)
         digest = await self._trainer.restore(self._fetch if count else None, count)
-        self._restoring = False
+        self._restoring, self._holdings.digests = False, None
         self._holdings.live = carried if carried and carried.shards is None else None
         if self._holdings.live and not holds_it:  # Its copy may be of a path that the job has left.
             self._holdings.drop_copy()
         return digest
 
-    async def _find_own_parts(self, start: Start) -> list[bytes]:
-        """What exists of this rank's own, beside a state that is another's."""
+    async def _find_own_parts(self, start: Start) -> list[bytes | None]:
+        """What exists of this rank's own, beside a state that is another's. None is in memory."""
         trainer, rank, saved = self._trainer, self._placement.rank, start.checkpoint
         if not isinstance(trainer, HasOwnPart):
             return []
-        found = []
+        found: list[bytes | None] = []
         if start.keepsake:
             found.append(trainer.bundle(ANY_STEP, {rank: start.keepsake}))
-        if self._holdings.live:
+        carried, live = start.carried, self._holdings.live
+        is_anothers = bool(carried and start.sources[-1])
+        if live:
+            # An opening that was cut short has left it the same step, under an earlier position.
+            return [*found, None] if is_anothers and self._has_rank_state else found
+        if start.has_stashed_part:
+            own = trainer.part_in(self._holdings.stash.shards[-1], rank)
+        elif is_anothers and carried and saved and saved.step == carried.position[1]:
+            own = bytes(await self.relay.get(len(start.sources) + 1 + rank))
+        elif is_anothers and self._has_rank_state:
+            raise CotuneError(f"{self._holdings.stash.path} is of a deleted job; remove it")
+        else:
             return found
-        carried = start.carried
-        is_of_same_step = bool(carried and saved and saved.step == carried.position[1])
-        if carried and saved and start.sources[-1] and trainer.wants_saved_part(is_of_same_step):
-            found.append(bytes(await self.relay.get(len(start.sources) + 1 + rank)))
-        # A rank that was cut off from a save has stashed its part, of that step or an earlier.
-        stash, step = self._holdings.stash, start.configuration.effective_step - 1
-        own = stash.found if start.has_stashed_part else None
-        if own and trainer.wants_saved_part(own.position[1] == step):
-            found.append(trainer.part_in(stash.shards[-1], rank))
-        return [*filter(None, found)]
+        return [*found, own] if own else found
 
     def opened(self, keeps_copy: bool) -> None:
         """Every worker holds the state."""
         self.relay.close()
         self._holdings.room.clear()
         self._holdings.stash.unload()
+        self._holdings.digests = None
         if not keeps_copy:
             self._holdings.drop_copy()
 
@@ -142,14 +149,17 @@ class Opening:
             return shard if steady() is live else None
 
         self._holdings.unlanded = None
-        await self._trainer.resume()
+        digest = await self._trainer.resume()
         if isinstance(self._trainer, ChecksState):
             await self._trainer.vouch(has_first_shard=True)
         if live.apart:
+            assert isinstance(self._trainer, Streams)
+            digest = await self._trainer.pod_digest()
             await self.record_pod_weights(live.position)
         pod, own_shard = self._placement.pod, isinstance(self._trainer, HasOwnPart)
         variant = live.revised, live.updated, pod if live.apart else None, self._holdings.stash.life
         state = Stashed(live.position, live.progress, self._trainer.shards, *variant, has_keepsakes)
+        state = replace(state, digest=digest)
         return live if await self._holdings.stash.keep(state, own_shard, make) else None
 
     async def record_pod_weights(self, position: Position) -> None:
@@ -177,7 +187,11 @@ class Opening:
 
     async def _fetch(self, index: int) -> Blob:
         if index >= (count := len(self._start.sources)):
-            return self._own_shards[index - count]
+            own, live = self._own_shards[index - count], self._holdings.live
+            if own is None:
+                assert live
+                return await self._make(count - 1, live.position)
+            return own
         self._awaited += 1
         shard = await self.relay.get(index)
         self._awaited -= 1

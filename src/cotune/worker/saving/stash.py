@@ -20,7 +20,9 @@ import msgspec
 import xxhash
 from msgspec import Struct
 
+from cotune.core.configuration import Position
 from cotune.core.errors import InputError
+from cotune.worker.core.digests import differing_stashes
 from cotune.worker.core.round_messages import Stashed
 from cotune.worker.placement import Placement
 from cotune.worker.trainer import ChecksState
@@ -30,7 +32,7 @@ FORMAT = 1
 SHARED = -1
 _POLL_S, _STALE_S = 0.1, 1.0
 # The labels of earlier releases lack these, and their files must keep their names.
-_NEW_DEFAULTS = b',"life":0,"has_keepsakes":false'
+_NEW_DEFAULTS, _NO_DIGEST = b',"life":0,"has_keepsakes":false', b',"digest":0'
 
 _log = logging.getLogger(__name__)
 
@@ -147,11 +149,15 @@ class Folder:
             self._path.rmdir()
 
     def _file(self, label: Label) -> Path:
-        name = xxhash.xxh3_64_hexdigest(msgspec.json.encode(label).replace(_NEW_DEFAULTS, b""))
-        return self._path / f"step-{label.state.position[1]}-{name}.stash"
+        text = msgspec.json.encode(label).replace(_NEW_DEFAULTS, b"").replace(_NO_DIGEST, b"")
+        name, kind = (
+            xxhash.xxh3_64_hexdigest(text),
+            "unsound" if label.state.is_tombstone else "stash",
+        )
+        return self._path / f"step-{label.state.position[1]}-{name}.{kind}"
 
     def _files(self) -> Iterator[tuple[Label, Path]]:
-        for path in sorted(self._path.glob("*.stash")):
+        for path in sorted([*self._path.glob("*.stash"), *self._path.glob("*.unsound")]):
             with contextlib.suppress(OSError, msgspec.DecodeError), path.open("rb") as file:
                 header = msgspec.json.decode(file.readline(4096), type=_Header)
                 if header.format == FORMAT:
@@ -174,6 +180,8 @@ class Stash:
         self.found: Stashed | None = None
         self.has_own_part = False
         self.shards: list[bytes] = []
+        # By their `progress`: states that have a tombstone, or two stashes with unequal weights.
+        self.unsound: set[Position] = set()
         self._useless: set[Stashed] = set()
 
     def claimed(self) -> contextlib.AbstractContextManager[None]:
@@ -192,9 +200,19 @@ class Stash:
         by_state: dict[Stashed, dict[int, Label]] = defaultdict(dict)
         for label in sorted(await folder.labels(), key=lambda label: label.rank == self._rank):
             by_state[label.state][label.index] = label
+        self.unsound = differing_stashes(by_state)
+        self.unsound |= {state.progress for state in by_state if state.is_tombstone}
+        mine = (
+            it for labels in by_state.values() for it in labels.values() if it.rank == self._rank
+        )
+        own_parts = {(label.state.life, label.state.progress): label for label in mine}
         for state, labels in sorted(by_state.items(), key=lambda it: it[0].merit, reverse=True):
-            if len(labels) < state.shards or state in self._useless:
+            is_bad = state in self._useless or state.progress in self.unsound
+            if len(labels) < state.shards or is_bad:
                 continue
+            # Ranks may hold one step under different positions.
+            if own_part := own_parts.get((state.life, state.progress)):
+                labels[state.shards - 1] = own_part
             try:
                 shards = [await folder.read(labels[index]) for index in range(state.shards)]
                 if self._checks:
@@ -209,7 +227,18 @@ class Stash:
             return
 
     def unload(self) -> None:
-        self.found, self.shards = None, []
+        self.found, self.shards, self.unsound = None, [], set()
+
+    async def condemn(self, progress: Position) -> None:
+        """Leaves a tombstone, as a worker that has not heard may stash that state elsewhere."""
+
+        async def words() -> bytes:
+            return b"Some worker's weights were wrong after this step."
+
+        if folder := self._folder:
+            await folder.remove(lambda it: it.progress == progress and not it.is_tombstone)
+            with contextlib.suppress(OSError):
+                await folder.write(Label(Stashed(progress, progress, 0, life=self.life), 0), words)
 
     async def keep(
         self, state: Stashed, own_shard: bool, make: Callable[[int], Awaitable[bytes | None]]

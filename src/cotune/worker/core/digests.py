@@ -1,0 +1,49 @@
+"""Which states must not be saved or trained on, as their weights differ or may differ.
+
+A vote compares the weights of the step before it. So no vote need have compared a crew's last step,
+or only a worker that has died since may have seen it fail. It is compared here once more.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Hashable, Iterable
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from cotune.core.configuration import Position
+from cotune.worker.core.round_messages import Present, Stashed
+
+Key = TypeVar("Key", bound=Hashable)
+
+
+def differing_step(answers: Collection[Present]) -> int | None:
+    """A step after which two of these workers hold different weights."""
+    applied = [(its.pod, its.digests) for its in answers if its.digests]
+    of_all = _ambiguous((its.position, its.shared) for _, its in applied)
+    of_pods = _ambiguous(((its.position, pod), its.of_pod) for pod, its in applied)
+    return max((step for _, step in of_all | {position for position, _ in of_pods}), default=None)
+
+
+def differing_stashes(stashes: Iterable[Stashed]) -> set[Position]:
+    """By their `progress`."""
+    twins = _ambiguous((replace(its, digest=0), its.digest) for its in stashes)
+    return {its.progress for its in twins}
+
+
+def unsound_states(answers: Collection[Present]) -> set[Position]:
+    """By their `progress`. Weights that were written to are sound only if two workers hold them."""
+    unsound = differing_stashes(its.stashed for its in answers if its.stashed)
+    holders = Counter(its.digests for its in answers)
+    for its in answers:
+        unsound.update(its.unsound)
+        if its.digests and its.digests.needs_match and holders[its.digests] == 1:
+            unsound.add(its.digests.position)
+    return unsound
+
+
+def _ambiguous(digests: Iterable[tuple[Key, int]]) -> set[Key]:
+    """The keys that have more than one digest. 0 stands for none."""
+    seen: dict[Key, set[int]] = defaultdict(set)
+    for key, digest in digests:
+        seen[key].add(digest)
+    return {key for key, its in seen.items() if len(its - {0}) > 1}
