@@ -22,6 +22,8 @@ class Kind(IntEnum):
     # In a summed step of one trip, from one worker to another: as `ENCODED`, and a vote.
     POD_SUM = 10
     VOTE = 11
+    # From the lead to every worker, before a step. It goes the way of a ballot.
+    BUFFERS = 12
 
     @property
     def is_parcel(self) -> bool:
@@ -30,7 +32,7 @@ class Kind(IntEnum):
 
     @property
     def is_streamed(self) -> bool:
-        return Kind.BALLOT <= self <= Kind.SETTLING
+        return Kind.BALLOT <= self <= Kind.SETTLING or self is Kind.BUFFERS
 
 
 class Label(NamedTuple):

@@ -23,6 +23,7 @@ from cotune.torch.data.places import Places
 from cotune.torch.data.resizing import Resizer
 from cotune.torch.gauges import Gauges
 from cotune.torch.saving.optimizer_part import OptimizerPart
+from cotune.torch.saving.replicas import OWN_NAME, OptimizerReplica
 from cotune.torch.saving.state import TrainingState, refuse_differing_state
 from cotune.torch.update.buffers import Buffers, Offered, Value, refuse_differing
 from cotune.torch.update.gradients import Gradients
@@ -66,6 +67,7 @@ class Learner(Generic[Batch]):
     gradients: Gradients
     buffers: Buffers
     loss_scale: LossScale
+    outliers: OutlierCheck
     optimizer_part: OptimizerPart
     updater: Updater
     state: TrainingState
@@ -92,13 +94,17 @@ class Learner(Generic[Batch]):
     _large_state: dict[str, int] = field(default_factory=dict)
     _budget: StepBudget = field(init=False)
     meter: SlowdownMeter = field(init=False)
-    outliers: OutlierCheck = field(init=False)
+    replica: OptimizerReplica = field(init=False)
+    # The step after which the generation began.
+    _opened_at: int = 0
     gauges: Gauges = field(default_factory=Gauges)
 
     def __post_init__(self) -> None:
         self.state.own["data"] = self.batches
         self.shift = Shift(tuple(range(self.workers)))
-        self.outliers = OutlierCheck(self.rank)
+        optimizer = self.updater.schedule.optimizer
+        self.replica = OptimizerReplica(optimizer, self.state.optimizer_state, self.workers)
+        self.state.own[OWN_NAME] = self.replica
         weights = *self.gradients.parameters, *self.gradients.frozen
         self.loss_scale.has_fp16 = any(each.dtype == torch.float16 for each in weights)
         self._forget_statistics()
@@ -128,6 +134,7 @@ class Learner(Generic[Batch]):
 
     def restore(self, shards: Sequence[Blob]) -> Any:
         """Returns what the shards hold for a streaming pod, if anything."""
+        self.buffers.catch_up()
         left_at, stream = self.state.progress.step, self.state.load(shards)
         progress = self.state.progress
         max_steps = self._budget.in_batches_of(progress.schedule_batch)
@@ -234,6 +241,7 @@ class Learner(Generic[Batch]):
             sketch=self._statistics.sketch(count * finite, step, setting.streams),
             norm_sketch=norm_sketch,
             sample=self.meter.sample(bits, count),
+            replica=self.replica.vote(step - 1 - self._opened_at),
             used=self.gradients.used,
         )
         offered = offer.pack() if micro_batches else None
@@ -247,11 +255,14 @@ class Learner(Generic[Batch]):
         if tally.count > 0 and not commit.non_finite_ranks:
             self.estimate_noise(tally)
             self.updater.lookahead.watch(self.meter.compare(tally.sample, tally.count))
-            result = self.updater.update(self.state.progress, tally, result)
+            with self.replica.over_update():
+                result = self.updater.update(self.state.progress, tally, result)
         return self.conclude(result, tally, offer)
 
     def check_agreement(self, tally: Tally, offer: Offer, workers: int) -> None:
         """Of the workers in this tally, on what they must hold alike but cannot send."""
+        if len(tally.replica):
+            self.replica.check_votes(tally.replica)
         if not digits_agree(tally.fingerprint, workers):
             unsent = [
                 str(name)
@@ -306,8 +317,9 @@ class Learner(Generic[Batch]):
         progress.finished = bool(tally.stop) or progress.target_claimed or self.goal.met(progress)
         self._awaits_word = self.goal.script_judges and not (was_finished or tally.stop)
         signals = self._signals(result, tally)
+        unproven = progress.calm.owed > 0 or progress.gradient_baseline.owed > 0
         signals = msgspec.structs.replace(
-            signals, unproven=progress.calm.owed > 0, dropped_distances=progress.dropped_distances
+            signals, unproven=unproven, dropped_distances=progress.dropped_distances
         )
         self._was_spoiled = bool(result.non_finite_ranks) or math.isinf(result.grad_norm)
         return result, signals
@@ -371,7 +383,7 @@ class Learner(Generic[Batch]):
 
     def adopt_start(self, packed: bytes) -> None:
         offer = Offer.unpack(packed)
-        self._step_is_open = False
+        self._step_is_open, self._opened_at = False, self.state.progress.step
         self.buffers.adopt_all(offer.buffers)
         self.batches.adopt(offer.next_opening)
         self.batches.compare_doubted(None if self.leads else offer.doubted)

@@ -60,6 +60,7 @@ from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.optimizers import is_stock, may_magnify_rounding, may_stream
 from cotune.torch.update.schedule import Scaling, Schedule
 from cotune.torch.update.updater import Goal, StepResult, Updater
+from cotune.worker.core.outliers import OUTLIER_FACTOR, OutlierCheck
 from cotune.worker.placement import QUORUM
 
 _log = logging.getLogger(__name__)
@@ -91,6 +92,7 @@ class Stepper(Generic[Batch]):
         lr_scaling: Scaling = "auto",
         max_grad_norm: float | None = None,
         scaler: GradScaler | None = None,
+        outlier_factor: float = OUTLIER_FACTOR,
         # What the tuner may do.
         tolerance: float | None = None,
         extra_training: float | None = None,
@@ -121,7 +123,7 @@ class Stepper(Generic[Batch]):
         require_positive(int, max_samples=max_samples, epochs=epochs, accumulation=accumulation)
         require_positive(int, max_accumulation=max_accumulation, max_global_batch=max_global_batch)
         require_positive(float, max_grad_norm=max_grad_norm, weight=weight)
-        require_positive(float, checkpoint_every=checkpoint_every)
+        require_positive(float, checkpoint_every=checkpoint_every, outlier_factor=outlier_factor)
         require_positive(int, max_steps=max_steps)
         require_positive(float, quorum=quorum)
         if not isinstance(iid_data, bool):
@@ -179,12 +181,18 @@ class Stepper(Generic[Batch]):
             batches=batches,
             resizer=Resizer(batches, self.rank, resize_batches),
             gradients=gradients,
-            buffers=Buffers(model),
+            buffers=(buffers := Buffers(model)),
             loss_scale=loss_scale,
+            outliers=OutlierCheck(self.rank, outlier_factor),
             optimizer_part=optimizer_part,
             updater=Updater(gradients, schedule, max_grad_norm, self.workers, accumulation, counts),
             state=TrainingState(
-                parts, extra, list(model.parameters()), self.rank, recipe, PassingBuffers(model)
+                parts,
+                extra,
+                list(model.parameters()),
+                self.rank,
+                recipe,
+                PassingBuffers(model, buffers.dynamic),
             ),
             goal=Goal(target_loss, max_samples, epochs, stop_at_target, max_steps),
         )
@@ -281,6 +289,7 @@ class Stepper(Generic[Batch]):
         try:
             with ExitStack() as stack:
                 stack.callback(self._learner.batches.close)
+                stack.callback(self._learner.buffers.catch_up)
                 if self.workers > 1:
                     stack.enter_context(refusing_other_optimizers(self._learner.gradients.frozen))
                 self._running = stack.enter_context(closing(self._engine(stack)))
@@ -307,6 +316,7 @@ class Stepper(Generic[Batch]):
             raise CotuneError("the last step was left without step.commit()")
         self._drop_copy()
         learner = self._learner
+        learner.buffers.catch_up()
         while (setting := self._running.next_step()) is not None and not learner.state.refusal:
             if ends():
                 self.progress.finished = learner.stop_requested = True
@@ -326,6 +336,7 @@ class Stepper(Generic[Batch]):
         """
         if self._step and self._step.is_under_way:
             raise CotuneError("call job.step_done() between steps, not inside one")
+        self._learner.buffers.catch_up()
         if self._running and self._placement and self._placement.keeps_checkpoints:
             self._drop_copy()
             self._accept_weights()

@@ -19,6 +19,7 @@ from cotune.collective.core.plan import Plan
 from cotune.core.configuration import FULL_BITS, IN_POD_BITS, Stamp
 from cotune.core.errors import WeightsDiffer
 from cotune.core.labels import Kind
+from cotune.worker.broadcast import broadcast_buffers
 from cotune.worker.context import Context
 from cotune.worker.core.ballots import count, pack, unpack
 from cotune.worker.core.bit_rate import BitRate
@@ -79,6 +80,7 @@ class Streaming:
     async def step(self, shift: Shift, orders: Orders, digest: int, pod_digest: int) -> Decided:
         rounds, holdings, clock = self._rounds, self._context.holdings, self._rounds.clock
         stamp, setting = rounds.stamp, rounds.configuration.setting
+        await broadcast_buffers(self._context, rounds, self._plan)
         # No step is applied unless the whole pod takes it under this version, from equal weights.
         ticket = struct.pack("<2q2Q", stamp.step, stamp.version, digest, pod_digest)
         commit, foreign_stamps, busy_s = await self._sum_in_pod(shift, orders, ticket)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Stamp
 from cotune.core.measurements import Transfer
+from cotune.worker.broadcast import broadcast_buffers
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Committed, Orders, OwnPart, Ready
 from cotune.worker.rounds import Rounds, as_commit
@@ -57,6 +58,7 @@ def hand_up_keepsake(context: Context, rounds: Rounds) -> None:
 async def summed_step(
     context: Context, rounds: Rounds, plan: Plan, shift: Shift, orders: Orders, digest: int
 ) -> Decided:
+    await broadcast_buffers(context, rounds, plan)
     rounds.begin(rounds.configuration.setting.bits, orders.plain, in_one_trip=True)
     own = await contribute(context, rounds, shift, orders, rounds.ready)
     contributed = rounds.clock()

@@ -97,6 +97,12 @@ class OnDDP(Alone):
         if self._sums_itself:
             self._hooks.enter_context(learner.gradients.collected_during_backward())
 
+    def next_step(self) -> Setting | None:
+        buffers = self._learner.buffers
+        if (setting := super().next_step()) and buffers.dynamic:
+            buffers.adopt_broadcast(self._broadcast(buffers.offer_broadcast(), 0))
+        return setting
+
     def backward(self, loss: Tensor, last: bool) -> None:
         if self._sums_itself:
             return super().backward(loss, last)

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 from cotune.codecs.streaming import Piece
 from cotune.core.configuration import Configuration, Setting
+from cotune.core.errors import Unsound
 from cotune.core.gradients import Floats
 from cotune.torch.learner import Learner
 from cotune.torch.methods.streamed import Streamed
@@ -63,6 +64,8 @@ class Call:
     answer: Future[Any]
     # It makes a copy of the script's objects.
     packs: bool = False
+    # It must wait until the script asks for its next step.
+    follows_script: bool = False
 
 
 @dataclass(frozen=True)
@@ -82,7 +85,7 @@ class PostingTrainer:
 
     def __init__(self, learner: Learner[Any], pod: int) -> None:
         self.requests: SimpleQueue[Request | Released] = SimpleQueue()
-        self._learner = learner
+        self._learner, self._pod = learner, pod
         self.shapes = learner.gradients.shapes
         self.alternates = learner.gradients.alternates
         self.paired = learner.gradients.halves.paired
@@ -136,13 +139,32 @@ class PostingTrainer:
     async def apply(self, commit: Commit) -> Applied:
         applied = await self._in_commit(partial(apply_sum, self._learner, commit))
         self._learner.gradients.alternate()
+        self._learner.replica.pod = None
+        return self._unless_outlier(applied)
+
+    def _unless_outlier(self, applied: Applied) -> Applied:
+        """It raises in the step loop, so that all ranks hear of it whatever the script does."""
+        progress = self._learner.state.progress
+        if why := self._learner.outliers.verdict(progress.gradient_baseline, progress.finished):
+            raise Unsound(why)
         return applied
 
+    @property
+    def broadcasts_buffers(self) -> bool:
+        return bool(self._learner.buffers.dynamic)
+
+    async def offer_buffers(self) -> bytes:
+        return await self._call(self._learner.buffers.offer_broadcast, follows_script=True)
+
+    async def adopt_buffers(self, offer: bytes) -> None:
+        await self._call(partial(self._learner.buffers.adopt_broadcast, offer), follows_script=True)
+
     async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
+        self._learner.replica.pod = self._pod
         return await self._in_commit(lambda at: (None, self.streamed.update(commit, at, sending)))
 
     async def land(self, arrivals: Arrivals) -> Applied:
-        return await self._in_commit(partial(self.streamed.land, arrivals))
+        return self._unless_outlier(await self._in_commit(partial(self.streamed.land, arrivals)))
 
     async def send_rest(self, sending: Sending) -> list[Piece]:
         return await self._call(lambda: self.streamed.send_rest(sending))
@@ -182,6 +204,7 @@ class PostingTrainer:
 
     def _own_part(self) -> tuple[int, int, bytes]:
         learner, state = self._learner, self._learner.state
+        learner.replica.abstains = bool(self.doubt)
         # A stop that has ended the job is only a pause.
         is_unheard = learner.stop_requested and not learner.has_ended
         word: Word = ("reached" if learner.claims_target else "stopped") if is_unheard else ""
@@ -205,6 +228,7 @@ class PostingTrainer:
 
     def bundle_all(self, parts: Mapping[int, bytes]) -> bytes:
         state = self._learner.state
+        self._learner.replica.check_parts(parts.values())
         if state.extra.objects and not (state.progress.parted or state.refusal):
             own_state.check_alike(parts.values())
         return snapshots.bundle(self._part_step, parts)
@@ -222,6 +246,10 @@ class PostingTrainer:
 
     async def vouch(self, has_first_shard: bool) -> None:
         progress = self._learner.state.progress
+        if progress.gradient_baseline.is_suspect(progress.finished):
+            raise Unsavable(
+                "a rank's gradient has just been far beyond its peers', as its log says"
+            )
         if progress.calm.is_running_away and not progress.finished:
             raise Unsavable("its loss is growing tenfold with each step")
         survey = self._if_whole(0 if has_first_shard else 1, self.soundness.objection)
@@ -252,6 +280,7 @@ class PostingTrainer:
 
     def _load(self, shards: Sequence[Blob]) -> None:
         self.streamed.reset()
+        self._learner.replica.pod = self._pod  # Until a summed step shows that pods are not apart.
         optimizer = self._learner.optimizer_part
         own = deepcopy(optimizer.state_dict()) if self._keeps_optimizer else None
         self.streamed.load(self._learner.restore(shards))
@@ -301,9 +330,11 @@ class PostingTrainer:
 
         return await self._call(with_its_weights, packs)
 
-    async def _call(self, work: Callable[[], T], packs: bool = False) -> T:
+    async def _call(
+        self, work: Callable[[], T], packs: bool = False, follows_script: bool = False
+    ) -> T:
         answer: Future[T] = Future()
-        self.requests.put(Call(work, self._shift, answer, packs))
+        self.requests.put(Call(work, self._shift, answer, packs, follows_script))
         return await answer
 
 

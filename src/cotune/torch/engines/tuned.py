@@ -219,7 +219,7 @@ class Tuned:
     def _hands_on(self, call: Call) -> bool:
         """A new generation may pass on the script's objects, which must first count the step."""
         may_do_so = call.packs if self._learner.has_ended else call.work == self._trainer.stand_by
-        return may_do_so and self._learner.state.has_scripts_objects
+        return call.follows_script or (may_do_so and self._learner.state.has_scripts_objects)
 
     def _end(self, ended: Ended) -> None:
         self._over = True

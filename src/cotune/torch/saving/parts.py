@@ -1,6 +1,6 @@
 """A model that comes back as it was saved, beyond what PyTorch restores."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import torch
@@ -9,6 +9,7 @@ from torch.nn.utils import prune
 
 from cotune.storage.checkpoints.weights import uncompiled_name
 from cotune.torch.saving.compiled import named_like, uncompiled
+from cotune.torch.update.buffers import ROOM_BYTES
 
 
 class ModelPart:
@@ -51,22 +52,29 @@ class ModelPart:
 
 
 class PassingBuffers:
-    """The buffers that a state dict leaves out, though training may change them."""
+    """The buffers that a state dict leaves out, though training may change them.
 
-    def __init__(self, model: nn.Module) -> None:
-        self._model = model
+    They all come from one rank, as must the `dynamic` ones, which may differ between steps.
+    """
+
+    def __init__(self, model: nn.Module, dynamic: Collection[str] = ()) -> None:
+        self._model, self._dynamic = model, dynamic
 
     def state_dict(self) -> dict[str, Tensor]:
         return {
             f"{prefix}.{name}": buffer
             for prefix, module in self._model.named_modules()
             for name, buffer in module.named_buffers(recurse=False)
-            if name in module._non_persistent_buffers_set and buffer.layout == torch.strided
+            if buffer.layout == torch.strided
+            if name in module._non_persistent_buffers_set or self._may_differ(prefix, name, buffer)
         }
+
+    def _may_differ(self, prefix: str, name: str, buffer: Tensor) -> bool:
+        return f"{prefix}.{name}".removeprefix(".") in self._dynamic and buffer.nbytes <= ROOM_BYTES
 
     def load_state_dict(self, saved: Mapping[str, Tensor]) -> None:
         saved = {_path(name): value for name, value in saved.items()}
-        for key, buffer in self.state_dict().items():
+        for key, buffer in self._model.named_buffers(remove_duplicate=False):
             name = _path(key)
             # One of another size is a cache, which its module fills again.
             fits = name in saved and saved[name].shape == buffer.shape

@@ -135,6 +135,10 @@ class TrainingState:
         shared = (name for name in self._parts if name.startswith("shared ") and name != _TRAINERS)
         return {name: self._parts[name] for name in shared} | dict(self.extra.objects)
 
+    def optimizer_state(self) -> tuple[int, Mapping[str, Any]]:
+        """As a save would hold it, with its step."""
+        return self.progress.step, self._parts["optimizer"].state_dict()
+
     def wrap_parts(self, wrap: Callable[[str, Stateful], Stateful]) -> None:
         """Each part that hooks can change is then saved and loaded through what `wrap` gives."""
         self._parts = {name: wrap(name, part) for name, part in self._parts.items()}

@@ -1,4 +1,4 @@
-"""Keeps buffers and frozen parameters equal on all workers, as DDP does."""
+"""Gives all workers the same buffers and frozen parameters before a forward pass, as DDP does."""
 
 from collections.abc import Iterable, Iterator, Mapping
 from math import inf
@@ -9,6 +9,8 @@ import torch
 import xxhash
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _NormBase
+from torch.nn.modules.module import register_module_forward_pre_hook
+from torch.utils.hooks import RemovableHandle
 
 from cotune.core.errors import InputError
 from cotune.torch.contents import is_flat, raw
@@ -68,11 +70,14 @@ class _View(NamedTuple):
 
 # By name; or the bytes alone, by its place in the first offer, if type and shape are still those.
 Offered: TypeAlias = dict[str | int, Value | bytes]
+_decode = msgspec.msgpack.Decoder(Offered).decode
 
 
 class Buffers:
-    """One worker offers all of them at the start, and after each step those that changed.
+    """One worker offers all of them at the start, and with each vote those that changed.
 
+    The others take those only before their next forward pass, as the script may first use its own.
+    What it has written meanwhile comes from the lead, in a broadcast. journal/buffers.md says why.
     A buffer that is not persistent and changes its shape is a cache, which each worker keeps.
     """
 
@@ -85,8 +90,14 @@ class Buffers:
         self._before: dict[str, Value] = {}
         self._changed: dict[str, Value] = {}
         self._too_large: dict[str, int] = {}
-        # Those that this worker changed in its last step, otherwise than was agreed.
-        self.overruled: list[str] = []
+        # Those that this worker has changed otherwise than was agreed.
+        self.overruled: set[str] = set()
+        # Those that an offer has changed, but for normalisation layers'. The same on all workers.
+        self.dynamic: set[str] = set()
+        # The agreed values that this worker has yet to take, and how each buffer was at its vote.
+        self._pending: dict[str, Value] = {}
+        self._at_vote: dict[str, tuple[Value, object]] = {}
+        self._hook: RemovableHandle | None = None
         # The first offer, which all workers have, without its data.
         self._first: list[tuple[str, Value]] = []
         self._places: dict[str, int] = {}
@@ -97,11 +108,14 @@ class Buffers:
         self._children: list[nn.Module | None] | None = None
 
     def offer_all(self, untrained: Iterable[Tensor]) -> Offered:
+        self.catch_up()
         parameters, still = self._model.named_parameters(), set(untrained)
         frozen = {name: Value.of(p, ROOM_BYTES) for name, p in parameters if p in still}
         return dict(self._fit(self._read() | frozen).items())
 
     def adopt_all(self, offered: Offered) -> None:
+        self.catch_up()
+        self.dynamic.clear()
         values, self._modules, self._children = self._in_full(offered), {}, None
         self._write(values)
         self._agreed = self._read()
@@ -109,16 +123,18 @@ class Buffers:
         self._places = {name: place for place, name in enumerate(values)}
 
     def begin(self) -> None:
+        self.catch_up()
         before, self._before = self._before, {}
-        for name, view in self._all_views():
+        for name, _, view in self._all_views():
             # A large one is copied again only if it has changed.
             is_same = len(view.data) > ROOM_BYTES and view.value(0).equals(before.get(name))
             self._before[name] = before[name] if is_same else view.value(inf)
 
     def offer_changes(self) -> Offered:
-        self._changed = {}
-        for name, value in self._read().items():
-            agreed = self._agreed.get(name)
+        self._changed, self._at_vote = {}, {}
+        for name, buffer, view in self._all_views():
+            value, agreed = view.value(self.room), self._agreed.get(name)
+            self._at_vote[name] = value, _version(buffer)
             if (agreed is None or agreed.shape != value.shape) and not self._is_persistent(name):
                 self._caches.add(name)
             elif not value.equals(agreed):
@@ -128,7 +144,9 @@ class Buffers:
         return dict(self._in_brief(name, value) for name, value in fitted)
 
     def digests(self) -> dict[str, int]:
-        return {name: view.value(0).digest for name, view in self._all_views()}
+        """As they will be once this worker has caught up."""
+        own = {name: view.value(0) for name, _, view in self._all_views()}
+        return {name: it.digest for name, it in (own | self._unwritten(self._pending)).items()}
 
     def too_large(self) -> dict[str, int]:
         """The hashes of the changed buffers that cannot be sent, and so must change alike."""
@@ -141,12 +159,59 @@ class Buffers:
         return {key: it for key, it in offered.items() if not _is_unsent(it)}
 
     def adopt(self, offered: Offered) -> None:
+        """After a step. Normalisation layers get theirs at once: only an evaluation reads them."""
         values = self._in_full(offered)
+        due = self._agree_on(values)
+        others = {name for name in due if not isinstance(self._owner(name)[0], _NormBase)}
+        self.dynamic |= others & values.keys()
+        self._pending = {name: due.pop(name) for name in others}
+        self._write(due, unless_written=True)
+        is_behind = any(not it.equals(self._changed.get(n)) for n, it in self._pending.items())
+        if is_behind and not self._hook:
+            # On the model itself, it would get into the script's copies of that.
+            self._hook = register_module_forward_pre_hook(self._before_forward)
+
+    def catch_up(self) -> None:
+        """Takes the agreed values, where the script has written nothing since the vote."""
+        if self._hook:
+            self._hook.remove()
+        pending, self._pending, self._hook = self._pending, {}, None
+        self._write(pending, unless_written=True)
+
+    def offer_broadcast(self) -> bytes:
+        self.catch_up()
+        return msgspec.msgpack.encode(self.without_unsent(self.offer_changes()))
+
+    def adopt_broadcast(self, packed: bytes) -> None:
+        """One that is too large to be in it is left for the vote, which compares it."""
+        self.offer_broadcast()  # Finds what this worker has written.
+        self._write(self._agree_on(self._in_full(_decode(packed))))
+
+    def _agree_on(self, values: dict[str, Value]) -> dict[str, Value]:
+        """Returns them, with the old values of what only this worker has changed."""
         kept = {name: self._agreed[name] for name in self._changed.keys() & self._agreed.keys()}
-        self._write(kept | values)
         self._agreed |= values
         changed = self._changed.items()
-        self.overruled = [name for name, own in changed if not own.equals(self._agreed.get(name))]
+        self.overruled |= {name for name, own in changed if not own.equals(self._agreed.get(name))}
+        return kept | values
+
+    def _before_forward(self, module: nn.Module, _: object) -> None:
+        """An evaluation between two steps may call only parts of the model."""
+        if torch.compiler.is_compiling():
+            return
+        if module is self._model or (not self._model.training and module in self._modules.values()):
+            self.catch_up()
+
+    def _unwritten(self, values: Mapping[str, Value]) -> dict[str, Value]:
+        held = ((name, it, view) for name, it, view in self._all_views() if name in values)
+        return {n: values[n] for n, it, view in held if not self._is_written(n, it, view.value(0))}
+
+    def _is_written(self, name: str, buffer: Tensor | None, now: Value | None) -> bool:
+        """Since the vote. The version shows a write that has left the value as it was."""
+        if name not in self._at_vote:
+            return False
+        value, version = self._at_vote[name]
+        return buffer is None or not value.equals(now) or version != _version(buffer)
 
     def running_averages(self, offered: Offered) -> dict[str, dict[int, bytes]]:
         """By attribute and place: those in fp32 that only this step's normalisation has moved."""
@@ -208,12 +273,12 @@ class Buffers:
         return [child for module in self._modules.values() for child in module._modules.values()]
 
     def _read(self) -> dict[str, Value]:
-        return {name: view.value(self.room) for name, view in self._all_views()}
+        return {name: view.value(self.room) for name, _, view in self._all_views()}
 
-    def _all_views(self) -> Iterator[tuple[str, _View]]:
+    def _all_views(self) -> Iterator[tuple[str, Tensor, _View]]:
         for name, buffer in self._named_buffers():
             if name not in self._caches and (view := self._view(name, buffer)):
-                yield name, view
+                yield name, buffer, view
 
     def _view(self, name: str, buffer: Tensor) -> _View | None:
         kept, place, view = self._views.get(name, (None, None, None))
@@ -234,7 +299,7 @@ class Buffers:
             fitted[name] = value if room >= 0 else value.without_data()
         return fitted
 
-    def _write(self, values: Mapping[str, Value]) -> None:
+    def _write(self, values: Mapping[str, Value], unless_written: bool = False) -> None:
         for name, value in values.items():
             if name in self._caches:
                 continue
@@ -243,6 +308,8 @@ class Buffers:
             held = getattr(module, attribute, None)
             view = None if held is None else self._view(name, held)
             if value.equals(now := view and view.value(0)):
+                continue
+            if unless_written and self._is_written(name, held, now):
                 continue
             if value.data is None:
                 raise refuse_differing([name])
@@ -277,6 +344,10 @@ def refuse_differing(names: Iterable[str]) -> InputError:
 
 def _is_unsent(value: Value | bytes) -> bool:
     return isinstance(value, Value) and value.data is None
+
+
+def _version(tensor: Tensor) -> object:
+    return id(tensor), tensor.is_inference() or tensor._version
 
 
 def _place(tensor: Tensor) -> object:

@@ -26,8 +26,15 @@ def is_stock(optimizer: Optimizer) -> bool:
 
 def may_magnify_rounding(optimizer: Optimizer) -> bool:
     """One that whitens a matrix's gradient gives its rounding error the weight of a signal."""
-    home = getattr(type(optimizer).step, "__module__", None) or ""
-    return not home.startswith("torch.optim.") or home.endswith("muon") or _has_own_code(optimizer)
+    return runs_unknown_code(optimizer) or _home_of_step(optimizer).endswith("muon")
+
+
+def runs_unknown_code(optimizer: Optimizer) -> bool:
+    return not _home_of_step(optimizer).startswith("torch.optim.") or _has_own_code(optimizer)
+
+
+def _home_of_step(optimizer: Optimizer) -> str:
+    return getattr(type(optimizer).step, "__module__", None) or ""
 
 
 def may_stream(optimizer: Optimizer) -> bool:

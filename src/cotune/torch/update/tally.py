@@ -17,6 +17,8 @@ DIGIT_BASE = 16
 DIGITS = 4
 SIZES = len(Sums._fields)
 COUNTS = SCALARS + 2 * DIGITS + SIZES
+# A `spread`, and whether there is one.
+REPLICA_VOTE = 2 * DIGITS + 1
 _NONE: Floats = np.empty(0, np.float32)
 
 
@@ -39,6 +41,8 @@ class Tally(Struct, frozen=True):
     sketch: Floats = _NONE
     norm_sketch: Floats = _NONE
     sample: Floats = _NONE
+    # On the optimizer's state. It stays within a streaming pod.
+    replica: Floats = _NONE
     # For each parameter, how many workers used it.
     used: Floats = _NONE
 
@@ -49,13 +53,13 @@ class Tally(Struct, frozen=True):
         return np.concatenate([sums, votes, self.fingerprint, self.sizes], dtype=np.float32)
 
     def pack(self) -> Floats:
-        vectors = self.sketch, self.norm_sketch, self.sample, self.used
+        vectors = self.sketch, self.norm_sketch, self.sample, self.replica, self.used
         return np.concatenate([self.counts(), *vectors], dtype=np.float32)
 
     @classmethod
     def unpack(cls, values: Floats, bits: float) -> "Tally":
         sketches = SKETCH_LENGTH, sketch_length(bits), sample_length(bits)
-        lengths = SCALARS, 2 * DIGITS, SIZES, *sketches
+        lengths = SCALARS, 2 * DIGITS, SIZES, *sketches, REPLICA_VOTE
         edges = pairwise([0, *accumulate(lengths), None])
         scalars, *vectors = (values[start:stop] for start, stop in edges)
         return cls(*scalars.tolist(), *vectors)

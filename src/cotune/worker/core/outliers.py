@@ -98,9 +98,8 @@ class Baseline(Struct):
 class OutlierCheck:
     """One rank's side. In each step call `measure`, and `judge` if the step is applied."""
 
-    def __init__(self, rank: int) -> None:
-        self.factor = OUTLIER_FACTOR
-        self._rank, self._own = rank, Sums()
+    def __init__(self, rank: int, factor: float = OUTLIER_FACTOR) -> None:
+        self._rank, self._factor, self._own = rank, factor, Sums()
         self._strikes = self._clean_steps = 0
         # This rank's last outlier, in words.
         self.finding = ""
@@ -112,7 +111,7 @@ class OutlierCheck:
             # The mean of a few samples is noisy, but has little weight in the update.
             size = norm / max(count, baseline.count) / baseline.unit
             size = min(max(size, _SMALLEST), _LARGEST)
-            repeats = self._strikes > 0 and size > baseline.bar(self.factor / HYSTERESIS)
+            repeats = self._strikes > 0 and size > baseline.bar(self._factor / HYSTERESIS)
             self._own = Sums(1, log(size), size**3, size**4, repeats, repeats * log(size))
         return self._own
 
@@ -122,7 +121,10 @@ class OutlierCheck:
         has_new = has_old = is_outlier = False
         if sums.ranks > 1 and baseline.gap and baseline.steps >= HEALTHY_STEPS:
             beyond_peers = PEER_FACTOR * baseline.gap * sums.peers
-            bar, lower_bar = max(baseline.bar(self.factor), beyond_peers), beyond_peers / HYSTERESIS
+            bar, lower_bar = (
+                max(baseline.bar(self._factor), beyond_peers),
+                beyond_peers / HYSTERESIS,
+            )
             has_new = sums.largest > bar
             has_old = sums.repeaters_logs > sums.repeaters * log(lower_bar)
             if own.ranks:

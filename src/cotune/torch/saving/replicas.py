@@ -1,0 +1,111 @@
+"""Refuses an optimizer whose state differs by rank, of which a checkpoint would hold only one."""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
+
+import numpy as np
+import torch.distributed as dist
+from torch import Tensor
+from torch.optim import Optimizer
+from xxhash import xxh3_64_intdigest
+
+from cotune.core.errors import InputError, Unsound
+from cotune.core.gradients import Floats
+from cotune.torch.contents import raw
+from cotune.torch.saving import snapshots
+from cotune.torch.update.optimizers import runs_unknown_code
+from cotune.torch.update.tally import REPLICA_VOTE, digits_agree, spread
+
+# In a rank's own part of a checkpoint.
+OWN_NAME = "optimizer replica"
+
+
+class OptimizerDiffers(InputError, Unsound):
+    """No rank's state would resume the job."""
+
+
+class OptimizerReplica:
+    """PyTorch's own code makes equal state of equal gradients, so only other code is checked."""
+
+    def __init__(
+        self, optimizer: Optimizer, read: Callable[[], tuple[int, object]], workers: int
+    ) -> None:
+        self._optimizer, self._read, self._workers = optimizer, read, workers
+        self._has_updated = self._has_voted = False
+        # That of this rank, while each pod has its own state.
+        self.pod: int | None = None
+        # The script was stopped where it may hold other state, which another rank saves for it.
+        self.abstains = False
+
+    @contextmanager
+    def over_update(self) -> Iterator[None]:
+        """One that shards its state must exchange weights. Its group then serves to compare."""
+        is_first, self._has_updated = not self._has_updated, True
+        before = self._collectives() if is_first and self._is_checked else None
+        yield
+        if before is not None and before != self._collectives():
+            digests = [self._digest()[1]] * self._workers
+            dist.all_gather_object(digests, digests[0])
+            self._require(len(set(digests)) == 1)
+
+    def vote(self, steps: int) -> Floats:
+        """For the tally, after so many steps of this generation: 0, 1, 2, 4 and so on."""
+        if steps.bit_count() > 1 or not self._is_checked:
+            return np.zeros(REPLICA_VOTE, np.float32)
+        self._has_voted = True
+        return np.append(spread(self._digest()[1]), np.float32(1))
+
+    def check_votes(self, summed: Floats) -> None:
+        """Of workers that hold one model."""
+        self._require(not summed[-1] or digits_agree(summed[:-1], int(summed[-1])))
+
+    def state_dict(self) -> dict[str, int | None]:
+        if self.abstains or not self._is_checked:
+            return {}
+        step, own = self._digest()
+        return {"step": step, "pod": self.pod, "digest": own}
+
+    def load_state_dict(self, _: object) -> None:
+        """It is saved only for `check_parts`."""
+
+    def check_parts(self, parts: Iterable[bytes]) -> None:
+        """The ranks' own parts of a checkpoint, which is not acknowledged without them."""
+        first: dict[object, int] = {}
+        for part in parts if self._has_voted else ():
+            if told := snapshots.unpack([part])[0]["own"].get(OWN_NAME):
+                replicas = told["step"], told["pod"]
+                self._require(first.setdefault(replicas, told["digest"]) == told["digest"])
+
+    @property
+    def _is_checked(self) -> bool:
+        return self._workers > 1 and runs_unknown_code(self._optimizer)
+
+    def _collectives(self) -> int | None:
+        """How many the script's group has made, if that is of all workers."""
+        group = dist.group.WORLD
+        if not group or group.size() != self._workers:
+            return None
+        return int(group._get_sequence_number_for_group())  # type: ignore[attr-defined]
+
+    def _digest(self) -> tuple[int, int]:
+        """With its step. It ignores the order, which a set of parameters leaves to chance."""
+        step, state = self._read()
+        return step, sum(_digests(state)) % 2**63
+
+    def _require(self, are_equal: bool) -> None:
+        if not are_equal:
+            raise OptimizerDiffers(
+                f"{type(self._optimizer).__name__} is not supported: its state differs by rank, "
+                "and a checkpoint holds only one rank's; use an optimizer that keeps all of its "
+                "state on every worker"
+            )
+
+
+def _digests(tree: object) -> Iterator[int]:
+    if isinstance(tree, Tensor):
+        yield xxh3_64_intdigest(raw(tree.to_dense()))
+    elif isinstance(tree, np.ndarray):
+        yield xxh3_64_intdigest(tree.tobytes())
+    elif isinstance(tree, Mapping | list | tuple):
+        for branch in tree.values() if isinstance(tree, Mapping) else tree:
+            yield from _digests(branch)
