@@ -1,9 +1,10 @@
 """The headline fleet: twelve jobs really train their owners' annealed recipes on one spine.
 
-joint_over_compute    cotune's time with default options, over the same fleet's exchanging nothing
+joint_over_compute    cotune's time with tolerance=0.02, over the same fleet's exchanging nothing
 worst_loss_over_ddp   the worst job's final held-out loss, over stock DDP's at the same seed
 best_peer_over_joint  the best outside peer's time over cotune's. A peer's job that would end over
                       2% above DDP's loss gets the longer schedule that it needs
+default_over_compute, default_worst_loss_over_ddp    the first two, with no option
 
 Times are geometric means over the jobs, from the first step to the last. It needs two cores a job,
 and about eight more. To measure the rest once, and then only cotune:
@@ -21,14 +22,15 @@ import sys
 from pathlib import Path
 
 from races import contenders
+from races.contenders import positive
 from races.entries import REFERENCES, say
-from races.fleet import FLEETS, Fleet, figures
+from races.fleet import FLEETS, Fleet, conclude, figures
 from races.suite import FIRST_SEED, PODS, named
 
 from cotune.core.errors import CotuneError, InputError
 
 JOBS = 12
-DEFAULT_CONTENDERS = ("alone", "exact", "peers", "joint")
+DEFAULT_CONTENDERS = ("alone", "exact", "peers", "joint", "default")
 
 
 def read(path):
@@ -64,12 +66,6 @@ def contender(text):
     return text if text in REFERENCES else contenders.checked(text)
 
 
-def positive(text):
-    if int(text) < 1:
-        raise argparse.ArgumentTypeError(f"{text} is under 1")
-    return int(text)
-
-
 def arguments():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -93,27 +89,13 @@ def arguments():
     return options
 
 
-def show(result):
-    print(f"{len(result['fleet']['models'])} jobs on {result['spine_mbit_s']:.0f} Mb/s")
-    for name, row in result["contenders"].items():
-        cells = (f"{key} {value:.4g}" for key, value in row.items() if isinstance(value, float))
-        print(f"{name}: {', '.join(cells)}{'' if row['finished'] else ', and did not finish'}")
-    for name, value in result.items():
-        if "_over_" in name and value:
-            print(f"{name} {value:.3f}")
-
-
 def main():
     options = arguments()
     try:
         result = measure(options)
     except CotuneError as error:
         sys.exit(str(error))
-    if options.json:
-        print(json.dumps(result))
-    else:
-        show(result)
-    sys.exit(any("error" in run for run in result["runs"]))
+    conclude(result, len(result["fleet"]["models"]), options.json)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""One live run: jobs that start together on one spine, each with a worker in every pod."""
+"""One live run: jobs on one spine, each with workers in every pod."""
 
 import json
 import os
@@ -33,43 +33,77 @@ class Entry(NamedTuple):
     options: dict
     batches: int
     seed: int
+    workers_a_pod: int = 1
+    # Seconds from the run's start until the job is submitted. By default, once all have loaded.
+    arrives_s: float | None = None
+    # Sleep in each micro-batch.
+    padding_s: float = 0.0
+
+    @property
+    def workers(self):
+        return self.workers_a_pod * RACES[self.race].pods
 
 
-def scenario(entries, congested_rate, folder):
-    pods, spine = RACES[entries[0].race].pods, f"{(congested_rate or FAST_SPINE) * 8e-6:.2f} Mb/s"
+class Spine(NamedTuple):
+    # In bytes a second.
+    rate: float = FAST_SPINE
+    # Other tenants' share from each time on, and when that begins again.
+    loads: tuple[tuple[float, float], ...] = ()
+    cycle_s: float = 0.0
+    protect_tenants: bool = True
+
+    @classmethod
+    def congested(cls, rate):
+        loads = tuple((turn * LOAD_S, load) for turn, load in enumerate(LOADS))
+        return cls(rate, loads, len(LOADS) * LOAD_S)
+
+    def tables(self, pods):
+        """Its part of a scenario."""
+        network = {"pods": pods, "spine": f"{self.rate * 8e-6:.2f} Mb/s"}
+        points = [[f"{at:g} s", load] for at, load in self.loads]
+        tenant = {"transport": "udp", "load": points, "repeat": f"{self.cycle_s:g} s"}
+        return {
+            "network": network | {"protect_tenants": self.protect_tenants},
+            "background": [tenant] if points else [],
+        }
+
+
+class Ran(NamedTuple):
+    outcomes: list[dict]
+    # What `cotune run --json` printed. None for a peer.
+    results: dict | None
+
+
+def scenario(entries, spine, folder):
     table = {"name": "peers", "seed": entries[0].seed, "jobs": []}
-    table["network"] = {"pods": pods, "spine": spine, "protect_tenants": True}
-    if congested_rate:
-        points = [[f"{turn * LOAD_S} s", load] for turn, load in enumerate(LOADS)]
-        cycle = f"{len(LOADS) * LOAD_S} s"
-        table["background"] = [{"transport": "udp", "load": points, "repeat": cycle}]
+    processes = sum(entry.workers for entry in entries)
     for number, entry in enumerate(entries):
-        told = {"entry": entry, "folder": str(folder), "number": number, "jobs": len(entries)}
-        job = {"name": f"{entry.model}-{number}", "model": entry.model, "workers": pods}
+        told = {"entry": entry, "folder": str(folder), "number": number, "processes": processes}
+        job = {"name": f"{entry.model}-{number}", "model": entry.model, "workers": entry.workers}
         job |= {"target_loss": find(entry.model).target_loss, "options": {"told": json.dumps(told)}}
         table["jobs"].append(job)
-    return tomlkit.dumps(table)
+    return tomlkit.dumps(table | spine.tables(RACES[entries[0].race].pods))
 
 
-def run(entries, congested_rate, checkout=None, out=None):
-    """Each job's outcome. With no rate, the spine is fast and idle.
+def run(entries, spine, checkout=None, out=None, policy="joint"):
+    """All entries have one method and race. cotune is that of `checkout`, or else this one.
 
-    All entries have one method and race. cotune is that of `checkout`, or else this one.
     Its history and logs are kept in the folder `out`, if that is given.
     """
     first, source = entries[0], Path(checkout or BENCHMARKS.parent).resolve() / "src"
-    name = first.model if len(entries) == 1 else "fleet"
+    name, results = first.model if len(entries) == 1 else "fleet", None
     with tempfile.TemporaryDirectory(prefix=f"{name}-{first.race}-") as temporary:
         folder = Path(temporary)
-        (path := folder / "scenario.toml").write_text(scenario(entries, congested_rate, folder))
+        (path := folder / "scenario.toml").write_text(scenario(entries, spine, folder))
         if first.method == "cotune":
-            arguments = "run", path, "--scale=1", "--out", folder / "run", "--json"
-            finished = _python(source, "races.command", *arguments)
+            options = "--scale=1", f"--policy={policy}", "--out", folder / "run", "--json"
+            finished = _python(source, "races.command", "run", path, *options)
             if out:
                 shutil.copytree(folder, out / folder.name)
             # A job that stops short of a target makes the command exit with 1, and still print.
-            if finished.stdout and (violations := json.loads(finished.stdout)["violations"]):
-                raise RunFailed(f"the run broke a promise: {violations[0]}")
+            results = json.loads(finished.stdout or "null")
+            if results and results["violations"]:
+                raise RunFailed(f"the run broke a promise: {results['violations'][0]}")
         else:
             finished = _python(source, "races.launcher", path)
         outcomes = [folder / f"outcome-{number}.json" for number in range(len(entries))]
@@ -77,7 +111,7 @@ def run(entries, congested_rate, checkout=None, out=None):
             logs = folder.glob(f"run/logs/job-{lost[0]}-rank-*.log")
             words = "".join(text[-1500:] for text in (finished.stderr, *map(Path.read_text, logs)))
             raise RunFailed(f"{entries[lost[0]].model} gave no outcome: {words}")
-        return [json.loads(outcome.read_text()) for outcome in outcomes]
+        return Ran([json.loads(outcome.read_text()) for outcome in outcomes], results)
 
 
 def _python(source, module, *arguments):

@@ -10,26 +10,33 @@ from .suite import PEERS, stored, swept
 
 HELP = (
     f"{', '.join(PEERS)}; peers, for those of them that are swept and can matter; joint, which is"
-    " cotune with tolerance=0.02; fixed:BITS:ACCUMULATION[:LANDING]. To the last two add"
-    " +OPTION=VALUE for each further option of the Job, and then @FOLDER for another checkout"
+    " cotune with tolerance=0.02; default, with no option; fixed:BITS:ACCUMULATION[:LANDING]. To"
+    " the last three add +OPTION=VALUE for each further option of the Job, and then @FOLDER for"
+    " another checkout"
 )
-_OURS = re.compile(r"joint|fixed:\d+(\.\d+)?:\d+(:(\d+|on-time|split|late))?")
+FIXED = r"fixed:\d+(\.\d+)?:\d+(:(\d+|on-time|split|late))?"
 # cotune is stopped at this many times the owner's compute; a pin sooner, as most are poor.
-GIVE_UP = {"joint": 30, "fixed": 6}
+GIVE_UP = {"joint": 30, "default": 60, "fixed": 6}
 # A peer whose estimated time is more than this many times the best one's is not worth running.
 OUT_OF_REACH = 1.5
 
 
-def checked(text):
+def checked(text, ours=f"joint|default|{FIXED}"):
     if text == "peers" or text in PEERS:
         return text
     name, *options = text.partition("@")[0].split("+")
-    if not _OURS.fullmatch(name) or not all(re.fullmatch(r"\w+=.+", each) for each in options):
+    if not re.fullmatch(ours, name) or not all(re.fullmatch(r"\w+=.+", it) for it in options):
         raise ArgumentTypeError(f"{text} is not a contender; see --help")
     # Without its compiled codecs a checkout still runs, but slowly, which would flatter the other.
     if checkout(text) and not any(Path(checkout(text), "src/cotune/codecs").glob("*.so")):
         raise ArgumentTypeError(f"{checkout(text)} is no built checkout: run scripts/setup in one")
     return text
+
+
+def positive(text):
+    if int(text) < 1:
+        raise ArgumentTypeError(f"{text} is under 1")
+    return int(text)
 
 
 def is_ours(contender):
@@ -47,13 +54,17 @@ def _value(text):
         return text
 
 
+def name_and_options(contender):
+    name, *given = contender.partition("@")[0].split("+")
+    return name, {key: _value(value) for key, value in (each.split("=", 1) for each in given)}
+
+
 def cotune_options(contender, compute_s):
     """What its `Job` is given beyond an owner's script, and when to give up on it."""
-    name, *given = contender.partition("@")[0].split("+")
+    name, job = name_and_options(contender)
     kind, *pin = name.split(":")
-    job = {key: _value(value) for key, value in (each.split("=", 1) for each in given)}
     job |= {"pin": [float(pin[0]), *map(_value, pin[1:])]} if pin else {}
-    if not (pin or "extra_training" in job):
+    if kind == "joint" and "extra_training" not in job:
         job.setdefault("tolerance", 0.02)  # Or a job with a budget would not stream.
     return {"job": job, "give_up_s": round(GIVE_UP[kind] * compute_s, 1)}
 

@@ -62,8 +62,9 @@ class Part:
 
     def _run(self, method, options, batches, congested=True):
         entry = arena.Entry(self.model, self._recipe, method, options, batches, self.seed)
-        rate = self.congested_rate if congested else None
-        (outcome,) = map(kept, arena.run([entry], rate, checkout(self.contender), self.out))
+        spine = arena.Spine.congested(self.congested_rate) if congested else arena.Spine()
+        ran = arena.run([entry], spine, checkout(self.contender), self.out)
+        (outcome,) = map(kept, ran.outcomes)
         say(f"  {self.model} {self.seed} {self.race} {self.contender}: {outcome}")
         return outcome
 

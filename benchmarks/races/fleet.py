@@ -1,5 +1,7 @@
 """A fleet on one shared spine: what each contender runs on it, and the figures that follow."""
 
+import json
+import sys
 from dataclasses import asdict, dataclass
 from statistics import geometric_mean
 
@@ -104,7 +106,8 @@ class Fleet:
 
     def run(self, contender, entries, out):
         try:
-            outcomes = arena.run(entries, self.rate, checkout(contender), out)
+            spine = arena.Spine.congested(self.rate)
+            outcomes = arena.run(entries, spine, checkout(contender), out).outcomes
         except arena.RunFailed as error:
             say(f"{contender} failed: {error}")
             return {"contender": contender, "error": str(error)}
@@ -148,11 +151,28 @@ def figures(runs):
             row["over_compute"] = times[name] / times["alone"]
         if row["finished"] and best and is_ours(name):
             row["best_peer_over"] = times[best] / times[name]
-    joint = rows.get("joint", {})
+    joint, default = rows.get("joint", {}), rows.get("default", {})
     return {
         "joint_over_compute": joint.get("over_compute"),
         "worst_loss_over_ddp": joint.get("worst_loss_over_ddp"),
         "best_peer_over_joint": joint.get("best_peer_over"),
+        "default_over_compute": default.get("over_compute"),
+        "default_worst_loss_over_ddp": default.get("worst_loss_over_ddp"),
         "best_peer": best,
         "contenders": rows,
     }
+
+
+def conclude(result, jobs, as_json):
+    """Prints a fleet's figures, and exits with 1 if a run failed."""
+    if as_json:
+        print(json.dumps(result))
+    else:
+        print(f"{jobs} jobs on {result['spine_mbit_s']:.0f} Mb/s")
+        for name, row in result["contenders"].items():
+            cells = (f"{key} {value:.4g}" for key, value in row.items() if isinstance(value, float))
+            print(f"{name}: {', '.join(cells)}{'' if row['finished'] else ', and did not finish'}")
+        for name, value in result.items():
+            if "_over_" in name and value:
+                print(f"{name} {value:.3f}")
+    sys.exit(any("error" in run for run in result["runs"]))

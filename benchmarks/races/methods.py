@@ -188,9 +188,11 @@ def train(method, workload, options, seed, to_target, wait_for_start=lambda: Non
         if peer.at_its_best(step) or step == peer.steps:
             judge.due = 0
         judge.end_step(peer.judged if judging else None, peer.accumulation)
-        if judge.reached or judge.diverged:
+        gave_up = dist.get_rank() == 0 and judge.training_s > options.get("give_up_s", inf)
+        if judge.reached or judge.diverged or gave_up:
             break
-    outcome = judge.outcome() | {"forwards_per_step": cpu_s * judge.batches / peer.forward_s / step}
+    outcome = judge.outcome() | {"gave_up": gave_up}
+    outcome["forwards_per_step"] = cpu_s * judge.batches / peer.forward_s / step
     if not to_target:
         outcome["held_out_loss"] = end_loss(workload, peer.judged)
     return outcome

@@ -11,8 +11,12 @@ import sys
 import time
 from collections import Counter
 from copy import deepcopy
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
+
+# The first process's is the start of the scenario, and so of the tenants' load.
+LAUNCHED = time.time()
 
 import torch
 import torch.distributed as dist
@@ -31,22 +35,37 @@ from cotune.lab.workloads.judge import Judge
 from cotune.torch import Job
 
 from . import methods
+from .arena import Entry
 from .suite import RACES, recipe, sampler
 
 LONGEST_START_S = 300
 
 
-def wait_for_all(folder, workers):
+def wait_to_arrive(folder, processes, arrives_s):
     """Models take unequal times to load, and an early one would have the spine to itself."""
-    (folder / f"ready-{os.getpid()}").touch()
+    (folder / f"ready-{os.getpid()}-{LAUNCHED}").touch()
     deadline = time.monotonic() + LONGEST_START_S
-    while len(list(folder.glob("ready-*"))) < workers:
+    while len(list(folder.glob("ready-*"))) < processes:
         if time.monotonic() > deadline:
             sys.exit("another job of the run never started")
-        time.sleep(0.05)
+        time.sleep(0.05 if arrives_s is None else 0.5)
+    time.sleep(max(0.0, run_started(folder) + (arrives_s or 0) - time.time()))
 
 
-def train_with_cotune(workload, options, seed, to_target, wait_for_start):
+def run_started(folder):
+    return min(float(path.name.rpartition("-")[2]) for path in folder.glob("ready-*"))
+
+
+def padded(workload, seconds):
+    def loss(model, batch):
+        if seconds and torch.is_grad_enabled():
+            time.sleep(seconds)
+        return workload.loss(model, batch)
+
+    return replace(workload, loss=loss)
+
+
+def train_with_cotune(workload, options, seed, to_target, wait_for_start, from_arrival):
     """An owner's script. Rank 0's outcome, from its weights at the moment that the clock stops."""
     model = timed = workload.seeded_model(seed)
     optimizer, scheduler = workload.scheduled_optimizer(model)
@@ -60,13 +79,14 @@ def train_with_cotune(workload, options, seed, to_target, wait_for_start):
         collate_fn=workload.batch,
         generator=torch.Generator(),
     )
-    given = {"target_loss": workload.target_loss, "stop_at_target": False}
-    given = given if to_target else {"epochs": 1}
+    given = {"held_out_target": workload.target_loss} if to_target else {"epochs": 1}
     given |= {k: tuple(v) if isinstance(v, list) else v for k, v in options["job"].items()}
     judge, settings, stopped, gave_up = Judge(workload), Counter(), False, False
     spare, clip = deepcopy(model), workload.max_grad_norm
     job = Job(model, optimizer, loader, scheduler=scheduler, max_grad_norm=clip, **given)
     wait_for_start()
+    if from_arrival:
+        judge.begin_step()  # So that the wait for the controller counts.
     for step in job.steps():
         judge.begin_step()
         for batch in step:
@@ -77,8 +97,10 @@ def train_with_cotune(workload, options, seed, to_target, wait_for_start):
             continue
         # The job steps the scheduler once for each of the owner's batches.
         batches = scheduler.last_epoch - judge.batches
-        settings[str(result.setting)] += batches
+        settings[str(result.setting)] += result.setting.accumulation
         judge.end_step(model if to_target else None, batches)
+        if judge.fresh_loss is not None:
+            job.report(judge.fresh_loss)
         gave_up = judge.training_s > options["give_up_s"]
         if stopped := judge.reached or judge.diverged or gave_up:
             job.stop(reached_target=judge.reached)
@@ -103,20 +125,25 @@ def train_with_cotune(workload, options, seed, to_target, wait_for_start):
     return outcome
 
 
-def main(entry, folder, number, jobs):
-    model, race, method, options, batches, seed = entry
+def main(entry, folder, number, processes):
+    entry, folder = Entry(*entry), Path(folder)
     torch.set_num_threads(1)
-    start = partial(wait_for_all, Path(folder), jobs * RACES[race].pods)
-    arguments = recipe(model, race, batches), options, seed, RACES[race].goal == "mid-curve", start
-    report = Path(folder, f"outcome-{number}.json").write_text
-    if method == "cotune":
-        if outcome := train_with_cotune(*arguments):
-            report(json.dumps(outcome | {"source": str(Path(cotune.__file__).parent)}))
+    workload = padded(recipe(entry.model, entry.race, entry.batches), entry.padding_s)
+    start = partial(wait_to_arrive, folder, processes, entry.arrives_s)
+    arguments = workload, entry.options, entry.seed, RACES[entry.race].goal == "mid-curve", start
+
+    def report(outcome):
+        outcome["began"] -= run_started(folder)
+        (folder / f"outcome-{number}.json").write_text(json.dumps(outcome))
+
+    if entry.method == "cotune":
+        if outcome := train_with_cotune(*arguments, from_arrival=entry.arrives_s is not None):
+            report(outcome | {"source": str(Path(cotune.__file__).parent)})
         return
     dist.init_process_group("gloo")
-    outcome = methods.train(method, *arguments)
+    outcome = methods.train(entry.method, *arguments)
     if dist.get_rank() == 0:
-        report(json.dumps(outcome))
+        report(outcome)
         # A tidy exit would wait for fragments in flight.
         os._exit(0)
     sys.stdin.read()

@@ -44,6 +44,7 @@ RACES = {
     "mid-curve": Race("mid-curve"),
     "annealed": Race("annealed"),
     "scarce": Race("annealed", share=1 / 8),
+    "scarce-mid-curve": Race("mid-curve", share=1 / 8),
     "four-pods": Race("annealed", pods=4),
 }
 

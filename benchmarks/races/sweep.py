@@ -63,7 +63,7 @@ STARTS = {
     ],
 }
 # The first trials get this many times the batches of exact training.
-FIRST_STRETCH = {"mid-curve": 1.5, "annealed": 1.2, "scarce": 1.5, "four-pods": 1.5}
+FIRST_STRETCH = dict.fromkeys(RACES, 1.5) | {"annealed": 1.2}
 # A trial gets a little more time than the best so far needs.
 SLACK = {"mid-curve": 1.1, "annealed": 1.0}
 FINAL_SLACK = {"mid-curve": 1.5, "annealed": 1.05}
@@ -83,7 +83,7 @@ class Search:
         if not with_nesterov(workload.optimizer(workload.model().parameters())):
             self._choices["nesterov"] = (False,)
         starts = [{"rate": 1.0, "nesterov": False} | start for start in STARTS[peer]]
-        starts = [self._allowed(start) for start in (*self._annealed_winner(), *starts)]
+        starts = [self._allowed(start) for start in (*self._usual_winner(), *starts)]
         self._starts = [start for n, start in enumerate(starts) if start not in starts[:n]]
         self._begun, self.trials = [], []
 
@@ -95,9 +95,10 @@ class Search:
         tried = [trial["options"] for trial in self.trials]
         self._starts = [start for start in self._starts if start not in tried]
 
-    def _annealed_winner(self):
-        """Another race begins with it, if there is one."""
-        trials = stored(self._model, self._peer).get("annealed", {}).get("trials", [])
+    def _usual_winner(self):
+        """Another race begins with it, if there is one: to the same goal, or else annealed."""
+        found = stored(self._model, self._peer)
+        trials = (found.get(self._kind) or found.get("annealed", {})).get("trials", [])
         return [trial["options"] for trial in trials[:1]]
 
     def _allowed(self, options):

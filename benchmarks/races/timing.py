@@ -30,7 +30,7 @@ def gradient_bytes(model):
     return 4 * sum(map(prod, shapes(model)))
 
 
-def _time_parts(name, pods):
+def time_parts(name, pods):
     workload, times = find(name), []
     model, samples = workload.seeded_model(0), range(workload.batch_size // pods)
     optimizer = workload.optimizer(model.parameters())
@@ -51,7 +51,7 @@ def _time_parts(name, pods):
 def speed(model, at_once, pods=PODS):
     """Timed with `at_once` jobs computing, as the races share the machine so."""
     find(model).held_out()
-    calls = dict.fromkeys(range(at_once), (_time_parts, model, pods))
+    calls = dict.fromkeys(range(at_once), (time_parts, model, pods))
     times = run_all(calls, at_once, pods).values()
     if None in times:
         raise CotuneError(f"{model} failed to train")

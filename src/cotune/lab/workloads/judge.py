@@ -59,6 +59,11 @@ class Judge:
     def training_s(self) -> float:
         return self._moment.training_s
 
+    @property
+    def fresh_loss(self) -> float | None:
+        """The held-out loss after the last step, if that was evaluated."""
+        return next((loss for batches, loss in self._curve[-1:] if batches == self.batches), None)
+
     def begin_step(self) -> None:
         self._step_began = time.time()
         self._began = self._began or self._step_began

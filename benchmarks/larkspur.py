@@ -1,0 +1,124 @@
+"""The forty-job fleet: jobs of ten models really train to held-out targets, with all three knobs.
+
+joint_over_compute       cotune's time, over that of DDP's batches with nothing exchanged
+single_knob_over_joint   the better of precision-only and accumulation-only, over cotune
+best_fixed_over_joint    the best fixed setting for the fleet, of those that the simulator picks
+best_peer_over_joint     the best outside peer that ran
+
+Times are geometric means over the jobs, from each one's arrival. It needs 32 cores, and 5 to 15
+minutes for each contender. To measure the rest once, and then only cotune:
+
+    python benchmarks/larkspur.py --contenders alone diloco --json > rest.json
+    python benchmarks/larkspur.py --contenders joint joint@../old --repeats 3 --against rest.json
+
+`--models unseen` and seeds from 100 on are kept for final figures.
+"""
+
+import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the command has.
+
+import argparse
+import json
+import os
+import sys
+from dataclasses import asdict
+from pathlib import Path
+
+from races import contenders, forty_runs
+from races.contenders import positive
+from races.entries import REFERENCES, say
+from races.fleet import conclude
+from races.forty import JOBS, MODELS, Forty
+from races.forty_figures import SINGLE_KNOBS, figures
+from races.suite import FIRST_SEED, PEERS, named, swept
+
+from cotune.core.errors import CotuneError, InputError
+from cotune.lab.simulator.hindsight import BEST_FIXED
+from cotune.tuning.policies import SEARCHES
+
+DEFAULT_CONTENDERS = ("alone", "joint", *SINGLE_KNOBS, BEST_FIXED, "diloco")
+POLICIES = "|".join([*SEARCHES, "bandit", "independent", "untuned", contenders.FIXED])
+CORES_A_JOB = 0.8
+
+
+def read(path):
+    try:
+        saved = json.loads(path.read_text())
+        return Forty(**saved["fleet"]), saved["references"], list(saved["runs"])
+    except (OSError, ValueError, KeyError, TypeError) as error:
+        raise InputError(f"{path} is not the output of larkspur.py --json: {error}") from None
+
+
+def fleet_of(options):
+    models, seed = named(options.models or ["seen"], MODELS), options.seed or FIRST_SEED
+    return Forty(models, seed, options.scarce, not options.shared_queue, options.jobs or JOBS)
+
+
+def measure(options):
+    fleet, known, runs = read(options.against) if options.against else (fleet_of(options), None, [])
+    names = [name for name in options.contenders if name != BEST_FIXED]
+    for peer in {*names} & {*PEERS}:
+        for job in fleet.jobs:
+            swept(job.model, peer, fleet.race)  # Refuses now, and not after an hour.
+    if BEST_FIXED in options.contenders:
+        names += forty_runs.best_fixed(fleet, options.finalists)
+    if (cores := len(os.sched_getaffinity(0))) < CORES_A_JOB * fleet.size:
+        say(f"{fleet.size} jobs share {cores} cores, so these times mean little.")
+    known = known or forty_runs.references(fleet)
+    runs = [run for run in runs if run["contender"] not in names]
+    for name in [*dict.fromkeys(names)] * options.repeats:
+        runs.append(forty_runs.run(fleet, name, known, options.give_up, options.out))
+    found = figures(fleet, runs) | {"kind": "live training", "cores": cores}
+    found |= {"spine_mbit_s": fleet.spine.rate * 8e-6, "fleet": asdict(fleet)}
+    return found | {"references": known, "runs": runs}
+
+
+def contender(text):
+    if text == "peers":
+        raise argparse.ArgumentTypeError(f"name the peers: {', '.join(PEERS)}")
+    return text if text in (*REFERENCES, BEST_FIXED) else contenders.checked(text, POLICIES)
+
+
+def arguments():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("--json", action="store_true", help="print one JSON object")
+    add("--scarce", action="store_true", help="on an eighth of the spine")
+    add("--shared-queue", action="store_true", help="with protect_tenants = false")
+    add("--models", nargs="+", help="names; seen, the default; or unseen")
+    add("--jobs", type=positive, help=f"default: {JOBS}")
+    add("--seed", type=positive, help=f"default: {FIRST_SEED}")
+    who = (
+        "alone, the limit, and exact, which is stock DDP: both are timed for some steps and"
+        f" extrapolated; {', '.join(PEERS)}, as swept; {BEST_FIXED}; or a policy, to which add"
+        " +OPTION=VALUE for an option of each Job, and then @FOLDER for another checkout"
+        f" (default: {' '.join(DEFAULT_CONTENDERS)})"
+    )
+    add("--contenders", nargs="+", type=contender, default=DEFAULT_CONTENDERS, help=who)
+    add("--finalists", type=positive, default=2, help="fixed settings that best-fixed runs")
+    add("--give-up", type=positive, default=720, metavar="S", help="stops a job (default: 720)")
+    add("--against", type=Path, help="an earlier --json: its fleet, and its other runs")
+    add("--repeats", type=positive, default=1, help="with the contenders in turn")
+    add("--out", type=Path, help="a folder in which to keep cotune's histories")
+    add("--scenario", action="store_true", help="only print the fleet, for cotune simulate")
+    options = parser.parse_args()
+    chosen = options.models, options.jobs, options.seed, options.scarce, options.shared_queue
+    if options.against and (any(chosen) or options.scenario):
+        parser.error("--against gives the fleet, and runs it")
+    return options
+
+
+def main():
+    options = arguments()
+    try:
+        if options.scenario:
+            return print(fleet_of(options).replayed())
+        result = measure(options)
+    except CotuneError as error:
+        sys.exit(str(error))
+    conclude(result, result["fleet"]["size"], options.json)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,107 @@
+"""The forty-job fleet: its jobs, arrivals, spine and tenants. All were fixed before any was run."""
+
+import json
+import random
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import cycle, islice
+from pathlib import Path
+from typing import NamedTuple
+
+import tomlkit
+
+from cotune.core.errors import InputError
+
+from .arena import Spine
+from .fleet import SEEDS_A_FLEET
+from .suite import PODS, RACES, SUITES, goal_of
+from .timing import gradient_bytes, spine_rate
+
+JOBS = 40
+MODELS = {
+    "seen": ("lstm-words", "resnet", "vit", "gru-waves", *SUITES["assorted"]),
+    "unseen": SUITES["unseen"],
+}
+# One job in ten trains the largest model, on this many workers in each pod. The rest have one.
+HEAVY_EVERY, HEAVY_WORKERS = 10, 4
+# A micro-batch is as long as one of Larkspur's, and within that range fills a job's time.
+MICRO_BATCH_S, COMPUTE_S = (0.25, 0.4), 120
+MAX_ACCUMULATION = 16
+# Processes load until the first burst. Of ten jobs, four come in it and three in each later one.
+ARRIVALS_S = (50, 70, 95) * 3 + (50,)
+# Tenants hold each level in turn, in an order that the seed draws, with one spike in each.
+LEVELS, LEVEL_S = (0.40, 0.55, 0.70, 0.80, 0.90, 0.95), 25
+SPIKE, SPIKE_S = 0.95, (2, 4)
+
+RECORDINGS = Path(__file__).parents[2] / "scenarios/recordings"
+
+
+class Member(NamedTuple):
+    model: str
+    seed: int
+    workers_a_pod: int
+    arrives_s: float
+
+    @property
+    def micro_batch_s(self):
+        least, most = MICRO_BATCH_S
+        return max(least, min(most, COMPUTE_S / goal_of(self.model, "mid-curve")["batches"]))
+
+
+@dataclass(frozen=True)
+class Forty:
+    models: list[str]
+    seed: int
+    scarce: bool = False
+    protect_tenants: bool = True
+    size: int = JOBS
+
+    @property
+    def race(self):
+        return "scarce-mid-curve" if self.scarce else "mid-curve"
+
+    @cached_property
+    def jobs(self):
+        *light, heavy = sorted(self.models, key=gradient_bytes)
+        kinds = [(heavy, HEAVY_WORKERS)] * (self.size // HEAVY_EVERY)
+        kinds += [(name, 1) for name in islice(cycle(light or [heavy]), self.size - len(kinds))]
+        random.Random(f"jobs {self.seed}").shuffle(kinds)
+        return [
+            Member(name, SEEDS_A_FLEET * self.seed + number, workers, arrives_s)
+            for number, ((name, workers), arrives_s) in enumerate(zip(kinds, cycle(ARRIVALS_S)))
+        ]
+
+    @property
+    def spine(self):
+        draws, loads = random.Random(f"tenants {self.seed}"), []
+        for turn, level in enumerate(draws.sample(LEVELS, len(LEVELS))):
+            began, lasts = turn * LEVEL_S, draws.randint(*SPIKE_S)
+            spike = began + draws.randint(1, LEVEL_S - lasts - 1)
+            loads += [(began, level), (spike, SPIKE), (spike + lasts, level)]
+        usual = spine_rate((job.model, job.micro_batch_s) for job in self.jobs)
+        rate, cycle_s = usual * RACES[self.race].share, len(LEVELS) * LEVEL_S
+        return Spine(rate, tuple(loads), cycle_s, self.protect_tenants)
+
+    def replayed(self):
+        """The same fleet as a scenario of its models' recordings, for the simulator."""
+        jobs = [
+            {
+                "name": f"{job.model}-{number}",
+                "workers": PODS * job.workers_a_pod,
+                "start": f"{job.arrives_s} s",
+                "gradient": f"{gradient_bytes(job.model)} B",
+                "compute": f"{job.micro_batch_s:.3f} s",
+                "max_accumulation": MAX_ACCUMULATION,
+                **_recorded(job.model),
+            }
+            for number, job in enumerate(self.jobs)
+        ]
+        table = {"name": "forty", "seed": self.seed, "jobs": jobs}
+        return tomlkit.dumps(table | self.spine.tables(PODS))
+
+
+def _recorded(model):
+    for path in RECORDINGS.rglob(f"{model}.csv"):
+        index = json.loads(path.with_name("index.json").read_text())
+        return {"recording": str(path), **index[model]}
+    raise InputError(f"{model} has no recording to simulate: name fixed settings for best-fixed")

@@ -1,0 +1,59 @@
+"""The figures that follow from runs of the forty-job fleet."""
+
+from statistics import fmean, geometric_mean
+
+from .suite import PEERS, PODS
+
+SINGLE_KNOBS = ("precision-only", "accumulation-only")
+
+
+def _row(runs, fleet, compute_s):
+    """One contender's, over its repeats. The times of one that did not finish are lower bounds."""
+    if any("error" in run for run in runs):
+        return {"finished": False, "geomean_s": None}
+    times = [[job["training_s"] for job in run["jobs"]] for run in runs]
+    workers = [PODS * job.workers_a_pod for job in fleet.jobs]
+    row = {
+        "finished": all(job["reached"] for run in runs for job in run["jobs"]),
+        "extrapolated": "timed_batches" in runs[0]["jobs"][0],
+        "each_run_s": list(map(geometric_mean, times)),
+        "worker_hours": fmean(fmean(each, workers) for each in times) * sum(workers) / 3600,
+    }
+    row["geomean_s"] = geometric_mean(row["each_run_s"])
+    if compute_s and row["finished"]:
+        over = [own / least for each in times for own, least in zip(each, compute_s, strict=True)]
+        row |= {"over_compute": geometric_mean(over), "worst_job_over_compute": max(over)}
+    if "herding" in runs[0]:
+        row["tenants_kept"] = min(run["tenants_kept"] for run in runs)
+        row["largest_move"] = max(run["herding"]["largest_move"] for run in runs)
+    return row
+
+
+def _best(rows, names):
+    """None unless it is certain: a rival whose run failed or was stopped might have been better."""
+    times = {name: rows.get(name, {}).get("geomean_s") for name in names}
+    if not times or None in times.values():
+        return None
+    best = min(times, key=times.get)
+    return best if rows[best]["finished"] else None
+
+
+def figures(fleet, runs):
+    """A figure is None unless all that it needs has run, and `joint` finished every job."""
+    by_name = {}
+    for run in runs:
+        by_name.setdefault(run["contender"], []).append(run)
+    alone = (run["jobs"] for run in by_name.get("alone", []) if "jobs" in run)
+    compute_s = [fmean(job["training_s"] for job in same) for same in zip(*alone, strict=True)]
+    rows = {name: _row(own, fleet, compute_s) for name, own in by_name.items()}
+    rivals = {
+        "single_knob": _best(rows, SINGLE_KNOBS),
+        "best_fixed": _best(rows, [it for it in rows if it.startswith("fixed:") and "@" not in it]),
+        "best_peer": _best(rows, [name for name in rows if name in PEERS]),
+    }
+    joint = rows.get("joint", {"finished": False})
+    found = {"joint_over_compute": joint.get("over_compute")}
+    for kind, name in rivals.items():
+        ratio = rows[name]["geomean_s"] / joint["geomean_s"] if name and joint["finished"] else None
+        found |= {f"{kind}_over_joint": ratio, kind: name}
+    return found | {"contenders": rows}

@@ -1,0 +1,83 @@
+"""The forty-job fleet's scenario and figures: a slip in either would flatter the tuner."""
+
+from collections import Counter
+
+import pytest
+
+from benchmarks.races import forty_runs
+from benchmarks.races.forty import MODELS, Forty
+from benchmarks.races.forty_figures import figures
+from benchmarks.races.timing import gradient_bytes
+from cotune.lab.scenario.loading import load
+
+FLEET = Forty(list(MODELS["seen"]), seed=1)
+PAIR = Forty(["gru-waves"], seed=1, size=2)
+
+
+def test_the_fleet_is_uneven_and_comes_in_bursts():
+    jobs = FLEET.jobs
+    assert len({job.model for job in jobs}) == 10 and len({job.seed for job in jobs}) == 40
+    assert Counter(job.workers_a_pod for job in jobs) == {1: 36, 4: 4}
+    assert Counter(job.arrives_s for job in jobs) == {50: 16, 70: 12, 95: 12}
+    assert min(job.micro_batch_s for job in jobs) == 0.25
+
+
+@pytest.mark.parametrize("scarce, micro_batches", [(False, 12), (True, 96)])
+def test_the_spine_keeps_larkspurs_ratio_of_bytes_to_compute(scarce, micro_batches):
+    fleet = Forty(FLEET.models, 1, scarce)
+    flood = sum(gradient_bytes(job.model) / job.micro_batch_s for job in fleet.jobs)
+    assert flood / fleet.spine.rate == pytest.approx(micro_batches)
+    times, loads = zip(*fleet.spine.loads, strict=True)
+    assert list(times) == sorted(set(times)) and (min(loads), max(loads)) == (0.4, 0.95)
+
+
+def test_the_simulator_gets_the_same_fleet(tmp_path):
+    (path := tmp_path / "forty.toml").write_text(FLEET.replayed())
+    scenario = load(path)
+    assert scenario.network.spine == pytest.approx(FLEET.spine.rate, rel=1e-4)
+    assert scenario.backgrounds[0].points == FLEET.spine.loads
+    told = [(job.arrives_s, 2 * job.workers_a_pod) for job in FLEET.jobs]
+    assert [(job.start, job.workers) for job in scenario.jobs] == told
+
+
+def test_contenders_differ_only_in_their_method():
+    known = [{"batches": 9, "padding_s": {"1": 0.2}}] * 2
+    given = [forty_runs.entries(PAIR, name, known, 60) for name in ("joint", "diloco", "alone")]
+    assert len({tuple(it._replace(method="", options=None) for it in each) for each in given}) == 1
+    assert given[0][0].options["job"] == {"max_accumulation": 16}
+
+
+def run(contender, *times, reached=True):
+    return {"contender": contender, "jobs": [{"training_s": s, "reached": reached} for s in times]}
+
+
+RUNS = [run("alone", 10, 40), run("precision-only", 60, 60), run("diloco", 30, 30)]
+RUNS += [run("fixed:1:1", 50, 50), run("fixed:2:1", 80, 80)]
+RATIOS = ["joint_over_compute", "single_knob_over_joint"]
+RATIOS += ["best_fixed_over_joint", "best_peer_over_joint"]
+
+
+def test_each_figure_takes_the_best_of_its_rivals():
+    stopped = run("accumulation-only", 99, 99, reached=False)
+    found = figures(PAIR, [*RUNS, stopped, run("joint", 40, 40)])
+    assert [found[name] for name in RATIOS] == pytest.approx([2, 1.5, 1.25, 0.75])
+    joint = found["contenders"]["joint"]
+    assert joint["worst_job_over_compute"] == 4
+    assert joint["worker_hours"] == pytest.approx(160 / 3600)
+
+
+def test_a_fleet_that_joint_did_not_finish_gives_no_figure():
+    runs = [*RUNS, run("accumulation-only", 99, 99), run("joint", 9, 9, reached=False)]
+    assert [figures(PAIR, runs)[name] for name in RATIOS] == [None] * 4
+
+
+@pytest.mark.parametrize(
+    "rival",
+    [
+        [],
+        [run("accumulation-only", 50, 50, reached=False)],
+        [{"contender": "accumulation-only", "error": "a worker failed"}],
+    ],
+)
+def test_a_rival_that_might_have_been_better_leaves_no_figure(rival):
+    assert figures(PAIR, [*RUNS, *rival, run("joint", 40, 40)])["single_knob_over_joint"] is None
