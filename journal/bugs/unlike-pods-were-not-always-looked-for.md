@@ -1,28 +1,17 @@
-# Pods with unlike data were not always looked for
+# Unlike pods were missed, and like pods were accused
 
-Ids: K16. State: partly fixed.
+Ids: K16, N12, N13. State: fixed.
 
-The model that built [the detector](../unlike-pods.md) noted it. Pods that hold different kinds of data end 2 to 4.5% above exact training if they stream on. Dealt batches and a stock `DistributedSampler` were
-trusted even when they were not shuffled, so data that alternates in step with the ranks went unseen. Now only an order that PyTorch has shuffled is trusted.
+Pods that hold different kinds of data end 2 to 18% above exact training if they stream. [A detector](../unlike-pods.md) watched their gradients for that, and models found it wrong in both directions.
 
-It is seen only after about 50 steps, and a short job does not get over those. These are of emulated pods in real training: two of one worker, five classes each, a classifier of 22k weights, AdamW with a cosine,
-0.35 bits, three seeds.
+- K16: it needed about 50 steps, by which a short job was harmed. A rule kept jobs of under 400 steps from streaming, but missed one that its script stopped early, and one whose dealt batches alternate by kind.
+- N12: it tripped on well-mixed data. Nine of twelve `next-item` jobs of the headline fleet fell to 16 bits, and took 84 to 123 s in place of about 30. Its limit had been chosen on the runs that judged it.
+- N13: the log advised `tolerance=0.02` to jobs that the 400-step rule then kept from streaming.
 
-| steps in the job | 20 | 50 | 100 | 200 | 400 | 800 |
-| --- | --- | --- | --- | --- | --- | --- |
-| worst held-out loss, over exact training's | +3.5% | +13.0% | +18.4% | +2.1% | +0.5% | -0.1% |
+The cause was a guess. Now a job streams only on a stock shuffle that all workers share, or on its owner's word: `iid_data=True`, `pin` or `min_bits`. The detector and the 400-step rule are deleted.
+The controller knows of the word, so no trial or evidence can stand in for it. The log and `explain` get their advice from the same fields, and name all the options that are missing.
 
-So a job that splits its own data, by itself or by a `DistributedSampler` that does not shuffle, streams only if it is known to have 400 steps, or ends only at its target. It says so. A `pin` or `min_bits` is the owner's word that the data is alike.
+Cost: a job on a stream, on its own sampler or on its own split sums until its owner adds one option. A wrong word is not caught.
 
-Cost: such a job sums, even on like data. That includes one on a stream with only `epochs` for its budget. An unshuffled job may go back to one model for a difference that would have done little harm.
-
-Seeing it sooner was built and taken back. With a sample at every step, a like classifier's pods were found out after 13 steps, not 45, and mixed data never in 18 runs. But the harm comes in the first steps:
-
-| worst of three seeds, in a job of | 50 steps | 100 | 200 | 400, streaming from step 300 |
-| --- | --- | --- | --- | --- |
-| found after 45 steps | +3.0% | +3.7% | +1.0% | +0.2% |
-| found after 13 | +3.4% | +3.2% | +0.5% | +0.1% |
-
-Open: a long job that the script stops early, or a short one whose dealt, unshuffled batches alternate in step with the ranks.
-
-Tests: `test_only_a_stock_shuffle_is_trusted`, `test_a_short_job_does_not_stream_on_data_that_may_be_unlike` and the two after it; `test_pods_with_other_classes_are_found_in_a_short_job` is expected to fail.
+Tests: `tests/pytorch/test_unlike_pods.py`. `test_only_a_stock_shuffle_or_the_owners_word_lets_a_job_stream` is for K16, `test_mixed_data_streams_on_however_its_gradients_lean` for N12, and
+`test_what_is_advised_is_all_that_a_job_needs_to_stream` for N13.

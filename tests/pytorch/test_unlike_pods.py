@@ -10,9 +10,11 @@ from torch.utils.data import DataLoader, DistributedSampler, Subset
 from cotune.controller.core.advice import options_for, terms_of
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
+from cotune.lab.workloads.catalogue import find
 from cotune.torch import Job
 from cotune.transformers.data import shuffles
 from cotune.worker.core.spine_wait import SpineWait
+from tests.pytorch.emulating import Script, emulated, trained
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import classifier, points
 from tests.tuning.test_no_harm import CONGESTED_S, TWO_PODS, NoisyRun, Run, declared
@@ -108,3 +110,18 @@ def test_what_is_advised_is_all_that_a_job_needs_to_stream(options, advice):
     assert f"({typed} would let it stream)" in terms_of(spec)
     assert options_for(spec, USUAL) == advice
     assert Run(declared(**options | advice), CONGESTED_S).train(40)[-1].streams
+
+
+def test_mixed_data_streams_on_however_its_gradients_lean():
+    """Each pod's own weights pull its gradients one way for a while, as other data would."""
+    workload, seed = find("next-item"), 31011
+    order = torch.randperm(workload.samples, generator=torch.Generator().manual_seed(seed))
+
+    def script(_):
+        model = workload.seeded_model(seed)
+        optimizer, scheduler = workload.scheduled_optimizer(model)
+        loader = DataLoader(order[: 500 * 576].tolist(), 288, collate_fn=workload.batch)
+        return Script(model, optimizer, loader, workload.loss, scheduler=scheduler)
+
+    trained(job := emulated(script, USUAL), 240)
+    assert not any(pod.streamed._will_unite for pod in job.pods)
