@@ -104,11 +104,17 @@ class Grant(Struct, frozen=True):
     floor: float
     # Jobs that send at once share the free capacity in proportion to this.
     priority: float = 1.0
+    # The part of the ceiling that earlier launches may still use, as they can hear of no cut.
+    stranded: float = 0.0
+
+    def usable(self, share: float) -> float:
+        """The most that a launch with this share may send."""
+        return min(self.ceiling * share, self.ceiling - self.stranded)
 
     def lowered(self, ceiling: float) -> "Grant":
         if self.ceiling <= ceiling:
             return self
-        return Grant(ceiling, min(self.floor, ceiling), self.priority)
+        return Grant(ceiling, min(self.floor, ceiling), self.priority, self.stranded)
 
 
 class Reason(Struct, frozen=True):

@@ -32,12 +32,10 @@ from cotune.worker.core.round_messages import (
     Worry,
 )
 from cotune.worker.core.round_pair import RoundPair
+from cotune.worker.core.send_rate import control_allowance, paced_grant
 from cotune.worker.parcels import Parcels
 from cotune.worker.trainer import Commit, Contribution
 from cotune.worker.trip import Trip
-
-# Bytes a second; enough for heartbeats.
-_TRICKLE = 4000.0
 
 NOTHING_SENT = Report(0.0, None, (), True)
 _encode = msgspec.msgpack.Encoder().encode
@@ -309,9 +307,8 @@ class Rounds:
         self._pace(self._round.obeyed.grant)
 
     def _pace(self, grant: Grant) -> None:
-        ceiling = grant.ceiling * self.ration
-        grant, trickle = grant.lowered(ceiling), min(ceiling, _TRICKLE)
-        self.exchange.obey(Grant(trickle, trickle) if self._holds_back else grant)
+        allowance = control_allowance(self._plan, self._placement.rank)
+        self.exchange.obey(paced_grant(grant, self.ration, allowance, self._holds_back))
 
     def _obey(self, obey: Obey) -> None:
         self._pace(obey.grant)

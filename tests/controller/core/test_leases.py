@@ -208,7 +208,7 @@ def test_a_relaunch_waits_only_until_it_finds_a_door_of_the_first_vacant(world, 
 
 
 def sending(job, is_cut_off=False):
-    return job.configuration.grant.ceiling * job.lead.share(is_cut_off)
+    return job.configuration.grant.usable(job.lead.share(is_cut_off))
 
 
 def stranded(world, pod=0):
@@ -243,13 +243,34 @@ def test_a_relaunch_leaves_half_of_the_grant_to_a_silent_launch_until_that_is_re
     assert not check(world.history).violations
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the silent launch hears of no cut")
 def test_a_jobs_launches_together_keep_to_a_ceiling_that_is_cut(world):
     first = world.start(doors=(Address("192.0.2.1", 1),))
     again = relaunch_beside(world, first)
     world.submit("next")
     run(world, 10)
     assert sending(first, is_cut_off=True) + sending(again) <= again.configuration.grant.ceiling
+
+
+def test_so_they_do_if_the_cut_was_saved_before_the_first_was_known_to_be_silent(world):
+    first = world.start(doors=(Address("192.0.2.1", 1),))
+    following = world.submit("next")
+    run(world, 2, stepping=False)
+    first.do(first.lead.connected(world.now))
+    world.settle()
+    assert world.newest().grant.ceiling == CAP / 2
+    again = relaunch_beside(world, first)
+    run(world, 5)
+    for grant in (it.configuration.grant for it in world.log() if it.configuration.generation == 2):
+        assert grant.stranded == sending(first, is_cut_off=True) < grant.ceiling
+    assert sending(again) == sending(following) == CAP / 4
+    assert not check(world.history).violations
+
+
+def test_a_relaunch_has_its_whole_ceiling_once_the_silent_launch_is_released(world):
+    again = relaunch_beside(world, world.start())
+    world.command(Release("job"))
+    run(world, 6)
+    assert sending(again) == CAP
 
 
 def test_a_replaced_launch_holds_its_half_past_the_jobs_end_until_it_exits(world):

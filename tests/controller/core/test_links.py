@@ -3,11 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
-from cotune.controller.core.lease import HOLDING_BACK_S
+from cotune.collective.core.plan import Plan
+from cotune.controller.core.lease import HOLDING_BACK_S, LOST_LEAD_S
 from cotune.controller.core.status import fleet_status
 from cotune.core.configuration import Grant
 from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.core.tickets import ELSEWHERE
 from cotune.tuning.grants import EqualGrants
+from cotune.worker.core.send_rate import control_allowance, paced_grant
 from tests.controller.core.test_leases import run
 from tests.controller.core.world import CAPACITY, SAFE, World, fleet_of, spec_of
 
@@ -118,16 +121,18 @@ def test_a_new_leader_books_no_ceiling_that_a_job_has_given_up_to_another():
     assert fleet_status(world.controller, world.now).links[0].granted == 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says when they stop")
 def test_gateways_that_a_crew_has_dropped_keep_room_for_their_trickle():
     world = World(fleet_of(cap=100))
     job = world.start()
     job.do(job.lead.request_generation(world.now, job.spec, "lost-worker", 9, 1, unheard_pods=2))
     run(world, HOLDING_BACK_S + 2, stepping=False)
-    assert job.configuration.generation == 2 and job.configuration.grant.ceiling < 100
+    assert job.configuration.generation == 2
+    allowance = control_allowance(Plan([0, 1], 100), 0)
+    old, new = (entry.configuration.grant for entry in world.log())
+    dropped, present = paced_grant(old, 1, allowance, True), paced_grant(new, 1, allowance, False)
+    assert 0 < dropped.ceiling <= 100 - present.ceiling
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all are taken to see that exit")
 def test_a_leads_exit_frees_nothing_that_cut_off_gateways_may_still_use():
     fleet = fleet_of(cap=100)
     world = World(replace(fleet, links=tuple(replace(fleet.links[0], pod=n) for n in range(3))))
@@ -135,3 +140,16 @@ def test_a_leads_exit_frees_nothing_that_cut_off_gateways_may_still_use():
     following = world.submit("next")
     run(world, HOLDING_BACK_S - 1, stepping=False)
     assert not following.configuration
+
+
+@pytest.mark.parametrize("name", ["next", "job"])
+@pytest.mark.parametrize(("workers", "store_pod"), [(2, None), (1, ELSEWHERE)])
+def test_that_share_goes_to_no_launch_until_they_must_have_held_back(name, workers, store_pod):
+    world = World(replace(fleet_of(cap=100), store_pod=store_pod))
+    world.kill(world.start(pod_sizes={0: workers, 1: workers}))
+    following = world.submit(name)
+    following.do(following.lead.vacated(world.now, 1) if name == "job" else ())
+    run(world, LOST_LEAD_S - 1, stepping=False)
+    assert not following.configuration
+    run(world, 2, stepping=False)
+    assert following.configuration.grant.ceiling == 100

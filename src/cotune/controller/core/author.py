@@ -107,8 +107,7 @@ class Author:
         grant = self._links.bounded(now, decision.grant, job, spec)
         # No round would run a version that a saving generation was given.
         if kept := newest if request.only_saves else job.pending:
-            # Others may have taken some of the room that it names.
-            grant = kept.grant.lowered(self._links.bounded(now, kept.grant, job, spec).ceiling)
+            grant = self._links.carried(now, kept.grant, job, spec)
             configuration = replace(kept, generation=generation, effective_step=step, grant=grant)
         elif newest and _is_same(newest, decision, grant) and _may_stay(newest, spec):
             configuration = replace(newest, generation=generation, effective_step=step)

@@ -153,7 +153,7 @@ class Controller:
     def hung_up(self, now: float, name: str, last: Report) -> None:
         """The host of the lead that sent `last` has closed its connection, as when it exits."""
         if job := self.jobs.get(name):
-            job.hung_up(now, last)
+            job.hung_up(now, last, self.links.unnoticed_exit_s(job))
 
     def disconnected(self, name: str) -> None:
         """No lead of the job is connected any more."""

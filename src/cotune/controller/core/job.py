@@ -18,7 +18,7 @@ from cotune.controller.core.spoilage import Spoilage
 from cotune.controller.core.testimony import Testimony
 from cotune.controller.core.trace import Trace
 from cotune.core.accounts import Account
-from cotune.core.configuration import Configuration, Position, Reason, Setting
+from cotune.core.configuration import Configuration, Grant, Position, Reason, Setting
 from cotune.core.entries import EXITED, Ending, JobOutcome, Manifest
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
@@ -81,6 +81,8 @@ class Job:
         self.ended_generation = 0
         # When the newest one's own lead said so, unless it was only to save.
         self.left_at, self._has_rounds = -inf, True
+        # Until when the newest generation's gateways may not know that its lead has exited.
+        self.leaderless_until = -inf
         # By generation, when each silent launch whose lead has exited will have stopped sending.
         self._stops_at: dict[int, float] = {}
         # Its last loss was not finite; that, or its last step was skipped.
@@ -181,14 +183,18 @@ class Job:
         )
 
     @property
-    def granted(self) -> float:
-        """The highest ceiling that its newest launch may be obeying, or be about to."""
+    def grants(self) -> tuple[Grant, ...]:
+        """Those that its newest launch may be obeying, or be about to."""
         newest, confirmed = self.newest, self.confirmed
         if newest is None or not self.holds_share:
-            return 0.0
+            return ()
         if confirmed and confirmed.version >= self.latest.first_version:
-            return max(newest.grant.ceiling, confirmed.grant.ceiling)
-        return newest.grant.ceiling
+            return newest.grant, confirmed.grant
+        return (newest.grant,)
+
+    @property
+    def granted(self) -> float:
+        return max((grant.ceiling for grant in self.grants), default=0.0)
 
     @property
     def step(self) -> int:
@@ -364,8 +370,9 @@ class Job:
         self.in_touch = False
         self._ask(None)
 
-    def hung_up(self, now: float, last: Report) -> None:
-        """The process that sent `last` has exited."""
+    def hung_up(self, now: float, last: Report, unnoticed_s: float) -> None:
+        """The process that sent `last` has exited. Its gateways may send on for `unnoticed_s`."""
+        held_s = unnoticed_s if last.phase == "running" else 0.0
         self.holders.hung_up(now, last)
         token = last.request.token if last.request else None
         if self.request and self.request.token == token:
@@ -373,10 +380,11 @@ class Job:
         asked_for_it = last.request and token == self.latest.token
         if asked_for_it or self.generation in (last.generation, last.left):
             self.in_touch = False
-            self.lease.hung_up(now)
+            self.lease.hung_up(now, held_s)
+            self.leaderless_until = now + held_s
         for silent in self.rations.silent:
             if silent.generation == last.generation:
-                self._stops_at[silent.generation] = now + ANSWER_S
+                self._stops_at[silent.generation] = now + max(ANSWER_S, held_s)
 
     def tick(self, now: float, may_be_sending: bool) -> None:
         self.must_save |= self.saved_trace.is_due(now) and self.saved_trace.lags
@@ -495,7 +503,7 @@ class Job:
         self.decision = self.lapsed = None
         self.rations = self.rations.widened()
         self._diverged = self.unhealthy = self.in_touch = False
-        self._missed_entry, self._silent_s = 0, 0.0
+        self._missed_entry, self._silent_s, self.leaderless_until = 0, 0.0, -inf
         self.lease.renew(now)
         self.progress.reached(now, step)
 

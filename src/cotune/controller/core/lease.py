@@ -24,6 +24,8 @@ _MISSED_KEEPALIVES = 3
 ANSWER_S = 2.0
 # A lead may drop a gateway 3 s after it is cut off. That takes up to 10 s to hold back.
 HOLDING_BACK_S = 7.0
+# Gateways that were cut off from a lead do not see it exit, and take this long to hold back.
+LOST_LEAD_S = 10.0
 # Ranks that are told to leave a generation wait this long for a commit that is on its way.
 WINDING_DOWN_S = 1.0
 # For a lead to tell its gateways.
@@ -66,7 +68,7 @@ class Rations(Struct, frozen=True, omit_defaults=True):
 class Lease:
     """A new leader cannot know when it was last renewed, so counts only the saved silence."""
 
-    __slots__ = ("_exited_at", "_renewed_at", "halved_after_s", "silent_after_s")
+    __slots__ = ("_freed_at", "_renewed_at", "halved_after_s", "silent_after_s")
 
     def __init__(self, now: float, control_interval: float, silent_s: float) -> None:
         self.silent_after_s = _MISSED_KEEPALIVES * max(KEEPALIVE_S, control_interval)
@@ -76,15 +78,15 @@ class Lease:
         self.renew(now - silent_s)
 
     def renew(self, now: float) -> None:
-        self._renewed_at, self._exited_at = now, inf
+        self._renewed_at, self._freed_at = now, inf
 
-    def hung_up(self, now: float) -> None:
-        self._exited_at = min(now, self._exited_at)
+    def hung_up(self, now: float, held_s: float) -> None:
+        self._freed_at = min(now + max(EXIT_GRACE_S, held_s), self._freed_at)
 
     def silence(self, now: float) -> float:
         return now - self._renewed_at
 
     def lapse(self, now: float) -> Lapse | None:
-        if now - self._exited_at >= EXIT_GRACE_S:
+        if now >= self._freed_at:
             return "exited"
         return "silent" if self.silence(now) > max(LEASE_S, self.silent_after_s) else None

@@ -7,7 +7,7 @@ from math import inf, isfinite
 from msgspec.structs import replace
 
 from cotune.controller.core.job import Job
-from cotune.controller.core.lease import HOLDING_BACK_S, WINDING_DOWN_S
+from cotune.controller.core.lease import HOLDING_BACK_S, LOST_LEAD_S, WINDING_DOWN_S
 from cotune.core.configuration import Grant
 from cotune.core.jobs import FleetSpec, JobSpec
 from cotune.core.measurements import LinkSample
@@ -47,7 +47,7 @@ class Links:
     has committed under a lower one, so at no moment do the ceilings in force exceed the cap."""
 
     def __init__(self, fleet: FleetSpec) -> None:
-        self._links_used = fleet.links_used
+        self._links_used, self._store_pod = fleet.links_used, fleet.store_pod
         self.specs = {link.pod: link for link in fleet.links}
         self.caps = {link.pod: link.fleet_cap for link in fleet.links if link.fleet_cap is not None}
         self.sampled_at = {link.pod: -inf for link in fleet.links if link.monitored}
@@ -78,8 +78,11 @@ class Links:
 
     def booked(self, job: Job, pod: int) -> float:
         """The most that all of a job's launches may send over a pod's link, or else its ceiling."""
-        newest = job.granted * job.rations.share if pod in self._held(job) else 0.0
-        return max(newest + self.stranded(job, pod), newest / job.rations.due)
+        stranded, rations = self.stranded(job, pod), job.rations
+        if pod not in self._held(job):
+            return stranded
+        newest = max(grant.usable(rations.share) for grant in job.grants)
+        return max(newest + stranded, job.granted * rations.share / rations.due)
 
     def stranded(self, job: Job, pod: int) -> float:
         silent = job.rations.silent
@@ -98,16 +101,24 @@ class Links:
 
     def bounded(self, now: float, grant: Grant, job: Job, spec: JobSpec) -> Grant:
         """As much of a grant as the monitors and caps allow."""
+        stranded = self._most_stranded(job, spec)
         limit = min([self.capacity(spec), *(self.caps[pod] for pod in self._capped(spec))])
         least = max(LOWEST_CEILING * limit, self._level_with_silent(job, spec))
         if isfinite(least) and not grant.ceiling >= least:
             grant = replace(grant, ceiling=least)
         held = job.newest.grant.ceiling if job.newest else 0.0
-        if held and any(self.is_stale(now, pod) for pod in self._used(spec.pod_sizes)):
-            grant = grant.lowered(held)
+        if job.newest and any(self.is_stale(now, pod) for pod in self._used(spec.pod_sizes)):
+            grant = grant.lowered(_covering(job.newest.grant, stranded))
         kept = held if self._stays(job, spec) or not job.request else 0.0
         room = self.room(job, spec)
-        return grant.lowered(room if room > kept * (1 + _ROUNDING) else kept)
+        grant = grant.lowered(room if room > kept * (1 + _ROUNDING) else kept)
+        # Releases up to 0.4.0 may have left a job running under a lower ceiling than that.
+        return replace(grant, stranded=stranded if stranded < grant.ceiling else 0.0)
+
+    def carried(self, now: float, grant: Grant, job: Job, spec: JobSpec) -> Grant:
+        """The grant of a version that a new generation keeps. Others may have taken its room."""
+        ceiling = _covering(grant, self._most_stranded(job, spec))
+        return self.bounded(now, replace(grant, ceiling=ceiling), job, spec).lowered(ceiling)
 
     def room(self, job: Job, spec: JobSpec) -> float:
         """The highest ceiling that the caps leave for a job's newest launch."""
@@ -118,7 +129,7 @@ class Links:
             # What is freed for a job that waits must not be taken by another.
             if use.waiting and not (job.request or job in use.waiting):
                 free = min(free, self._share(pod))
-            room = min(room, self._ceiling_in(free, job, pod))
+            room = min(room, free + self.stranded(job, pod))
         return room
 
     def may_be_using_grant(self, job: Job) -> bool:
@@ -134,8 +145,18 @@ class Links:
             return False
         if not request.live and request.cause == "first" and now - job.left_at < WINDING_DOWN_S:
             return True
+        if not request.live and now < job.leaderless_until:
+            return True
         uploads = self._links_used(spec.pod_sizes) != spec.pod_sizes.keys()
         return request.unheard_pods + uploads > 1 and job.holders.waited_s(now) < HOLDING_BACK_S
+
+    def unnoticed_exit_s(self, job: Job) -> float:
+        """How long its gateways may send to each other, or to the store, without their lead."""
+        spec = job.latest.spec
+        if not spec or len(spec.pod_sizes) < 2 or job.granted >= self.unlimited(spec):
+            return 0.0
+        only_to_lead = len(spec.pod_sizes) == 2 and min(spec.pod_sizes.values()) == 1
+        return 0.0 if only_to_lead and self._store_pod is None else LOST_LEAD_S
 
     def lets_start(self, grant: Grant, job: Job, spec: JobSpec) -> bool:
         """Whether a generation may begin under this grant, which `bounded` may have lowered."""
@@ -144,8 +165,9 @@ class Links:
         asked = job.opening.grant.ceiling if job.opening else grant.ceiling
         if job.pending:  # It can be no higher than that.
             asked = min(asked, job.pending.grant.ceiling)
-        enough = _STARTING_ROOM * min(self._fair(job, spec), asked)
-        return grant.ceiling > 0 and self._fits(max(grant.ceiling, enough), job, spec)
+        stranded = self._most_stranded(job, spec)
+        enough = stranded + _STARTING_ROOM * min(self._fair(spec), asked)
+        return grant.ceiling > stranded and self._fits(max(grant.ceiling, enough), job, spec)
 
     def lets_widen(self, job: Job) -> bool:
         """Whether a launch that uses less than its part of the grant may now use all of it."""
@@ -153,15 +175,19 @@ class Links:
         return bool(spec and _is_short(job) and self._fits(job.granted, job, spec))
 
     def cuts(self) -> dict[Job, float]:
-        """Lower ceilings that would let waiting jobs start, or fit a cap that has been lowered."""
-        cuts: dict[Job, float] = {}
+        """Lower ceilings that would let waiting jobs start, or fit a cap that has been lowered.
+
+        A grant that leaves room for a launch that has since stopped is due again, at its ceiling.
+        """
+        sharing = (job for use in self._use.values() for job in use.sharing)
+        cuts = {job: job.granted for job in sharing if self._leaves_too_much(job)}
         for pod, cap in self.caps.items():
             use = self._use[pod]
             is_awaited = any(job.opening or not job.request for job in use.waiting)
             if is_awaited or use.total > cap * (1 + _ROUNDING):
                 share = self._share(pod)
                 for job in use.sharing:
-                    fair = self._ceiling_in(share, job, pod)
+                    fair = share + self.stranded(job, pod)
                     if job.changeable and job.granted > fair * (1 + _ROUNDING):
                         cuts[job] = min(fair, cuts.get(job, inf))
         return cuts
@@ -185,19 +211,25 @@ class Links:
         return ceiling <= self.room(job, spec) * (1 + _ROUNDING)
 
     def _level_with_silent(self, job: Job, spec: JobSpec) -> float:
-        """They hear of no cut, so the job's ceiling falls below theirs only to make room."""
+        """They hear of no cut, so only what is beyond their part is cut, and only to make room."""
         if not job.rations.silent:
             return 0.0
-        return min(max(it.ceiling for it in job.rations.silent), self._fair(job, spec))
+        theirs = max(it.ceiling for it in job.rations.silent)
+        return min(theirs, self._most_stranded(job, spec) + self._fair(spec))
 
-    def _fair(self, job: Job, spec: JobSpec) -> float:
-        """The ceiling at which its newest launch has an equal share of each cap."""
-        fair = (self._ceiling_in(self._share(pod), job, pod) for pod in self._capped(spec))
-        return min(fair, default=inf)
+    def _most_stranded(self, job: Job, spec: JobSpec) -> float:
+        """On any link of a launch. Without a cap, its ceiling stays level with theirs."""
+        if not (job.rations.silent and self._capped(spec)):
+            return 0.0
+        return max(self.stranded(job, pod) for pod in self._used(spec.pod_sizes))
 
-    def _ceiling_in(self, free: float, job: Job, pod: int) -> float:
-        """The highest at which a job books only this much besides what it has stranded."""
-        return min(free / job.rations.due, free + self.stranded(job, pod))
+    def _leaves_too_much(self, job: Job) -> bool:
+        spec, left = job.latest.spec, job.newest.grant.stranded if job.newest else 0.0
+        return bool(left and spec and job.changeable and left > self._most_stranded(job, spec))
+
+    def _fair(self, spec: JobSpec) -> float:
+        """An equal share of what no silent launch holds of each cap."""
+        return min(map(self._share, self._capped(spec)), default=inf)
 
     def _share(self, pod: int) -> float:
         cap, use = self.caps[pod], self._use[pod]
@@ -208,3 +240,8 @@ class Links:
 
 def _is_short(job: Job) -> bool:
     return job.holds_share and job.rations.share < job.rations.due
+
+
+def _covering(grant: Grant, stranded: float) -> float:
+    """Its ceiling, with room for what has been stranded since it was chosen."""
+    return grant.ceiling + max(0.0, stranded - grant.stranded)

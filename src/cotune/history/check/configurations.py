@@ -3,6 +3,9 @@
 from itertools import pairwise
 from math import inf
 
+from msgspec.structs import replace
+
+from cotune.core.configuration import Grant
 from cotune.core.entries import Entry
 from cotune.history.check.evidence import JobEvidence
 from cotune.history.check.verdict import Promise, Verdict
@@ -33,11 +36,16 @@ def _log_fault(earlier: Entry, later: Entry) -> str | None:
         return f"({later.kind}) goes from generation {old.generation} to {new.generation}"
     if later.withdrawn:
         return f"withdraws version {later.withdrawn}, as release 0.4.0 could, and so skips it"
-    # A generation may keep a version under a lower ceiling.
-    grant = old.grant.lowered(new.grant.ceiling) if later.kind == "generation" else old.grant
+    grant = _carried(old.grant, new.grant) if later.kind == "generation" else old.grant
     if new.version == old.version and (new.setting, new.grant) != (old.setting, grant):
         return f"changes what version {old.version} means"
     return None
+
+
+def _carried(old: Grant, new: Grant) -> Grant:
+    """A generation may lower a version's ceiling, and add only what silent launches hold of it."""
+    ceiling = old.ceiling + max(0.0, new.stranded - old.stranded)
+    return replace(old, ceiling=ceiling, stranded=new.stranded).lowered(new.ceiling)
 
 
 def check_switches(job: JobEvidence, verdict: Verdict) -> None:

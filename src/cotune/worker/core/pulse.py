@@ -1,6 +1,6 @@
 """Tells whether the other end of a lead's channel still answers.
 
-Pings pass outside the grant, so none is sent while steps go well. Silence is counted in ticks, so
+Pings take from the grant, so none is sent while steps go well. Silence is counted in ticks, so
 a process that was itself paused blames nobody. Nor is one blamed that is heard in another way.
 """
 
