@@ -1,13 +1,16 @@
 """A script's own collectives give what gloo's would, once they are encrypted."""
 
 import os
+import time
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 import torch
 import torch.distributed as dist
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks
 
+from cotune.core.errors import CotuneError
 from cotune.core.tickets import Ticket
 from cotune.torch import groups
 from cotune.torch.tolls import Toll
@@ -47,6 +50,13 @@ def reductions():
         yield after(dist.all_reduce, own(4, dtype=torch.float16))
     dist.group.WORLD.allreduce([direct := own(2)]).wait()
     yield direct
+    world = dist.group.WORLD
+    world.allreduce(direct := own(2), dist.ReduceOp.MAX).wait()
+    yield direct
+    world.broadcast(direct := own(2), root=1).wait()
+    yield direct
+    world.allgather(rows := [torch.zeros(2) for _ in range(WORKERS)], own(2)).wait()
+    yield from rows
     if (pair := dist.new_group([0, 2])) != dist.GroupMember.NON_GROUP_MEMBER:
         yield after(dist.broadcast, after(dist.all_reduce, own(3), group=pair), 2, group=pair)
 
@@ -66,6 +76,10 @@ def exchanges():
     yield torch.tensor(dist.recv(received := torch.zeros(20)))
     sending.wait()
     yield received
+    sendings = [dist.isend(own(size), (rank + 1) % WORKERS) for size in (30, 2)]
+    yield from [after(dist.recv, torch.zeros(size), (rank - 1) % WORKERS) for size in (30, 2)]
+    for sending in sendings:
+        sending.wait()
 
 
 def stock_ddp():
@@ -79,12 +93,12 @@ def stock_ddp():
         yield model.module.weight.grad
 
 
-def following(pods):
-    """Returns the list of what this rank pays. The first of each pod is its gateway."""
+def following(pods, gateways=(0, 1)):
+    """Returns the list of what this rank pays."""
     paid, rank = [], dist.get_rank()
     pacer = SimpleNamespace(share=1.0, quantum=64, book=lambda size: paid.append(size) or 0.0)
     Toll.current = Toll()
-    Toll.current.follow(pods, pacer if pods.index(pods[rank]) == rank else None)
+    Toll.current.follow(pods, pacer if rank in gateways else None)
     return paid
 
 
@@ -93,8 +107,8 @@ def before_and_after_sealing():
     stock = [*reductions(), *exchanges(), *stock_ddp()]
     groups._RECORD_BYTES = 24
     groups.seal_groups(Ticket(job="job", key=b"shared"))
-    groups._SMALL_BYTES = 40
-    following(pods=(0, 1, 1))
+    groups._SMALL_BYTES = groups._SEND_BYTES = 40
+    following(pods=(0, 1, 1), gateways=(0, 2))
     return [
         [each.tolist() for each in run]
         for run in (stock, [*reductions(), *exchanges(), *stock_ddp()])
@@ -109,6 +123,7 @@ def test_encrypted_collectives_give_what_gloos_own_do(tmp_path):
 def paid_for_each():
     dist.init_process_group("gloo")
     groups.seal_groups(Ticket(job="job", key=b"shared"))
+    groups.MESSAGE_BYTES = 0  # test_spine_gaps.py holds these to the kernel's count.
     paid, totals, rows = following(pods=(0, 1, 1)), [], own(3, 5000, dtype=torch.uint8)
     for collective in (
         lambda: dist.broadcast(rows[0], 0),
@@ -126,6 +141,45 @@ def paid_for_each():
 def test_a_pods_gateway_pays_for_what_all_of_its_ranks_send_to_other_pods(tmp_path):
     paid = Launcher(tmp_path, "cotune", WORKERS).run(paid_for_each)
     assert paid == [[2, 0, 2, 0, 4], [0, 1, 2, 2, 4], [0] * 5]
+
+
+def without_a_gateway():
+    dist.init_process_group("gloo")
+    groups.seal_groups(Ticket(job="job", key=b"shared"))
+    following(pods=(0, 1, 1))
+    rank, pair, large = dist.get_rank(), dist.new_group([0, 2]), own(5000)
+    if rank != 1:
+        with pytest.raises(CotuneError, match="from pod 1"):
+            dist.all_reduce(large, group=pair)
+        assert after(dist.broadcast, large, 0, group=pair)[0] == 1
+        with mock.patch.object(Toll.current._allowance, "book", return_value=0.0) as book:
+            assert after(dist.all_reduce, own(1), group=pair) == 22
+        assert book.called == (rank == 2)
+    if rank == 2:
+        with pytest.raises(CotuneError, match="from pod 1"):
+            dist.isend(large, 0)
+    dist.barrier()
+
+
+def test_what_no_gateway_can_pace_is_refused_or_if_small_keeps_to_the_allowance(tmp_path):
+    Launcher(tmp_path, "cotune", WORKERS).run(without_a_gateway)
+
+
+def paid_before_and_after_a_late_receive():
+    dist.init_process_group("gloo")
+    groups.seal_groups(Ticket(job="job", key=b"shared"))
+    paid, large = following(pods=(0, 1)), own(10**6, dtype=torch.uint8)
+    sending = None if dist.get_rank() else dist.isend(large, 1)
+    time.sleep(0.2)
+    before = sum(paid)
+    dist.barrier()
+    (sending or dist.irecv(large, 0)).wait()
+    return before, sum(paid)
+
+
+def test_a_send_is_paid_for_as_it_leaves_and_cannot_burst_for_a_late_receiver(tmp_path):
+    (before, in_all), _ = Launcher(tmp_path, "cotune").run(paid_before_and_after_a_late_receive)
+    assert before < 40_000 and in_all > 10**6
 
 
 def under_another_ticket():

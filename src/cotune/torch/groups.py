@@ -8,9 +8,12 @@ Those go in pieces, each of which is paid for from the job's grant.
 import math
 import os
 import sys
+import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future
+from datetime import timedelta
 from functools import reduce
-from typing import Any
+from typing import Any, ClassVar
 
 import numpy as np
 import torch
@@ -21,12 +24,14 @@ from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
 from cotune.core.tickets import Ticket, derive_key
-from cotune.torch.tolls import Toll
+from cotune.torch.tolls import MESSAGE_BYTES, Toll, no_gateway
 
 _RECORD_BYTES, _NONCE_BYTES, _TAG_BYTES = 1 << 26, 12, 16
 _ADDED_BYTES = _NONCE_BYTES + _TAG_BYTES
 # So little goes at once, as ranks would need another exchange to agree on its pieces.
 _SMALL_BYTES = 4096
+# A receiver cannot know the sender's grant, so a `send` has pieces of one size.
+_SEND_BYTES = 1 << 15
 _OPERATIONS: dict[str, Callable[[Tensor, Tensor], Tensor]] = {
     "SUM": torch.add,
     "AVG": torch.add,
@@ -45,6 +50,19 @@ _OLDER_NAMES = {
     "allgather_into_tensor_coalesced": "all_gather_single_coalesced",
     "reduce_scatter_tensor_coalesced": "reduce_scatter_single_coalesced",
 }
+# The methods that a script may call in a short form: how many tensors, and what follows those.
+_SHORT_FORMS = {
+    "broadcast": (1, ("root",)),
+    "allreduce": (1, ("op",)),
+    "allreduce_coalesced": (1, ()),
+    "reduce": (1, ("root", "op")),
+    "allgather": (2, ()),
+    "gather": (2, ("root",)),
+    "scatter": (2, ("root",)),
+    "reduce_scatter": (2, ("op",)),
+    "reduce_scatter_single": (2, ()),
+    "all_to_all_single": (4, ()),
+}
 _STOCK = dict(vars(dist.ProcessGroup))
 _NOTHING = torch.empty(0)
 
@@ -59,9 +77,13 @@ def seal_groups(ticket: Ticket) -> None:
 
     def method(name: str, own: str) -> Callable[..., Any]:
         def call(group: dist.ProcessGroup, *arguments: Any, **options: Any) -> Any:
-            # A call on the group itself may pair with one from C++, as in DDP's `join`.
-            if sys._getframe(1).f_globals.get("__name__") != dist.all_reduce.__module__:
-                return _STOCK[name].__get__(group)(*arguments, **options)
+            caller = sys._getframe(1).f_globals.get("__name__", "")
+            if caller != dist.all_reduce.__module__:
+                # PyTorch's own call on a group may pair with one from C++, as in DDP's `join`.
+                if caller.startswith("torch."):
+                    return _STOCK[name].__get__(group)(*arguments, **options)
+                if own in _SHORT_FORMS:
+                    arguments, options = _in_full(own, arguments, options), {}
             # The threads of an older gloo cannot write to what was made in inference mode.
             with torch.autocast("cpu", enabled=False), torch.inference_mode(False), torch.no_grad():
                 work = getattr(_Sealed(group, cipher), own)(*arguments, **options)
@@ -72,6 +94,61 @@ def seal_groups(ticket: Ticket) -> None:
     for name in _STOCK:
         if not (own := _OLDER_NAMES.get(name, name)).startswith("_") and hasattr(_Sealed, own):
             setattr(dist.ProcessGroup, name, method(name, own))
+
+
+def _in_full(method: str, given: Sequence[Any], named: dict[str, Any]) -> tuple[Any, ...]:
+    """A script's arguments to a group's method, as `torch.distributed` would have given them."""
+    count, names = _SHORT_FORMS[method]
+    keys = sorted(named.keys() - {"opts", "root", "op", "timeout"}, key=_outputs_first)
+    given = [*given, *(named[key] for key in keys)]
+    tensors, rest = given[:count], given[count:]
+    if any(isinstance(each, Tensor) for each in tensors) and not method.endswith("single"):
+        tensors = [[each] for each in tensors]
+    opts = rest[0] if rest and hasattr(rest[0], "timeout") else named.get("opts")
+    if opts is None:
+        named = dict(zip(names, rest, strict=False)) | named
+        opts = dist.BroadcastOptions() if method == "broadcast" else dist.ReduceOptions()
+        opts.rootRank = named.get("root", 0)
+        if isinstance(opts, dist.ReduceOptions):
+            opts.reduceOp = named.get("op", dist.ReduceOp.SUM)
+    return *tensors, opts
+
+
+def _outputs_first(keyword: str) -> tuple[bool, bool]:
+    return "split" in keyword, "output" not in keyword
+
+
+class _Sending:
+    """The work of a `send`. Gloo would hold its pieces for a late receiver, and then burst.
+
+    So each waits for the last. That takes a thread, as the receiver may first want to send too.
+    """
+
+    # By group, receiver and tag, as sends that share those must arrive in order.
+    _last: ClassVar[dict[object, "_Sending"]] = {}
+
+    def __init__(self, route: object, send: Callable[[], None]) -> None:
+        self._sent: Future[None] = Future()
+        for ended in [key for key, its in self._last.items() if its.is_completed()]:
+            del self._last[ended]
+        earlier, self._last[route] = self._last.get(route), self
+        threading.Thread(target=self._run, args=(earlier, send), daemon=True).start()
+
+    def _run(self, earlier: "_Sending | None", send: Callable[[], None]) -> None:
+        try:
+            if earlier:
+                earlier.wait()
+            send()
+            self._sent.set_result(None)
+        except Exception as error:
+            self._sent.set_exception(error)
+
+    def wait(self, timeout: timedelta | None = None) -> bool:
+        self._sent.result(timeout.total_seconds() if timeout else None)
+        return True
+
+    def is_completed(self) -> bool:
+        return self._sent.done()
 
 
 class _Done(dist.Work):
@@ -119,14 +196,17 @@ class _Sealed:
         self._rank, self._size = group.rank(), group.size()
         self._toll = Toll.current or Toll()
         self._ranks = dist.get_process_group_ranks(group)
+        self._own = self._ranks[self._rank]
+        self._near = [self._toll.shares_pod(self._own, each) for each in self._ranks]
+        self._far_pairs = sum(self._near) * (self._size - sum(self._near))
 
     def broadcast(self, tensors: Tensors, opts: Any) -> None:
         (tensor,), is_root = tensors, opts.rootRank == self._rank
         sealed = self._seal(tensor) if is_root else _room_for(tensor)
         # Gloo's tree: counted from the root, each rank hears from the one without its top bit.
         tree = ((it - (1 << it.bit_length() - 1), it) for it in range(1, self._size))
-        sends = ((start + opts.rootRank, end + opts.rootRank, len(sealed)) for start, end in tree)
-        for [piece] in self._paid([sealed], self._crossing(sends), len(sealed)):
+        links = self._crossing((a + opts.rootRank, b + opts.rootRank, 1) for a, b in tree)
+        for [piece] in self._paid([sealed], links * len(sealed), links, len(sealed)):
             self._stock("broadcast", [piece], opts).wait()
         if not is_root:
             self._open(sealed, tensor)
@@ -134,8 +214,9 @@ class _Sealed:
     def allgather(self, outputs: Sequence[Tensors], inputs: Tensors, opts: Any = None) -> None:
         sealed = [_room_for(each) for each in outputs[0]]
         own = self._seal(inputs[0])
-        ring = ((it, it + 1, len(own) * (self._size - 1)) for it in range(self._size))
-        for piece, *pieces in self._paid([own, *sealed], self._crossing(ring), len(own)):
+        sends = self._crossing((it, it + 1, self._size - 1) for it in range(self._size))
+        # Gloo's ring passes each part on in two halves.
+        for piece, *pieces in self._paid([own, *sealed], sends * len(own), 2 * sends, len(own)):
             self._stock("allgather", [pieces], [piece]).wait()
         for each, output in zip(sealed, outputs[0], strict=True):
             self._open(each, output)
@@ -159,8 +240,7 @@ class _Sealed:
         told = torch.zeros(self._size, dtype=torch.int64)
         told[self._rank] = self._crossing(sends)
         self._stock("allreduce", [told]).wait()
-        near = [self._toll.shares_pod(self._ranks[self._rank], each) for each in self._ranks]
-        self._exchange(outputs, inputs, int(told[near].sum()), math.inf)
+        self._exchange(outputs, inputs, int(told[self._near].sum()), math.inf)
 
     def all_to_all_single(
         self, output: Tensor, own: Tensor, received: list[int], sent: list[int], opts: Any = None
@@ -176,8 +256,7 @@ class _Sealed:
         if any(each.shape != outputs[0].shape for each in inputs[0]):
             self.alltoall(parts, inputs[0])
         else:
-            near = sum(self._toll.shares_pod(self._ranks[self._rank], it) for it in self._ranks)
-            self._exchange(parts, inputs[0], near * (self._size - near) * size, size * self._size)
+            self._exchange(parts, inputs[0], self._far_pairs * size, size * self._size)
         whole = reduce(_OPERATIONS[name], parts)
         _fill(outputs[0], whole / self._size if name == "AVG" else whole)
 
@@ -209,20 +288,48 @@ class _Sealed:
         for output, own in zip(outputs, inputs, strict=True):
             self.reduce_scatter_single(output, own, opts)
 
-    def send(self, tensors: Tensors, to: int, tag: int) -> Any:
-        sealed = self._seal(tensors[0])
-        self._toll.pay(self._crossing([(self._rank, to, len(sealed))]), is_whole=True)
-        return self._stock("send", [sealed], to, tag)
+    def send(self, tensors: Tensors, to: int, tag: int) -> _Sending:
+        sealed, toll = self._seal(tensors[0]), self._toll
+        crosses = self._crossing([(self._rank, to, 1)])
+        if crosses and len(sealed) > _SMALL_BYTES and not toll.share:
+            raise no_gateway(toll.pod_of(self._own) or 0)
+
+        def send() -> None:
+            for piece in torch.split(sealed, _SEND_BYTES):
+                toll.pay_alone(crosses * (len(piece) + MESSAGE_BYTES))
+                self._stock("send", [piece], to, tag).wait()
+
+        return _Sending((self._group, to, tag), send)
 
     def recv(self, tensors: Tensors, source: int, tag: int) -> _Receipt:
-        return self._receive("recv", tensors[0], source, tag)
+        sealed = _room_for(tensors[0])
+        first, *rest = (
+            self._stock("recv", [it], source, tag) for it in torch.split(sealed, _SEND_BYTES)
+        )
+
+        def finish() -> None:
+            while rest:
+                rest.pop().wait()
+            self._open(sealed, tensors[0])
+
+        return _Receipt(first, finish)
 
     def recv_anysource(self, tensors: Tensors, tag: int) -> _Receipt:
-        return self._receive("recv_anysource", tensors[0], tag)
+        sealed = _room_for(tensors[0])
+        pieces = iter(torch.split(sealed, _SEND_BYTES))
+        first = self._stock("recv_anysource", [next(pieces)], tag)
+
+        def finish() -> None:
+            for piece in pieces:
+                self._stock("recv", [piece], first._source_rank(), tag).wait()
+            self._open(sealed, tensors[0])
+
+        return _Receipt(first, finish)
 
     def _exchange(self, outputs: Tensors, inputs: Tensors, crossing: int, size: float) -> None:
         sealed = [_room_for(each) for each in outputs]
-        for pieces in self._paid([*sealed, *map(self._seal, inputs)], crossing, size):
+        both = [*sealed, *map(self._seal, inputs)]
+        for pieces in self._paid(both, crossing, self._far_pairs, size):
             due, sent = pieces[: self._size], pieces[self._size :]
             received, sizes = torch.cat(due), list(map(len, due))
             self._stock("alltoall_base", received, torch.cat(sent), sizes, [*map(len, sent)]).wait()
@@ -234,22 +341,46 @@ class _Sealed:
         """Of these, between ranks of the group, the bytes that leave this rank's pod."""
         ranks, size = self._ranks, self._size
         among_all = ((ranks[start % size], ranks[end % size], each) for start, end, each in sends)
-        return self._toll.crossing(ranks[self._rank], among_all)
+        return self._toll.crossing(self._own, among_all)
 
-    def _paid(self, sealed: Tensors, crossing: int, size: float) -> Iterator[list[Tensor]]:
-        """The next piece of each, once it may go. `size` must be the same on all ranks."""
-        count = torch.ones((), dtype=torch.int64)
+    def _paid(
+        self, sealed: Tensors, crossing: int, messages: int, size: float
+    ) -> Iterator[list[Tensor]]:
+        """The next piece of each, once it may go. `size` must be the same on all ranks.
+
+        `crossing` bytes leave this pod in all, and each piece in so many `messages`.
+        """
+        toll, whole, framing = self._toll, 1, messages * MESSAGE_BYTES
+        share = toll.share if self._size == dist.get_world_size() else 1.0
+        has_gateway = toll.has_head(self._own, self._ranks)
         if size > _SMALL_BYTES:
-            count.fill_(max(1, self._toll.pieces(crossing)))
-            self._stock("allreduce", [count], dist.ReduceOp.MAX).wait()
-        whole = int(count)
+            whole, share = self._agree(crossing)
+            has_gateway |= crossing > _SMALL_BYTES
         for number in range(whole):
-            self._toll.pay(crossing / whole)
+            if toll.share or has_gateway:
+                toll.pay((crossing / whole + framing) * share)
+            elif crossing and not number:
+                toll.pay_alone((crossing + framing) // sum(self._near))
             yield [it[len(it) * number // whole : len(it) * (number + 1) // whole] for it in sealed]
 
-    def _receive(self, how: str, tensor: Tensor, *address: int) -> _Receipt:
-        sealed = _room_for(tensor)
-        return _Receipt(self._stock(how, [sealed], *address), lambda: self._open(sealed, tensor))
+    def _agree(self, crossing: int) -> tuple[int, float]:
+        """The number of pieces, and the part that each gateway here pays. All refuse together."""
+        own = self._toll.pod_of(self._own)
+        told = torch.empty(self._size, 3, dtype=torch.int32)
+        said = [-1 if own is None else own, crossing > _SMALL_BYTES, self._toll.pieces(crossing)]
+        self._stock("allgather", [told.unbind()], [told.new_tensor(said)]).wait()
+        ring = self._crossing((it, it + 1, 2 * (self._size - 1)) for it in range(self._size))
+        self._toll.pay(ring * MESSAGE_BYTES * self._toll.share)
+        pods, is_large, pieces = told.T
+        whole, share = 1, 1.0
+        for pod in pods.unique().tolist():
+            gateways = pieces[(pods == pod) & (pieces > 0)]
+            if len(gateways):
+                whole = max(whole, math.ceil(int(gateways.max()) / len(gateways)))
+                share = 1 / len(gateways) if pod == own else share
+            elif is_large[pods == pod].any() and pods.min() >= 0:
+                raise no_gateway(pod)
+        return whole, share
 
     def _reduced(self, tensor: Tensor, opts: Any) -> Tensor:
         """Each rank reduces a slice, so that none holds more than a few times its own tensor."""

@@ -1,7 +1,7 @@
 """Pays from the job's grant for what its `torch.distributed` groups send over the spine.
 
 Only a pod's gateways have a pacer, so they pay for all of its ranks. No piece of a collective ends
-before they have come to it.
+before they have come to it. Where none takes part, a rank has only its allowance for control.
 """
 
 import math
@@ -9,7 +9,22 @@ import time
 from collections.abc import Iterable, Sequence
 from typing import ClassVar
 
+from cotune.core.configuration import Grant
+from cotune.core.errors import CotuneError
 from cotune.transport.pacer import Pacer
+from cotune.worker.core.send_rate import CONTROL_PER_RANK
+
+# Beside each message: gloo's preamble and both ends' notices of 48 bytes, each in a packet of its
+# own, and an acknowledgement of each.
+MESSAGE_BYTES = 3 * (48 + 2 * 66)
+
+
+def no_gateway(pod: int) -> CotuneError:
+    return CotuneError(
+        f"a torch.distributed call would send over 4 kB from pod {pod} to another, and no gateway"
+        " of that pod takes part to hold it to the job's grant. Use a collective on the default"
+        " group, or on one that has each pod's lowest rank"
+    )
 
 
 class Toll:
@@ -21,6 +36,8 @@ class Toll:
     def __init__(self) -> None:
         self._pods: Sequence[int] = ()
         self._pacer: Pacer | None = None
+        self._allowance = Pacer(share=1.0, interval=1.0, buffer_s=0.0)
+        self._allowance.obey(Grant(CONTROL_PER_RANK, CONTROL_PER_RANK))
 
     def follow(self, pods: Sequence[int], pacer: Pacer | None) -> None:
         """`pods` is by rank."""
@@ -38,13 +55,43 @@ class Toll:
     def shares_pod(self, rank: int, other: int) -> bool:
         return max(rank, other) < len(self._pods) and self._pods[rank] == self._pods[other]
 
-    def pieces(self, size: int) -> int:
-        """In which a pod may send that much."""
-        return math.ceil(size * self._pacer.share / self._pacer.quantum) if self._pacer else 1
+    def pod_of(self, rank: int) -> int | None:
+        return self._pods[rank] if rank < len(self._pods) else None
 
-    def pay(self, size: float, is_whole: bool = False) -> None:
-        """This gateway's share, unless no other knows of it. The grant may change meanwhile."""
-        due = math.ceil(size * (1 if is_whole else self._pacer.share)) if self._pacer else 0
+    def has_head(self, rank: int, ranks: Iterable[int]) -> bool:
+        """Whether these include the first gateway of the pod of `rank`."""
+        pod = self.pod_of(rank)
+        return pod is None or self._pods.index(pod) in ranks
+
+    @property
+    def share(self) -> float:
+        """Of its pod's grant; 0 unless it is a gateway."""
+        return self._pacer.share if self._pacer else 0.0
+
+    def pieces(self, size: int) -> int:
+        """In which this gateway alone could pay for that much; 0 unless it is one."""
+        return max(1, math.ceil(size / self._pacer.quantum)) if self._pacer else 0
+
+    def pay(self, size: float) -> None:
+        """On a gateway, waits until that much may go. The grant may change meanwhile."""
+        due = math.ceil(size)
         while due > 0 and (pacer := self._pacer):
             due -= (piece := min(due, pacer.quantum))
-            time.sleep(max(0.0, pacer.book(piece) - time.monotonic()))
+            _wait_for(pacer, piece)
+
+    def pay_alone(self, size: int) -> None:
+        """For what no other gateway knows of."""
+        if self._pacer:
+            self.pay(size)
+        elif size:
+            _wait_for(self._allowance, size)
+
+    def charge_for_all(self, rank: int, size: int) -> None:
+        """For a call that every rank makes on the group's store, and its answer. It never waits."""
+        near = sum(self.shares_pod(rank, other) for other in range(len(self._pods)))
+        if (pacer := self._pacer) and (far := len(self._pods) - near):
+            pacer.charge(math.ceil(max(near, far) * (size + MESSAGE_BYTES) * pacer.share))
+
+
+def _wait_for(pacer: Pacer, size: int) -> None:
+    time.sleep(max(0.0, pacer.book(size) - time.monotonic()))

@@ -12,6 +12,12 @@ import msgspec
 import torch.distributed as dist
 
 from cotune.torch.meeting import LOOK_S, new_store
+from cotune.torch.tolls import Toll
+
+# Each look may cross the spine, so they come only this share of the wait apart.
+_PAUSE_SHARE = 1 / 8
+# A key with its prefixes, at most.
+_KEY_BYTES = 128
 
 
 class _Step(msgspec.Struct, array_like=True):
@@ -43,14 +49,22 @@ class Counts:
     def total(self, is_aborted: Callable[[], bool]) -> float | None:
         """Of what was posted last. None if the step is aborted, as some rank may never begin it."""
         number, place = self._step.number, len(self._step.labels) - 1
+        began = time.monotonic()
         while not is_aborted():
             posts = self._store.multi_get(self._keys)
+            self._charge(posts)
             steps = [msgspec.json.decode(each, type=_Step) for each in posts]
             if all(it.number == number and (it.is_whole or it.labels[place:]) for it in steps):
                 return sum(sum(it.labels[place : place + 1]) for it in steps)
-            time.sleep(LOOK_S)
+            time.sleep(max(LOOK_S, _PAUSE_SHARE * (time.monotonic() - began)))
         return None
 
     def _send(self) -> None:
+        post = msgspec.json.encode(self._step)
+        self._charge([post])
         with suppress(dist.DistError):  # Its host has gone, which the job will soon hear.
-            self._store.set(self._keys[dist.get_rank()], msgspec.json.encode(self._step).decode())
+            self._store.set(self._keys[dist.get_rank()], post.decode())
+
+    def _charge(self, posts: list[bytes]) -> None:
+        if toll := Toll.current:
+            toll.charge_for_all(dist.get_rank(), sum(_KEY_BYTES + len(each) for each in posts))

@@ -70,6 +70,37 @@ def paid_for_a_broadcast(size):
     return sum(call.args[1] for call in take.call_args_list)
 
 
+def paid_and_sent_in_collectives():
+    import torch
+    import torch.distributed as dist
+
+    from cotune.core.tickets import Ticket
+    from cotune.torch.groups import seal_groups
+    from cotune.torch.tolls import Toll
+    from cotune.transport.pacer import Pacer
+
+    dist.init_process_group("gloo")
+    seal_groups(Ticket(job="job", key=b"shared"))
+    Toll.current, pacer = Toll(), Pacer(1.0, 1.0, 0.01)
+    Toll.current.follow((0, 1), pacer)
+    pacer.bucket = mock.Mock(rate=1e5, **{"take.return_value": 0.0})
+    dist.barrier()
+    before = psutil.net_io_counters(pernic=True)["lo"].bytes_sent
+    for size in [1] * 50 + [20_000]:
+        dist.all_reduce(torch.ones(size))
+        dist.broadcast(torch.ones(size), 0)
+    sent = psutil.net_io_counters(pernic=True)["lo"].bytes_sent - before
+    return sum(call.args[0] for call in pacer.bucket.take.call_args_list), sent
+
+
+def paid_share_of_collectives():
+    from tests.pytorch.launching import Launcher
+
+    with tempfile.TemporaryDirectory() as folder:
+        ranks = Launcher(Path(folder), "cotune").run(paid_and_sent_in_collectives)
+    return sum(paid for paid, _ in ranks) / max(sent for _, sent in ranks)
+
+
 def readable_packets_of_a_method():
     return readable_packets(by_method=True)
 
@@ -97,7 +128,10 @@ def test_a_torch_group_counts_against_the_grant(tmp_path):
     assert sum(Launcher(tmp_path, "cotune").run(paid_for_a_broadcast, size := 10**6)) >= size
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its sockets are PyTorch's own")
+def test_so_do_gloos_own_headers_and_notices():
+    assert probed(paid_share_of_collectives) >= 1
+
+
 def test_what_a_group_sends_by_its_own_methods_is_encrypted():
     assert not probed(readable_packets_of_a_method)
 
