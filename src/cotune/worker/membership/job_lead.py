@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import time
 from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
@@ -20,6 +21,7 @@ from cotune.worker.core.digests import differing_step
 from cotune.worker.core.handover import Inventory, uploaders
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.muster import UNKNOWN_POD, Muster, newest_of
+from cotune.worker.core.pauses import PauseDetector
 from cotune.worker.core.pulse import TICK_S, Doubt
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_health import NON_FINITE_LIMIT, Health
@@ -116,6 +118,7 @@ class JobLead:
     ) -> None:
         self._generation, self._restored_step, self._crew = generation, restored_step, crew
         self._vote: Ready | None = None
+        self._pauses = PauseDetector(self._clock(), time.process_time())
         self._setback = Setback(())
         self._cut: Cut | None = None
         self._relay_cut: Callable[[Cut], None] | None = None
@@ -255,6 +258,7 @@ class JobLead:
         self._wants_proof = applied.signals.unproven and not applied.finished
         self._way_out.has_veterans = True
         measurement = steering.measure(now, self._vote, setting, step_s, update_s, applied.signals)
+        measurement = replace(measurement, paused_s=self._pauses.take(now, time.process_time()))
         self._recorder.measured(measurement)
         if self._muster and (hint := self._spine_wait.hint(self._muster.spec, measurement)):
             _log.warning("%s", hint)
@@ -478,6 +482,7 @@ class JobLead:
         roster = self._roster
         while True:
             await asyncio.sleep(TICK_S)
+            self._pauses.tick(self._clock(), time.process_time())
             if self.is_ending:
                 doubt = Doubt.NONE
             elif roster.running:
