@@ -60,6 +60,12 @@ class Carrying:
         random.Random(self.epochs).shuffle(self.order)
         return iter(self.order)
 
+    def state_dict(self):
+        return vars(self)
+
+    def load_state_dict(self, state):
+        vars(self).update(state)
+
 
 class LazyBatches:
     def __iter__(self):

@@ -2,12 +2,14 @@
 
 import os
 import random
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
 import torch
 from torch.utils.data import DataLoader, IterableDataset
 
+from cotune.core.errors import InputError
 from cotune.torch.data.batches import Batches
 from tests.pytorch.test_generators import LOADERS, noise, seed_all
 
@@ -105,10 +107,19 @@ def test_steps_that_are_done_again_draw_as_an_unbroken_run(kind):
     assert run(0.5) == run(0)
 
 
-def test_a_resume_keeps_what_the_script_set_on_its_sampler_in_this_epoch():
+class Saved(InPlace):
+    def state_dict(self):
+        return vars(self)
+
+    def load_state_dict(self, state):
+        vars(self).update(state)
+
+
+@pytest.mark.parametrize("kind", [Saved, InPlace])
+def test_a_resume_keeps_what_the_script_set_on_its_sampler_or_is_refused(kind):
     def launch():
         seed_all(0)
-        return marked(DataLoader(range(SAMPLES), 4, sampler=(sampler := InPlace()))), sampler
+        return marked(DataLoader(range(SAMPLES), 4, sampler=(sampler := kind()))), sampler
 
     first, sampler = launch()
     first.seek(0, 0)
@@ -117,8 +128,9 @@ def test_a_resume_keeps_what_the_script_set_on_its_sampler_in_this_epoch():
     sampler.hardest = 9
     second, sampler = launch()
     second.load_state_dict(first.state_dict())
-    second.seek(0, 4)
-    assert sampler.hardest == 9
+    with nullcontext() if kind is Saved else pytest.raises(InputError, match="hardest was 9"):
+        second.seek(0, 4)
+        assert sampler.hardest == 9
 
 
 def test_a_rank_that_missed_steps_takes_the_generators_that_all_hold_alike():

@@ -315,14 +315,15 @@ def test_processes_that_are_still_being_read_are_asked_nothing(monkeypatch):
     assert not asked.called
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they cannot be asked in mid-reading")
-def test_lasting_processes_draw_on_though_their_wrapper_cuts_each_epoch_short(tmp_path):
+def test_a_resume_is_refused_if_a_wrapper_has_kept_them_from_being_asked(tmp_path, caplog):
     class Cutting(Wrapped):
         def __iter__(self):
             return islice(self.loader, 3)
 
-    unbroken = drawn(Cutting(lasting(range(40))), tmp_path, 3)
-    assert unbroken[3:] == drawn(Cutting(lasting(range(40))), None, resume=tmp_path)
+    drawn(Cutting(lasting(range(40))), tmp_path, 3)
+    assert "A resume is refused" in caplog.text
+    with pytest.raises(InputError, match="persistent_workers=False"):
+        drawn(Cutting(lasting(range(40))), None, resume=tmp_path)
 
 
 def test_opening_lasting_processes_for_a_resume_leaves_the_sampler_alone():
@@ -399,16 +400,17 @@ class Shards(IterableDataset):
         self.names = [random.Random(number).randbytes(54).hex() for number in range(10_000)]
 
     def __iter__(self):
-        random.shuffle(self.names)
         return iter(self.names[:8])
 
+    def state_dict(self):
+        return {"names": self.names}
 
-def test_a_long_list_that_is_shuffled_in_place_is_saved_in_brief():
-    first, second = (Batches(DataLoader(Shards(), 4), 0, 1, None, None) for _ in range(2))
-    rest(first)
-    first.seek(1, 0)
-    assert first.more and first.take()
-    saved = first.state_dict()
-    assert len(saved["bookmark"]) < 100_000
-    second.load_state_dict(saved)
-    assert rest(second, 1, 4) == rest(first, 1, 4)
+    def load_state_dict(self, state):
+        self.names = state["names"]
+
+
+def test_a_state_that_would_not_fit_in_a_message_is_refused_at_the_start():
+    with pytest.raises(InputError, match=r"loader\.dataset takes 1,"):
+        Batches(DataLoader(Shards(), 4), 0, 1, None, None)
+    declared = Batches(DataLoader(Shards(), 4), 0, 1, None, None, data_order="epoch")
+    assert len(declared.state_dict()["bookmark"]) < 100_000

@@ -1,31 +1,37 @@
 """Datasets and samplers that carry their order, or a generator, from one epoch to the next."""
 
 import random
+from contextlib import nullcontext
 from types import SimpleNamespace
 
-import msgspec
 import numpy as np
 import pytest
 import torch
-from torch.utils.data import DataLoader, IterableDataset, Subset, get_worker_info
+from torch.utils.data import (
+    DataLoader,
+    DistributedSampler,
+    IterableDataset,
+    Subset,
+    get_worker_info,
+)
 
 from cotune.core.errors import InputError
 from cotune.torch import Job
-from cotune.torch.data import telling, twists
 from cotune.torch.data.batches import Batches
 from tests.pytorch.test_loaders import rest
-from tests.pytorch.toys import Line
+from tests.pytorch.toys import Line, line_job
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork")
 
 
-def assert_resumes(folder, make_loader, saved_after, epochs=4):
+def assert_resumes(folder, make_loader, saved_after, epochs=4, **options):
     """Returns the unbroken run's batches, each with a number that the script drew."""
 
     def samples(resume):
         model = Line()
         optimizer = torch.optim.SGD(model.parameters())
-        job, seen = Job(model, optimizer, make_loader(), epochs=epochs, seed=0, resume=resume), []
+        given = {"epochs": epochs, "seed": 0, "resume": resume, **options}
+        job, seen = Job(model, optimizer, make_loader(), **given), []
         for step in job.steps():
             for batch in step:
                 seen.append((batch.tolist(), random.random()))
@@ -57,6 +63,15 @@ class Reordered:
         return 100 * self.items[index].number + int(self.labels[index])
 
 
+class Saved(Reordered):
+    def state_dict(self):
+        return {"numbers": [item.number for item in self.items], "labels": self.labels}
+
+    def load_state_dict(self, state):
+        self.items = [SimpleNamespace(number=number) for number in state["numbers"]]
+        self.labels = state["labels"]
+
+
 def anew(data, epoch):
     data.labels = np.random.permutation(16)
 
@@ -81,7 +96,7 @@ SHUFFLES = [anew, in_place, by_the_epoch, together]
 @pytest.mark.parametrize("saved_after", [8, 10])
 @pytest.mark.parametrize("how", SHUFFLES)
 def test_set_epoch_gives_a_plain_loops_order_and_the_same_at_a_resume(tmp_path, how, saved_after):
-    seen = assert_resumes(tmp_path, lambda: DataLoader(Reordered(how), 4), saved_after)
+    seen = assert_resumes(tmp_path, lambda: DataLoader(Saved(how), 4), saved_after)
     for seed in random.seed, np.random.seed, torch.manual_seed:
         seed(0)
     plain, loader = [], DataLoader(Reordered(how), 4)
@@ -92,52 +107,55 @@ def test_set_epoch_gives_a_plain_loops_order_and_the_same_at_a_resume(tmp_path, 
 
 
 def test_so_does_a_dataset_further_in(tmp_path):
-    assert_resumes(tmp_path, lambda: DataLoader(Subset(Reordered(in_place), range(16)), 4), 10)
+    assert_resumes(tmp_path, lambda: DataLoader(Subset(Saved(in_place), range(16)), 4), 10)
 
 
-def test_a_dataset_that_forgets_earlier_epochs_does_not_hear_of_them_again(tmp_path):
+@pytest.mark.parametrize("wrap", [lambda it: it, lambda it: Subset(it, range(16))])
+def test_set_epoch_with_no_state_and_no_declaration_is_refused_before_any_step(wrap):
+    _, job = line_job(DataLoader(wrap(data := Reordered(in_place)), 4), epochs=2)
+    with pytest.raises(InputError, match=r'Reordered has a set_epoch.*data_order="epoch"'):
+        next(job.steps())
+    assert not data.told
+
+
+def test_in_a_job_of_one_epoch_it_needs_neither(tmp_path):
+    assert_resumes(tmp_path, lambda: DataLoader(Reordered(in_place), 4), 2, epochs=1)
+
+
+def test_a_declared_dataset_does_not_hear_of_earlier_epochs_again(tmp_path):
+    def loader():
+        made.append(Reordered(anew))
+        return DataLoader(made[-1], 4)
+
     made = []
-    assert_resumes(tmp_path, lambda: DataLoader(made.append(Reordered(anew)) or made[-1], 4), 10)
+    assert_resumes(tmp_path, loader, 10, data_order="epoch")
     assert [data.told for data in made] == [4, 2]
+
+
+def test_an_unknown_declaration_is_refused():
+    with pytest.raises(InputError, match='data_order is "epoch" or "any"'):
+        line_job([1], data_order=True)
 
 
 def by_numpy(data, epoch):
     np.random.shuffle(data.labels)
 
 
-def test_a_generator_that_only_set_epoch_draws_from_is_logged_once(tmp_path):
-    assert_resumes(tmp_path, lambda: DataLoader(Reordered(by_numpy), 8), 291, epochs=150)
-    assert sum(it.stat().st_size for it in tmp_path.glob("rank-*")) < telling.MOST_BYTES / 4
-
-
-def test_a_log_that_grows_too_long_is_dropped_and_changes_no_order(caplog, monkeypatch):
-    monkeypatch.setattr(telling, "MOST_BYTES", 5000)
-    batches = Batches(DataLoader(Reordered(in_place), 16, collate_fn=list), 0, 1, 0, None)
-    seen = [(rest(batches, epoch)[0][0], random.random()) for epoch in range(99)]
-    random.seed(0)
-    plain = Reordered(in_place)
-    for epoch, (batch, drawn) in enumerate(seen):
-        plain.set_epoch(epoch)
-        assert (batch, drawn) == ([plain[at] for at in range(16)], random.random())
-    assert not batches.bookmark().told and "a resume cannot repeat" in caplog.text
-
-
-class Augmented(Reordered):
+class Augmented(Saved):
     def __getitem__(self, index):
         random.gauss(), np.random.randn(index * 9 + 1), torch.randn(index * 9)
         return super().__getitem__(index)
 
 
 @pytest.mark.parametrize("how", [in_place, by_numpy, together])
-def test_a_shared_generator_is_logged_for_very_many_epochs(tmp_path, how):
+def test_a_shuffle_from_a_shared_generator_resumes_after_very_many_epochs(tmp_path, how):
     assert_resumes(tmp_path, lambda: DataLoader(Augmented(how), 8), 291, epochs=150)
 
 
-def resumed_after_reseeding(monkeypatch, position):
-    """The rest of epoch 99, in an unbroken run and in a resumed one."""
-    monkeypatch.setattr(twists, "_MOST_TWISTS", 1)
+@pytest.mark.parametrize("position", [0, 4])
+def test_so_does_one_from_a_generator_that_is_seeded_in_each_epoch(position):
     first, second = (
-        Batches(DataLoader(Reordered(in_place), 4, collate_fn=list), 0, 1, 0, None) for _ in "12"
+        Batches(DataLoader(Saved(in_place), 4, collate_fn=list), 0, 1, 0, None) for _ in "12"
     )
     for epoch in range(99):
         rest(first, epoch)
@@ -146,30 +164,12 @@ def resumed_after_reseeding(monkeypatch, position):
         first.seek(99, 0)
         assert first.more and first.take()
     second.load_state_dict(first.state_dict())
-    return rest(first, 99, position), rest(second, 99, position)
-
-
-def test_a_resume_in_mid_epoch_is_refused_once_the_log_is_dropped(monkeypatch):
-    with pytest.raises(InputError, match="cannot be had again"):
-        resumed_after_reseeding(monkeypatch, 4)
-
-
-def test_one_between_epochs_then_gives_each_sample_once(monkeypatch):
-    items = (item for batch, _ in resumed_after_reseeding(monkeypatch, 0)[1] for item in batch)
-    assert sorted(item // 100 for item in items) == [*range(16)]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="each seeding adds a state to the log"
-)
-def test_a_generator_that_is_seeded_in_each_epoch_is_logged_for_very_many(monkeypatch):
-    unbroken, resumed = resumed_after_reseeding(monkeypatch, 0)
-    assert unbroken == resumed
+    assert rest(first, 99, position) == rest(second, 99, position)
 
 
 def gone_back(how, epoch):
     """The rest of epoch 1: at first, and from a later point of the same process."""
-    batches = Batches(DataLoader(Reordered(how), 4, collate_fn=list), 0, 1, 0, None)
+    batches = Batches(DataLoader(Saved(how), 4, collate_fn=list), 0, 1, 0, None)
     rest(batches)
     batches.seek(1, 0)
     assert batches.more and batches.take()
@@ -187,49 +187,103 @@ def test_a_process_that_goes_back_has_the_order_that_it_had(how, epoch):
     assert first == again
 
 
-def test_one_that_cannot_says_so(monkeypatch):
-    monkeypatch.setattr(telling, "_LARGEST_COPY", 8)
-    with pytest.raises(InputError, match="cannot undo"):
-        gone_back(by_the_epoch, 3)
-
-
 class Shuffling:
     def __init__(self, order):
         self.order = order
 
     def __iter__(self):
         if isinstance(self.order, torch.Tensor):
-            self.order = self.order[torch.randperm(16)]
+            self.order = self.order[torch.randperm(len(self.order))]
         else:
             np.random.shuffle(self.order)
         return iter(list(self.order))
 
 
+class SavedShuffling(Shuffling):
+    def state_dict(self):
+        return {"order": self.order}
+
+    def load_state_dict(self, state):
+        self.order = state["order"]
+
+
 SAMPLERS = {
-    "array": lambda: {"sampler": Shuffling(np.arange(16)), "batch_size": 4},
-    "tensor": lambda: {"sampler": Shuffling(torch.arange(16)), "batch_size": 4},
-    "batches": lambda: {"batch_sampler": Shuffling(np.arange(16).reshape(4, 4).tolist())},
+    "array": lambda kind: {"sampler": kind(np.arange(16)), "batch_size": 4},
+    "tensor": lambda kind: {"sampler": kind(torch.arange(16)), "batch_size": 4},
+    "batches": lambda kind: {"batch_sampler": kind(np.arange(16).reshape(4, 4).tolist())},
+    "long list": lambda kind: {"sampler": kind([*range(12_000)]), "batch_size": 3000},
 }
 
 
+def shuffled_in_place(name, kind):
+    return lambda: DataLoader(torch.arange(12_000), **SAMPLERS[name](kind))
+
+
 @pytest.mark.parametrize("saved_after", [8, 10])
-@pytest.mark.parametrize("kind", SAMPLERS)
-def test_a_sampler_that_shuffles_its_last_order_resumes(tmp_path, kind, saved_after):
-    assert_resumes(tmp_path, lambda: DataLoader(torch.arange(16), **SAMPLERS[kind]()), saved_after)
+@pytest.mark.parametrize("name", SAMPLERS)
+def test_a_sampler_that_shuffles_its_last_order_resumes_by_its_state(tmp_path, name, saved_after):
+    assert_resumes(tmp_path, shuffled_in_place(name, SavedShuffling), saved_after)
 
 
-@pytest.mark.parametrize("first", [np.arange, torch.arange])
-def test_a_samplers_array_is_restored_in_place_only_if_it_was_changed_so(first):
-    def launch():
-        sampler = Shuffling(held := first(16))
-        return Batches(DataLoader(range(16), 4, sampler=sampler), 0, 1, 0, None), sampler, held
+@pytest.mark.parametrize("saved_after", [8, 10])
+@pytest.mark.parametrize("name", SAMPLERS)
+def test_without_one_it_is_refused_also_between_epochs(tmp_path, name, saved_after):
+    with pytest.raises(InputError, match=r'does not repeat the order.*data_order="any"'):
+        assert_resumes(tmp_path, shuffled_in_place(name, Shuffling), saved_after)
 
-    (before, old, old_array), (after, new, new_array) = launch(), launch()
-    rest(before)
-    after.load_state_dict(before.state_dict())
-    rest(after, 1)
-    assert (new.order is new_array) == (old.order is old_array)
-    assert (new_array.tolist() == [*range(16)]) == (old_array.tolist() == [*range(16)])
+
+@pytest.mark.parametrize("saved_after", [2, 4])
+def test_unless_reading_the_first_epoch_again_brings_it_there(tmp_path, saved_after):
+    assert_resumes(tmp_path, shuffled_in_place("long list", Shuffling), saved_after)
+
+
+@pytest.mark.parametrize("position", [0, 8])
+def test_its_owner_may_accept_another_order(position):
+    first, second = (
+        Batches(shuffled_in_place("array", Shuffling)(), 0, 1, 0, None, data_order=word)
+        for word in (None, "any")
+    )
+    rest(first), rest(first, 1)
+    if position:
+        first.seek(2, 0)
+    second.load_state_dict(first.state_dict())
+    samples = torch.cat([batch for batch, _ in rest(second, 2, position)]).tolist()
+    assert len(set(samples)) == len(samples) == 16 - position
+
+
+@pytest.mark.parametrize("kind", [Shuffling, SavedShuffling])
+def test_a_process_goes_back_to_the_jobs_start_in_its_order_or_not_at_all(kind):
+    batches = Batches(
+        DataLoader(range(16), 4, False, kind([*range(16)]), collate_fn=list), 0, 1, 0, None
+    )
+    saved, first = batches.state_dict(), rest(batches)
+    rest(batches, 1)
+    batches.load_state_dict(saved)
+    with pytest.raises(InputError, match="does not repeat") if kind is Shuffling else nullcontext():
+        assert rest(batches) == first
+
+
+def test_another_seed_for_a_stock_sampler_is_refused_between_epochs():
+    samplers = (DistributedSampler(range(16), 1, 0, seed=seed) for seed in (0, 1))
+    first, second = (Batches(DataLoader(range(16), 4, False, it), 0, 1, 0, None) for it in samplers)
+    rest(first)
+    second.load_state_dict(first.state_dict())
+    with pytest.raises(InputError, match="does not repeat the order"):
+        second.seek(1, 0)
+
+
+class CountsPasses(IterableDataset):
+    passes = 0
+
+    def __iter__(self):
+        yield from random.Random(self.passes).sample(range(16), 16)
+        self.passes += 1
+
+
+@pytest.mark.parametrize("saved_after", [4, 6, 8])
+def test_a_stream_that_carries_its_order_resumes_in_it_or_not_at_all(tmp_path, saved_after):
+    with pytest.raises(InputError, match="does not repeat") if saved_after > 4 else nullcontext():
+        assert_resumes(tmp_path, lambda: DataLoader(CountsPasses(), 4), saved_after)
 
 
 class Measuring:
@@ -330,10 +384,3 @@ def test_a_stream_in_such_a_process_may_be_its_own_iterator(tmp_path):
     options["multiprocessing_context"] = "fork"
     seen = assert_resumes(tmp_path, lambda: DataLoader(ItsOwnIterator(), 4, **options), 4, 2)
     assert len(seen) == 6
-
-
-def test_a_log_without_twists_loads():
-    told = msgspec.msgpack.decode(
-        msgspec.msgpack.encode([[3, {"own": b""}]]), type=list[telling.Told]
-    )
-    assert told == [(3, {"own": b""}, {})]

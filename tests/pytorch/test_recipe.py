@@ -80,10 +80,10 @@ def test_a_schedule_that_logs_resumes_at_another_level():
 
 
 def admit(first, second):
-    def build(data=range(8), lr=None, share=None):
+    def build(data=range(8), lr=None, share=None, data_id=None):
         optimizer = torch.optim.SGD(classifier().parameters())
         schedule = Schedule(optimizer, lr, share and LambdaLR(optimizer, share), "none", 8, True)
-        return Recipe(schedule, DataLoader(data), 0, 1, None)
+        return Recipe(schedule, DataLoader(data), 0, 1, None, data_id)
 
     saved = build(**first).state_dict()
     return build(**second()).admit(saved, other_batch=False)
@@ -219,33 +219,30 @@ def test_a_dataset_that_differs_only_in_a_name_or_a_number_is_refused(first, sec
         admit(launch(first), lambda: launch(second))
 
 
-@pytest.mark.parametrize(
-    ("setting", "make"),
-    [
-        ("run", lambda it, at: torch.rand(3) + at),
-        ("run", lambda it, at: os.urandom(8).hex()),
-        ("folder", lambda it, at: (at, f"/scratch/{it.folder}/{at}.png")),
-        ("base_seed", lambda it, at: it.base_seed + at),
-    ],
-    ids=["augmented", "chance with no seed", "moved", "seeded anew"],
-)
-def test_a_setting_that_is_the_launchs_own_makes_no_other_dataset(setting, make):
-    first, second = ({"data": Lazy(make, **{setting: value})} for value in (1, 2))
-    assert not admit(first, lambda: second)
+@pytest.mark.parametrize("setting", ["run", "folder", "base_seed"])
+def test_any_other_setting_leaves_a_doubt_that_only_the_owner_can_settle(setting):
+    def launch(value, name=None):
+        return {"data": Lazy(None, **{setting: value}), "data_id": name}
+
+    with pytest.raises(InputError, match=f"{setting} has changed.*pass data_id="):
+        admit(launch(1), lambda: launch(2))
+    assert not admit(launch(1), lambda: launch(2, "news"))
+    assert not admit(launch(1, "news"), lambda: launch(2, "news"))
+    with pytest.raises(InputError, match="data_id was 'news', and is now 'books'"):
+        admit(launch(1, "news"), lambda: launch(1, "books"))
 
 
-def test_a_new_folder_is_not_blamed_for_what_a_new_seed_has_changed():
-    def launch(number):
-        return {"data": Lazy(lambda it, at: it.seed + at, seed=number, folder=f"job-{number}")}
-
-    assert not admit(launch(1), lambda: launch(2))
+def test_a_name_does_not_excuse_other_rows():
+    with pytest.raises(InputError, match="the dataset was 8 items"):
+        admit({"data_id": "news"}, lambda: {"data": range(9), "data_id": "news"})
 
 
-def test_nor_for_the_last_bits_of_another_processor():
-    def launch(folder, error):
-        return {"data": Lazy(lambda *_: torch.randn(500) * (1 + error), folder=folder)}
+def test_a_changed_augmentation_hides_no_changed_split():
+    def launch(split, crop):
+        return {"data": Lazy(lambda it, at: f"{it.split} {at}", split=split, random_crop=crop)}
 
-    assert not admit(launch("a", 0), lambda: launch("b", 2e-7))
+    with pytest.raises(InputError, match=r"dataset\.split has changed"):
+        admit(launch("en", 32), lambda: launch("de", 64))
 
 
 class Stream(IterableDataset):
@@ -261,17 +258,17 @@ def test_a_stream_that_differs_only_in_a_name_is_refused():
     def launch(word, run):
         return {"data": Stream(lambda it: it.word, word=word, run=run)}
 
-    assert not admit(launch("english", "a"), lambda: launch("english", "b"))
+    assert not admit(launch("english", "a"), lambda: launch("english", "b") | {"data_id": "en"})
     with pytest.raises(InputError, match=r"dataset\.word has changed"):
         admit(launch("english", "a"), lambda: launch("german", "a"))
 
 
 @pytest.mark.parametrize("name", ["batch_size", "fold"])
-def test_a_streams_number_may_only_say_how_it_is_read(name):
+def test_a_stream_that_differs_only_in_a_number_is_refused(name):
     def launch(value):
         return {"data": Stream(lambda it: range(value, 99, value), **{name: value})}
 
-    with pytest.raises(InputError) if name == "fold" else nullcontext():
+    with pytest.raises(InputError, match=f"{name} has changed"):
         admit(launch(4), lambda: launch(8))
 
 
@@ -308,7 +305,6 @@ def test_nor_does_one_that_reads_a_named_pipe(tmp_path):
         assert pipe.read(9) == b"abcde"
 
 
-@pytest.mark.xfail(strict=True, reason="a copy that could connect could also use the data up")
 def test_a_dataset_on_a_server_that_differs_only_in_a_name_is_refused():
     def fetched(data, index):
         socket.create_connection(server.getsockname()).close()
@@ -355,17 +351,13 @@ def test_a_global_that_is_named_as_an_attribute_is_no_number_of_the_rate(monkeyp
     assert not admit(launch(1), lambda: launch(2))
 
 
-UNTOLD = pytest.mark.xfail(strict=True, reason="a setting may be the number of workers")
-
-
 @pytest.mark.parametrize(
-    ("rank", "sharded", "is_refused"),
-    [pytest.param(0, None, True, marks=UNTOLD), (1, None, False), (0, True, False)],
+    ("rank", "sharded", "is_refused"), [(0, None, True), (1, None, False), (0, True, True)]
 )
-def test_another_name_is_refused_at_another_size_unless_it_may_be_a_part(rank, sharded, is_refused):
+def test_another_name_is_refused_at_another_size_by_the_rank_that_saved(rank, sharded, is_refused):
     def build(split, *place):
         schedule = Schedule(torch.optim.SGD(classifier().parameters()), None, None, "none", 8, True)
-        data = Lazy(lambda it, at: f"{it.split} {at}", split=split)
+        data = Lazy(lambda it, at: f"{it.split} {at}", split=split, workers=place[1])
         return Recipe(schedule, DataLoader(data), *place, sharded)
 
     saved = build("en", 0, 1).state_dict()

@@ -13,6 +13,7 @@ from lightning.pytorch.callbacks import ModelCheckpoint
 from torch.optim.lr_scheduler import CosineAnnealingLR, ExponentialLR, LambdaLR, ReduceLROnPlateau
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset, Sampler, TensorDataset
 
+from cotune.core.errors import InputError
 from cotune.lightning import Trainer
 from tests.pytorch import hosting
 from tests.pytorch.test_holding import leave
@@ -132,8 +133,18 @@ def test_hugging_faces_max_steps_outlasts_the_epochs_of_a_smaller_batch(twice, t
     assert twice(launch).state.global_step == 10
 
 
-class Counting(Sampler):
-    epoch = 0
+class Saves:
+    saved = ()
+
+    def state_dict(self):
+        return {name: getattr(self, name) for name in self.saved}
+
+    def load_state_dict(self, state):
+        vars(self).update(state)
+
+
+class Counting(Saves, Sampler):
+    epoch, saved = 0, ("epoch",)
 
     def __len__(self):
         return 32
@@ -155,10 +166,10 @@ def test_a_sampler_that_counts_its_epochs_under_lightning(twice, options):
     assert twice(launch) == pytest.approx(stock, abs=1e-6)
 
 
-class Staged(TensorDataset):
+class Staged(Saves, TensorDataset):
     """Each `set_epoch` builds on the last."""
 
-    stage = 0
+    stage, saved = 0, ("stage",)
 
     def set_epoch(self, epoch):
         self.stage += epoch + float(torch.rand(()))
@@ -208,8 +219,10 @@ def test_a_stream_that_the_first_epochs_hook_reorders_is_read_as_stock_does(tmp_
         assert launch(Trainer) == pytest.approx(stock, abs=1e-6)
 
 
-class Picking(TensorDataset):
+class Picking(Saves, TensorDataset):
     """It draws from a generator of its own, and can be told only of recent epochs."""
+
+    saved = ("pick",)
 
     def __init__(self, *tensors):
         super().__init__(*tensors)
@@ -223,7 +236,9 @@ class Picking(TensorDataset):
         return super().__getitem__(self.pick[index])
 
 
-class Shuffling(IterableDataset):
+class Shuffling(Saves, IterableDataset):
+    saved = ("order",)
+
     def __init__(self, *tensors):
         self.rows, self.order = TensorDataset(*tensors), list(range(32))
 
@@ -344,17 +359,16 @@ class Overstated(Turned):
         return 48
 
 
-DROPPED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="stock makes no short step")
+def test_a_stream_that_ends_in_a_step_and_before_its_length_is_refused_there(tmp_path):
+    with hosting.ticket(tmp_path), pytest.raises(InputError, match="gave 8 batches of 12"):
+        fit(module := Module(), DataLoader(Overstated(), 4), accumulate_grad_batches=3)
+    assert module.global_step == 2
 
 
-@pytest.mark.parametrize(
-    ("kind", "options"),
-    [pytest.param(Overstated, {}, marks=DROPPED), (Turned, {"val_check_interval": 2})],
-)
-def test_a_stream_that_does_not_tell_its_true_length_goes_as_under_stock(tmp_path, kind, options):
+def test_a_stream_that_does_not_tell_its_length_goes_as_under_stock(tmp_path):
     def launch(trainer):
-        loader = DataLoader(kind(), 4)
-        module = fit(Module(), loader, None, trainer, accumulate_grad_batches=3, **options)
+        options = {"accumulate_grad_batches": 3, "val_check_interval": 2}
+        module = fit(Module(), DataLoader(Turned(), 4), None, trainer, **options)
         return module.global_step, module.validated
 
     stock = launch(pl.Trainer)

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Callable
 from contextlib import ExitStack, nullcontext
+from functools import partial
 from typing import Any
 
 from lightning.pytorch import Callback
@@ -13,14 +14,14 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from cotune.core.errors import InputError
 from cotune.lightning.books import Books
-from cotune.lightning.loaders import LoaderStates, Unopened, as_one
+from cotune.lightning.loaders import LoaderStates, Unopened, as_one, in_whole_steps
+from cotune.lightning.set_epoch import LoggedCalls, leave_to_hooks
 from cotune.lightning.signals import terminated
 from cotune.lightning.steps import StepLoop
 from cotune.lightning.tallies import Tallies
-from cotune.lightning.told import Told
 from cotune.torch.holding import Options, swap_options
 from cotune.torch.hosts import Hosted, has_own_hook, refuse, require_same_workers, swapped
-from cotune.torch.loader_processes import Epochs, Evaluations
+from cotune.torch.loader_processes import Evaluations
 
 
 class FitLoop(_FitLoop):
@@ -57,9 +58,7 @@ class FitLoop(_FitLoop):
         as_written = swap_options(self.trainer.optimizers[0])
         self.job = self._make_job()
         self.job.holding.frozen.append("shared trainer")
-        self.job.holding.frozen.remove("own told")
-        self.job.cut_epochs(reads_on=False, own_state=self._loader_states, most=self.max_batches)
-        self.job.leave_untold(self._told.by_hooks_alone, self._told)
+        self._read_as_lightning(self.job)
         if getattr(self.trainer.strategy, "_ddp_kwargs", {}).get("broadcast_buffers") is False:
             self.job.own_buffers_by = "broadcast_buffers=False"
         assert self._combined_loader is not None
@@ -71,6 +70,21 @@ class FitLoop(_FitLoop):
         self._fix_options(self.job)
         if self.job.progress.step or self.books.was_restored:
             self._restored_options = swap_options(self.trainer.optimizers[0], as_written)
+
+    def _read_as_lightning(self, job: Hosted) -> None:
+        reader = job.reader
+        may_be_short = reader.is_indexed or reader.data_order == "any"
+        own = 1 if may_be_short else self.trainer.accumulate_grad_batches
+        recast = partial(in_whole_steps, self._combined_loader, self.max_batches, own)
+        job.cut_epochs(reads_on=False, recast=recast, most=self.max_batches)
+        leave_to_hooks(reader)
+        self._logged_calls.attach(reader)
+        reader.before_opening = self._before_opening
+        reader.trainer_has_states = self._loader_states is not None
+
+    def _before_opening(self, epoch: int) -> int:
+        self._processes.open(epoch)
+        return self._loader_states.open(epoch) if self._loader_states else 0
 
     def _fix_options(self, job: Hosted) -> None:
         trainer = self.trainer
@@ -117,8 +131,11 @@ class FitLoop(_FitLoop):
         shared |= {**self._options.get("shared", {}), "trainer": self.books}
         own: dict[str, Any] = {"trainer": self.books.asker, "tallies": self.tallies}
         own["evaluations"] = self._evaluations = Evaluations(trainer.global_rank)
-        own["told"] = self._told = Told(self._combined_loader.flattened)
-        own["processes"] = Epochs(self._combined_loader.flattened, trainer.global_rank)
+        own["told"] = self._logged_calls = LoggedCalls()
+        loader, self._processes = as_one(
+            self._combined_loader, self.max_batches, trainer.global_rank
+        )
+        own["processes"] = self._processes
         if any(hasattr(each, "load_state_dict") for each in self._combined_loader.flattened):
             own["loaders"] = self._loader_states = LoaderStates(self._combined_loader, self.books)
         # Where Lightning has started the processes itself, it has set no RANK.
@@ -133,7 +150,7 @@ class FitLoop(_FitLoop):
             return Hosted(
                 module,
                 trainer.optimizers[0],
-                as_one(self._combined_loader, self.max_batches, own["processes"]),
+                loader,
                 max_steps=_limit(self.max_steps),
                 epochs=_limit(self.max_epochs),
                 accumulation=trainer.accumulate_grad_batches,
@@ -161,7 +178,6 @@ class FitLoop(_FitLoop):
             steps.follow(job)
         self.on_run_start()
         self.forget_restart()
-        self._told.begin()
         books.has_begun = True
         signals: Any = trainer._signal_connector
         validate, reset = steps.val_loop.run, steps.val_loop.reset
@@ -236,8 +252,9 @@ class FitLoop(_FitLoop):
                 self._count_epochs(progress.epoch, is_open=False)
                 self.open_epoch = progress.epoch
                 opening = self.job.opening_epoch(is_held=self.books.is_frozen)
-                with opening, self._told.listening(progress.epoch):
+                with opening:
                     self.on_advance_start()
+                self.job.reader.opened_by_trainer = progress.epoch
                 if not progress.position:
                     self.epoch_loop.reset()
         self.job.refuse_changes()
@@ -260,11 +277,7 @@ class FitLoop(_FitLoop):
             self.epoch_loop.end_epoch()
         self.books.outdate()
         self.job.step_has_ended()
-        with (
-            self.job.drawing_on(),
-            self.job.repeatable("on_train_epoch_end"),
-            self._told.listening(self.open_epoch + 1),
-        ):
+        with self.job.drawing_on(), self.job.repeatable("on_train_epoch_end"):
             self.on_advance_end()
         self.open_epoch, self.epoch_loop.has_ended_epoch = None, False
 

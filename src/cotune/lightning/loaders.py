@@ -2,23 +2,44 @@
 
 import math
 from collections.abc import Iterator
-from itertools import chain, repeat
 from typing import Any
 
-from lightning.fabric.utilities.data import _set_sampler_epoch, sized_len
+from lightning.fabric.utilities.data import sized_len
 from lightning.pytorch.utilities import CombinedLoader
 from lightning.pytorch.utilities.combined_loader import _SUPPORTED_MODES
 
+from cotune.core.errors import InputError
 from cotune.lightning.books import Books
-from cotune.torch.data.order import Loaded
+from cotune.torch.data.stateful import resumes_by_state
 from cotune.torch.loader_processes import Epochs
 
 
-def as_one(combined: CombinedLoader, length: float, processes: Epochs) -> Any:
+def as_one(combined: CombinedLoader, length: float, rank: int) -> tuple[Any, Epochs]:
+    """The loader for the job, and what saves the processes that it hides from the job."""
     loader = combined.iterables
-    is_all = length == (sized_len(loader) or math.inf)
-    is_whole = loader is combined.flattened[0] and is_all
-    return loader if is_whole else _Batches(combined, length, processes)
+    is_single = loader is combined.flattened[0]
+    if is_single and length == (sized_len(loader) or math.inf):
+        return loader, Epochs([], rank)
+    if is_single and resumes_by_state(loader):
+        return _StatefulBatches(combined, length, none := Epochs([], rank)), none
+    processes = Epochs(combined.flattened, rank)
+    return _Batches(combined, length, processes), processes
+
+
+def in_whole_steps(
+    combined: object, length: float, accumulation: int, items: Iterator[Any]
+) -> Iterator[Any]:
+    """Lightning makes a short last step only where it knows that the epoch ends."""
+    taken = 0
+    for item in items:
+        taken += 1
+        yield item
+    if taken % accumulation and taken < min(length, sized_len(combined) or length) < math.inf:
+        raise InputError(
+            f"the loader gave {taken} batches of {length}, so the stock trainer would add the last "
+            "ones' gradient to the next epoch's. Let __len__ or limit_train_batches say how many "
+            'there are, or pass data_order="any" for a short last step'
+        )
 
 
 class Unopened:
@@ -57,15 +78,20 @@ class _Batches:
             yield batch
         self._processes.end()
 
-    def set_epoch(self, epoch: int) -> None:
-        self._processes.open(epoch)
-        for loader in self.combined.flattened:
-            _set_sampler_epoch(loader, epoch)
+
+class _StatefulBatches(_Batches):
+    """The start of one loader that has a state."""
+
+    def state_dict(self) -> Any:
+        return self.combined.iterables.state_dict()
+
+    def load_state_dict(self, state: Any) -> None:
+        self.combined.iterables.load_state_dict(state)
 
 
 class LoaderStates:
-    """Of loaders that have a `state_dict`. A job resumes an epoch by reading it again, so such a
-    loader goes back to where that epoch began."""
+    """Of loaders that have a `state_dict`: as the epoch began, or as Lightning's own checkpoint has
+    them. The job reads on from there, unless a single loader's later state is in its bookmark."""
 
     def __init__(self, combined: CombinedLoader, books: Books) -> None:
         self._combined, self._books = combined, books
@@ -78,8 +104,8 @@ class LoaderStates:
         if states:
             self._loaded = {"epoch": epoch, "opening": self._books.pickled(states), "done": done}
 
-    def set_epoch(self, epoch: int) -> None:
-        """Comes just before the job opens the loaders."""
+    def open(self, epoch: int) -> int:
+        """Comes just before the job opens the loaders. Returns the batches that they are past."""
         loaded, self._loaded = self._loaded, None
         if loaded and loaded["epoch"] == epoch:
             self._epoch, self._opening, self._done = epoch, loaded["opening"], loaded["done"]
@@ -89,10 +115,7 @@ class LoaderStates:
             self._load(self._opening)
         else:
             self._epoch, self._opening, self._done = epoch, self._now(), 0
-
-    def after_done(self, items: Iterator[Any]) -> Iterator[Any]:
-        """The job will pass over so many."""
-        return chain(repeat(Loaded(None, None), self._done), items)
+        return self._done
 
     def state_dict(self) -> dict[str, Any]:
         held = {"epoch": self._epoch, "opening": self._opening, "done": self._done}

@@ -58,7 +58,7 @@ class Hosted(Stepper[Any]):
         unshared = self.workers > 1 and getattr(self._model, _UNSHARED, None)
         refuse(_UNSHARED, unshared, "all workers hold the same model")
         self._learner.counts_skipped = self._learner.batches.compares_streams = True
-        self._learner.batches.inner_parts, self._learner.hooks_open_epochs = [], True
+        self._learner.hooks_open_epochs, self.reader = True, self._learner.batches.reader
         self._spec = msgspec.structs.replace(self._spec, even_shares=True)
         self._fixed: dict[str, tuple[Callable[[], object], object]] = {}
 
@@ -121,27 +121,15 @@ class Hosted(Stepper[Any]):
                 self._agreed[place] = not has_state or self.meeting.all_come(place)
         return self._agreed[place]
 
-    def cut_epochs(
-        self, reads_on: bool, recast: Recast = iter, own_state: Any = None, most: float = math.inf
-    ) -> None:
-        """At the loader's length, as stock does, and at `most` batches if that has grown.
-
-        `own_state` resumes a loader that has one.
-        """
+    def cut_epochs(self, reads_on: bool, recast: Recast = iter, most: float = math.inf) -> None:
+        """At the loader's length, as stock does, and at `most` batches if that has grown."""
         batches = self._learner.batches
-        if own_state:
-            recast, batches.inner_parts = own_state.after_done, [own_state]
 
         def as_epoch(items: Iterator[Any]) -> Iterator[Any]:
             epoch = batches.cut(recast(items), reads_on)
             return islice(epoch, int(most)) if (batches.per_epoch or 0) > most else epoch
 
-        batches.as_epoch = as_epoch
-
-    def leave_untold(self, parts: Iterable[object], *tellers: object) -> None:
-        """These get no `set_epoch` from the job. `tellers` do, after the loader's other parts."""
-        self._learner.batches.untold = set(map(id, parts))
-        self._learner.batches.inner_parts[:0] = tellers
+        self.reader.as_epoch = as_epoch
 
     def fix(self, **readers: Callable[[], object]) -> None:
         """What the job was given once, and so cannot follow if a hook changes it."""
@@ -254,7 +242,7 @@ class Hosted(Stepper[Any]):
 
     def drawing_on(self) -> AbstractContextManager[None]:
         """For what was still to do after the checkpoint's step. Other draws are taken back."""
-        return self._learner.batches.drawing_on(is_between_epochs=not self.progress.position)
+        return self._learner.batches.drawing_on(self.progress.epoch, self.progress.position)
 
     def stop_in_step(self) -> None:
         """Ends the job, and drops what the step under way has done so far."""

@@ -69,17 +69,18 @@ class Epochs:
         self._is_loaded = False
 
     def open(self, epoch: int) -> None:
-        is_again = epoch == self._state["epoch"]
-        opening = self._state["opening" if is_again else "ending"]
-        if is_again or self._is_loaded:
+        at, held = self._state["epoch"], self._state
+        openings = {at - 1: held.get("earlier", []), at: held["opening"], at + 1: held["ending"]}
+        opening, earlier = openings.get(epoch, []), openings.get(epoch - 1, [])
+        if epoch <= at or self._is_loaded:
             for loader, states in zip(self._loaders, opening, strict=False):
                 restore(loader, states)
-        self._state = self._state | {"epoch": epoch, "opening": opening, "ending": []}
+        self._state = held | {"epoch": epoch, "earlier": earlier, "opening": opening, "ending": []}
         self._is_loaded = False
 
     def end(self) -> None:
         """The last batch has been read."""
-        self._state = self._state | {"ending": list(map(states_of, self._loaders))}
+        self._state = self._state | {"earlier": [], "ending": list(map(states_of, self._loaders))}
 
     def state_dict(self) -> Mapping[str, Any]:
         return self._state

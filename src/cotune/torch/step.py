@@ -88,9 +88,9 @@ class Step(Generic[Batch]):
             return
         loss_scale = self._learner.loss_scale
         if (divisor := loss_scale.divisor(float(count) * self.setting.accumulation)) == 1:
-            return self._engine.backward(loss_scale.scale(loss), not self.has_more)
+            return self._engine.backward(loss_scale.scale(loss), self._is_last)
         with self._learner.gradients.weighing(divisor):
-            self._engine.backward(loss_scale.scale(loss.float() / divisor), not self.has_more)
+            self._engine.backward(loss_scale.scale(loss.float() / divisor), self._is_last)
 
     def forget(self) -> None:
         """Before the last micro-batch's `backward`: this worker then adds nothing to the step."""
@@ -124,6 +124,13 @@ class Step(Generic[Batch]):
     @property
     def has_more(self) -> bool:
         return bool(self._loaded) or self._can_load
+
+    @property
+    def _is_last(self) -> bool:
+        """It loads no batch, as the backward pass has yet to use this one."""
+        return not (
+            self._loaded or (self._taken < self._quota and self._learner.batches.may_have_more)
+        )
 
     @property
     def _can_load(self) -> bool:

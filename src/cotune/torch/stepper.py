@@ -30,6 +30,7 @@ from cotune.history.events import TargetReached
 from cotune.history.files import HistoryWriter
 from cotune.torch.data.anatomy import is_shuffled
 from cotune.torch.data.batches import Batch, Batches
+from cotune.torch.data.contract import DataOrder
 from cotune.torch.data.generators import Generator
 from cotune.torch.data.resizing import Resizer
 from cotune.torch.engines.engine import Engine
@@ -108,6 +109,8 @@ class Stepper(Generic[Batch]):
         # Data and checkpoints.
         seed: int | None = None,
         sharded: bool | None = None,
+        data_order: DataOrder | None = None,
+        data_id: str | None = None,
         # Speeds up a job that has a slow worker at accumulation 1. It is off as it runs the loop's
         # body in a fork, whose one trial proves nothing for other batches. Turn it on if the loss
         # is a sum over samples. See journal/slow-workers.md.
@@ -171,8 +174,12 @@ class Stepper(Generic[Batch]):
         extra = {name: part for name, part in given if not isinstance(part, Generator)}
         generators = {name: part for name, part in given if name not in extra}
         holders = generators, optimizer, *model.modules()
-        recipe = Recipe(schedule, loader, self.rank, self.workers, sharded)
-        batches = Batches(loader, self.rank, self.workers, seed, sharded, holders)
+        recipe = Recipe(schedule, loader, self.rank, self.workers, sharded, data_id)
+        named = *extra.values(), *parts.values()
+        batches = Batches(
+            loader, self.rank, self.workers, seed, sharded, holders, data_order, named
+        )
+        parts, extra = map(batches.reader.without_loader, (parts, extra))
         iid_data |= bool(pin) or min_bits is not None or (batches.elastic and is_shuffled(loader))
         self._learner = Learner(
             rank=self.rank,
@@ -289,6 +296,7 @@ class Stepper(Generic[Batch]):
         try:
             with ExitStack() as stack:
                 stack.callback(self._learner.batches.close)
+                self._learner.batches.reader.refuse_unchecked(self._learner.goal.epochs)
                 stack.callback(self._learner.buffers.catch_up)
                 if self.workers > 1:
                     stack.enter_context(refusing_other_optimizers(self._learner.gradients.frozen))

@@ -16,6 +16,7 @@ from accelerate.data_loader import (
 from accelerate.utils import concatenate, find_batch_size
 from torch.utils.data import BatchSampler, DataLoader, IterableDataset, RandomSampler, Sampler
 
+from cotune.torch.data.anatomy import direct_parts
 from cotune.torch.data.order import Loaded
 
 _KEPT = (
@@ -62,11 +63,12 @@ def shuffles(prepared: Any) -> bool:
     return type(batches) is BatchSampler and type(batches.sampler) in stock
 
 
-def untold(prepared: Any) -> list[object]:
+def told(prepared: Any, loader: object) -> list[object]:
     """Accelerate tells a dataset the epoch only if it finds no sampler in a shard to tell."""
     shard = getattr(prepared, "batch_sampler", None)
     sampler = getattr(getattr(shard, "batch_sampler", None), "sampler", None)
-    return [prepared.dataset] if hasattr(sampler, "set_epoch") else []
+    untold = prepared.dataset if hasattr(sampler, "set_epoch") else None
+    return [it for it in direct_parts(loader) if hasattr(it, "set_epoch") and it is not untold]
 
 
 def as_dispatched(prepared: Any, items: Iterator[Any]) -> Iterator[Any]:

@@ -19,7 +19,7 @@ from cotune.torch.holding import Copies
 from cotune.torch.hosts import Hosted, has_own_hook, refuse, swapped
 from cotune.torch.loader_processes import Evaluations
 from cotune.transformers.books import REQUESTS, Books, Flops
-from cotune.transformers.data import as_dispatched, shuffles, unprepare, untold
+from cotune.transformers.data import as_dispatched, shuffles, told, unprepare
 from cotune.transformers.passes import Passes
 
 _OTHER_ORDER = (
@@ -71,7 +71,7 @@ class Loop:
             **{"iid_data": shuffles(prepared), **options, "shared": shared},
         )
         self.job.cut_epochs(reads_on=True, recast=partial(as_dispatched, prepared))
-        self.job.leave_untold(untold(prepared))
+        self.job.reader.told = told(prepared, loader)
         if getattr(trainer.accelerator.ddp_handler, "broadcast_buffers", True) is False:
             self.job.own_buffers_by = "ddp_broadcast_buffers=False"
         self.job.fix(

@@ -1,9 +1,11 @@
 """What a script's loader is made of."""
 
 from collections.abc import Iterable, Iterator, Mapping
+from inspect import signature
 from itertools import chain, starmap
 from typing import Any
 
+from torch import nn
 from torch.utils.data import (
     BatchSampler,
     ChainDataset,
@@ -13,15 +15,59 @@ from torch.utils.data import (
     DistributedSampler,
     IterableDataset,
     RandomSampler,
+    Sampler,
     SequentialSampler,
-    SubsetRandomSampler,
-    WeightedRandomSampler,
 )
 
 from cotune.torch.data.generators import LONGEST, parts_of
 
 OF_SAMPLERS = "loader.generator", "loader.sampler", "loader.batch_sampler"
-_WHOLE = SequentialSampler, RandomSampler, SubsetRandomSampler, WeightedRandomSampler
+_WHOLE = "SequentialSampler", "RandomSampler", "SubsetRandomSampler", "WeightedRandomSampler"
+_LIBRARIES = {"torch", "torchdata", "accelerate", "transformers", "datasets", "lightning", "cotune"}
+# A dataset may hold one of these, which is saved in its own right and leads to other loaders.
+_NO_DATA = {"Trainer", "LightningModule", "LightningDataModule", "Callback", "Stepper"}
+
+
+def is_librarys(part: object, method: str) -> bool:
+    home = next((kind for kind in type(part).__mro__ if method in vars(kind)), type(part))
+    return home.__module__.partition(".")[0] in _LIBRARIES
+
+
+def gives_order(part: object) -> bool:
+    """It is a sampler, a stream or a loader."""
+    is_indexed = hasattr(type(part), "__getitem__")
+    return isinstance(part, IterableDataset | Sampler) or (
+        isinstance(part, Iterable) and not is_indexed
+    )
+
+
+def has_state(part: Any) -> bool:
+    if not all(hasattr(type(part), name) for name in ("state_dict", "load_state_dict")):
+        return False
+    # Hugging Face's streams repeat their order, and their state leaves out a shuffle's buffer.
+    if type(part).__module__.partition(".")[0] == "datasets":
+        return False
+    try:
+        signature(part.state_dict).bind()
+    except TypeError:  # Some streaming libraries' datasets must be told their place by the loader.
+        return False
+    return not isinstance(part, nn.Module) or bool(part.state_dict())
+
+
+def data_parts(loader: object) -> dict[str, Any]:
+    """Its samplers, datasets, loaders and collate function, and all that has a `set_epoch`."""
+    direct = set(map(id, (*direct_parts(loader), getattr(loader, "collate_fn", None))))
+    found: dict[int, tuple[str, object]] = {}
+    others: list[str] = []
+    for path, part in chain.from_iterable(
+        starmap(_with_shards, parts_of(loader, "loader").items())
+    ):
+        is_data = id(part) in direct or isinstance(part, Dataset) or gives_order(part)
+        if any(kind.__name__ in _NO_DATA for kind in type(part).__mro__):
+            others.append(f"{path}.")
+        elif (is_data or hasattr(type(part), "set_epoch")) and not path.startswith(tuple(others)):
+            found.setdefault(id(part), (path, part))
+    return dict(found.values())
 
 
 def is_stock(loader: object) -> bool:
@@ -94,7 +140,15 @@ def whole_loaders_within(parts: Mapping[str, object]) -> list[DataLoader[Any]]:
     if is_stock(loader) or isinstance(loader, IterableDataset):
         return []
     loaders = [part for part in parts.values() if isinstance(part, DataLoader)]
-    return loaders if all(type(_batched_sampler(it)) in _WHOLE for it in loaders) else []
+    return loaders if all(map(_is_whole, loaders)) else []
+
+
+def _is_whole(loader: Any) -> bool:
+    """torchdata has its own BatchSampler and RandomSampler."""
+    batching = loader.batch_sampler
+    if type(batching).__name__ != "BatchSampler" or not is_librarys(batching, "__iter__"):
+        return False
+    return type(batching.sampler).__name__ in _WHOLE and is_librarys(batching.sampler, "__iter__")
 
 
 def inner_samplers(parts: Mapping[str, object]) -> list[Any]:

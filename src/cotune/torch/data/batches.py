@@ -1,32 +1,30 @@
 """The script's loader, read as its own loop would read it, and made resumable."""
 
-import math
 import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Sized
 from contextlib import contextmanager
 from copy import copy, deepcopy
-from itertools import chain, cycle, islice, repeat, starmap
+from itertools import chain, cycle, islice
 from typing import Any, Generic, NamedTuple, TypeVar, cast
 
-from torch.utils.data import BatchSampler, IterableDataset
+from torch.utils.data import BatchSampler
 
 from cotune.core.errors import InputError
 from cotune.torch import contents
 from cotune.torch.data import anatomy, dealing
 from cotune.torch.data.anatomy import OF_SAMPLERS
-from cotune.torch.data.attributes import Attributes, Changes
 from cotune.torch.data.bookmark import Bookmark, Layout, format_1_draws, refuse_mid_epoch
-from cotune.torch.data.copying import copy_batch, may_reuse_memory
+from cotune.torch.data.contract import DataOrder
 from cotune.torch.data.generators import Generators, States, helpers_of, mix, parts_of
-from cotune.torch.data.lasting import LastingLoaders
-from cotune.torch.data.loading import Loading, Processes, counting, fetch
-from cotune.torch.data.order import SAMPLED_INDICES, Draws, Loaded, Order
+from cotune.torch.data.loading import Processes, fetch
+from cotune.torch.data.order import SAMPLED_INDICES, Draws, Loaded
 from cotune.torch.data.places import Places
+from cotune.torch.data.reader import Reader
 from cotune.torch.data.refit import Refit
 from cotune.torch.data.sameness import OTHER_DATA, UNSPLIT_DATA, digest_dataset, digest_whole
+from cotune.torch.data.stateful import PartStates
 from cotune.torch.data.tape import Tape
-from cotune.torch.data.telling import LOST, Telling, is_dataset
 
 Batch = TypeVar("Batch")
 
@@ -37,13 +35,15 @@ class _Opening(NamedTuple):
     position: int
     generators: States
     processes: Processes
+    states: PartStates
 
 
 class Batches(Generic[Batch]):
     """This worker's micro-batches.
 
     A position is how much of the epoch's order is done, by all workers together: in samples, or in
-    batches if the loader has no batch size. `others` may hold more generators to save.
+    batches if the loader has no batch size. `others` may hold more generators to save. `named` are
+    the objects that the script has asked to be saved.
     """
 
     def __init__(
@@ -54,20 +54,16 @@ class Batches(Generic[Batch]):
         seed: int | None,
         sharded: bool | None,
         others: Iterable[object] = (),
+        data_order: DataOrder | None = None,
+        named: Iterable[object] = (),
     ) -> None:
         if isinstance(loader, Iterator):
             raise InputError("the loader can be read only once; pass a DataLoader or a list")
         self._loader = cast(Any, loader)
         self._rank, self._workers, self._seed = rank, workers, seed
-        stock = anatomy.is_stock(loader)
-        self._indexed = stock and not isinstance(self._loader.dataset, IterableDataset)
-        copied = self._indexed or (stock and self._loader.persistent_workers)
-        self._loading = Loading(self._loader) if copied else None
-        self._copies = may_reuse_memory(loader)
         self._layout = Layout(rank, workers, anatomy.batch_size(loader))
 
         parts = parts_of(loader, "loader")
-        self._lasting = LastingLoaders(parts)
         self._generators = Generators(parts)
         for number, other in enumerate(others):
             self._generators.add(helpers_of(other, f"other {number}"))
@@ -75,17 +71,8 @@ class Batches(Generic[Batch]):
             self._generators.restore(Generators({}).from_seed(seed % 2**32))
         self._origins = {name: mix(state) for name, state in self._generators.capture().items()}
 
-        dataset = self._loader.dataset if self._indexed else None
-        counters = [part for part in anatomy.direct_parts(loader) if part is not dataset]
-        self._attributes = Attributes(counters + anatomy.inner_samplers(parts))
-        self._telling = Telling(self._generators, self._find_generators)
-        # Those that are also told the epoch. A stock trainer tells none of them.
-        self.inner_parts = anatomy.inner_parts(parts)
-        # By `id`, those that are not.
-        self.untold: set[int] = set()
-        # Makes an epoch of what a loader gives: its batches, or their indices.
-        self.as_epoch: Callable[[Iterator[Any]], Iterator[Any]] = iter
-        self._at_opening: Changes = {}
+        self.reader = reader = Reader(loader, self._generators, data_order, named)
+        self._indexed, self._loading = reader.is_indexed, reader.loading
 
         self._splitter = anatomy.splitter(parts)
         is_split = self._splitter is not None or not self._indexed
@@ -132,10 +119,6 @@ class Batches(Generic[Batch]):
         self._batches: Iterator[Batch] = iter(())
 
     @property
-    def _is_trainers(self) -> bool:
-        return self.as_epoch is not iter
-
-    @property
     def per_epoch(self) -> int | None:
         """The micro-batches that a worker takes in an epoch, if the loader tells."""
         try:
@@ -165,7 +148,8 @@ class Batches(Generic[Batch]):
         item = self._ahead.popleft()
         if self._indexed:
             is_batch = self._loader.batch_sampler is not None and isinstance(item, Sized)
-            make = self._kept if self._is_trainers else Loaded  # A trainer may load several first.
+            # A trainer may load several before it uses the first.
+            make = self.reader.kept if self.reader.is_trainers else Loaded
             item = make(len(item) if is_batch else None, next(self._batches))
         elif self._tape and self.keeps_marks and not isinstance(self._loader, Sequence):
             self._tape.protect(item)
@@ -209,6 +193,8 @@ class Batches(Generic[Batch]):
     def step_done(self) -> None:
         self._mark = self._opening = None
         self._earliest, self._has_stepped = self._earliest + 1, True
+        if self.reader.stateful:
+            self.reader.stateful.keep_last(2 * self._workers if self._dealt else 1)
 
     @property
     def order_drawn(self) -> object:
@@ -285,11 +271,7 @@ class Batches(Generic[Batch]):
             self._draws,
             self._next_opening,
             self._loading.processes if self._loading else Processes(),
-            self._attributes.changes(),
-            self._at_opening,
-            self._telling.log,
-            self._telling.is_lost,
-            self._lasting.openings,
+            **self.reader.saved(self._draws),
         )
 
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
@@ -297,10 +279,10 @@ class Batches(Generic[Batch]):
         self._loaded = state or {"bookmark": None}
 
     @contextmanager
-    def drawing_on(self, is_between_epochs: bool) -> Iterator[None]:
+    def drawing_on(self, epoch: int, position: int) -> Iterator[None]:
         """In here the script draws on from a checkpoint, as it would have after that step.
 
-        What it sets in a sampler or a stream between epochs also outlasts that checkpoint.
+        What it sets in the loader's parts between epochs also outlasts that checkpoint.
         """
         if not (packed := self._loaded and self._loaded["bookmark"]):
             yield
@@ -308,17 +290,14 @@ class Batches(Generic[Batch]):
         mark = Bookmark.unpack(packed)
         is_own = mark.layout.rank == self._rank
         self._generators.restore(mark.generators if is_own else {})
-        if is_between_epochs and mark.layout.same_place(self._layout):
-            self._attributes.restore(mark.attributes, undo_others=self._epoch is not None)
-        before = self._attributes.changes()
+        if not position:
+            self._come_to(epoch, mark)
         yield
         mark.generators |= self._generators.capture() if is_own else {}
-        if is_between_epochs:
-            after = self._attributes.changes()
-            for key in (key for key in before | after if before.get(key) != after.get(key)):
-                mark.attributes.pop(key, None)
-                mark.attributes |= {key: after[key]} if key in after else {}
-        if is_own or is_between_epochs:
+        if not position:
+            now = self.bookmark()
+            mark.states, mark.set_by_script = now.states, now.set_by_script
+        if is_own or not position:
             self.load_state_dict({**self.state_dict(), "bookmark": mark.freeze()()})
 
     def _caught_up(self, loaded: Mapping[str, Any], position: int) -> bytes | None:
@@ -339,7 +318,8 @@ class Batches(Generic[Batch]):
             return False
         if self._opening and self._opening.position == position and not self._tape.can_undo_step:
             return False
-        if self._loaded_is_own:
+        is_at_start = self._opening and not (epoch or position)
+        if self._loaded_is_own or is_at_start:
             return position > 0 or self._next_opening == self._opened_with
         if not (self._has_stepped and (packed := self._loaded["bookmark"])):
             return False
@@ -357,6 +337,7 @@ class Batches(Generic[Batch]):
             self._generators.restore(opening.generators)
             if self._loading and self._indexed:
                 self._loading.restart(opening.processes.copy())
+                self.reader.parts.restore(self.reader.parts.without_orders(opening.states))
         else:
             self._mark = self._opening = None
             if (mark := Bookmark.unpack(packed)).layout.rank != self._rank:
@@ -371,33 +352,37 @@ class Batches(Generic[Batch]):
         if self.keeps_marks:
             generators = before.generators if before else self._generators.capture()
             processes = self._loading.processes.copy() if self._loading else Processes()
-            self._opening = _Opening(position, generators, processes)
+            states = before.states if before else self.reader.parts.capture()
+            self._opening = _Opening(position, generators, processes, states)
 
     def _take_up(self, mark: Bookmark | None, epoch: int, position: int) -> int:
-        has_run, self._loaded_is_own = self._epoch is not None, False
+        has_run = self._epoch is not None
+        if mark and not position:
+            self._come_to(epoch, mark)
         self._loaded = self._epoch = self._data_digest = self._refit = None
-        self._telling.log = mark.told if mark else []
+        self._loaded_is_own = False
         if mark is None:
             return self._take_up_format_1(epoch, position)
-        if position and (mark.has_lost_told or self._telling.is_lost):
-            raise InputError(LOST)
         apart = set()
         if mark.layout.rank != self._rank:
             apart = mark.lend(self._generators, self._origins, self._rank)
             own = self._generators.capture() if has_run else {}  # A process that lives keeps these.
             mark.generators |= {name: own[name] for name in apart & own.keys()}
-        if self._sharded and not mark.layout.same_place(self._layout):
-            mark.keep_counts_only()
-        attributes = mark.attributes_at_opening if position else mark.attributes
-        self._attributes.restore(attributes, undo_others=has_run)
+        self.reader.admit(mark)
         if position:
             assert mark.draws
             self._refit = self._fit(mark.layout, mark.draws, apart, position)
         self._origins, self._draws = mark.origins, mark.draws
         self._generators.restore(mark.generators)
-        if self._loading:
-            self._loading.restart(mark.processes)
         return position
+
+    def _come_to(self, epoch: int, mark: Bookmark) -> None:
+        if self.reader.come_to(epoch, mark, self._layout, self._has_order_of(mark)):
+            self._tape = None
+
+    def _has_order_of(self, mark: Bookmark) -> bool:
+        """Whether this worker reads what the one that saved it did, and not another part."""
+        return not self._sharded or mark.layout.same_place(self._layout)
 
     def _take_up_format_1(self, epoch: int, position: int) -> int:
         reader = None if self._indexed else self._rank * self._sharded
@@ -435,62 +420,33 @@ class Batches(Generic[Batch]):
 
     def _open(self, epoch: int, position: int, saved: Bookmark | None) -> None:
         self._epoch, self._batches, self._has_stepped = epoch, iter(()), False
-        if saved:
-            self._lasting.openings = saved.lasting if saved.layout.rank == self._rank else {}
-            self._lasting.resume(epoch, self._generators, mix(epoch, position, self._rank))
-        before, self._at_opening = self._generators.capture(), self._attributes.changes()
-        if self._telling.catch_up(self._told_datasets(), epoch):
-            self._generators.restore((saved.generators if saved else {}) | before)
-            before = self._generators.capture()
-        if position and self._draws:
-            self._generators.restore(self._draws.told)
-        self._tell_epoch(epoch)
         if position:
-            self._generators.restore((saved.generators if saved else {}) | before)
+            mark, refit, self._refit = saved or self.bookmark(), self._refit, None
+            assert mark.draws
+            if self._dealt:
+                mark.draws.private = {*self._generators.capture(), *mark.draws.private}
+            done = self._done(position) // (self._layout.batch_size or 1)
+            self._draws, self._tape = self.reader.reopen(
+                epoch, done, mark, self._layout, self._has_order_of(mark), refit
+            )
         else:
-            opening, self._opened_with = self._generators.capture(), self._next_opening
-            told = {name: state for name, state in before.items() if opening[name] != state}
-            if self._dealt:  # What set_epoch has seeded stays so.
-                unseeded = before.keys() - told.keys()
-                # No rank offers any if an epoch is cut short, or its last step has no batch.
-                last = self._draws.opening if self._draws else {}
-                shared = self._next_opening or self._generators.branches(last, epoch)
-                opening |= {name: state for name, state in shared.items() if name in unseeded}
-            self._draws = Draws(opening, sampled=SAMPLED_INDICES, told=told)
-        assert self._draws
-        if epoch and position and self._lasting.hide_order:
-            self._draws.digest = None
-        refit, self._refit = self._refit, None
-        if self._dealt:
-            self._draws.private = set(self._generators.capture())
-        order = self._order(self._draws, epoch, position > 0, refit)
-        self._tape = Tape(order, self._generators)
+            if saved:
+                self.reader.resume_processes(epoch, saved, self._layout)
+            self._draws = self._first_draws(epoch, self.reader.begin(epoch))
+            self._tape = Tape(self.reader.order(self._draws, epoch), self._generators)
         self._deal_from(position)
-        if position and saved:
-            self._tape.read_to(self._draws.reads - 1)
-            self._attributes.restore(saved.set_by_script(self._attributes.changes()))
 
-    def _told_parts(self) -> list[Any]:
-        direct = (it for it in anatomy.direct_parts(self._loader) if id(it) not in self.untold)
-        parts = *direct, *self.inner_parts
-        return [part for part in parts if hasattr(part, "set_epoch")]
-
-    def _told_datasets(self) -> list[Any]:
-        return [it for it in self._told_parts() if is_dataset(it) and it not in self._attributes]
-
-    def _tell_epoch(self, epoch: int) -> None:
-        told, datasets = self._told_parts(), self._told_datasets()
-        together = set(map(id, datasets))
-        for part in told:
-            if id(part) not in together:
-                part.set_epoch(epoch)
-            elif part is datasets[0]:
-                self._telling.tell(datasets, epoch)
-        if any(not type(part).__module__.startswith("torch.") for part in told):
-            self._find_generators()  # It may have made new ones.
-
-    def _find_generators(self) -> None:
-        self._generators.add(parts_of(self._loader, "loader"))
+    def _first_draws(self, epoch: int, told: States) -> Draws:
+        opening, self._opened_with = self._generators.capture(), self._next_opening
+        if self._dealt:  # What set_epoch has seeded stays so.
+            unseeded = opening.keys() - told.keys()
+            # No rank offers any if an epoch is cut short, or its last step has no batch.
+            last = self._draws.opening if self._draws else {}
+            shared = self._next_opening or self._generators.branches(last, epoch)
+            opening |= {name: state for name, state in shared.items() if name in unseeded}
+        private = set(opening) if self._dealt else set()
+        found = {name: state for name, state in told.items() if state}
+        return Draws(opening, private, sampled=SAMPLED_INDICES, told=found, epoch=epoch)
 
     def _done(self, position: int) -> int:
         """Of the order that this worker reads."""
@@ -514,53 +470,6 @@ class Batches(Generic[Batch]):
             self._batches = self._loading.indexed(self._feed())
         else:
             self._read()
-
-    def _order(self, draws: Draws, epoch: int, resumed: bool, refit: Refit | None) -> Order:
-        """Draws from the generators just as `iter(loader)` does."""
-        loader, loading = self._loader, self._loading
-
-        def start() -> Iterator[Any]:
-            if loading is None:
-                is_stock = anatomy.is_stock(loader)
-                counted = counting(loader) if is_stock else zip(repeat(None), loader)
-                items = starmap(self._kept, counted)
-                # A trainer saves its loaders' processes itself.
-                return items if self._is_trainers else self._lasting.noting_end(epoch, items)
-            sampler = loader.sampler if loader.batch_sampler is None else loader.batch_sampler
-            indices: Iterator[Any] = iter(sampler)
-            seeding = loading.draw_seed() if loading.draws_seed(epoch) else None
-            if not resumed:
-                loading.begin_epoch(seeding)
-            if not self._indexed:
-                return starmap(self._kept, loading.stream())
-            if refit:
-                return refit.batches(sampler, self._generators)
-            indices = iter(sampler) if seeding and loader.num_workers else indices
-            if type(sampler) is BatchSampler:
-                return indices
-            # A loop over a sampler that is its own iterator would open it again.
-            return map(copy_batch, map(next, repeat(indices)))
-
-        before = loading.seeder.get_state() if loading else None
-        # Hashing all of a stream would cost too much, and another order shows at once.
-        checked = math.inf if self._indexed else 0 if isinstance(loader, Sequence) else 1
-        stock = self._indexed and anatomy.has_stock_samplers(loader)
-        order = Order(
-            self._generators,
-            draws,
-            lambda: self.as_epoch(start()),
-            checked=checked,
-            replaying=resumed,
-            stock=stock,
-        )
-        if self._indexed and loading and loading.draws_seed(epoch) and not resumed:
-            assert before is not None
-            if before.equal(loading.seeder.get_state()):  # The order had another rank's generator.
-                loading.begin_epoch(loading.draw_seed())
-        return order
-
-    def _kept(self, samples: int | None, batch: Any) -> Loaded:
-        return Loaded(samples, copy_batch(batch) if self._copies else batch)
 
     def _skip(self, done: int) -> Iterator[Any]:
         size, order = self._layout.batch_size or 1, self._tape

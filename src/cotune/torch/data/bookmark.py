@@ -3,15 +3,16 @@
 import zlib
 from collections.abc import Callable
 from functools import partial
+from typing import Any
 
 import msgspec
 
 from cotune.core.errors import InputError
-from cotune.torch.data.attributes import Changes
+from cotune.torch.data.contract import Numbers
 from cotune.torch.data.generators import Generators, States, mix
 from cotune.torch.data.loading import Processes
 from cotune.torch.data.order import MOST_JUMPS, Draws
-from cotune.torch.data.telling import Told
+from cotune.torch.data.stateful import Cursor, PartStates
 
 
 class Layout(msgspec.Struct, frozen=True):
@@ -34,13 +35,19 @@ class Bookmark(msgspec.Struct):
     # Where batches are dealt: the states from which all ranks draw the next epoch's order.
     next_opening: States
     processes: Processes
-    # Now, and when the epoch under way began.
-    attributes: Changes
-    attributes_at_opening: Changes
-    told: list[Told] = []
-    has_lost_told: bool = False
+    # As `Unsaved.changes` gives them. They are compared, and never restored.
+    attributes: Numbers
     # As in `LastingLoaders.openings`.
     lasting: dict[int, list[bytes]] = {}
+    # Of the loader's parts: now, and when the epoch under way began.
+    states: PartStates = {}
+    states_at_opening: PartStates = {}
+    # Of a loader that has a state itself, as `StatefulLoader` gives them.
+    cursors: dict[int, Cursor] = {}
+    set_by_script: bytes = b""
+    # Only 0.4.0 set these, for a dataset whose `set_epoch` builds on its earlier calls.
+    told: list[Any] = []
+    has_lost_told: bool = False
 
     def freeze(self) -> Callable[[], bytes]:
         """Packs it as it is now, but does the costly part only if that is called."""
@@ -49,18 +56,6 @@ class Bookmark(msgspec.Struct):
     @classmethod
     def unpack(cls, packed: bytes) -> "Bookmark":
         return msgspec.msgpack.decode(zlib.decompress(packed), type=cls)
-
-    def keep_counts_only(self) -> None:
-        """For a rank in another place, as the lists name this one's own part."""
-        for changes in self.attributes, self.attributes_at_opening:
-            for key in [key for key, value in changes.items() if not isinstance(value, int)]:
-                del changes[key]
-
-    def set_by_script(self, replayed: Changes) -> Changes:
-        """What had changed since the epoch began, and a replay has not moved."""
-        at_opening = self.attributes_at_opening
-        changed = self.attributes.items()
-        return {key: value for key, value in changed if replayed.get(key) == at_opening.get(key)}
 
     def seeded_alike(self, origins: dict[str, int]) -> States:
         """Its generators that began as those of a rank with these origins did."""

@@ -3,6 +3,7 @@
 Such a loader draws its processes' seed only when it first opens, and so shuffles otherwise then.
 """
 
+import logging
 import sys
 import threading
 import traceback
@@ -19,6 +20,13 @@ from cotune.torch.data.generators import Generators
 from cotune.torch.loader_processes import open_idle, restore, states_of
 
 _PATIENCE_S = 2.0
+UNSAVED = (
+    "the generators of persistent_workers cannot be saved while a wrapper leaves their loader "
+    "unfinished or reads it in a thread, so a resume would draw other numbers: read it to its end, "
+    "or pass persistent_workers=False"
+)
+
+_log = logging.getLogger(__name__)
 
 
 class LastingLoaders:
@@ -34,6 +42,9 @@ class LastingLoaders:
         self.openings: dict[int, list[bytes]] = {}
         # Their processes may draw other numbers after a resume, so an order shows in no batch.
         self.hide_order = bool(indexed) and all(map(anatomy.has_stock_samplers, indexed))
+
+    def __bool__(self) -> bool:
+        return bool(self._loaders)
 
     def resume(self, epoch: int, generators: Generators, seed: int) -> None:
         """Leaves each as an unbroken run would have it before that epoch: opened, or not."""
@@ -58,6 +69,8 @@ class LastingLoaders:
         if not self._has_other_reader():
             each = [states_of(it) if _is_at_rest(it) else b"" for it in self._loaders]
             self.openings[epoch + 1] = each
+        if not epoch and not all(self.openings.get(1, [b""])):
+            _log.warning("%s. A resume is refused until then", UNSAVED)
         yield from ()
 
     def _has_other_reader(self) -> bool:

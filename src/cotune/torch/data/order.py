@@ -7,8 +7,8 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from cotune.core.errors import InputError
 from cotune.torch.contents import digest
+from cotune.torch.data.contract import OtherOrder
 from cotune.torch.data.generators import Generators, States, mix
 
 T = TypeVar("T")
@@ -46,6 +46,8 @@ class Draws(msgspec.Struct):
     passed: int = 0
     # The generators that `set_epoch` moved, as it found them.
     told: States = msgspec.field(default_factory=dict)
+    # Releases up to 0.4.0 did not note it.
+    epoch: int | None = None
 
     @property
     def is_lazy(self) -> bool:
@@ -158,8 +160,4 @@ class Order(Iterator[Any]):
         elif draws.digest not in (None, self._digest) and (
             self._reads in (draws.reads, self._checked + 1) or self._ended
         ):
-            raise InputError(
-                "the loader does not repeat the order of the checkpoint's epoch, so the job "
-                "cannot resume in the middle of it; let the order follow set_epoch or a "
-                "generator, and keep the batches as they were"
-            )
+            raise OtherOrder

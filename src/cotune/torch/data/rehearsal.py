@@ -5,15 +5,11 @@ never reaches the job.
 """
 
 import ctypes
-import errno
 import fcntl
 import mmap
 import os
-import platform
 import resource
 import signal
-import stat
-import struct
 import sys
 from contextlib import suppress
 from pathlib import Path
@@ -24,18 +20,13 @@ import torch
 
 FAILED = 1
 _OMP_PAUSE_SOFT = 1
-_PR_SET_SECCOMP, _PR_SET_NO_NEW_PRIVS, _SECCOMP_FILTER = 22, 38, 2
-_SECCOMP_REFUSE, _SECCOMP_ALLOW = 0x0005_0000 | errno.EACCES, 0x7FFF_0000
 # Python's audit events for what reaches beyond the process.
 _OUTWARD = "os.", "shutil.", "subprocess.", "socket.connect", "socket.send"
 _ONLY_LOOKS = {"os.listdir", "os.scandir", "os.walk", "os.fwalk", "os.getxattr", "os.putenv"}
 
 
-def fork(patience_s: float, keep: int | None = None) -> int | None:
-    """Waits for the copy's exit code. In the copy it returns None, and `leave` must follow.
-
-    The copy can still write to the descriptor `keep`.
-    """
+def fork(patience_s: float) -> int | None:
+    """Waits for the copy's exit code. In the copy it returns None, and `leave` must follow."""
     # A copy would wait forever for OpenMP's threads, unless they have been ended.
     pause = getattr(ctypes.CDLL(None), "omp_pause_resource_all", None)
     has_paused = pause and pause(_OMP_PAUSE_SOFT) == 0
@@ -51,7 +42,7 @@ def fork(patience_s: float, keep: int | None = None) -> int | None:
     signal.setitimer(signal.ITIMER_REAL, patience_s)
     with suppress(OSError):  # If memory runs out, the copy is the one to go.
         Path("/proc/self/oom_score_adj").write_text("1000")
-    _detach_files(keep)
+    _detach_files()
     _protect_shared_memory()
     sys.dont_write_bytecode = True
     sys.addaudithook(_leave_before_any_change)
@@ -63,40 +54,6 @@ def fork(patience_s: float, keep: int | None = None) -> int | None:
 def open_nothing_more() -> None:
     """In the copy: no file, and no connection."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
-
-
-def consume_nothing() -> None:
-    """In the copy, before it reads a stream. Native code can then open no socket either, nor a
-    file to write, as it would to take from a queue. If that cannot be had, the copy ends."""
-    load, if_equal, if_any, give = 0x20, 0x15, 0x45, 0x06
-    socket, opens, opens_at, writing = 41, 2, 257, os.O_WRONLY | os.O_RDWR | os.O_CREAT
-    # A seccomp filter. A test skips so many lines if it holds, and so many if not.
-    lines = [
-        (load, 0, 0, 0),
-        (if_equal, 6, 0, socket),
-        (if_equal, 0, 2, opens),
-        (load, 0, 0, 24),
-        (if_any, 3, 4, writing),
-        (if_equal, 0, 3, opens_at),
-        (load, 0, 0, 32),
-        (if_any, 0, 1, writing),
-        (give, 0, 0, _SECCOMP_REFUSE),
-        (give, 0, 0, _SECCOMP_ALLOW),
-    ]
-    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *line) for line in lines))
-    program = struct.pack("HP", len(lines), ctypes.addressof(code))
-    prctl, one, zero = ctypes.CDLL(None).prctl, ctypes.c_ulong(1), ctypes.c_ulong(0)
-    if platform.machine() != "x86_64" or prctl(_PR_SET_NO_NEW_PRIVS, one, zero, zero, zero):
-        leave(FAILED)
-    if prctl(_PR_SET_SECCOMP, ctypes.c_ulong(_SECCOMP_FILTER), program):
-        leave(FAILED)
-    sys.addaudithook(_leave_before_a_pipe)
-
-
-def _leave_before_a_pipe(event: str, arguments: tuple[Any, ...]) -> None:
-    with suppress(OSError):
-        if event == "open" and stat.S_ISFIFO(os.stat(arguments[0]).st_mode):
-            leave(FAILED)
 
 
 def leave(code: int) -> NoReturn:
@@ -135,7 +92,7 @@ def _protect_shared_memory() -> None:
             ctypes.CDLL(None).mprotect(place, length, mmap.PROT_READ)
 
 
-def _detach_files(keep: int | None) -> None:
+def _detach_files() -> None:
     """One that is only read gets a position of its own. All else leads nowhere."""
     paths, nowhere = list(Path("/proc/self/fd").iterdir()), os.open(os.devnull, os.O_RDWR)
     for path in filter(Path.exists, paths):
@@ -145,5 +102,5 @@ def _detach_files(keep: int | None) -> None:
             os.lseek(own, os.lseek(number, 0, os.SEEK_CUR), os.SEEK_SET)
             os.dup2(own, number)
             os.close(own)
-        elif number != keep:
+        else:
             os.dup2(nowhere, number)

@@ -26,6 +26,8 @@ _DIRECTIONS = 1.0, 2.1, 3.3
 _OF_SPREAD, _OF_SIZE = 1e-3, 1e-6
 # A process's start is known to this.
 _TICK_S = 0.01
+# What their datasets and loaders note is of the launch, as a cache's name or a batch size is.
+_LIBRARIES = {"builtins", "torch", "datasets", "accelerate", "transformers", "cotune"}
 # In place of a path.
 OF_ALL = "all"
 
@@ -110,17 +112,30 @@ def marks(data: object) -> dict[str, Mark]:
     return found
 
 
-def digest_of_rows(rows: object) -> str:
-    """Empty if they hold no array, string or number."""
-    parts = b"".join(_contents(rows, 2 * _DEPTH, in_rows=True))
-    return xxhash.xxh32_hexdigest(parts) if parts else ""
-
-
 def settings(data: object) -> Iterator[tuple[str, object]]:
     """The single strings, paths and numbers that it holds, and where."""
     for path, holder, value in _held("", None, data, _DEPTH):
-        if holder is not None and isinstance(value, str | os.PathLike | int | float):
+        is_scripts = type(holder).__module__.partition(".")[0] not in _LIBRARIES
+        if is_scripts and isinstance(value, str | os.PathLike | int | float):
             yield path, value
+
+
+def digest_of_text(value: object) -> str:
+    return xxhash.xxh32_hexdigest(str(value).encode(errors="replace"))
+
+
+def digest_of_path(name: str | os.PathLike[str]) -> str:
+    """The same for a copy of that file or folder. Empty if it names neither, or holds no file."""
+    found: list[object] = []
+    with suppress(OSError, ValueError):
+        path = Path(name)
+        # A folder is known by its names, and by the same of the last thing in it.
+        while name and path.is_dir() and len(found) < 2 * _DEPTH:
+            found.append(digest_of_text(names := sorted(os.listdir(path))))
+            path /= max(names)
+        if path.is_file():
+            return digest_of_text([*found, _sampled(path, path.stat().st_size)])
+    return ""
 
 
 def files(data: object) -> dict[str, File]:

@@ -9,12 +9,10 @@ from typing import Any
 import msgspec
 import xxhash
 from torch import nn
-from torch.utils.data import DataLoader, IterableDataset
 
 from cotune.core.errors import InputError
-from cotune.torch.saving import datasets
+from cotune.torch.saving.data_identity import DataIdentity
 from cotune.torch.saving.functions import as_text, numbers_in, operations_in
-from cotune.torch.saving.variants import Variant, variant_of
 from cotune.torch.update.schedule import Schedule
 
 # These say which parameters, and by what code; not what becomes of them.
@@ -26,18 +24,17 @@ Facts = dict[str, str]
 
 class Recipe:
     def __init__(
-        self, schedule: Schedule, loader: object, rank: int, workers: int, sharded: bool | None
+        self,
+        schedule: Schedule,
+        loader: object,
+        rank: int,
+        workers: int,
+        sharded: bool | None,
+        data_id: str | None = None,
     ) -> None:
         self.schedule = schedule
         self._place = rank, workers
-        data = loader.dataset if isinstance(loader, DataLoader) else loader
-        self._size = datasets.size(data)
-        self._data = f"{self._size} with hash {datasets.digest(data)}"
-        self._marks, self._files = datasets.marks(data), datasets.files(data)
-        self._variant = Variant() if data is loader else variant_of(data)
-        self._data_is_whole = data is not loader and not (
-            sharded or isinstance(data, IterableDataset)
-        )
+        self._data = DataIdentity(loader, self._place, sharded, data_id)
         self._functions = dict(_functions("the scheduler", schedule.scheduler))
         # No state dict holds a function.
         self._numbers = {
@@ -60,17 +57,17 @@ class Recipe:
         # A dozen for each parameter group, and a rank's own part must fit in one message.
         later = {name: it for name, it in self._latest.items() if it != self._opening.get(name)}
         facts = zlib.compress(msgspec.msgpack.encode((self._opening, later)))
-        files = {where: list(file) for where, file in self._files.items() if file.is_input}
-        marks = {where: list(mark) for where, mark in self._marks.items()}
-        held = {"forms": self._forms, "marks": marks, "files": files}
-        held["variant"] = self._variant._asdict()
-        return {"place": self._place, "data": self._data, "facts": facts, **held}
+        return {
+            "place": self._place,
+            "facts": facts,
+            "forms": self._forms,
+        } | self._data.state_dict()
 
     def digest(self, model: nn.Module, max_grad_norm: float | None) -> str:
         """Equal for jobs that differ only in their seed, which may also draw or split the data."""
         shapes = [(tuple(p.shape), p.requires_grad) for p in model.parameters()]
         rates = numbers_in(self.schedule.lr)
-        size = self._size if self._data_is_whole else ""  # A part's size differs by rank.
+        size = self._data.size if self._data.is_whole else ""  # A part's size differs by rank.
         facts = shapes, sorted(self._opening.items()), rates, self.schedule.own_batch, size
         return xxhash.xxh3_64_hexdigest(as_text((*facts, max_grad_norm)).encode())
 
@@ -97,17 +94,13 @@ class Recipe:
         refitted = [name for name in changes if other_batch and name.startswith("the scheduler's")]
         refused = [change for name, change in changes.items() if name not in refitted]
         refused += self._changed_forms(saved, other_batch)
-        if self._data_is_whole or saved["place"] == self._place:
-            refused += self._changed_data(saved)
-        if saved["place"] == self._place:  # A setting may be the rank, or the number of workers.
-            variant = Variant(**saved.get("variant", {}))
-            if where := variant.changed_setting(self._variant):
-                refused.append(f"the dataset{where} has changed, and it gives other samples")
+        refused += self._data.differences(saved)
         if refused:
             raise InputError(
                 f"the checkpoint is of another recipe: {refused[0]}. Undo that to resume; or load "
                 "the weights from an export, and train under a new job name"
             )
+        self._data.refuse_doubt(saved)
         return None if refitted else opening
 
     def _changed_forms(self, saved: Mapping[str, Any], other_batch: bool) -> Iterator[str]:
@@ -116,19 +109,6 @@ class Recipe:
         for name, was in saved.get("forms", {}).items():
             if name != excused and (now := self._forms.get(name, was)) != was:
                 yield f"{name} was {was}, and is now {now}"
-
-    def _changed_data(self, saved: Mapping[str, Any]) -> Iterator[str]:
-        marks = {where: datasets.Mark(*it) for where, it in saved.get("marks", {}).items()}
-        others = [where for where, it in marks.items() if it.differs(self._marks.get(where, it))]
-        # Up to 0.3.0 there was only the hash, which any last bit changes.
-        is_alike = marks and datasets.OF_ALL not in others and saved["data"].startswith(self._size)
-        if saved["data"] != self._data and not is_alike:
-            yield f"the dataset was {saved['data']}, and is now {self._data}"
-        yield from (f"the dataset{it} holds other rows" for it in others if it != datasets.OF_ALL)
-        for where, values in saved.get("files", {}).items():
-            file = datasets.File(*values)
-            if file.differs(now := self._files.get(where, file)):
-                yield f"the dataset read {file.path}, and now reads other bytes, in {now.path}"
 
     def _changed_values(self, opening: Facts, latest: Facts) -> Facts:
         """0.2.0 knew a function by its values. Only steps that are past may be asked for again."""

@@ -1,0 +1,163 @@
+"""Saves and restores a loader, and its parts, by their own `state_dict`."""
+
+from collections.abc import Callable, Iterator, Mapping
+from itertools import count
+from typing import Any, TypeAlias
+
+import msgspec
+from torch.utils.data import DataLoader
+
+from cotune.core.errors import InputError
+from cotune.torch.data import anatomy
+from cotune.torch.data.generators import Generators, States
+from cotune.torch.saving import snapshots
+
+# Packed, by the path to each part.
+PartStates: TypeAlias = dict[str, bytes]
+
+# They go twice into a rank's own part of a checkpoint, which must fit in one message.
+MOST_BYTES = 192 * 1024
+_END = object()
+
+
+def resumes_by_state(loader: object) -> bool:
+    return anatomy.has_state(loader) and not anatomy.is_stock(loader)
+
+
+class StatefulParts:
+    """Those inside a loader: its samplers, datasets, collate function and their helpers."""
+
+    def __init__(self, parts: Mapping[str, Any], is_declared: bool) -> None:
+        """If the data `is_declared`, it does without a state that no checkpoint can hold."""
+        self.parts: dict[str, Any] = {}
+        # Of those that give an order, before any reading.
+        self.unread: PartStates = {}
+        for path, part in parts.items():
+            if type(part).__module__.startswith("torchdata.") and isinstance(part, DataLoader):
+                continue  # Asking would open it, and a replay does as well.
+            try:
+                state, self.parts[path] = _pack(path, part), part
+            except InputError:
+                if not is_declared:
+                    raise
+            else:
+                self.unread |= {path: state} if anatomy.gives_order(part) else {}
+
+    def capture(self) -> PartStates:
+        states = {path: _pack(path, part) for path, part in self.parts.items()}
+        _require_room("the loader's parts", sum(map(len, states.values())))
+        return states
+
+    def restore(self, states: PartStates) -> None:
+        """Only where they differ: a sampler that loads its place may skip to it at its next use."""
+        for path, part in self.parts.items():
+            if path in states and states[path] != _pack(path, part):
+                _load(part, states[path])
+
+    def without_orders(self, states: PartStates) -> PartStates:
+        return {path: state for path, state in states.items() if path not in self.unread}
+
+
+class Cursor(msgspec.Struct):
+    """A loader's state just before a read, and the generators that the read found."""
+
+    state: bytes
+    generators: States
+
+
+class _Named:
+    """Stands for the loader in the script's `state`, where releases up to 0.4.0 saved it."""
+
+    def __init__(self) -> None:
+        # It is a batch too far on, except between epochs.
+        self.saved: Cursor | None = None
+
+    def state_dict(self) -> dict[str, Any]:
+        return {}
+
+    def load_state_dict(self, state: Any, /) -> None:
+        self.saved = Cursor(snapshots.pack({"loader": state}), {}) if state else self.saved
+
+
+class StatefulLoader:
+    """A loader whose state says where its next reading begins.
+
+    The job is a batch ahead of the script, so it notes the state before each read.
+    """
+
+    def __init__(self, loader: Any, generators: Generators) -> None:
+        self._loader, self._generators = loader, generators
+        # By the number of the epoch's batches that came before.
+        self._cursors: dict[int, Cursor] = {}
+        # The next `read` begins there.
+        self.start: tuple[int, Cursor] | None = None
+        self.first: Cursor | None = None
+        self.named = _Named()
+        self._batches: Iterator[Any] | None = None
+        self._after_read = b""
+
+    def cursors(self, drawn_from: set[str]) -> dict[int, Cursor]:
+        return {
+            number: Cursor(it.state, {n: s for n, s in it.generators.items() if n in drawn_from})
+            for number, it in self._cursors.items()
+        }
+
+    def keep_last(self, cursors: int) -> None:
+        self._cursors = dict([*self._cursors.items()][-cursors:])
+
+    def set_by_script(self) -> bytes:
+        """Its state, if that has changed since the last read."""
+        state = self._after_read and _pack("loader", self._loader)
+        return b"" if state == self._after_read else state
+
+    def restore(self, set_by_script: bytes) -> None:
+        if set_by_script and set_by_script != self.set_by_script():
+            _load(self._loader, set_by_script)
+            self._batches = None
+
+    def read(self, opener: Callable[[], Iterator[Any]], passed: int) -> tuple[int, Iterator[Any]]:
+        """How many of the epoch's batches it has passed, and the rest."""
+        (passed, cursor), self.start = self.start or (passed, None), None
+        if cursor:
+            _load(self._loader, cursor.state)
+        self._cursors, self._batches = {}, opener()
+        return passed, self._read_on(opener, passed, cursor)
+
+    def _read_on(
+        self, opener: Callable[[], Iterator[Any]], passed: int, start: Cursor | None
+    ) -> Iterator[Any]:
+        self._generators.restore(start.generators if start else {})
+        for number in count(passed):
+            self._cursors[number] = Cursor(
+                _pack("loader", self._loader), self._generators.capture()
+            )
+            self.first = self.first or self._cursors[number]
+            if self._batches is None:
+                self._batches = opener()
+            batch = next(self._batches, _END)
+            if batch is _END and start and not number:  # That state was of the last epoch's end.
+                self._batches = opener()
+                batch = next(self._batches, _END)
+            self._after_read = _pack("loader", self._loader)
+            if batch is _END:
+                return
+            yield batch
+
+
+def _pack(path: str, part: Any) -> bytes:
+    packed = snapshots.pack({path: part.state_dict()})
+    _require_room(path, len(packed))
+    return packed
+
+
+def _load(part: Any, packed: bytes) -> None:
+    [state] = snapshots.unpack([packed])[0].values()
+    part.load_state_dict(state)
+
+
+def _require_room(name: str, size: int) -> None:
+    if size > MOST_BYTES:
+        raise InputError(
+            f"the state_dict of {name} takes {size:,} bytes, and a checkpoint holds {MOST_BYTES:,} "
+            'for each rank\'s data: derive the order from the epoch, and pass data_order="epoch"'
+        )
