@@ -36,7 +36,7 @@ def test_an_upload_goes_on_while_its_last_piece_trickles_out(monkeypatch):
             url = f"http://127.0.0.1:{listener.getsockname()[1]}"
             access = StoreAccess(endpoints=(url,), bucket="b", region="r", key_id="i", secret="s")
             putting = bucket.Bucket(access, url, None, 0).put("key", bytes(SIZE))
-            assert await asyncio.gather(putting, sip(listener)) == [None, SIZE]
+            assert await asyncio.gather(putting, sip(listener)) == ["", SIZE]
 
     monkeypatch.setattr(bucket, "SILENCE_S", 3.0)
     asyncio.run(run())

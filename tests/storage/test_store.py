@@ -1,8 +1,10 @@
 """The checkpoint client against small S3 servers that misbehave on demand."""
 
 import asyncio
+import base64
 import contextlib
 import dataclasses
+import hashlib
 import re
 import time
 from datetime import datetime
@@ -70,6 +72,8 @@ class Endpoint:
             return web.Response(status=500, text="<Message>No space left on device</Message>")
         if request.method == "PUT":
             data = await request.content.read()
+            if base64.b64decode(request.headers["Content-MD5"]) != hashlib.md5(data).digest():
+                return error(400, "BadDigest")
             self.objects[key] = data[:-1] if self.mood == "truncating" else data
             return web.Response()
         if "list-type" in request.query:
@@ -325,7 +329,7 @@ def test_the_pacer_sees_every_byte_and_its_wait_is_not_silence(monkeypatch):
         client = store(pacer=pacer)
         shard = await client.put(1, 10, DATA)
         assert pacer.spent >= len(DATA)
-        assert sum(endpoint.requests for endpoint in endpoints) == 3
+        assert sum(endpoint.requests for endpoint in endpoints) == 4
         await client.get(shard)
         assert pacer.spent >= 2 * len(DATA)
 

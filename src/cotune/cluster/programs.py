@@ -11,6 +11,8 @@ import re
 import shutil
 import subprocess
 import sys
+import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -65,23 +67,27 @@ async def ensure_programs(series: str | None = FETCHED_ETCD, garage: bool = True
             _marker().touch()
 
 
-async def _fetch(series: str | None) -> None:
+async def install(packages: Sequence[str], prefix: Path) -> None:
+    """From conda-forge."""
     import rattler
 
-    print(f"Fetching etcd and Garage from conda-forge, once, into {_prefix()}", file=sys.stderr)
-    downloads = _prefix().with_name("downloads")
-    try:
+    with tempfile.TemporaryDirectory(dir=prefix.parent) as downloads:
         records = await rattler.solve(
             ["conda-forge"],
-            _PACKAGES,
-            gateway=rattler.Gateway(cache_dir=downloads / "index"),
+            packages,
+            gateway=rattler.Gateway(cache_dir=Path(downloads, "index")),
             virtual_packages=rattler.VirtualPackage.detect(),
         )
-        await rattler.install(records, _prefix(), downloads / "packages", show_progress=False)
+        await rattler.install(records, prefix, Path(downloads, "packages"), show_progress=False)
+
+
+async def _fetch(series: str | None) -> None:
+    print(f"Fetching etcd and Garage from conda-forge, once, into {_prefix()}", file=sys.stderr)
+    try:
+        await install(_PACKAGES, _prefix())
     except Exception as error:  # rattler's errors share no base class.
         lacking = _lacking(series) if series and not _etcd_on_path(series) else "PATH has no garage"
         raise CotuneError(f"{lacking}, and fetching from conda-forge failed: {error}") from None
-    shutil.rmtree(downloads)
 
 
 def _etcd_on_path(series: str) -> EtcdPrograms | None:

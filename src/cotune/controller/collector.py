@@ -21,7 +21,15 @@ from cotune.controller.core.work import Collect
 from cotune.core.entries import Manifest, Shard
 from cotune.core.tickets import StoreAccess, derive_key
 from cotune.storage.checkpoints import StoreError, StoreRefused
-from cotune.storage.checkpoints.contents import SYNCED, TWIN, Contents, Edition, hashed, shard_of
+from cotune.storage.checkpoints.contents import (
+    SYNCED,
+    TWIN,
+    UPLOAD,
+    Contents,
+    Edition,
+    hashed,
+    shard_of,
+)
 from cotune.storage.checkpoints.store import Store
 
 _RETRY_S = 30.0
@@ -309,6 +317,8 @@ def _superseded(record: JobRecord, contents: Contents) -> list[str]:
         is_seed = position in kept and position[0] == 0
         if is_seed or (record.has_left(position) and position not in contents.spared):
             doomed += (key for key in keys if shard_of(key) not in named)
+        elif not record.may_acknowledge(position):
+            doomed += (key for key in keys if key.endswith(UPLOAD))
     return doomed
 
 

@@ -25,7 +25,15 @@ import aiohttp
 import yarl
 
 from cotune.core.tickets import StoreAccess
-from cotune.storage.checkpoints.failures import Failure, Final, Full, Missing, Unknown, WrongClock
+from cotune.storage.checkpoints.failures import (
+    Damaged,
+    Failure,
+    Final,
+    Full,
+    Missing,
+    Unknown,
+    WrongClock,
+)
 from cotune.storage.checkpoints.signing import signed_headers
 from cotune.transport.certificates import context
 from cotune.transport.metering import Meter, Pacer
@@ -57,6 +65,8 @@ _GARAGE_LACKS_KEY = "Forbidden: No such key"
 _GARAGE_LACKS_VERSION = "version is deleted"
 _PASSING_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.CONFLICT, HTTPStatus.TOO_MANY_REQUESTS)
 _PASSING_CODES = ("RequestTimeout", "IncompleteBody")
+# The second is Garage's.
+_DAMAGE_CODES = ("BadDigest", "InvalidDigest")
 _CUT_OFF = (aiohttp.ClientPayloadError, aiohttp.ServerDisconnectedError, aiohttp.ClientOSError)
 
 
@@ -88,15 +98,31 @@ class Bucket:
         quantum = self._pacer.quantum if self._pacer else PIECE_BYTES
         return self._buffer_bytes(min(max(quantum, _PACKET_BYTES), _RECORD_BYTES))
 
-    async def put(self, key: str, data: bytes) -> None:
+    async def put(self, key: str, data: bytes | memoryview, query: Mapping[str, str] = {}) -> str:
+        """Sends `data` with its checksum, and returns its ETag."""
+        checksum = await asyncio.to_thread(_md5, data) if data else _md5(data)
+        return await self._put(key, data, query, checksum)
+
+    async def refuses_damage(self, key: str, query: Mapping[str, str] = {}) -> bool:
+        """Tries a wrong checksum, as some services ignore it. Those are left with a few bytes."""
+        try:
+            await self._put(key, b"damaged", query, _md5(b"whole"))
+        except Failure as failure:
+            return isinstance(failure, Damaged)
+        return False
+
+    async def _put(
+        self, key: str, data: bytes | memoryview, query: Mapping[str, str], checksum: str
+    ) -> str:
         async with asyncio.timeout(None) as silence:
             headers = {"Content-Length": str(len(data)), "Content-Type": "application/octet-stream"}
+            headers["Content-MD5"] = checksum
             opened: list[socket.socket] = []
             body = self._pace(data, silence, opened) if data else None
             watching = asyncio.create_task(_note_sending(opened, silence))
             try:
-                async with self._request("PUT", key, {}, headers, body, opened):
-                    pass
+                async with self._request("PUT", key, query, headers, body, opened) as response:
+                    return response.headers.get("ETag", "")
             finally:
                 watching.cancel()
 
@@ -150,9 +176,9 @@ class Bucket:
     async def names(self, prefix: str) -> list[str]:
         keys, query = [], {"list-type": "2", "prefix": prefix}
         while True:
-            page = await self._ask("GET", query)
-            keys += _fields("Key", page)
-            if not any(tokens := _fields("NextContinuationToken", page)):
+            page = await self.ask("GET", "", query)
+            keys += xml_fields("Key", page)
+            if not any(tokens := xml_fields("NextContinuationToken", page)):
                 return keys
             query["continuation-token"] = tokens[0]
 
@@ -161,9 +187,9 @@ class Bucket:
             names = map(html.escape, keys[first : first + _KEYS_AT_ONCE])
             objects = "".join(f"<Object><Key>{name}</Key></Object>" for name in names)
             body = f"<Delete><Quiet>true</Quiet>{objects}</Delete>".encode()
-            answer = await self._ask("POST", {"delete": ""}, body)
+            answer = await self.ask("POST", "", {"delete": ""}, body)
             # Garage reports a key that another caller has just deleted.
-            if codes := set(_fields("Code", answer)) - {"NoSuchKey"}:
+            if codes := set(xml_fields("Code", answer)) - {"NoSuchKey"}:
                 raise Failure(f"it kept some: {', '.join(sorted(codes))}")
 
     async def _raise_if_lost(self, key: str, reached: int) -> None:
@@ -177,11 +203,11 @@ class Bucket:
         except _CUT_OFF:
             raise Missing("no node that it can reach has all of its blocks") from None
 
-    async def _ask(self, method: str, query: Mapping[str, str], body: bytes = b"") -> str:
-        digest = base64.b64encode(hashlib.md5(body, usedforsecurity=False).digest()).decode()
+    async def ask(self, method: str, key: str, query: Mapping[str, str], body: bytes = b"") -> str:
+        """A request and its answer in XML."""
         await self._charge(len(body))
-        headers = {"Content-MD5": digest, "Content-Type": "application/xml"} if body else {}
-        async with self._request(method, "", query, headers, body or None) as response:
+        headers = {"Content-MD5": _md5(body), "Content-Type": "application/xml"} if body else {}
+        async with self._request(method, key, query, headers, body or None) as response:
             answer = await response.text(errors="replace")
         await self._charge(len(answer))
         return answer
@@ -223,7 +249,7 @@ class Bucket:
             yield reply
 
     async def _pace(
-        self, data: bytes, silence: asyncio.Timeout, opened: list[socket.socket]
+        self, data: bytes | memoryview, silence: asyncio.Timeout, opened: list[socket.socket]
     ) -> AsyncIterator[Any]:
         rest, meter = memoryview(data), self._pacer and Meter(self._pacer)
         while rest:
@@ -311,8 +337,8 @@ def _arrived(sock: socket.socket | None) -> int:
 
 
 def _failure(response: aiohttp.ClientResponse, text: str) -> Failure:
-    status, code = response.status, "".join(_fields("Code", text))
-    message = "".join(_fields("Message", text))
+    status, code = response.status, "".join(xml_fields("Code", text))
+    message = "".join(xml_fields("Message", text))
     full = _FULL_CODE.search(code) or _FULL_MESSAGE.search(message)
     if full or status == HTTPStatus.INSUFFICIENT_STORAGE:
         return Full("the store's disk is full")
@@ -320,11 +346,17 @@ def _failure(response: aiohttp.ClientResponse, text: str) -> Failure:
     why = message.partition(": [")[0][:200] or code or response.reason
     if message.startswith(_GARAGE_LACKS_KEY):
         return Unknown(f"{status} {why}")
-    is_absent = status == HTTPStatus.NOT_FOUND and code in ("NoSuchKey", "")
+    if code in _DAMAGE_CODES:
+        return Damaged(f"it was damaged on the way ({status} {why})")
+    is_absent = status == HTTPStatus.NOT_FOUND and code in ("NoSuchKey", "NoSuchUpload", "")
     if is_absent or message.endswith(_GARAGE_LACKS_VERSION):
         return Missing(f"{status} {why}")
     return (Failure if passing else Final)(f"{status} {why}")
 
 
-def _fields(name: str, xml: str) -> list[str]:
+def _md5(data: bytes | memoryview) -> str:
+    return base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
+
+
+def xml_fields(name: str, xml: str) -> list[str]:
     return [html.unescape(text) for text in re.findall(f"<{name}>([^<]*)</{name}>", xml)]

@@ -2,6 +2,7 @@
 
 checkpoints-v1/GENERATION/STEP/HASH        a shard
 checkpoints-v1/GENERATION/STEP/HASH.twin   in Garage, a second object on the same blocks
+checkpoints-v1/GENERATION/STEP/HASH.TAG.upload   holds the ID of a shard's unfinished upload
 checkpoints-v1/0/STEP/TAG-HASH             a shard that a fork has copied
 checkpoints-v1/GENERATION/STEP/spared      collection leaves this snapshot alone
 checkpoints-v1/records/STEP/ENTRY/HASH     the ledger's record of the job, as of that checkpoint
@@ -17,6 +18,7 @@ RECORDS = "records"
 SPARED = "spared"
 SYNCED = ".synced"
 TWIN = ".twin"
+UPLOAD = ".upload"
 
 # A job can write any name in its bucket, and the ledger holds no number of any length.
 _NAME = re.compile(rf"{FOLDER}/({RECORDS}/)?(\d{{1,15}})/(\d{{1,15}})/([^/]+)$")
@@ -42,7 +44,7 @@ class Contents:
 
 def hashed(keys: Iterable[str]) -> dict[str, str]:
     """Of those that hold data, each with its hash."""
-    own = (key for key in keys if not key.endswith((SYNCED, TWIN, SPARED)))
+    own = (key for key in keys if not key.endswith((SYNCED, TWIN, SPARED, UPLOAD)))
     return {key: re.split("[/-]", key)[-1] for key in own}
 
 

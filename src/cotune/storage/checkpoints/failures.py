@@ -45,3 +45,7 @@ class Full(Failure):
 
 class WrongClock(Failure):
     """The request bore the wrong time. The next will bear the endpoint's own."""
+
+
+class Damaged(Failure):
+    """The endpoint refuses an upload that is unlike its checksum. The next may arrive whole."""

@@ -18,6 +18,7 @@ from cotune.core.backoff import pauses
 from cotune.core.configuration import Position
 from cotune.core.entries import Manifest, Shard
 from cotune.core.tickets import StoreAccess
+from cotune.storage.checkpoints import multipart
 from cotune.storage.checkpoints.bucket import PIECE_BYTES, Bucket, Progress
 from cotune.storage.checkpoints.contents import (
     FOLDER,
@@ -25,6 +26,7 @@ from cotune.storage.checkpoints.contents import (
     SPARED,
     SYNCED,
     TWIN,
+    UPLOAD,
     Contents,
     Edition,
     hashed,
@@ -62,6 +64,8 @@ _FIRST_PAUSE_S = 0.1
 _LONGEST_PAUSE_S = 2.0
 _WARN_EVERY_S = 30.0
 _READS_OF_A_STRAY = 2
+# To read so little back costs no more than to ask whether the endpoint checks uploads.
+_READ_BACK_BYTES = 16 << 10
 _MAX_RECORD_BYTES = 4 << 20
 _UNTRUSTED = "its certificate is not trusted; if the secret has changed, issue the ticket again"
 # Short, and said first, as a job's other ranks hear only the start of an error.
@@ -97,7 +101,7 @@ class Store:
         random.Random().shuffle(self._buckets)
 
     async def put(self, generation: int, step: int, data: bytes) -> Shard:
-        """Return once it lies whole on two disks, or another S3 service says that it holds it."""
+        """Return once it lies whole on two disks, or another S3 service has it undamaged."""
         return await self._put(f"{generation}/{step}", data)
 
     async def put_record(self, edition: Edition, data: bytes) -> None:
@@ -114,7 +118,7 @@ class Store:
 
         async def put_durably(bucket: Bucket) -> None:
             try:
-                await bucket.put(shard.key, data)
+                is_checked = await self._upload(bucket, shard.key, data)
             except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError, ConnectionError):
                 # An endpoint may hang up on a large body that it refuses. With none, it says why.
                 await bucket.put(shard.key + SYNCED, b"")
@@ -129,11 +133,21 @@ class Store:
             await bucket.put(shard.key + SYNCED, b"".join(names))
             if self._witnesses and names:
                 await self._witnesses.prove(names)
-            elif data and await bucket.byte_at(shard.key, len(data) - 1) != data[-1:]:
+            elif data and not await _reads_back(bucket, shard, data, is_checked):
                 raise Failure("it could not read back what it acknowledged")
 
         await self._anywhere(f"save {shard.key}", put_durably)
         return shard
+
+    async def _upload(self, bucket: Bucket, key: str, data: bytes) -> bool:
+        """Returns whether the endpoint is known to have checked it against its checksum."""
+        if self._witnesses:  # Garage checks, and takes any size at once.
+            await bucket.put(key, data)
+            return True
+        if len(data) > multipart.LARGEST_PUT_BYTES:
+            return await multipart.put_in_parts(bucket, key, data)
+        await bucket.put(key, data)
+        return len(data) > _READ_BACK_BYTES and await bucket.refuses_damage(key + SYNCED)
 
     async def check(self) -> None:
         """Raise unless the key may write and read. Generation and step 0 are no checkpoint's."""
@@ -240,8 +254,15 @@ class Store:
         return await self._anywhere(f"read {key}", lambda bucket: bucket.read(key, start, stop))
 
     async def delete(self, keys: Iterable[str], patient: bool = True) -> None:
+        """An unfinished upload goes with its marker."""
+
+        async def delete_at(bucket: Bucket) -> None:
+            for marker in (key for key in old if key.endswith(UPLOAD)):
+                await multipart.abort(bucket, marker)
+            await bucket.delete(old)
+
         if old := tuple(keys):
-            await self._anywhere("delete old checkpoints", lambda b: b.delete(old), patient)
+            await self._anywhere("delete old checkpoints", delete_at, patient)
 
     async def empty(self, seen: Contents | None = None) -> None:
         await self.delete((seen or await self.contents()).keys)
@@ -316,6 +337,13 @@ class Store:
 
 async def is_intact(shard: Shard, data: bytes | memoryview) -> bool:
     return len(data) == shard.size and await _digest(data) == shard.digest
+
+
+async def _reads_back(bucket: Bucket, shard: Shard, data: bytes, is_checked: bool) -> bool:
+    """All of it is read, unless the endpoint has checked what it was sent."""
+    if is_checked:
+        return await bucket.byte_at(shard.key, shard.size - 1) == data[-1:]
+    return await is_intact(shard, await bucket.get(shard.key, shard.size))
 
 
 async def _verified(data: bytes, digest: str) -> bytes:
