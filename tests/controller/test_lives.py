@@ -587,7 +587,7 @@ async def test_a_job_that_its_lead_vouches_for_keeps_its_earlier_checkpoints(mak
     (job := await world.launch("run")).step()
     await world.rest()
     backup = dict(world.ledger)
-    kept = [await world.checkpoint(job, 10) for _ in range(4)][-3:]
+    kept = [await world.checkpoint(job, 10) for _ in range(4)]
     world.ledger, world.is_cut_off = backup | {records.ERA: b"restored"}, True
     world.elect()
     await world.rest()

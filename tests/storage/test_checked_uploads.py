@@ -13,7 +13,6 @@ import pytest
 import yarl
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
-from msgspec.structs import replace
 
 from cotune.cluster import issue_ticket
 from cotune.core.entries import Manifest

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Iterator
+from math import inf
 
 from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
@@ -30,6 +31,12 @@ class NodeMetrics(Collector):
 
     async def refresh(self) -> None:
         self._reports = await supervised_reports(self._cluster)
+
+    def spare_store_bytes(self) -> float:
+        """What uploads may still take on two store nodes. Infinite unless two have said."""
+        reports = (each for each in self._reports.values() if isinstance(each, NodeReport))
+        spare = sorted(each.spare_bytes for each in reports if each.spare_bytes is not None)
+        return spare[-2] if len(spare) > 1 else inf
 
     def collect(self) -> Iterator[Metric]:
         serving = GaugeMetricFamily("cotune_node_serving", "1 while it serves", labels=["node"])

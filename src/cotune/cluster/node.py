@@ -90,7 +90,9 @@ def _replica(cluster: Cluster, number: int, register: Register) -> Coroutine[Any
         all_http=tuple(each.web for each in cluster.file.controllers),
         http_credentials=cluster.web_certificates(number),
         revocations=register,
-        stores=Stores(cluster.store_access, cluster.lasting_key("records")),
+        stores=Stores(
+            cluster.store_access, cluster.lasting_key("records"), nodes.spare_store_bytes
+        ),
         history=cluster.history,
         more_metrics=nodes,
     )

@@ -8,6 +8,7 @@ import contextlib
 import hmac
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterable
+from math import inf
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
@@ -53,6 +54,8 @@ class Stores(NamedTuple):
     access: Callable[[str], StoreAccess]
     # A job can write to its own bucket, so a record counts only with a seal made from this.
     key: bytes
+    # What uploads may still take, if the store says.
+    spare_bytes: Callable[[], float] = lambda: inf
 
     def sealed(self, job: str, record: JobRecord) -> bytes:
         content = records.deflate(records.encode(record))
@@ -260,10 +263,10 @@ class Collector:
         positions, ours = frozenset(contents.snapshots), ours or JobRecord()
         findings = Findings(positions=positions, keys=keys, unread=unread, era=self._era)
         if theirs := max(filed.values(), key=_rank, default=None):
-            # Archiving keeps only the last, and files no new edition.
-            kept = theirs.checkpoints
-            gone = sum(each.position not in contents.snapshots for each in kept[:-1])
-            news = replace(findings, record=replace(theirs, checkpoints=kept[gone:]))
+            # Neither archiving nor making room files a new edition.
+            earlier = (each for each in theirs.checkpoints[:-1] if each.position in positions)
+            kept = (*earlier, *theirs.checkpoints[-1:])
+            news = replace(findings, record=replace(theirs, checkpoints=kept))
             findings = findings if news.current(ours) is ours else news
         return _Look(contents, filed, findings)
 

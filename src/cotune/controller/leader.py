@@ -48,6 +48,7 @@ from cotune.tuning.policies import make_policy
 _GATHERING_S = 0.1
 # A lead hears of a checkpoint once the store has its record too, or after this long.
 _FILING_S = 2.0
+_ROOM_CHECK_S = 5.0
 # After a restore, leads are heard only once the store has said which tickets are revoked.
 _CALLING_S, _POLL_S = 15.0, 0.2
 _UNIX_AT_ZERO = time.time() - time.monotonic()
@@ -75,7 +76,7 @@ class Leader:
         record: Callable[[Event], None],
         suspects: Suspects,
     ) -> None:
-        self.term, self._suspects = term, suspects
+        self.term, self._suspects, self._stores = term, suspects, stores
         self._metrics, self._send, self._record = metrics, send, record
         on_error = metrics.errors.labels("policy").inc
         policy = GuardedPolicy(make_policy(fleet.policy, fleet), fleet, on_error)
@@ -97,7 +98,8 @@ class Leader:
         """Lead until the term ends, and say why it did."""
         tasks = [asyncio.create_task(self._tick())]
         if collector := self._collector:
-            upkeep = collector.run(), collector.review(self.controller.to_review())
+            review = collector.review(self.controller.to_review())
+            upkeep = collector.run(), review, self._watch_room()
             tasks += (asyncio.create_task(self._supervise(work)) for work in upkeep)
         try:
             return await self.term.ended()
@@ -183,6 +185,11 @@ class Leader:
             await work
         except Exception:  # No launch could begin without it.
             self._fail()
+
+    async def _watch_room(self) -> None:
+        while self._stores:
+            await asyncio.sleep(_ROOM_CHECK_S)
+            self._step(partial(self.controller.store_has_room, now(), self._stores.spare_bytes()))
 
     async def _survey(self, job: str) -> Findings | None:
         if self._collector is None:

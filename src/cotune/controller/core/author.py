@@ -7,8 +7,9 @@ from msgspec.structs import replace
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
 from cotune.controller.core.origins import awaited_by, carried_upload, given_up, origin_of
-from cotune.controller.core.records import KEPT_CHECKPOINTS, KEPT_HANDOVERS, JobRecord
+from cotune.controller.core.records import KEPT_HANDOVERS, JobRecord
 from cotune.controller.core.rules import why_empty, within_limits
+from cotune.controller.core.thinning import thinned
 from cotune.controller.core.turns import Turns
 from cotune.core.configuration import Configuration, Grant, Position, Reason
 from cotune.core.entries import Ending, Entry, EntryKind, GivenUp, Manifest
@@ -49,7 +50,7 @@ class Author:
             others = [
                 each for each in job.latest.checkpoints if own_step(each) != manifest.own_step
             ]
-            return _appended(job, "checkpoint", newest, (*others, manifest)[-KEPT_CHECKPOINTS:])
+            return _appended(job, "checkpoint", newest, thinned((*others, manifest)))
         if newest and job.live and (ending := job.take_ending()):
             return _appended(job, "finish", newest, ending=ending)
         if job.request:

@@ -19,9 +19,10 @@ from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
 from cotune.controller.core.origins import awaited_by
 from cotune.controller.core.records import FleetRecord, JobRecord
-from cotune.controller.core.retention import WHOLE_ENDED_JOBS, Retention
+from cotune.controller.core.retention import WHOLE_ENDED_JOBS, Retention, keeps_all_checkpoints
 from cotune.controller.core.shelf import load_jobs
 from cotune.controller.core.stamps import Stamps
+from cotune.controller.core.thinning import older_allowed, thinned
 from cotune.controller.core.tuner import Tuner
 from cotune.controller.core.work import (
     Collect,
@@ -78,6 +79,8 @@ class Controller:
         self._writer = Writer(stored.get(records.SERIAL))
         # Jobs that may owe the ledger something, the longest waiting first.
         self._owing: dict[Job, None] = {}
+        # Those of them that must make room in the store, and how many older checkpoints each keeps.
+        self._older_allowed: dict[str, int] = {}
         self._batch = Batch()
         self._fleet_commands: list[int] = []
         self._fleet_due_at = now + SAVE_EVERY_S
@@ -186,6 +189,15 @@ class Controller:
                 self._owing[job] = None
         retries = [] if self._writer.busy else self._retention.retries(now)
         return [*retries, *self._write(now)]
+
+    def store_has_room(self, now: float, spare_bytes: float) -> list[Work]:
+        """Uploads may take this much more. If that is little, older checkpoints give way."""
+        jobs = [job for job in self.jobs.values() if not (keeps_all_checkpoints(job) or job.behind)]
+        kept = {job.name: job.latest.checkpoints for job in jobs}
+        allowed = older_allowed(kept, [job.name for job in jobs if job.live], spare_bytes)
+        self._older_allowed |= allowed
+        self._owing |= dict.fromkeys(self.jobs[name] for name in allowed)
+        return self._write(now)
 
     def record(self, now: float, name: str) -> JobRecord:
         """As saved. Blank for a job that the ledger does not hold."""
@@ -397,6 +409,9 @@ class Controller:
         """Add what a job owes to the batch: an entry, and with it the lesson that caused it."""
         is_found = job.is_catching_up
         record = self._author.next_record(now, job, self._writer.latency_s, self.tuner.frozen)
+        if (most_older := self._older_allowed.pop(job.name, None)) is not None:
+            record = record or job.latest
+            record = replace(record, checkpoints=thinned(record.checkpoints, most_older))
         if record is None and not job.must_save and job.findings.labelled(job.latest) is job.latest:
             return
         before = job.newest

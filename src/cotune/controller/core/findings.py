@@ -9,7 +9,8 @@ from collections.abc import Iterable
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
-from cotune.controller.core.records import KEPT_CHECKPOINTS, JobRecord
+from cotune.controller.core.records import JobRecord
+from cotune.controller.core.thinning import older_of, thinned
 from cotune.core.configuration import FULL_BITS, Configuration, Grant, Position, Reason, Setting
 from cotune.core.entries import Ending, Entry, Manifest
 from cotune.core.errors import InputError
@@ -99,11 +100,16 @@ class Findings(Struct, frozen=True):
     def _completed(self, ours: JobRecord, theirs: JobRecord) -> JobRecord:
         first = ours.checkpoints[0].step
         earlier = (c for c in theirs.checkpoints if c.step < first and c.position in self.positions)
-        kept = (*earlier, *ours.checkpoints)[-KEPT_CHECKPOINTS:]
+        kept = thinned((*earlier, *ours.checkpoints))
         return replace(ours, checkpoints=kept, lacks_earlier=False)
 
     def labelled(self, record: JobRecord) -> JobRecord:
-        """With what the headers of its checkpoints say of their steps."""
+        """With what the store says of its checkpoints: their own steps, and which are gone."""
+        if record.era != self.era and self.positions and self.holds(record):
+            # A backup may list older ones that have since made room, which files no new edition.
+            gone = {each.position for each in older_of(record.checkpoints)} - self.positions
+            present = tuple(each for each in record.checkpoints if each.position not in gone)
+            record = replace(record, checkpoints=present) if gone else record
         known = record.own_steps | self.own_steps
         kept = {each.step: known[each.step] for each in record.checkpoints if each.step in known}
         return record if kept == record.own_steps else replace(record, own_steps=kept)
@@ -172,7 +178,7 @@ class Findings(Struct, frozen=True):
         return replace(
             record,
             entry=Entry(record.number + 1, "finish", last, chosen, _END_LOST),
-            checkpoints=(*earlier, chosen)[-KEPT_CHECKPOINTS:],
+            checkpoints=thinned((*earlier, chosen)),
             confirmed=last,
             token=None,
             concluded=None,

@@ -35,7 +35,6 @@ from cotune.core.tickets import Address
 FORMAT = 1
 KEPT_ENTRIES = 64
 KEPT_HANDOVERS = 8
-KEPT_CHECKPOINTS = 3
 
 STATE = "state/"
 ENTRIES = "entry/"

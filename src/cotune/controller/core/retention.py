@@ -1,9 +1,10 @@
 """What is kept of jobs that have ended.
 
-The latest stay whole. An older one is archived: one record, with its last checkpoint. Only at the
-operator's command, or under `ended_jobs_kept`, is any forgotten and its checkpoints deleted. A job
-is neither, nor does it count among those kept, until this leader has compared it with the store.
-One that was only stopped may be archived, but is never forgotten unasked.
+The latest stay whole. An older one is archived: one record, with its last checkpoint, or with all
+of them if it failed or was stopped, as its last may then be the ruined one. Only at the operator's
+command, or under `ended_jobs_kept`, is any forgotten and its checkpoints deleted. A job is neither,
+nor does it count among those kept, until this leader has compared it with the store. One that was
+only stopped may be archived, but is never forgotten unasked.
 """
 
 from collections import deque
@@ -151,8 +152,8 @@ class Retention:
         for job in (jobs[name] for name in dict.fromkeys(older)):
             is_needed = job.request or job.behind or job.rations.silent or job in busy
             if job.saved is job.latest and not is_needed:
-                last = job.saved.checkpoints[-1:]
-                record = replace(job.saved, checkpoints=last, account=job.books.account)
+                kept = job.saved.checkpoints[0 if keeps_all_checkpoints(job) else -1 :]
+                record = replace(job.saved, checkpoints=kept, account=job.books.account)
                 self.archive[job.name] = batch.archive(job.name, record)
                 self._note_age(job.name, record)
                 del jobs[job.name]
@@ -192,6 +193,11 @@ class Retention:
 
     def _record(self, name: str) -> JobRecord:
         return records.decode(records.archive_key(name), self.archive[name], JobRecord)
+
+
+def keeps_all_checkpoints(job: Job) -> bool:
+    """It has failed or was stopped, so no later job may cost it a checkpoint."""
+    return job.outcome == "failed" or job.is_stopped
 
 
 def _account(record: JobRecord) -> tuple[Totals, int]:

@@ -1,0 +1,109 @@
+"""What is left to fork of a run that went bad, with the real collector."""
+
+import pytest
+
+from cotune.controller.core import retention
+from cotune.controller.core.work import Adopt
+from tests.controller.stored_world import with_store
+from tests.controller.test_lives import FORSAKEN_AFTER_S, wait
+
+
+async def trained(world, name, checkpoints=30):
+    runner = await world.launch(name)
+    return runner, [await world.checkpoint(runner, 7) for _ in range(checkpoints)]
+
+
+async def forkable(world, name, saved):
+    """The steps that the store holds, which must be those that are listed and can be found."""
+    held = [each for each in saved if world.holds(each)]
+    findings = await world.survey(name)
+    assert list(world.status(name).checkpoints) == [each.step for each in held]
+    for each in held:
+        found = world.controller.checkpoint(world.now, name, each.step, findings)
+        assert found.acknowledged and found.shards == each.shards
+    return [each.step for each in held]
+
+
+async def run_short_of_room(world, spare_bytes=0):
+    world.do(world.controller.store_has_room(world.now, spare_bytes))
+    await world.rest()
+
+
+@with_store
+async def test_a_run_that_went_bad_long_ago_can_be_forked(make):
+    _, saved = await trained(world := make(), "job")
+    await world.fail_over()
+    steps = await forkable(world, "job", saved)
+    assert steps[0] == saved[0].step and 4 < len(steps) < 9
+
+
+@pytest.mark.parametrize("state", ["failed", "stopped"])
+@with_store
+async def test_later_jobs_cost_a_failed_or_stopped_one_no_checkpoint(make, monkeypatch, state):
+    monkeypatch.setattr(retention, "WHOLE_ENDED_JOBS", 2)
+    runner, saved = await trained(world := make(), "bad", 4)
+    if state == "failed":
+        runner.finish("failed", "diverged")
+    else:
+        runner.lead.hurry()
+        saved.append(await world.upload("bad", 1, runner.step_number - 1))
+        runner.do(runner.lead.uploaded(world.now, saved[-1]))
+    await world.rest()
+    world.kill(runner)
+    for seconds in 5, FORSAKEN_AFTER_S + 1:
+        await wait(world, seconds)
+    assert world.status("bad").state == state
+    before = await forkable(world, "bad", saved)
+    await run_short_of_room(world)
+    for name in "abc":
+        await world.train(name)
+    await world.fail_over()
+    assert "bad" in world.controller.archived
+    assert await forkable(world, "bad", saved) == before and len(before) == 4
+
+
+@pytest.mark.parametrize("ends", [False, True])
+@with_store
+async def test_older_checkpoints_make_room_for_new_ones(make, ends):
+    runner, saved = await trained(world := make(), "job")
+    size, steps = sum(shard.size for shard in saved[-1].shards), [each.step for each in saved]
+    if ends:
+        await world.end(runner)
+    before = await forkable(world, "job", saved)
+    await run_short_of_room(world, 20 * size)
+    assert await forkable(world, "job", saved) == before
+    await run_short_of_room(world, size if ends else 3 * size)
+    assert await forkable(world, "job", saved) == [steps[0], *steps[-3:]]
+    await run_short_of_room(world)
+    await world.fail_over()
+    assert await forkable(world, "job", saved) == steps[-3:]
+
+
+@pytest.mark.parametrize("made_room", [False, True])
+@pytest.mark.parametrize("backup", ["before", "midway", "at the end"])
+@with_store
+async def test_a_restore_lists_just_the_older_checkpoints_that_are_there(make, backup, made_room):
+    backups = {"before": dict((world := make()).ledger)}
+    runner, saved = await trained(world, "job", 10)
+    backups["midway"] = dict(world.ledger)
+    saved += [await world.checkpoint(runner, 7) for _ in range(20)]
+    await world.end(runner)
+    backups["at the end"] = dict(world.ledger)
+    if made_room:
+        await run_short_of_room(world, sum(shard.size for shard in saved[-1].shards))
+    before = await forkable(world, "job", saved)
+    await world.restore(backups[backup])
+    await world.survey("job")
+    await world.rest()
+    assert await forkable(world, "job", saved) == before and len(before) > 3
+
+
+@with_store
+async def test_a_job_that_trains_through_a_restore_keeps_its_older_checkpoints(make):
+    runner, saved = await trained(world := make(), "job", 2)
+    backup = dict(world.ledger)
+    saved += [await world.checkpoint(runner, 7) for _ in range(20)]
+    before = await forkable(world, "job", saved)
+    await world.restore(backup)
+    await world.order(Adopt("job"), surveys=True)
+    assert await forkable(world, "job", saved) == before and len(before) > 3
