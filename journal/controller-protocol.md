@@ -42,7 +42,7 @@ minute. With 400 stand-in jobs on a busy machine, 9% of changes were deferred.
   leader can say that too, for up to 3 s, and would have ended a healthy job. The lead now logs it and waits.
 - A pending version is never skipped, so one that changes only the grant carries the bad setting into the
   generation after a divergence. Skipping it would break a promise. Instead the controller writes no such
-  version once a step looks unhealthy, and the lead runs on until it has committed those it knows of.
+  version once a step looks unhealthy, and one that is already saved runs for an empty round.
 - Ended jobs were forgotten after 200, final checkpoint and all. That bounds the store by deleting what was
   confirmed as saved. Now an old job shrinks to one record and its last checkpoint, and deleting is the
   operator's choice.
@@ -69,9 +69,8 @@ reporting delay (at most a quarter of a control interval). With steps of a secon
 very next step.
 
 So that a pending version cannot lead back into a divergence, no version that keeps the setting is written
-while a job's last step was skipped or its loss is not finite, and a diverged job first runs on to commit any
-that it has heard of. One that was saved but never reached the lead is still run after the restart, until
-the next plan replaces it.
+while a job's last step was skipped or its loss is not finite. One that is pending all the same runs for
+[an empty round](bugs/a-divergence-withdraws-a-saved-version.md) after the restart.
 
 Every worker keeps the last steps that had no finite loss, and gives them to the next lead. So a divergence
 reaches the ledger even if no controller was up and the lead then died, provided that one worker lives.

@@ -85,7 +85,7 @@ The options were weighed by reasoning, and only the last was built.
   1 s to tell the gateways.
 - It also needs a silent door. The first version did not, and the explorer showed two launches training where one could reach the
   other. If all doors answer, the relaunch waits out the lease as before.
-- The job's ceiling cannot fall meanwhile, as the old launch would not hear of it. A lower one that is pending is dropped by ending the job first.
+- The job's ceiling [cannot fall to what the old launch sends](bugs/two-launches-pass-a-ceiling-that-is-cut.md), as that would not hear of it.
 - A second power cut halves the share again.
 
 An old launch that is whole, and cut off from both the controllers and the relaunch, computes on until it hears of that. Nothing

@@ -8,6 +8,6 @@ The product now keeps the stronger statement on signals, second launches, a rank
 progress, and `torch.distributed` groups. The runbook, the tuner's page, `--help` and the README no longer claim more than the pages that they disagreed with.
 
 Some fixes had also weakened the words of docs/promises.md. Those of 0.3.0 are back. Stuck gateways do keep them: in virtual time they slowed 0.6 to 1.8 s after they noticed, and 2 ms after
-the lead's connection closed (`tests/lab/explorer/test_holding_back.py`). [A stash with no leader](a-stash-is-seen-only-on-its-machine.md) and [a cut beside a silent launch](two-launches-pass-a-ceiling-that-is-cut.md) do not, and are known issues.
+the lead's connection closed (`tests/lab/explorer/test_holding_back.py`). [A stash with no leader](a-stash-is-seen-only-on-its-machine.md) and [a cut beside a silent launch](two-launches-pass-a-ceiling-that-is-cut.md) did not, and have files of their own.
 
 Still to do: most figures of `docs/figures.md` predate the fixes. No test shows this.

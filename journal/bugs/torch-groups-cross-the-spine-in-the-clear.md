@@ -1,6 +1,6 @@
 # `torch.distributed` groups crossed the spine in the clear
 
-Ids: K47. State: partly fixed.
+Ids: K47. State: fixed for a script's calls while its job runs.
 
 A model found it by reading, and a packet tap showed it. What a script or a trainer sent through a `torch.distributed` group was neither encrypted nor paced. Gradients and checkpoints do not go that way, but gathered metrics and predictions do.
 
@@ -10,17 +10,21 @@ So the payloads are sealed instead (torch/groups.py). Once a `Job` or `Trainer` 
 
 The cost, not measured: a few copies of each tensor, and two exchanges for a reduction. A collective with `async_op` has ended when it returns, so ranks must start theirs in one order across groups. Sums of three or more floats may round otherwise than gloo's, a maximum keeps a NaN, and a sparse sum drops rows of zeros.
 
-A model that tested the first version found that it broke calls that had worked: a reduction under autocast, a future's value (so DDP's hooks), DDP's `join`, and `group.allreduce`. Autocast is now off inside, the work is a real `Work` with its results, and a call on the group object is left alone, as it may pair with one from C++.
+A model that tested the first version found that it broke calls that had worked: a reduction under autocast, a future's value (so DDP's hooks), DDP's `join`, and `group.allreduce`. Autocast is now off inside, the work is a real `Work` with its results, and PyTorch's own calls on the group object are left alone, as they may pair with one from C++. A script's are sealed.
 
 On PyTorch 2.5.1, the oldest that is supported, a sealed collective raised in inference mode. That mode is now off inside, too. tests/pytorch/test_groups.py passes there.
 
 While a job runs, each pod's gateways pay from its grant for what all of the pod's ranks send to other pods, by gloo's tree for a broadcast and its ring for a gather (torch/tolls.py). A collective of over 4 kB goes in pieces of a pacer's quantum,
 on whose number the ranks first agree. The cost, not measured: one more exchange for such a collective, and two for a gather or an all-to-all; and an evaluation's gather is as slow as the grant.
 
-Open:
+Gloo's framing is paid for too, at 540 bytes a message. For 102 collectives between two ranks, mostly of one value, that paid 1.3 times what the kernel sent. A `send` leaves in pieces of 32 kB, from a thread. Each waits for the last, since gloo holds them for a late receiver and would then send all at once.
 
-- Outside the grant are a group that holds none of a pod's gateways, a `send` from a rank that is none, and all that is sent while no job runs. A `send` is paid for at once, and then leaves unpaced.
-- The group's store, collectives before the job or trainer is made, and those that C++ calls, or that a script calls on the group object, are neither sealed nor paid for. Sealing the last broke DDP's `join`, and Python cannot reach the others.
+Where none of a pod's gateways takes part, up to 4 kB goes at the rank's allowance of 1 kB/s, and more is refused; a collective raises on all of its ranks. Both trainers use the default group, which has every gateway. Under Hugging Face, ranks looked for each other's counts of labels in the group's store every 2 ms, unpaid. They now look an eighth of the wait apart, and gateways are charged an estimate for all ranks. That can lengthen such a wait by an eighth.
+
+What is left:
+
+- What PyTorch sends by itself: a barrier, the rendezvous, and collectives from C++. With `ProcessGroup.allreduce` replaced, a stock DDP's backward pass made one collective and the replacement saw none. Only a group that is written in Python and put in the place of the script's own could see those; that was not tried.
+- While no job runs there is no grant, so a trainer's `predict` is sealed but not paced. Refusing it would break ordinary scripts. Before the job or trainer is made, nothing is sealed either, and the group's store never is.
 - A record cannot be read or forged, but one of the same job could be played again in another's place.
 
-Tests: `test_a_torch_group_between_pods_is_encrypted`, `test_a_torch_group_counts_against_the_grant`, and tests/pytorch/test_groups.py. Expected to fail: `test_what_a_group_sends_by_its_own_methods_is_encrypted`.
+Tests: tests/pytorch/test_groups.py and tests/lab/testbed/test_spine_gaps.py.
