@@ -6,7 +6,7 @@ A scheduler or an early stop may go by them.
 import logging
 import math
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import fields
 from itertools import accumulate
 from typing import Any
@@ -16,6 +16,7 @@ from torch import Tensor
 from torchmetrics import Metric
 
 from cotune.core.errors import InputError
+from cotune.lightning.incomplete_metrics import is_incomplete, mark_incomplete, unmonitored
 from cotune.torch.hosts import swapped
 from cotune.torch.saving.trees import fingerprint
 
@@ -42,6 +43,11 @@ class Tallies:
         self._metrics = {name: each for name, each in modules if isinstance(each, Metric)}
         self._has_begun = True
         self.take_back()
+        if self._trainer.fit_loop.books.was_restored:
+            for metric in self._metrics.values():  # Its figure is made of all ranks' sums.
+                here = is_incomplete(metric._update_count)
+                if self._trainer.strategy.reduce_boolean_decision(here, all=False):
+                    mark_incomplete(metric)
 
         results, replaced = self._results, {}
         stock_log, stock_update = results.log, results.update_metrics
@@ -59,7 +65,14 @@ class Tallies:
                 _fill(new, _sums(old))
             stock_update(key, *others)
 
-        with swapped(results, log=log, update_metrics=update):
+        def end_epoch() -> None:
+            has_gap = any(is_incomplete(each._update_count) for each in self._metrics.values())
+            with unmonitored(self._trainer) if has_gap else nullcontext():
+                stock_end()
+
+        loop = self._trainer.fit_loop
+        stock_end, ending = loop.on_advance_end, swapped(loop, on_advance_end=end_epoch)
+        with swapped(results, log=log, update_metrics=update), ending:
             yield
 
     def note(self) -> None:
@@ -85,9 +98,21 @@ class Tallies:
         for name, metric in self._metrics.items():
             if name in noted["metrics"]:
                 _fill(metric, noted["metrics"][name])
+            elif name in noted.get("left out", ()):
+                mark_incomplete(metric)
         for key, (options, syncs, sums) in noted["logged"].items():
             if sums or options["metric_attribute"] in self._metrics:
                 self._restore(key, options, syncs, sums)
+        loop, epoch = self._trainer.fit_loop, noted.get("epoch")
+        if loop.open_epoch is None and epoch is not None and epoch < loop.job.progress.epoch:
+            self._drop_ended_epoch()
+
+    def _drop_ended_epoch(self) -> None:
+        """The checkpoint is of a rank that had ended it, so this one's hooks never will."""
+        self._results.reset()
+        for metric in self._metrics.values():
+            if metric._update_count:
+                mark_incomplete(metric)
 
     def state_dict(self) -> dict[str, Any]:
         state, kept = self._noted or self._now(), {}
@@ -100,7 +125,7 @@ class Tallies:
 
     def load_state_dict(self, saved: Any) -> None:
         if saved and saved["left out"] and not self._has_begun:
-            words = "%s could not be saved, so this epoch's value covers only its rest"
+            words = "%s could not be saved, so it gives NaN until it is reset"
             _log.warning(words, ", ".join(saved["left out"]))
         self._noted = saved
         if self._has_begun:
@@ -115,7 +140,7 @@ class Tallies:
                 syncs = [item.meta.sync.should, item.meta.sync.rank_zero_only]
                 logged[key] = [options, syncs, _sums(item) if item.is_tensor else None]
         metrics = {name: _sums(metric) for name, metric in self._metrics.items()}
-        return {"logged": logged, "metrics": metrics}
+        return {"logged": logged, "metrics": metrics, "epoch": self._trainer.fit_loop.open_epoch}
 
     def _restore(self, key: str, options: Any, syncs: list[bool], sums: Any) -> None:
         if key not in self._results:
@@ -152,6 +177,8 @@ def _copy(value: Any) -> Any:
 
 
 def _size(sums: dict[str, Any]) -> float:
+    if is_incomplete(sums["_update_count"]):
+        return math.inf
     try:
         return fingerprint(sums, "metric").size
     except InputError:  # No checkpoint can hold what it keeps.
