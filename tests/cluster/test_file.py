@@ -56,7 +56,7 @@ def test_a_generated_file_gives_back_its_fleet(tmp_path):
         ("pod = 0", "pod = 2", "pods are 0 to 1"),
         ("pod = 0", S3, "keep one"),
         (', interface = "bond0"', "", "either `interface` or `prometheus`"),
-        ('etcd = "3.4"', 'etcd = "3.7"', "etcd: must be one of the series 3.4, 3.5, 3.6"),
+        ('etcd = "3.5"', 'etcd = "3.7"', "etcd: must be one of the series 3.4, 3.5, 3.6"),
         ("[20000, 20999]", "[20999, 20000]", "lowest, highest"),
     ],
 )

@@ -66,6 +66,18 @@ def test_a_generated_cluster_takes_its_machines_series(install, tmp_path, releas
     assert create_cluster(tmp_path / "cluster").file.etcd == series
 
 
+def test_an_etcd_that_is_passed_over_is_named_with_the_line_that_takes_it(
+    install, capsys, monkeypatch, tmp_path
+):
+    monkeypatch.setattr(programs, "_marker", lambda: tmp_path)
+    install("3.5.16")
+    asyncio.run(ensure_programs("3.4"))
+    said = capsys.readouterr().err
+    assert "etcd is 3.5.16" in said and 'etcd = "3.5"' in said
+    asyncio.run(ensure_programs(tomllib.loads((DEPLOY / "cluster.toml").read_text())["etcd"]))
+    assert not capsys.readouterr().err
+
+
 @pytest.mark.xfail(strict=True, reason="conda-forge has no etcd later than 3.4.16")
 def test_the_fetched_etcd_is_one_that_would_be_taken_from_path():
     series, _, patch = programs._PACKAGES[0].removeprefix("etcd=").rpartition(".")

@@ -78,7 +78,7 @@ def test_the_last_checkpoint_can_be_exported_forked_and_adopted(restored, job, t
     assert json.loads(cluster("adopt", job, "--json"))["checkpoint"] == LAST
     told = cluster.job(job)
     assert told["state"] == "finished"
-    assert told["checkpoints"] == ([24, 36, LAST] if job == "known" else [LAST])
+    assert told["checkpoints"] == ([12, 24, 36, LAST] if job == "known" else [LAST])
 
 
 @pytest.mark.parametrize("job", ["relaunched", "unlaunched"])

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 
+import grpc
 import msgspec
 import pytest
 from aetcd import rpc
@@ -11,6 +13,7 @@ from aetcd import rpc
 from cotune.cluster.certificates import issue_for_hosts
 from cotune.core.transactions import Outcome, Transaction
 from cotune.storage.ledger import Ledger, LedgerUnavailable, members, seat, term
+from cotune.storage.ledger.checksum import read_checked
 from rigs.cluster import Rig
 
 numbers = itertools.count()
@@ -103,6 +106,78 @@ def test_a_watch_sees_every_value_across_a_frozen_member(rig, monkeypatch):
             await watch.aclose()
 
     monkeypatch.setattr(members, "_PAGE_KEYS", 2)
+    run(rig, test)
+
+
+def watch_pages(ledger, before=None, after=lambda _: None):
+    async def watched(read, request, **options):
+        if request.range_end and before:
+            await before()
+        after(page := await read(request, **options))
+        return page
+
+    for member in ledger._members.all:
+        member.kv.Range = functools.partial(watched, member.kv.Range)
+
+
+async def compact(ledger):
+    kv = ledger._members.preferred.kv
+    written = await kv.Put(rpc.PutRequest(key=b"elsewhere"))
+    with contextlib.suppress(grpc.RpcError):  # Another call has got further.
+        await kv.Compact(rpc.CompactionRequest(revision=written.header.revision))
+
+
+def test_a_load_that_always_outlasts_compaction_still_leads(rig, monkeypatch):
+    async def test(ledger):
+        async def compact_at_times():
+            if next(pages) % 3 == 0:
+                await compact(ledger)
+
+        first, pages = await ledger.campaign(0), itertools.count(1)
+        await first.commit(write({f"slow/{number}": b"x" for number in range(20)}))
+        first.resign()
+        monkeypatch.setattr(members, "_PAGE_KEYS", len(first.values) // 10)
+        watch_pages(ledger, compact_at_times)
+        async with asyncio.timeout(30):
+            assert (await ledger.campaign(0)).values == first.values
+
+    run(rig, test)
+
+
+@pytest.mark.parametrize("checked", [False, True])
+def test_a_read_that_compaction_cuts_short_mixes_no_two_revisions(rig, monkeypatch, checked):
+    async def test(ledger):
+        async def overwrite():
+            await leader.commit(write(dict.fromkeys(keys, b"new")))
+            await compact(ledger)
+
+        async def after_the_first_page():
+            if pages:
+                overwriting[:] = overwriting or [asyncio.create_task(overwrite())]
+                await asyncio.shield(overwriting[0])
+
+        leader, keys, pages, overwriting = await ledger.campaign(0), ["0/a", "0/b", "0/c"], [], []
+        await leader.commit(write(dict.fromkeys(keys, b"old")))
+        monkeypatch.setattr(members, "_PAGE_KEYS", 2)
+        watch_pages(ledger, after_the_first_page, lambda page: page.more and pages.append(page))
+        async with asyncio.timeout(30):
+            found = await (read_checked(ledger._members) if checked else ledger.read("0/"))
+        assert [found[key] for key in keys] == [b"new"] * 3
+
+    run(rig, test)
+
+
+def test_pages_of_large_values_have_few_keys(rig):
+    async def test(ledger):
+        leader, sizes = await ledger.campaign(0), []
+        for part in range(10):
+            await leader.commit(write({f"large/{part}/{n}": bytes(5000) for n in range(300)}))
+        watch_pages(ledger, after=lambda page: sizes.append(page.ByteSize()))
+        assert len(await ledger.read("large/", timeout=60)) == 3000
+        await leader.commit(write({}, delete=("large/",)))
+        *others, first = sorted(sizes)
+        assert first < 6e6 and max(others) < 2.2e6
+
     run(rig, test)
 
 

@@ -57,6 +57,8 @@ def clean_environment() -> dict[str, str]:
 async def ensure_programs(series: str | None = FETCHED_ETCD, garage: bool = True) -> None:
     """Safe to call from several processes at once."""
     needed = [*(etcd_programs(series) if series else ()), *([program("garage")] if garage else ())]
+    if series and shutil.which("etcd") and not _etcd_on_path(series):
+        print(_passed_over(series), file=sys.stderr)
     if _marker().exists() or not any(Path(path).is_relative_to(_prefix()) for path in needed):
         return
     _prefix().mkdir(parents=True, exist_ok=True)
@@ -115,6 +117,13 @@ def _lacking(series: str) -> str:
     server = shutil.which("etcd")
     found = f" ({server} is {_release(server, '--version')})" if server else ""
     return f"PATH has no etcd and {_snapshot_tool(series)} of release {wanted}{found}"
+
+
+def _passed_over(series: str) -> str:
+    told = f"{_lacking(series)}, so conda-forge's older {_PACKAGES[0]} runs."
+    if (other := best_etcd_series()) != series:
+        told += f' To run yours, stop every replica and put etcd = "{other}" in each cluster file.'
+    return told
 
 
 def _prefix() -> Path:

@@ -6,10 +6,11 @@ newest value proves nothing.
 
 import contextlib
 from collections.abc import Mapping
+from typing import Any
 
 import xxhash
 
-from cotune.storage.ledger.members import LedgerDamaged, Members
+from cotune.storage.ledger.members import LedgerDamaged, Members, RevisionGone
 from cotune.storage.ledger.seat import CHECKSUM_KEY, DATA_PREFIX, data_key
 
 
@@ -25,8 +26,7 @@ def checksum(values: Mapping[str, bytes | None]) -> int:
 async def read_checked(members: Members) -> dict[str, bytes]:
     """The whole ledger. Raises `LedgerDamaged` if no member's copy is what was written."""
     for _ in members.all:
-        point, items = await members.scan(DATA_PREFIX)
-        noted = (await members.range(key=CHECKSUM_KEY, revision=point.revision)).kvs
+        items, noted = await _read_with_checksum(members)
         with contextlib.suppress(UnicodeDecodeError):
             values = {data_key(item): item.value for item in items}
             if not noted or any(item.mod_revision > noted[0].mod_revision for item in items):
@@ -35,3 +35,18 @@ async def read_checked(members: Members) -> dict[str, bytes]:
                 return values
         members.prefer_another()
     raise LedgerDamaged("its copy of the ledger does not match its checksum")
+
+
+async def _read_with_checksum(members: Members) -> tuple[list[Any], list[Any]]:
+    """Both as of one revision, even if that takes longer than etcd keeps one.
+
+    While the checksum has not been written again, nothing has, and what has been read still holds.
+    """
+    items, seen = list[Any](), None
+    while True:
+        answer = await members.range(key=CHECKSUM_KEY)
+        if (state := (answer.header.cluster_id, list(answer.kvs))) != seen:
+            items, seen = [], state
+        with contextlib.suppress(RevisionGone):
+            await members.read_rest(DATA_PREFIX, answer.header.revision, items)
+            return items, list(answer.kvs)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
+from math import ceil
 from typing import Any, NamedTuple, TypeVar
 
 import grpc
@@ -22,7 +23,10 @@ CALL_TIMEOUT_S = 3.0
 _HEDGE_S = 0.2
 _RETRY_S = 0.05
 _FIRST_POLL_S = 0.002
-_PAGE_KEYS = 5000
+# etcd bounds a page only by its keys, so each is sized by the bytes of the one before.
+_PAGE_BYTES = 2 << 20
+_FIRST_PAGE_KEYS, _PAGE_KEYS = 1000, 5000
+_PAGE_FACTOR = 4
 _CHANNEL_OPTIONS = {
     "grpc.ssl_target_name_override": CERTIFICATE_NAME,
     "grpc.enable_http_proxy": 0,
@@ -48,6 +52,10 @@ class LedgerUnavailable(CotuneError):
 
 class LedgerDamaged(CotuneError):
     """A member's copy is not what was written."""
+
+
+class RevisionGone(Exception):
+    """etcd has compacted the revision, or has restarted without it. No retry can read it."""
 
 
 class LedgerAccess(Struct, frozen=True, kw_only=True):
@@ -139,6 +147,8 @@ class Members:
                         answer = future.result()
                     except grpc.RpcError as error:
                         self.last_error = error.details()
+                        if error.code() == grpc.StatusCode.OUT_OF_RANGE:
+                            raise RevisionGone(self.last_error) from None
                     else:
                         self._preferred = answering
                         return answer
@@ -158,19 +168,33 @@ class Members:
 
     async def scan(self, prefix: bytes, after: int = 0) -> tuple[Point, list[Any]]:
         """The keys under `prefix` that were written after a revision, all read at one point."""
-        start, point, found = prefix, None, []
         while True:
-            page = await self.range(
-                key=start,
-                range_end=prefix_end(prefix),
-                limit=_PAGE_KEYS,
-                revision=point.revision if point else 0,
-            )
-            point = point or Point.of(page)
-            found += [item for item in page.kvs if item.mod_revision > after]
+            point, found = Point.of(await self.range(key=prefix)), list[Any]()
+            with contextlib.suppress(RevisionGone):
+                await self.read_rest(prefix, point.revision, found)
+                return point, [item for item in found if item.mod_revision > after]
+
+    async def read_rest(self, prefix: bytes, revision: int, found: list[Any]) -> None:
+        """Add to `found` the keys under `prefix` that follow its last. Raises `RevisionGone`."""
+        limit = _FIRST_PAGE_KEYS
+        while True:
+            start = found[-1].key + b"\0" if found else prefix
+            span = {"key": start, "range_end": prefix_end(prefix), "revision": revision}
+            page = await self._page(min(limit, _PAGE_KEYS), span)
+            found += page.kvs
             if not page.more:
-                return point, found
-            start = page.kvs[-1].key + b"\0"
+                return
+            limit = ceil(len(page.kvs) * min(_PAGE_BYTES / page.ByteSize(), _PAGE_FACTOR))
+
+    async def _page(self, limit: int, span: dict[str, Any]) -> Any:
+        """A page may be late because it is large, so each repeat asks for fewer keys."""
+
+        def call(member: Member) -> Any:
+            nonlocal limit
+            request, limit = rpc.RangeRequest(limit=limit, **span), ceil(limit / _PAGE_FACTOR)
+            return member.kv.Range(request, timeout=CALL_TIMEOUT_S)
+
+        return await self.ask(call)
 
     async def saved(self, point: Point) -> None:
         """Return once a majority of the configured replicas hold `point`.
