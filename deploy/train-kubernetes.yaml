@@ -17,11 +17,21 @@ spec:
   completionMode: Indexed
   completions: 4
   parallelism: 4
-  backoffLimit: 20
+  # For each rank, since under a trainer one fault restarts them all.
+  backoffLimitPerIndex: 20
+  maxFailedIndexes: 0
+  # Neither an eviction counts against that, nor an exit on SIGTERM.
+  podFailurePolicy:
+    rules:
+      - action: Ignore
+        onPodConditions: [{ type: DisruptionTarget, status: "True" }]
+      - action: Ignore
+        onExitCodes: { containerName: worker, operator: In, values: [143] }
   template:
     spec:
       subdomain: train
-      restartPolicy: OnFailure
+      # A failure policy requires this. The Job replaces the Pod.
+      restartPolicy: Never
       # A worker then has its node's name, by which the cluster file gives it a pod of the network.
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet

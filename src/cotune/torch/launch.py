@@ -1,10 +1,12 @@
 """Where this process stands in its job, from the variables that torchrun or Slurm set."""
 
+import logging
 import os
 import re
 import socket
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import cached_property
 from ipaddress import ip_address
 from pathlib import Path
 
@@ -20,6 +22,9 @@ from cotune.worker.placement import GRACE_S, QUORUM, Placement
 DERIVED_PORTS = (20_000, 28_999)
 LEAD_PORTS = 8
 DEFAULT_MASTER_PORT = 29_500
+_TORCHRUN_TIMEOUT, _TORCHRUN_TIMEOUT_S = "TORCH_ELASTIC_SHUTDOWN_TIMEOUT", 30
+
+_log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -75,10 +80,19 @@ class Launch:
         local, node = given.get("SLURM_LOCALID", 0), given.get("SLURM_NODEID", self.rank)
         return place | {"LOCAL_RANK": local, "NODE_RANK": node}
 
-    @property
+    @cached_property
     def grace_s(self) -> float:
-        given = "COTUNE_GRACE" in self.environment
-        return _number(self.environment, "COTUNE_GRACE") if given else GRACE_S
+        """Never past torchrun's SIGKILL, or the stash would be begun too late."""
+        given = self.environment
+        wanted = _number(given, "COTUNE_GRACE") if "COTUNE_GRACE" in given else GRACE_S
+        if "TORCHELASTIC_MAX_RESTARTS" not in given:
+            return wanted
+        is_set = _TORCHRUN_TIMEOUT in given
+        kill_s = _number(given, _TORCHRUN_TIMEOUT) if is_set else _TORCHRUN_TIMEOUT_S
+        if wanted > kill_s and self.rank == 0:
+            words = "a save gets %d s, not %g, as torchrun then kills it; set %s above COTUNE_GRACE"
+            _log.warning(words, kill_s, wanted, _TORCHRUN_TIMEOUT)
+        return min(wanted, kill_s)
 
     def path(self, variable: str) -> Path | None:
         return Path(value) if (value := self.environment.get(variable)) else None
@@ -160,7 +174,10 @@ class Launch:
         try:
             address = address_towards(self.master)
         except OSError as error:
-            raise InputError(f"cannot reach MASTER_ADDR {self.master.host}: {error}") from None
+            why = f"cannot reach MASTER_ADDR {self.master.host}: {error}"
+            if "SLURM_JOB_ID" in self.environment:
+                why += "; export it as the first node's NodeAddr, which `scontrol show node` gives"
+            raise InputError(why) from None
         # Only rank 0's machine sees it on loopback. Others know that machine by another address.
         hidden = ip_address(address).is_loopback and not self._on_one_machine
         return EVERYWHERE if hidden else address
