@@ -43,6 +43,8 @@ class State(msgspec.Struct):
     pod: int = 0
     # It was made from one pod's own weights, which then stood for all pods'.
     unsettled: bool = False
+    # A hash of the generations and steps that led here, in a model that keeps one.
+    path: int = 0
 
 
 class Toy:

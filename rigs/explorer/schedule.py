@@ -16,6 +16,7 @@ from cotune.worker.core.lead import HEALTHY_STEPS
 from rigs.explorer.losses import judge_losses, late_landings
 from rigs.explorer.model import BUG, MISSING_FILE
 from rigs.explorer.network import CONTROLLER, STORE, Blocks
+from rigs.explorer.rank_state import judge_rank_state
 from rigs.explorer.world import Worker, World
 
 # All that a worker may say when it has been replaced, or when it comes too late for the job's end.
@@ -178,7 +179,11 @@ class Outcome(NamedTuple):
 
 
 def explore(
-    seed: int, faults: Sequence[str] = FAULTS, workers: int | None = None, deadline: float = 600.0
+    seed: int,
+    faults: Sequence[str] = FAULTS,
+    workers: int | None = None,
+    deadline: float = 600.0,
+    has_rank_state: bool = False,
 ) -> Outcome:
     draw = random.Random(f"the job of schedule {seed}")
     workers = workers or draw.choice([2, 2, 3, 3, 4, 5, draw.randint(6, 16)])
@@ -186,7 +191,7 @@ def explore(
     steps, step_s = draw.randint(15, 40), draw.choice([0.03, 0.2, 0.6])
     world = World(seed, [draw.randrange(pods) for _ in range(workers)], steps, step_s=step_s)
     world.checkpoint_every = step_s * draw.choice([1, 5, 20])
-    world.restarts_failed = True
+    world.restarts_failed, world.has_rank_state = True, has_rank_state
     if draw.random() < 0.2:
         world.first_weights = lambda rank: rank + 1
     world.quorum, world.elastic = draw.choice([0.01, 0.5, 0.5, 0.75, 1]), draw.random() < 0.9
@@ -238,7 +243,7 @@ def judge(world: World, full_store: bool = False) -> list[str]:
             breaches.append(f"result: {who} returned after {model.state.updates} updates")
         if worker.error and not _is_fair(world, worker, first_return, unsaved):
             breaches.append(f"liveness: {who} failed: {worker.error!r}")
-    return breaches + _judge_ledger(world, unsaved) + judge_losses(world)
+    return breaches + _judge_ledger(world, unsaved) + judge_losses(world) + judge_rank_state(world)
 
 
 def _saved_bad_weights_on_the_way_out(world: World) -> bool:
@@ -337,6 +342,7 @@ def _seen(world: World) -> Counter[str]:
         for e in world.cluster.entries
     )
     seen["empty rounds"] = len({each.stamp for each in world.of(RoundApplied) if each.empty})
+    seen.update(f"given up: {e.given_up.cause}" for e in world.cluster.entries if e.given_up)
     seen["streamed steps"] = sum(each.setting.streams for each in world.of(RoundApplied))
     seen["generations: united"] = sum("one model" in each.why for each in world.of(Regrouped))
     seen.update(

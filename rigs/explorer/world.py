@@ -34,6 +34,7 @@ from rigs.explorer.exchange import Exchange
 from rigs.explorer.loop import Process, VirtualLoop
 from rigs.explorer.model import StreamingModel
 from rigs.explorer.network import SPARE_PORTS_APART, Network
+from rigs.explorer.rank_state import StatefulModel
 from rigs.toy import JOB, toy_spec
 
 E = TypeVar("E")
@@ -54,7 +55,7 @@ class Worker:
     def __init__(self, world: World, rank: int, launch: int) -> None:
         self.rank, self.launch = rank, launch
         self.process = Process(world.loop, len(world.workers))
-        self.model = StreamingModel(world, rank)
+        self.model = (StatefulModel if world.has_rank_state else StreamingModel)(world, rank)
         lives = 1 + sum(worker.rank == rank for worker in world.workers)
         self.mistake, self.born_at = world.mistakes.get((rank, lives)), world.loop.time()
         self.model.cannot_load = self.mistake == "failed load"
@@ -99,6 +100,13 @@ class Worker:
         applied = self.model.applied
         return bool(applied and not self.process.alive and self._has_on_disk(applied[1]))
 
+    def has_state_of(self, step: int) -> bool:
+        """A process whose rank another of its launch has taken can no longer bring it."""
+        own, model = (self.rank, self.launch), self.model
+        *_, newest = (it for it in self._world.workers if (it.rank, it.launch) == own)
+        is_in_memory = newest is self and self.process.alive and model.state.step == step
+        return is_in_memory or self._has_on_disk(step)
+
     def _run_out_of_grace(self, since: float) -> None:
         if self.process.running and self.process.woke_at < since and self._notice.waits:
             self._note_unsaved(may_stash=self._world.hindered_at >= self._signalled_at)
@@ -118,6 +126,8 @@ class Worker:
         # A generation that only saves gives the same step a later position.
         is_taken_up = any(it[1] == applied[1] and it >= applied for it in taken_up if applied)
         is_taken_up |= any(it[0] == applied[0] and it > applied for it in taken_up if applied)
+        # The store takes no step without every rank, and one may be away with its stash.
+        may_stash |= self._world.has_rank_state and self._world.faults != {"pre_empt_all"}
         may_stash |= applied == self._inherited or is_taken_up
         is_calm = applied and not self._world.may_not_save(applied)
         if applied and is_calm and applied[1] > self._world.saved_step:
@@ -183,7 +193,7 @@ class World:
         self.ranks: dict[int, Worker] = {}
         self.launch = 0
         self.faults: set[str] = set()
-        self.restarts_failed = self.streams = False
+        self.restarts_failed = self.streams = self.has_rank_state = False
         # What the job says that it has. This sets the numbers of gateways and shards.
         self.values = 8
         self.quorum, self.elastic = 0.5, True
@@ -238,7 +248,12 @@ class World:
             return True
         stepped = any(e.measurement.generation > generation for e in self.of(StepMeasured))
         went_back = any(each > generation for each in self.cluster.went_back)
-        return bool(stepped or went_back or self.poison)
+        return bool(stepped or went_back or self.poison) or self.lacks_rank_state(step)
+
+    def lacks_rank_state(self, step: int) -> bool:
+        """Whether some rank has its `state` of that step neither in memory nor on its disk."""
+        holders = (worker.rank for worker in self.workers if worker.has_state_of(step))
+        return self.has_rank_state and len(set(holders)) < len(self.pods)
 
     def exited(self, worker: Worker) -> None:
         if worker.error and self.restarts_failed:
@@ -277,6 +292,10 @@ class World:
         begun, saved = event.entry.configuration, event.entry.checkpoint
         if saved and any(shard.key not in self.cluster.objects for shard in saved.shards):
             self.collected.add(saved.position)
+        _, last = max((it.model.applied for it in self.workers if it.model.applied), default=(0, 0))
+        is_behind = event.entry.kind == "generation" and begun.effective_step <= last
+        if is_behind and self.lacks_rank_state(last):
+            self.cluster.went_back.add(begun.generation)
         if event.entry.kind != "generation" or self.hindered_at > self.loop.time() - _CALM_S:
             return
         for worker in self.workers:
