@@ -6,6 +6,7 @@ import random
 import time
 from functools import partial
 from pathlib import Path
+from zlib import crc32
 
 import numpy as np
 import torch
@@ -33,6 +34,25 @@ class Bookmark:
         self._note("restore", step=self.step)
 
 
+class Trail:
+    """Whose it is, and a hash of the steps that it has seen. No two steps have the same loss."""
+
+    def __init__(self, rank: int | None):
+        self.value = [rank, 0]
+
+    def add(self, result) -> None:
+        self.value = [
+            self.value[0],
+            crc32(repr((result.step, result.loss)).encode(), self.value[1]),
+        ]
+
+    def state_dict(self):
+        return {"value": self.value}
+
+    def load_state_dict(self, state):
+        self.value = state["value"]
+
+
 def work(plan: JobPlan, rank: int, ends: float, group: int, out: Path, environment: dict) -> None:
     """One process. The kernel counts its bytes by its group ID."""
     os.environ.update(environment)
@@ -43,14 +63,14 @@ def work(plan: JobPlan, rank: int, ends: float, group: int, out: Path, environme
     note = partial(log, out, writer, job=plan.name, rank=rank, process=os.getpid())
     note("start")
     try:
-        train(plan, ends, note)
+        train(plan, rank, ends, note)
     except Exception as error:
         note("error", text=f"{type(error).__name__}: {error}")
         if TOO_LATE not in str(error):
             raise
 
 
-def train(plan: JobPlan, ends: float, note) -> None:
+def train(plan: JobPlan, rank: int, ends: float, note) -> None:
     torch.set_num_threads(1)
     model = torch.nn.Linear(SIDE, SIDE, bias=False)
     torch.nn.init.zeros_(model.weight)
@@ -58,12 +78,16 @@ def train(plan: JobPlan, ends: float, note) -> None:
     loader = torch.utils.data.DataLoader(range(10**8), batch_size=MICRO_BATCH)
     bookmark = Bookmark(note)
     options = {"lr_scaling": "none", "checkpoint_every": 2, "iid_data": True, **plan.options}
-    job = Job(model, optimizer, loader, state={"bookmark": bookmark}, **options)
+    trails = {"own": Trail(rank), "common": Trail(None)}
+    shared = {"bookmark": bookmark, "common": trails["common"]}
+    state = {"own": trails["own"]} if plan.has_state else {}
+    job = Job(model, optimizer, loader, state=state, shared=shared, **options)
 
     for step in job.steps():
         began, before = time.time(), weights_of(model)
         setting = [step.setting.bits, step.setting.accumulation, step.setting.landing]
         facts = {"step": bookmark.step + 1, "setting": setting, "began": began}
+        facts["trails"] = {name: trail.value for name, trail in trails.items()}
         tell = partial(tell_sent, partial(note, "sent", **facts), before, step.setting.streams)
         samples = feed(step, model, tell, poisoned=step.setting.bits < plan.needs_bits)
         result = step.commit()
@@ -75,6 +99,8 @@ def train(plan: JobPlan, ends: float, note) -> None:
         note("got", step=result.step, setting=setting, seen=result.samples_seen, **got)
         if result.outcome != "aborted":
             bookmark.step += 1
+            for trail in trails.values():
+                trail.add(result)
         if time.time() > ends:
             job.stop(reached_target=plan.outcome == "reached")
     end = {"weights": digest(weights_of(model)), "weights_corner": corner_of(weights_of(model))}

@@ -39,6 +39,8 @@ class JobPlan(NamedTuple):
     # The job is launched a second time, with the first still running.
     copied: float = math.inf
     outcome: str = "missed"
+    # Each rank has a `state` of its own.
+    has_state: bool = False
 
 
 TUNED = {"max_accumulation": 4, "target_loss": 1.0, "stop_at_target": False}
@@ -52,7 +54,7 @@ JOBS = (
         "early", (1, 0), TUNED | {"pin": (2, 1, "split")}, begins=0.15, ends=0.45, outcome="reached"
     ),
     JobPlan("late", (2, 1), TUNED | {"pin": (1, 2, "late")}, begins=0.55, ends=0.8),
-    JobPlan("twice", (0, 1), {"tolerance": 0.02}, copied=0.35, outcome="finished"),
+    JobPlan("twice", (0, 1), {"tolerance": 0.02}, copied=0.35, outcome="finished", has_state=True),
     # Its last checkpoints are acknowledged as the disks fill, and must outlast the lost one.
     JobPlan(
         "revoked", (0, 2), {"pin": (4, 1, "on-time")}, begins=0.3, ends=0.75, outcome="cancelled"
@@ -61,7 +63,7 @@ JOBS = (
     JobPlan("thin", (1, 1, 2, 2), {"pin": (0.5, 1, "split")}, outcome="finished"),
     JobPlan("hasty", (1, 2, 0), {"pin": (1, 1, "late")}, outcome="finished"),
     # It goes into streaming and out of it, and waits for all its ranks.
-    JobPlan("varied", (2, 0), TUNED | {"quorum": 1}),
+    JobPlan("varied", (2, 0), TUNED | {"quorum": 1}, has_state=True),
 )
 REVOKED, REVOKED_AT = "revoked", (FULL_FROM + FULL_UNTIL) / 2
 # The bits and landings that the operator draws from.

@@ -381,6 +381,7 @@ OF_EACH_JOB = (
     streams.pods_count_each_sample_once,
     streams.pods_stay_close,
     streams.pods_keep_their_work,
+    work.rank_state_is_exact,
     work.no_step_done_again,
     work.one_side_goes_on,
     saved_settings_only,

@@ -76,6 +76,14 @@ def pods_keep_their_work(record):
         sent |= {"own": sent["before"], "own_corner": sent["shown_corner"], "distance": 0.0}
 
 
+def rank_state_is_exact(record):
+    _summed(record, "varied", 1)["trails"]["own"][0] = 0
+
+
+def rank_state_is_exact_but_old(record):
+    _summed(record, "varied", 1)["trails"]["own"][1] = 0
+
+
 def no_step_done_again_streamed(record):
     for event in record.of("sent", "got", job="thin"):
         event["step"] -= event["step"] // 10

@@ -64,6 +64,15 @@ def each_sample_once(job: JobRecord):
         taken.setdefault(each.got["after"], set()).add((each.step, samples[-1] + 1))
 
 
+def rank_state_is_exact(job: JobRecord):
+    """Each rank's `state` is its own, and has seen just the steps that the job has kept."""
+    for sent in job.of("sent") if job.plan.has_state else ():
+        own, (_, steps) = sent["trails"]["own"], sent["trails"]["common"]
+        yield unless(own == [sent["rank"], steps], f"{sent} lacks its own `state`")
+    for each in job.explained_rounds if job.plan.has_state else ():
+        yield unless(len(each.sends) == len(job.plan.pods), f"{each} went on without a rank")
+
+
 def no_step_done_again(job: JobRecord):
     """A job goes back only if it undoes something, or has no worker left that holds the step."""
     for last, following in pairwise(job.explained_rounds):
@@ -91,6 +100,8 @@ def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | No
         return "divergence"
     if not left:
         return "all holders lost"
+    if job.plan.has_state and len(left) < len(job.plan.pods):
+        return "a rank's state lacks the step"
     cuts = (f for f in job.record.of("fault") if f["worker"] and f["action"] in ("cut", "split"))
     is_unheard = len(last.gots) < len(last.sends) and last.got["step"] == following.got["step"]
     if is_unheard and any(since < cut["at"] < until for cut in cuts):
