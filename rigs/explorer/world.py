@@ -101,10 +101,13 @@ class Worker:
         return bool(applied and not self.process.alive and self._has_on_disk(applied[1]))
 
     def has_state_of(self, step: int) -> bool:
-        """A process whose rank another of its launch has taken can no longer bring it."""
-        own, model = (self.rank, self.launch), self.model
-        *_, newest = (it for it in self._world.workers if (it.rank, it.launch) == own)
-        is_in_memory = newest is self and self.process.alive and model.state.step == step
+        """A replaced process cannot bring it, nor can one whose launch has begun to give way."""
+        crew = {it.rank: it for it in self._world.workers if it.launch == self.launch}
+        is_whole = self.launch == self._world.launch or all(
+            it.process.alive for it in crew.values()
+        )
+        is_there = crew[self.rank] is self and self.process.alive and is_whole
+        is_in_memory = is_there and self.model.state.step == step
         return is_in_memory or self._has_on_disk(step)
 
     def _run_out_of_grace(self, since: float) -> None:

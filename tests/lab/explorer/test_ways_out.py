@@ -696,10 +696,10 @@ def test_a_process_that_was_never_in_its_job_ends_soon_after_it(monkeypatch, ran
     assert comes != "before the end" or world.workers[4].ended_at < world.ranks[1].ended_at + 30
 
 
-def cut_at_a_commit(seed, isolates=False):
+def cut_at_a_commit(seed, isolates=False, has_rank_state=False):
     """Two pods are parted just as the first of them applies step 10."""
     world = unsaved(steps=60, seed=seed)
-    world.pods, world.network.latency = [0, 1], 0.05
+    world.pods, world.network.latency, world.has_rank_state = [0, 1], 0.05, has_rank_state
 
     def part():
         first = world.of(RoundApplied)[-1].rank
@@ -737,9 +737,10 @@ def test_a_step_that_one_side_of_a_partition_applied_is_not_done_again():
         assert entered(cut_at_a_commit(seed, isolates=True))[1] == 10
 
 
-@pytest.mark.xfail(strict=True, reason="a worker that misses a commit is told of an aborted step")
-def test_a_worker_applies_each_step_of_its_own_that_the_job_keeps():
+@pytest.mark.parametrize("isolates", [False, True])
+def test_a_worker_with_state_applies_each_step_that_the_job_keeps(isolates):
     for seed in range(10):
-        world = cut_at_a_commit(seed)
-        for rank in world.ranks if entered(world)[1] == 10 else ():
-            assert any((e.rank, e.stamp.step) == (rank, 10) for e in world.of(RoundApplied))
+        world = cut_at_a_commit(seed, isolates, has_rank_state=True)
+        for rank in world.ranks:
+            steps = [e.stamp.step for e in world.of(RoundApplied) if e.rank == rank]
+            assert steps == list(range(1, 61))
