@@ -34,7 +34,7 @@ async def test_a_run_that_went_bad_long_ago_can_be_forked(make):
     _, saved = await trained(world := make(), "job")
     await world.fail_over()
     steps = await forkable(world, "job", saved)
-    assert steps[0] == saved[0].step and 4 < len(steps) < 9
+    assert steps[0] <= saved[-1].step / 4 and 4 < len(steps) < 9
 
 
 @pytest.mark.parametrize("state", ["failed", "stopped"])
@@ -73,7 +73,7 @@ async def test_older_checkpoints_make_room_for_new_ones(make, ends):
     await run_short_of_room(world, 20 * size)
     assert await forkable(world, "job", saved) == before
     await run_short_of_room(world, size if ends else 3 * size)
-    assert await forkable(world, "job", saved) == [steps[0], *steps[-3:]]
+    assert await forkable(world, "job", saved) == [before[0], *steps[-3:]]
     await run_short_of_room(world)
     await world.fail_over()
     assert await forkable(world, "job", saved) == steps[-3:]

@@ -80,11 +80,11 @@ def test_the_last_checkpoint_is_acknowledged_before_the_job_finishes(world):
     assert world.start().heard_of(Begin)[0].checkpoint == manifest
 
 
-def test_the_first_and_the_last_few_checkpoints_are_kept(world):
+def test_an_early_one_and_the_last_few_checkpoints_are_kept(world):
     job = world.start()
-    saved = [job.checkpoint() for _ in range(5)]
+    saved = [job.checkpoint() for _ in range(8)]
     left = world.collected[-1].record.has_left
-    assert [each for each in saved if not left(each.position)] == [saved[0], *saved[-3:]]
+    assert [each for each in saved if not left(each.position)] == [saved[1], *saved[-3:]]
 
 
 def test_a_forked_job_begins_from_its_seed(world):

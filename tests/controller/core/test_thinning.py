@@ -19,10 +19,14 @@ def kept_after(steps, shards=()):
 
 
 def assert_any_turn_can_be_forked(steps):
-    """Wherever a run went bad, a fork loses at most four times the steps since then."""
+    """Wherever a run went bad, a fork loses at most four times the steps since then.
+
+    It also keeps a quarter of the sound ones. Only a run that went bad early may start afresh.
+    """
     kept = [each.step for each in kept_after(steps)]
     for turn in steps[1:]:
-        best, fork = (max(step for step in among if step < turn) for among in (steps, kept))
+        best, fork = (max(step for step in [0, *among] if step < turn) for among in (steps, kept))
+        assert fork == best or (4 * fork >= turn if fork else 4 * turn <= steps[-1])
         assert fork == best or steps[-1] - fork <= 4 * (steps[-1] - turn)
 
 
@@ -36,11 +40,11 @@ def test_so_can_a_weeks_run_at_the_default_interval():
 
 
 @given(st.lists(st.integers(0, 40).map(lambda power: 2**power), min_size=1, max_size=200))
-def test_the_first_and_the_newest_three_are_kept_and_never_over_twelve(gaps):
+def test_an_early_one_and_the_newest_three_are_kept_and_never_over_twelve(gaps):
     for order in gaps, sorted(gaps, reverse=True):
         steps = list(accumulate(order))
         kept = [each.step for each in kept_after(steps)]
-        assert (kept[0], kept[-3:]) == (steps[0], steps[-3:])
+        assert kept[0] <= max(steps[0], steps[-1] / 4) and kept[-3:] == steps[-3:]
         assert kept == sorted(set(kept) & set(steps)) and len(kept) <= 12
 
 

@@ -12,8 +12,9 @@ from cotune.core.entries import Manifest
 
 NEWEST_KEPT = 3
 MOST_OLDER = 9
-# A checkpoint goes once the one before it is at most this many times as old as the one after it.
-AGE_RATIO = 4
+# A checkpoint goes once its two neighbours are within this ratio, both in age and in steps trained.
+# The oldest goes once the job has trained this many times as long as up to the next.
+RATIO = 4
 
 # All of a job's manifests must fit in one write to the ledger.
 _MOST_OLDER_NAME_BYTES = 1 << 20
@@ -22,18 +23,20 @@ _UPLOADS_RESERVED = 2
 
 
 def thinned(checkpoints: Iterable[Manifest], most_older: int = MOST_OLDER) -> tuple[Manifest, ...]:
-    """Those to keep, oldest first as given. The very first is the last older one to go."""
+    """Those to keep, oldest first as given. Under `most_older`, the oldest goes last."""
     kept = list(checkpoints)
 
     def gap_without(index: int) -> float:
-        before, after = (kept[-1].step - kept[index + side].step for side in (-1, 1))
-        return before / max(after, 1) if index else inf
+        before, after, newest = kept[index - 1].step, kept[index + 1].step, kept[-1].step
+        if index == 0:
+            return 0 if RATIO * after <= newest else inf
+        return max((newest - before) / max(newest - after, 1), after / max(before, 1))
 
     while older := older_of(kept):
         index = min(range(len(older)), key=gap_without)
         names = sum(len(shard.key + shard.digest) for each in older for shard in each.shards)
         fits = len(older) <= most_older and names <= _MOST_OLDER_NAME_BYTES
-        if fits and gap_without(index) > AGE_RATIO:
+        if fits and gap_without(index) > RATIO:
             break
         del kept[index]
     return tuple(kept)
