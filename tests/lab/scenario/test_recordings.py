@@ -36,13 +36,50 @@ def test_a_recording_reads_the_same_however_it_was_saved(tmp_path, text):
     assert runs_in(tmp_path, text) == runs_in(tmp_path, RECORDING)
 
 
+def log(column, *rows):
+    return "\n".join([f"bits,accumulation,step,loss,{column}", *(f"32,1,{row}" for row in rows)])
+
+
+TRAINED = "1,3,", "10,2.5,", "20,2,", "30,1.5,"
+
+
+@pytest.mark.parametrize("none", ["", "nan", "NaN"])
+@pytest.mark.parametrize("column", ["eval_loss", "val/acc", "Validation Loss", "train_loss"])
+def test_a_log_is_read_whole_though_its_evaluations_have_no_loss(tmp_path, column, none):
+    evaluations = (f"{step},{none},0.7" for step in (0, 10, 15, 30, 34))
+    text = log(column, *(row + none for row in TRAINED), *evaluations) + f"\n,,35,{none},0.6"
+    assert runs_in(tmp_path, text) == runs_in(tmp_path, log(column, *TRAINED))
+
+
+@pytest.mark.parametrize("none", ["", "nan", "inf"])
+def test_a_run_that_trains_on_after_a_row_with_no_loss_has_not_diverged(tmp_path, none):
+    text = log("epoch", f"10,{none},", *TRAINED, f"15,{none},", f"30,{none},")
+    assert runs_in(tmp_path, text) == runs_in(tmp_path, log("epoch", *TRAINED))
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        (*TRAINED, "15,nan,2.4", "35,nan,1.6", "40,nan,"),
+        (*TRAINED, "35,,1.6", "40,nan,", "40,,nan", "50,nan,", "55,,nan"),
+        (*TRAINED, "40,nan,", "50,0.0,", "60,0.0,"),
+        (*TRAINED, "40,inf,", "50,9000,"),
+        [row + "2.4" for row in (*TRAINED, "40,nan,")],
+    ],
+    ids=["after evaluations", "among them", "then zeros", "then huge", "a repeated evaluation"],
+)
+def test_a_divergence_in_such_a_log_is_seen(tmp_path, rows):
+    (run,) = runs_in(tmp_path, log("val_loss", *rows))
+    assert (run.diverges_at, run.losses) == (40, (3, 2.5, 2, 1.5))
+
+
 @pytest.mark.parametrize(
     ("text", "message"),
     [
         (RECORDING.replace("noise_scale", "noise_scal"), "line 1: .*did you mean 'noise_scale'"),
         (RECORDING.replace("loss", "x"), "line 1: the column 'loss' is missing"),
         (RECORDING + "32,1,1,2.5,8,0", "line 18: step 1 of 32 bits x1 differs from line 2"),
-        (RECORDING + "32,1,7,,8,0", "line 18: loss is empty; write nan"),
+        (RECORDING + "32,1,107,,8,0", "line 18: loss is empty from here .*write nan if"),
         (RECORDING + "#DIV/0!,1,7,2,8,0", "line 18: bits: '#DIV/0!' is not a number"),
         (RECORDING + "32,1,7,2,5,8,0", "line 18: 7 cells, but the header has 6"),
         (RECORDING + "32,1.5,7,2,8,0", "line 18: accumulation must be a whole number"),

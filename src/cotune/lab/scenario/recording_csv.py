@@ -32,9 +32,15 @@ COMMENT = re.compile(r"#(?![A-Z/0]+[!?]?$)|```")
 _ANY_SEPARATOR = re.compile(f"[{SEPARATORS}]")
 _NUMBER = re.compile(r"[-+.\de]+")
 ABSENT = frozenset({"", "na", "n/a", "#n/a", "null", "none", "-"})
+_NOT_FINITE = re.compile(r"[-+]?(nan|inf|infinity)", re.IGNORECASE)
+# In the name of a column that an evaluation fills, or a run's summary.
+_EVALUATED = re.compile(r"(?<![a-z])(e?val|test|dev(?![a-z]))|loss")
 
 GROUPED = re.compile(r"[1-9]\d{0,2}([.,'\s])\d{3}(\1\d{3})*(?!\1)([.,]\d+)?")
 DECIMAL = re.compile(r"[-+]?\d*([.,])\d+([eE][-+]?\d+)?")
+
+# A row's line, and its cells by column.
+_Named = tuple[int, dict[str, str]]
 
 
 class _Header(NamedTuple):
@@ -46,11 +52,16 @@ class _Header(NamedTuple):
 def read_recording(path: Path) -> Recording:
     lines = read_text(path, MAX_RECORDING_BYTES).split("\n")
     rows: dict[Setting, dict[float, tuple[int, Row]]] = defaultdict(dict)
+    empty_lines = set()
     for line, named in _named_rows(path, lines):
         try:
             setting, row = _parse_row(named)
+            if named.get("loss", "").lower() in ABSENT:
+                empty_lines.add(line)
             earlier_line, earlier = rows[setting].setdefault(row.step, (line, row))
-            if earlier is not row and repr(earlier) != repr(row):
+            if math.isnan(earlier.loss) and line not in empty_lines:
+                rows[setting][row.step] = line, row
+            elif earlier is not row and not math.isnan(row.loss) and repr(earlier) != repr(row):
                 raise ValueError(f"step {row.step:g} of {setting} differs from line {earlier_line}")
             if len(rows) > MAX_SETTINGS:
                 raise ValueError(f"more than the limit of {MAX_SETTINGS} settings")
@@ -58,7 +69,7 @@ def read_recording(path: Path) -> Recording:
             raise InputError(f"{path}, line {line}: {error}") from None
     if not rows:
         raise InputError(f"{path} has a header but no rows")
-    ordered = {setting: sorted(row for _, row in rows[setting].values()) for setting in rows}
+    ordered = {setting: _course(path, rows[setting], empty_lines) for setting in rows}
     origin = max(map(_loss_at_origin, ordered.values()))
     runs = (_run(setting, ordered[setting], origin) for setting in sorted(ordered))
     return Recording(str(path), tuple(runs))
@@ -94,7 +105,7 @@ def _column_name(cell: str) -> str:
     return re.sub(r"[\s_-]+", "_", cell.strip().lower())
 
 
-def _named_rows(path: Path, lines: list[str]) -> Iterator[tuple[int, dict[str, str]]]:
+def _named_rows(path: Path, lines: list[str]) -> Iterator[_Named]:
     """Each row's line, and its known cells. A header holds for the rows down to the next one."""
     # Before any parsing, as a remark may hold a lone quotation mark.
     lines = [
@@ -104,11 +115,30 @@ def _named_rows(path: Path, lines: list[str]) -> Iterator[tuple[int, dict[str, s
     headers = _headers(path, lines)
     ends = [*(header.line - 1 for header in headers[1:]), None]
     for header, end in zip(headers, ends, strict=True):
-        rows = list(_rows(path, lines[header.line : end], header))
+        rows = _without_evaluations(list(_rows(path, lines[header.line : end], header)))
         if rows or end is None:
             _check_names(path, header)
         _ungroup([named for _, named in rows])
         yield from rows
+
+
+def _without_evaluations(rows: list[_Named]) -> list[_Named]:
+    """An evaluation's row has no loss, but a result of a kind that most rows with a loss lack."""
+    if not (others := {name for _, named in rows for name in named}.difference(COLUMNS)):
+        return rows
+    trained = [named for _, named in rows if _has_number(named, "loss")]
+    rare = [it for it in others if sum(_has_number(row, it) for row in trained) <= len(trained) / 2]
+    return [
+        (line, {name: cell for name, cell in named.items() if name not in others})
+        for line, named in rows
+        if _has_number(named, "loss")
+        or not (trained and any(_has_number(named, it) for it in rare))
+    ]
+
+
+def _has_number(named: dict[str, str], column: str) -> bool:
+    cell = named.get(column, "")
+    return cell.lower() not in ABSENT and not _NOT_FINITE.fullmatch(cell)
 
 
 def _headers(path: Path, lines: list[str]) -> list[_Header]:
@@ -161,9 +191,10 @@ def _check_names(path: Path, header: _Header) -> None:
             raise InputError(f"{place}: the column {column!r} is missing")
 
 
-def _rows(path: Path, lines: list[str], header: _Header) -> Iterator[tuple[int, dict[str, str]]]:
+def _rows(path: Path, lines: list[str], header: _Header) -> Iterator[_Named]:
     """The empty line that is added ends up inside any quotation that is left open."""
     reader, line, names = _reader([*lines, ""], header.separator), header.line + 1, header.names
+    used = {name for name in names if name in COLUMNS or _EVALUATED.search(name)}
     try:
         for row in reader:
             if not any(cells := [cell.strip() for cell in row]):
@@ -175,7 +206,7 @@ def _rows(path: Path, lines: list[str], header: _Header) -> Iterator[tuple[int, 
                 raise csv.Error(f"{len(cells)} cells, but the header has {len(names)}")
             else:
                 named = zip(names, cells, strict=False)
-                yield line, {name: cell for name, cell in named if name in COLUMNS}
+                yield line, {name: cell for name, cell in named if name in used}
             line = header.line + reader.line_num + 1
     except csv.Error as error:
         raise InputError(f"{path}, line {line}: {error}") from None
@@ -234,11 +265,10 @@ def _parse_landing(text: str) -> Landing:
 
 
 def _parse_cell(column: str, text: str) -> float:
-    """NaN stands for an absent signal, and for a loss that is not finite."""
+    """NaN stands for an absent signal, and for a loss that is absent or not finite."""
     if text.lower() in ABSENT:
-        if column in REQUIRED_COLUMNS:
-            hint = "; write nan where the run diverged" if column == "loss" else ""
-            raise ValueError(f"{column} is empty{hint}")
+        if column in REQUIRED_COLUMNS and column != "loss":
+            raise ValueError(f"{column} is empty")
         return math.nan
     try:
         # Where the file shows no decimal mark, only a step is likely to be in thousands.
@@ -246,6 +276,26 @@ def _parse_cell(column: str, text: str) -> float:
     except ValueError as error:
         raise ValueError(f"{column}: {error}") from None
     return math.nan if math.isinf(value) and column in Row._fields[1:] else value
+
+
+def _course(path: Path, rows: dict[float, tuple[int, Row]], empty_lines: set[int]) -> list[Row]:
+    """A run's rows that have a loss, and then the one at which it diverged, if it did.
+
+    It has not diverged where it later has a loss below its first. Some trainers log NaN as 0.
+    """
+    ordered = [rows[step] for step in sorted(rows)]
+    known = [row for _, row in ordered if not math.isnan(row.loss)]
+    sound_at = max((row.step for row in known if 0 != row.loss <= known[0].loss), default=-1)
+    lacking = [(line, row) for line, row in ordered if row.step > sound_at and math.isnan(row.loss)]
+    if end := next((row for line, row in lacking if line not in empty_lines), None):
+        return [*(row for row in known if row.step < end.step), end]
+    for line, row in lacking:
+        if not known or row.step > known[-1].step:
+            raise InputError(
+                f"{path}, line {line}: loss is empty from here to the run's end; "
+                "write nan if it diverged, and otherwise delete these rows"
+            )
+    return known
 
 
 def _loss_at_origin(rows: list[Row]) -> float:
