@@ -75,6 +75,56 @@ async def test_a_replica_that_stands_by_shows_the_leaders_page():
 
 @needs_browser
 @synchronous
+async def test_a_failed_job_is_among_the_top_figures():
+    async with Rig() as rig, viewer_of(rig, 0) as page:
+        (await rig.start("lm")).task.cancel()
+        await page.goto(web.origin(rig.web[0]))
+        await expect(page.locator("#timeline .outcome")).to_have_text("failed")
+        assert "Failed1lm" in await page.locator(".figures .bad").all_text_contents()
+
+
+@needs_browser
+@synchronous
+async def test_a_job_can_be_picked_with_the_password_in_the_address():
+    async with Rig() as rig, tab() as page:
+        for name in ("lm", "other"):
+            await rig.start(name)
+        await page.goto(f"http://{web.VIEWER}:{web.viewer_password(SECRET)}@{rig.web[0]}/")
+        await page.locator("#timeline [data-job=lm] button").dispatch_event("click")
+        await rig.operator.command(Freeze(True))
+        await expect(page.locator(".figures")).to_contain_text("Frozen")
+        assert await shown_jobs(page) == {"lm"}
+
+
+@needs_browser
+@pytest.mark.parametrize("place", ["#losses [data-job=other] button", "#decisions .scroll"])
+@synchronous
+async def test_a_refresh_keeps_the_keyboards_focus(place):
+    async with Rig() as rig, viewer_of(rig, 0) as page:
+        for name in ("lm", "other"):
+            await rig.start(name)
+        await page.goto(web.origin(rig.web[0]))
+        await page.evaluate("place => document.querySelector(place).focus()", place)
+        await rig.operator.command(Freeze(True))
+        await expect(page.locator(".figures")).to_contain_text("Frozen")
+        assert await page.evaluate("place => document.activeElement.matches(place)", place)
+
+
+@needs_browser
+@synchronous
+async def test_a_filter_ignores_spaces_around_it_and_says_when_nothing_matches():
+    async with Rig() as rig, viewer_of(rig, 0) as page:
+        for name in ("lm", "lm-2"):
+            await rig.start(name)
+        await page.goto(web.origin(rig.web[0]))
+        await page.locator("#filter").press_sequentially(" lm ")
+        assert await shown_jobs(page) == {"lm"} and await page.is_hidden("#no-match")
+        await page.fill("#filter", "<b>vit")
+        await expect(page.get_by_text("No job here has “<b>vit” in its name.")).to_be_visible()
+
+
+@needs_browser
+@synchronous
 async def test_a_failover_keeps_the_decisions_and_their_times_and_a_silent_monitor_is_named():
     async with Rig() as rig, viewer_of(rig, 0) as page:
         job = await rig.start()

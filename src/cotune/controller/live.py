@@ -25,7 +25,7 @@ from cotune.history.report.content import (
     LinkPoint,
     StepPoint,
 )
-from cotune.history.report.formats import count, duration
+from cotune.history.report.formats import count, duration, some
 from cotune.history.results.holds import Episodes
 
 WINDOW_S = 1800.0
@@ -114,6 +114,9 @@ def _figures(controller: Controller, now: float, links: list[LinkContent]) -> It
     frozen = controller.tuner.frozen
     yield Figure("Jobs", f"{len(live):,}", f"launched with {count(workers, 'worker')}")
     yield Figure("Not running", f"{held_up:,}", bad=held_up > 0)
+    ended = (job for job in controller.jobs.values() if job.outcome == "failed")
+    if failed := sorted(job.name for job in ended if job_status(job, now).state == "failed"):
+        yield Figure("Failed", f"{len(failed):,}", some(failed), bad=True)
     yield Figure("Tuning", "Frozen" if frozen else "On", bad=frozen)
     if stale := [link.name for link in links if link.warning]:
         yield Figure("Stale monitors", str(len(stale)), ", ".join(stale), bad=True)

@@ -15,6 +15,10 @@ def time_of_day(unix_s: float) -> str:
     return f"{datetime.fromtimestamp(round(unix_s), UTC):%H:%M:%S}"
 
 
+def some(names: list[str]) -> str:
+    return ", ".join(names[:5]) + f" and {len(names) - 5} more" * (len(names) > 5)
+
+
 def count(number: int, noun: str) -> str:
     return f"{number:,} {noun}{'' if number == 1 else 's'}"
 

@@ -3,13 +3,15 @@ const TYPING_MS = 300;
 const filter = document.getElementById("filter");
 const allJobs = document.getElementById("all-jobs");
 const main = () => document.querySelector("main");
+const typedName = () => filter.value.trim();
 
 // A job's whole name picks that job alone; any other text picks every name that holds it.
 function showMatchingJobs() {
   const ofJobs = [...document.querySelectorAll("[data-job]")];
-  const exact = ofJobs.some((element) => element.dataset.job === filter.value);
-  const wanted = filter.value.toLowerCase();
-  const matches = (name) => (exact ? name === filter.value : name.toLowerCase().includes(wanted));
+  const isNamed = (name) => name.trim() === typedName();
+  const exact = ofJobs.some((element) => isNamed(element.dataset.job));
+  const wanted = typedName().toLowerCase();
+  const matches = (name) => (exact ? isNamed(name) : name.toLowerCase().includes(wanted));
   for (const element of ofJobs) element.hidden = !matches(element.dataset.job);
   for (const fault of document.querySelectorAll("[data-jobs]")) {
     fault.toggleAttribute("hidden", wanted !== "" && !JSON.parse(fault.dataset.jobs).some(matches));
@@ -17,11 +19,14 @@ function showMatchingJobs() {
   const faults = document.querySelector("#faults tr[data-jobs]:not([hidden])");
   document.getElementById("no-faults")?.toggleAttribute("hidden", Boolean(faults));
   allJobs.hidden = !wanted;
+  const none = wanted && ofJobs.every((element) => element.hidden);
+  const notice = document.getElementById("no-match");
+  [notice.hidden, notice.textContent] = [!none, `No job here has “${typedName()}” in its name.`];
 }
 
 // Each choice of job is a place to go Back to. Typing a filter makes only one.
 function choose(name, typed = false) {
-  const url = new URL(location);
+  const url = new URL(document.URL); // `location` drops a password, which pushState refuses.
   url.search = "";
   url.hash = new URLSearchParams(name && { job: name });
   history[typed && history.state?.typed ? "replaceState" : "pushState"]({ typed }, "", url);
@@ -54,7 +59,7 @@ let isAsking = false;
 
 async function fetchFrom(origin) {
   const url = new URL(origin === location.origin ? location.pathname : "/", origin);
-  url.search = new URLSearchParams(filter.value ? { jobs: filter.value } : {});
+  url.search = new URLSearchParams(typedName() ? { jobs: typedName() } : {});
   const headers = { "Cotune-Pass": pass };
   const answer = await fetch(url, { headers, signal: AbortSignal.timeout(3 * PATIENCE_MS) });
   if (answer.status === 401) refusedAt = origin;
@@ -66,14 +71,23 @@ async function fetchFrom(origin) {
   return [origin, page];
 }
 
+// What an element shares with its successor in the next drawing.
+function identity(element) {
+  const [section, job] = [element.closest("section")?.id, element.closest("[data-job]")?.dataset.job];
+  return JSON.stringify([section, job, element.tagName, element.href]);
+}
+
 function redraw(page) {
   const tables = () => [...document.querySelectorAll(".scroll")];
   const places = new Map(tables().map((t) => [t.parentNode.id, [t.scrollLeft, t.scrollTop]]));
   const [x, y] = [scrollX, scrollY];
+  const focused = main().contains(document.activeElement) && identity(document.activeElement);
   main().replaceWith(page.querySelector("main"));
   document.getElementById("subtitle").textContent = page.getElementById("subtitle").textContent;
   showMatchingJobs();
   for (const table of tables()) table.scrollTo(...(places.get(table.parentNode.id) ?? [0, 0]));
+  const focusable = [...main().querySelectorAll("button, a, .scroll")];
+  focusable.find((element) => identity(element) === focused)?.focus({ preventScroll: true });
   scrollTo(x, y);
 }
 

@@ -19,7 +19,7 @@ from cotune.history.report.content import (
     LinkPoint,
     StepPoint,
 )
-from cotune.history.report.formats import clock, count
+from cotune.history.report.formats import clock, count, some
 from cotune.history.results import Results, results
 from cotune.history.results.holds import episodes
 from cotune.history.results.timeline import JobTimeline, LinkTimeline, Timeline
@@ -74,11 +74,7 @@ def _gaps(run: Timeline, events: Sequence[Event], is_run: bool) -> Iterator[str]
     if run.jobs and not run.entries:
         yield "It holds nothing from the ledger, so decisions and how jobs ended are not known."
     if names := [job.name for job in run.jobs.values() if _lacks_steps(job)]:
-        yield f"Steps of {_some(names)} are missing, as when a worker's file is."
-
-
-def _some(names: Sequence[str]) -> str:
-    return ", ".join(names[:5]) + f" and {len(names) - 5} more" * (len(names) > 5)
+        yield f"Steps of {some(names)} are missing, as when a worker's file is."
 
 
 def _lacks_steps(job: JobTimeline) -> bool:
@@ -95,7 +91,7 @@ def _figures(run: Timeline, outcome: Results, is_run: bool) -> Iterator[Figure]:
     if is_run:
         if outcome.geomean_s is None:
             short = f"{count(len(outcome.unfinished), 'job')} unfinished"
-            yield Figure("Time to loss", "None", f"{short}: {_some(outcome.unfinished)}", bad=True)
+            yield Figure("Time to loss", "None", f"{short}: {some(outcome.unfinished)}", bad=True)
         else:
             yield Figure("Time to loss", f"{outcome.geomean_s:,.0f} s", "geometric mean over jobs")
         if (worst := outcome.worst_job) and worst.time_to_loss_s:
