@@ -10,12 +10,15 @@ from cotune.cli.operate_views import show_explanation
 from cotune.controller.core.status import explain, fleet_status
 from cotune.controller.metrics import Metrics
 from cotune.core.accounts import Totals
+from cotune.core.measurements import Transfer
 from cotune.history.report import savings
 from cotune.history.report.formats import duration
 from cotune.history.report.page import render
 from cotune.history.report.runs import content_of
+from cotune.history.results import results
 from cotune.lab.scenario.model import ReplayJob
-from cotune.lab.simulator.simulation import Simulation
+from cotune.lab.simulator import steps
+from cotune.lab.simulator.simulation import Simulation, simulate
 from tests.lab.scenario.samples import RECORDING, background, sample
 
 # Four times as long, so that the job is past its warm-up when the rung of 1 bit stalls.
@@ -59,6 +62,24 @@ def test_the_claim_and_the_forecast_do_not_flatter(runs):
 )
 def test_a_forecast_names_no_most_that_tuning_could_save(guess, least, words):
     assert savings.forecast(Totals(forecast_s=guess, least_forecast_s=least)) == words
+
+
+@pytest.mark.parametrize("load", [0, 0.75])
+def test_small_crossings_that_wait_for_a_core_do_not_inflate_the_saving(
+    tmp_path, monkeypatch, load
+):
+    """No monitor runs, and every crossing seems to take a second longer than its bytes need."""
+    monkeypatch.setattr(steps, "Transfer", lambda pod, sent, s, _: Transfer(pod, sent, s + 1))
+    rows = "bits,accumulation,step,loss\n32,1,1,3\n32,1,300,1\n0.5,1,1,3\n0.5,1,300,1\n"
+    parts = {"network": "monitor = false", "rest": background((0, load)), "recording": rows}
+    tuned, own = (
+        results(simulate(sample(tmp_path, **parts), policy)).jobs[0].totals
+        for policy in ("joint", "untuned")
+    )
+    assert tuned.sent_bytes < own.sent_bytes / 4
+    # Even had the exact run really waited that second, in each of its rounds.
+    assert tuned.least_saved_s <= tuned.saved_s <= own.seconds + 300 - tuned.seconds
+    assert " to " not in savings.saved(tuned)
 
 
 def test_explain_gives_predicted_times_with_the_owners_setting_and_the_evidence(runs, capsys):

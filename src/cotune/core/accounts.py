@@ -63,6 +63,10 @@ class Totals(Struct):
     measured_extra_batches: float = 0.0
     # Where clocks disagreed about a stop: how much longer than `faults_s` says it may have been.
     disputed_s: float = 0.0
+    # The time whose rounds missed their own prediction, so that no time is claimed for it.
+    contradicted_s: float = 0.0
+    # The part of `priced_s` in which only smaller crossings showed how slow the twin could be.
+    extrapolated_s: float = 0.0
 
     @property
     def parts(self) -> dict[str, float]:
@@ -75,7 +79,8 @@ class Totals(Struct):
 
     @property
     def unpriced_s(self) -> float:
-        return max(self.seconds - self.faults_s - self.setbacks_s - self.priced_s, 0.0)
+        known_s = self.priced_s + self.contradicted_s
+        return max(self.seconds - self.faults_s - self.setbacks_s - known_s, 0.0)
 
     @property
     def harm(self) -> float | None:
@@ -106,6 +111,15 @@ class Race(Struct, array_like=True):
     most_tuned: float = 0.0
     least_twin: float = 0.0
     most_twin: float = 0.0
+    # Of the job's rounds in which the twin differed: as timed, and as predicted alone and crowded.
+    timed_s: float = 0.0
+    alone_s: float = 0.0
+    crowded_s: float = 0.0
+
+    @property
+    def is_contradicted(self) -> bool:
+        """The twin's rounds come from the same model, so they can be trusted no more."""
+        return not self.alone_s / _ROUND_ERROR <= self.timed_s <= self.crowded_s * _ROUND_ERROR
 
     def add(self, *amounts: float) -> None:
         for name, amount in zip(self.__struct_fields__, amounts, strict=True):
@@ -124,6 +138,8 @@ class Price(NamedTuple):
     batches: float
     worst_batches: float
     fewest_batches: float = 1.0
+    # As in `Assessment`.
+    is_extrapolated: bool = False
 
     @property
     def batch_s(self) -> float:
@@ -295,19 +311,20 @@ class Account(Struct, omit_defaults=True):
         self, quote: Quote, step: Measurement, seconds: float, sent: float, batches: float
     ) -> None:
         totals, (own, tuned, is_forecast), links = self.totals, quote, len(step.transfers)
-        if step.setting != (own if is_forecast else tuned).setting:
+        if step.setting != (running := own if is_forecast else tuned).setting:
             return
         if is_forecast and step.step <= _OPENING_STEPS:
             tuned, is_forecast = own, False
         race = self.forecast if is_forecast else self.race
         error = tuned.error_against(own, is_untried=is_forecast)
+        times = seconds, running.alone_s, running.round_s
         if tuned.setting == own.setting:
-            race.add(seconds, *[batches] * 7)
+            race.add(seconds, *[batches] * 7, 0.0, 0.0, 0.0)
         elif is_forecast:
             twin = tuned.setting.batches * seconds / tuned.round_s
             least, most = twin / tuned.worst_batches, twin / tuned.fewest_batches
             bounds = most, least / error, most * error
-            race.add(seconds, batches, twin / tuned.batches, batches, least, *bounds)
+            race.add(seconds, batches, twin / tuned.batches, batches, least, *bounds, *times)
             rounds = batches * tuned.batches / tuned.setting.batches
             totals.forecast_bytes += sent - rounds * tuned.sent_bytes * links
         else:
@@ -315,12 +332,15 @@ class Account(Struct, omit_defaults=True):
             made, least = useful / tuned.batches, useful / tuned.worst_batches
             crowded, alone = twin / own.round_s, twin / own.alone_s
             bounds = useful / tuned.fewest_batches, crowded / error, alone * error
-            race.add(seconds, crowded, made, alone, least, *bounds)
+            race.add(seconds, crowded, made, alone, least, *bounds, *times)
+            totals.extrapolated_s += seconds * own.is_extrapolated
             totals.saved_bytes += made / own.setting.batches * own.sent_bytes * links - sent
             totals.extra_batches += batches - made
 
     def _settle(self) -> None:
-        totals, race, forecast = self.totals, self.race, self.forecast
+        totals, races = self.totals, (self.race, self.forecast)
+        race, forecast = (Race() if each.is_contradicted else each for each in races)
+        totals.contradicted_s = sum([each.seconds for each in races if each.is_contradicted], 0.0)
         totals.priced_s = race.seconds + forecast.seconds
         totals.saved_s = race.seconds * _gain(race.tuned, race.most_own) - totals.setbacks_s
         totals.least_saved_s = race.seconds * _gain(race.least_tuned, race.most_twin)

@@ -67,6 +67,8 @@ class Assessment(Struct, frozen=True):
     sent_bytes: float | None = None
     # A round's time, were the job the only one of the fleet on its links.
     alone_s: float | None = None
+    # Much of `round_s` rests on a link's pace that only smaller crossings have shown.
+    is_extrapolated: bool = False
 
 
 class Policy(Protocol):

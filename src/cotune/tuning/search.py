@@ -132,7 +132,7 @@ class SearchPolicy:
     def assess(self, job: str, only: Sequence[Setting] = ()) -> Sequence[Assessment]:
         if job not in self._beliefs or self._planner is None or job not in self._planner.board.row:
             return []
-        return assess(self._beliefs[job], self._planner, only, self._network.sender_yield)
+        return assess(self._beliefs[job], self._planner, only, self._network)
 
     def _capacity(self, now: float) -> Reals:
         return self._network.capacity(now)

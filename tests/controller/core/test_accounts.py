@@ -48,9 +48,19 @@ def test_a_saving_counts_the_extra_batches():
     assert totals.harm is None and totals.forecast_s == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the twin's rounds are predicted, and the job's are timed")
 def test_a_link_that_is_slower_than_predicted_does_not_turn_a_saving_into_a_loss():
-    assert run(tuned(), range(1, 101), TUNED._replace(round_s=5.0)).most_saved_s > 0
+    totals = run(tuned(), range(1, 101), TUNED._replace(round_s=5.0))
+    assert totals.least_saved_s == totals.saved_s == totals.most_saved_s == 0
+    assert list(savings.job_lines(totals, SAFE, None))[1:] == [
+        "No saving is estimated for 100% of the time: its rounds were mispredicted."
+    ]
+
+
+@pytest.mark.parametrize("round_s", [2.0, 20.0])
+def test_nothing_is_forecast_for_a_job_whose_own_rounds_miss_their_prediction(round_s):
+    account = Account(quote=Quote(OWN, TUNED, is_forecast=True))
+    totals = run(account, range(3, 83), OWN._replace(round_s=round_s))
+    assert totals.forecast_s == totals.least_forecast_s == 0 and not savings.forecast(totals)
 
 
 def test_steps_with_no_prediction_may_have_saved_as_much_as_the_rest_or_nothing():

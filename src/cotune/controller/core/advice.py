@@ -22,7 +22,8 @@ def price_of(spec: JobSpec, each: Assessment) -> Price | None:
     # A job with no target runs its budget whatever the harm, which shows in its loss instead.
     batches, worst = (1.0, 1.0) if spec.target_loss is None else each.batches
     fewest = min(batches**2 / worst, 1.0 if spec.finite else batches)
-    return Price(each.setting, each.round_s, each.alone_s, each.sent_bytes, batches, worst, fewest)
+    price = Price(each.setting, each.round_s, each.alone_s, each.sent_bytes, batches, worst, fewest)
+    return price._replace(is_extrapolated=each.is_extrapolated)
 
 
 def options_for(spec: JobSpec, setting: Setting) -> Options:

@@ -12,6 +12,8 @@ ASSUMPTIONS = (
     "that its settings needed; in one with none, any harm shows in the final loss instead."
 )
 _NOTHING_S = 0.05
+# A share of a job's time.
+_NOTABLE = 0.05
 # The most by which two digits overstate a number.
 _ROUNDING_UP = 1.05
 # Workers' test is off by about this much where there is no harm.
@@ -34,15 +36,24 @@ def at_least(totals: Totals) -> str:
 
 
 def saved(totals: Totals, span: Span = duration) -> str:
-    """Brief; empty if nothing was tuned."""
+    """Brief; empty if nothing was tuned, or nothing can be claimed."""
+    if totals.contradicted_s > totals.priced_s:
+        return ""
+    is_open = totals.extrapolated_s + totals.contradicted_s > _NOTABLE * totals.priced_s
+    if is_open and totals.most_saved_s > _NOTHING_S:
+        return _floor(totals.least_saved_s, totals.most_saved_s, span)
     return _range(totals.saved_s, totals.least_saved_s, totals.most_saved_s, span)
 
 
 def forecast(totals: Totals, span: Span = duration) -> str:
     """It has no upper end, as live runs mostly passed that. See journal/savings.md."""
-    if totals.least_forecast_s > _NOTHING_S:
-        return f"at least {span(totals.least_forecast_s / _ROUNDING_UP, 2)}"
-    return "perhaps some time" if totals.forecast_s > _NOTHING_S else ""
+    return _floor(totals.least_forecast_s, totals.forecast_s, span)
+
+
+def _floor(least: float, possible: float, span: Span) -> str:
+    if least > _NOTHING_S:
+        return f"at least {span(least / _ROUNDING_UP, 2)}"
+    return "perhaps some time" if possible > _NOTHING_S else ""
 
 
 def _range(guess: float, least: float, most: float, span: Span) -> str:
@@ -83,7 +94,9 @@ def _lines(totals: Totals, span: Span, own: str, advised: str) -> Iterator[str]:
     if time := forecast(totals, span):
         less = size(totals.forecast_bytes)
         yield f"Forecast against {own}: {advised} would have saved {time}, and about {less}."
-    if (unpriced := totals.unpriced_s / totals.seconds) > 0.05:
+    if missed := totals.contradicted_s / totals.seconds:
+        yield f"No saving is estimated for {missed:.0%} of the time: its rounds were mispredicted."
+    if (unpriced := totals.unpriced_s / totals.seconds) > _NOTABLE:
         yield f"No prediction is known for {unpriced:.0%} of the time; it may have saved nothing."
-    elif not (saved(totals) or forecast(totals)):
+    elif not (missed or saved(totals) or forecast(totals)):
         yield f"Nothing was known to beat {own}."

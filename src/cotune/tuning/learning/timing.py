@@ -61,6 +61,8 @@ class Timing(Struct, array_like=True):
     patience: Mean = field(default_factory=Mean)
     # The mean worker's time for each micro-batch.
     usual_micro_batch_s: Mean = field(default_factory=Mean)
+    # Of its largest crossings: their time, and their bytes.
+    largest: tuple[Mean, Mean] = field(default_factory=lambda: (Mean(), Mean()))
 
     @property
     def is_measured(self) -> bool:
@@ -89,6 +91,11 @@ class Timing(Struct, array_like=True):
         sent = max([transfer.sent_bytes for transfer in step.transfers], default=0)
         for mean, value in zip(self.latest, (step.step_s, busy_s, sent), strict=True):
             mean.add(value, 2)
+        if sent > self.largest[1].value * 2:
+            self.largest = Mean(), Mean()
+        if sent > _or_zero(self.largest[1]) * 0.75:
+            for mean, value in zip(self.largest, (busy_s, sent), strict=True):
+                _warmly(mean, value)
         if setting == spec.default:
             waited_s = parts.pod_s + parts.coding_s + parts.spine_s
             self.patience = Mean(self._patience_after(step.step_s, waited_s), 1)
@@ -140,6 +147,17 @@ class Timing(Struct, array_like=True):
         """What a byte has lately taken to cross."""
         _, busy_s, sent = self.latest
         return busy_s.value / sent.value if sent.value > 0 else 0.0
+
+    def least_pace(self, sent_bytes: Reals, proven: float) -> Reals:
+        """What a byte takes at best, in crossings of these sizes.
+
+        A crossing may be slow for want of a core, or for its round trip, and a larger one then no
+        slower. So bytes beyond the job's largest crossings go at the `proven` pace.
+        """
+        busy_s, largest = map(_or_zero, self.largest)
+        size = np.maximum(sent_bytes, max(largest, 1.0))
+        crossing_s = max(busy_s, self.crossing[0]) + (size - largest) * proven
+        return np.maximum(crossing_s / size, proven)
 
     def compute_s(self, accumulation: Reals) -> Reals:
         """Beyond the batches that were run, the wait for the slowest worker grows as a root."""

@@ -5,23 +5,28 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from cotune.core.accounts import UNTRIED_ERROR
 from cotune.core.configuration import Reason, Setting
 from cotune.tuning.learning.belief import Belief
 from cotune.tuning.planning.board import RULED_OUT, round_times
+from cotune.tuning.planning.network import Network
 from cotune.tuning.planning.planner import Planner
 from cotune.tuning.policy import Assessment
 
 
 def assess(
-    belief: Belief, planner: Planner, only: Sequence[Setting], sender_yield: float
+    belief: Belief, planner: Planner, only: Sequence[Setting], network: Network
 ) -> list[Assessment]:
     """By time, after the planner's choice, which also counts risk and the cost to other jobs."""
     row, grid = planner.board.row[belief.spec.name], belief.grid
     outlook, costs = planner.board.seats[row].outlook, planner.costs(row)
     round_s = round_times(outlook, planner.congestion.pace[row])
     left_s = outlook.progress_left * np.exp(outlook.log_rounds) * round_s
-    free = planner.capacity / min(sender_yield, 1.0)
-    alone_s = round_times(outlook, (planner.board.uses[row] / free).max(initial=0.0))
+    free = planner.capacity / min(network.sender_yield, 1.0)
+    uses = planner.board.uses[row]
+    believed_s = round_times(outlook, (uses / free).max(initial=0.0))
+    least_pace = belief.memory.timing.least_pace(outlook.sent_bytes, network.proven_pace(uses))
+    alone_s = np.minimum(believed_s, round_times(outlook, least_pace))
     best = int(costs.argmin())
     objections, own, shared = dict[Setting, Reason](), Counter[Setting](), Counter[Setting]()
     if only:
@@ -43,6 +48,7 @@ def assess(
             "" if only else _evidence(own[setting], shared[setting], bool(outlook.unproven[index])),
             float(outlook.sent_bytes[index]),
             float(min(alone_s[index], round_s[index])),
+            bool(believed_s[index] > UNTRIED_ERROR * alone_s[index]),
         )
         for index in sorted(shown, key=lambda index: (index != best, left_s[index], index))
     ]

@@ -43,7 +43,7 @@ class Seat:
         return setting in self.grid.index and bool(self.outlook.unproven[self.grid.index[setting]])
 
 
-def round_times(outlook: Outlook, pace: float) -> Reals:
+def round_times(outlook: Outlook, pace: Reals | float) -> Reals:
     """At each setting, where a byte takes `pace` to cross."""
     crossing_s = pace * outlook.sent_bytes
     return queueing.round_time(outlook.own_s, outlook.hidden_s, crossing_s, outlook.exposed)

@@ -36,7 +36,7 @@ class Network:
         self.pods = tuple(link.pod for link in fleet.links)
         self._forecasts = {link.pod: LinkForecast(link) for link in fleet.links}
         self._fleet_rates = dict.fromkeys(self.pods, 0.0)
-        self._yield = 1.0
+        self._yield, self._observed_at = 1.0, math.inf
         # The share of their floors that senders get. Tenants with strict priority can make it 0.
         self.floors_honoured = 1.0
 
@@ -64,6 +64,12 @@ class Network:
         most = [min(link.capacity, link.fleet_cap or math.inf) for link in self._fleet.links]
         return float((uses / most).max(initial=0.0))
 
+    def proven_pace(self, uses: Reals) -> float:
+        """The least that a byte takes, by the links' sizes and their monitors alone."""
+        now, links = self._observed_at, self._forecasts.values()
+        free = [link.capacity(now) if link.monitored(now) else math.inf for link in links]
+        return max(self.least_pace(uses), float((uses / free).max(initial=0.0)))
+
     def is_monitored(self, now: float, uses: Reals) -> bool:
         return bool(uses @ [forecast.monitored(now) for forecast in self._forecasts.values()])
 
@@ -87,7 +93,7 @@ class Network:
 
     def observe_transfers(self, now: float, traffic: Traffic) -> None:
         uses, blame, share, rate, _ = traffic
-        seconds = self._fleet.control_interval
+        seconds, self._observed_at = self._fleet.control_interval, now
         self._fleet_rates = dict(zip(self.pods, (rate @ uses).tolist(), strict=True))
         self._observe_floors(traffic)
         links = np.c_[
