@@ -156,3 +156,36 @@ def test_a_loader_with_a_state_does_not_read_its_epoch_again(twice, step):
     reads = []
     twice(launch)
     assert [each for each in reads if each != step] == [*range(step + 1, 25)]
+
+
+class Reshuffled:
+    """As torchdata's, its state is a place, and its generator as the epoch's shuffle found it."""
+
+    def __init__(self):
+        self.generator, self.at, self.start = torch.Generator().manual_seed(0), 0, 0
+        self.found = self.generator.get_state()
+
+    def __iter__(self):
+        self.found, self.at, self.start = self.generator.get_state(), self.start, 0
+        for places in torch.randperm(32, generator=self.generator).split(4)[self.at :]:
+            self.at += 1
+            yield ROWS[places]
+
+    def state_dict(self):
+        return {"at": self.at, "found": self.found}
+
+    def load_state_dict(self, state):
+        self.at, self.start, self.found = state["at"], state["at"], state["found"]
+        self.generator.set_state(self.found)
+        torch.rand(())  # Opening a DataLoader draws a seed.
+
+
+@pytest.mark.parametrize("at", PLACES)
+def test_restoring_such_a_loader_moves_no_generator(twice, at):
+    def make(module):
+        module.on_train_end = lambda: drawn.append(torch.rand(()).item())
+        return Reshuffled()
+
+    drawn = []
+    assert_relaunch_ends_as_stock(twice, at, make)
+    assert drawn[0] == drawn[1]

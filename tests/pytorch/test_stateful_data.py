@@ -78,6 +78,17 @@ def test_what_the_script_sets_in_it_after_a_step_is_kept(tmp_path, saved_after):
     assert run(Rewinding(), resume=tmp_path) == dict([*unbroken.items()][saved_after:])
 
 
+@pytest.mark.parametrize("saved_after", [7, 20, 27])
+def test_a_loader_that_shuffles_in_its_first_read_goes_on_in_that_order(tmp_path, saved_after):
+    class Shuffled(Seekable):
+        def __iter__(self):
+            order, start, self.start = torch.randperm(BATCHES), self.start, 0
+            for self.at in range(start + 1, BATCHES + 1):
+                yield order[self.at - 1]
+
+    assert_resumes(tmp_path, Shuffled, saved_after)
+
+
 class Decaying:
     def __init__(self):
         self.share = 1.0

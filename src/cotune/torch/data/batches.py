@@ -4,7 +4,7 @@ import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Sized
 from contextlib import contextmanager
-from copy import copy, deepcopy
+from copy import deepcopy
 from itertools import chain, cycle, islice
 from typing import Any, Generic, NamedTuple, TypeVar, cast
 
@@ -14,14 +14,14 @@ from cotune.core.errors import InputError
 from cotune.torch import contents
 from cotune.torch.data import anatomy, dealing
 from cotune.torch.data.anatomy import OF_SAMPLERS
-from cotune.torch.data.bookmark import Bookmark, Layout, format_1_draws, refuse_mid_epoch
+from cotune.torch.data.bookmark import Bookmark, Layout, format_1_draws
 from cotune.torch.data.contract import DataOrder
 from cotune.torch.data.generators import Generators, States, helpers_of, mix, parts_of
 from cotune.torch.data.loading import Processes, fetch
 from cotune.torch.data.order import SAMPLED_INDICES, Draws, Loaded
 from cotune.torch.data.places import Places
 from cotune.torch.data.reader import Reader
-from cotune.torch.data.refit import Refit
+from cotune.torch.data.refit import Refit, Split
 from cotune.torch.data.sameness import OTHER_DATA, UNSPLIT_DATA, digest_dataset, digest_whole
 from cotune.torch.data.stateful import PartStates
 from cotune.torch.data.tape import Tape
@@ -371,7 +371,8 @@ class Batches(Generic[Batch]):
         self.reader.admit(mark)
         if position:
             assert mark.draws
-            self._refit = self._fit(mark.layout, mark.draws, apart, position)
+            split = Split(self._indexed, self._sharded, self._splitter)
+            self._refit = split.refit(mark.layout, self._layout, mark.draws, apart, position)
         self._origins, self._draws = mark.origins, mark.draws
         self._generators.restore(mark.generators)
         return position
@@ -394,29 +395,6 @@ class Batches(Generic[Batch]):
         if self._loading:
             self._loading.restart(Processes())
         return position * (self._layout.batch_size or 1)
-
-    def _fit(self, then: Layout, draws: Draws, apart: set[str], position: int) -> Refit | None:
-        """Refuses to go on in mid-epoch unless the samples that are done can be told."""
-        now = self._layout
-        rebatched = then.batch_size != now.batch_size
-        can_rebatch = self._indexed and then.batch_size and now.batch_size and not draws.is_lazy
-        if rebatched and not can_rebatch:
-            raise refuse_mid_epoch(f"its batch size was {then.batch_size}, not {now.batch_size}")
-        if self._sharded and not (self._splitter is not None and self._indexed):
-            if then.workers != now.workers:
-                raise refuse_mid_epoch(f"split the data {then.workers} ways, not {now.workers}")
-            if apart & draws.drawn_from:
-                raise refuse_mid_epoch(f"lacks rank {now.rank}'s order (export on every rank)")
-        elif self._sharded and then.workers != now.workers and not now.batch_size:
-            raise refuse_mid_epoch(f"was batched for {then.workers} workers, not {now.workers}")
-        is_resplit = self._sharded and then.workers != now.workers
-        # Another rank's digest says nothing of this one's part, and that rank checks its own.
-        is_known = not self._sharded or then.same_place(now)
-        splitter = self._splitter if is_resplit else None
-        refit = Refit(then, now, copy(draws), position, splitter)
-        if rebatched or (self._sharded and then != now):
-            draws.reads, draws.digest = 0, None
-        return refit if is_resplit or (rebatched and is_known) else None
 
     def _open(self, epoch: int, position: int, saved: Bookmark | None) -> None:
         self._epoch, self._batches, self._has_stepped = epoch, iter(()), False

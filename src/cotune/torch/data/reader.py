@@ -4,7 +4,6 @@ import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from copy import deepcopy
-from functools import partial
 from itertools import chain, product, repeat, starmap
 from typing import Any
 
@@ -195,14 +194,13 @@ class Reader:
         """Draws from the generators just as `iter(loader)` does."""
         loader, loading = self._loader, self.loading
         self._epoch, self._draws, self._has_caught_up = epoch, draws, False
-        start = partial(self._start, epoch, self.before_opening(epoch), resumed, refit)
         before = loading.seeder.get_state() if loading else None
         # Hashing all of a stream would cost too much, and another order shows at once.
         checked = math.inf if self.is_indexed else 0 if isinstance(loader, Sequence) else 1
         order = Order(
             self._generators,
             draws,
-            lambda: self.as_epoch(start()),
+            lambda: self.as_epoch(self._start(epoch, resumed, refit)),
             checked=checked,
             replaying=resumed,
             stock=self.is_indexed and anatomy.has_stock_samplers(loader),
@@ -216,8 +214,9 @@ class Reader:
     def kept(self, samples: int | None, batch: Any) -> Loaded:
         return Loaded(samples, copy_batch(batch) if self._copies else batch)
 
-    def _start(self, epoch: int, passed: int, resumed: bool, refit: Refit | None) -> Iterator[Any]:
+    def _start(self, epoch: int, resumed: bool, refit: Refit | None) -> Iterator[Any]:
         loader, loading = self._loader, self.loading
+        passed = self.before_opening(epoch)
         if loading is None:
             return self._batches(epoch, passed)
         sampler = loader.sampler if loader.batch_sampler is None else loader.batch_sampler
@@ -239,7 +238,7 @@ class Reader:
         """Of a loader that the job cannot copy."""
         batches = loader = self._loader
         if self.stateful:
-            passed, batches = self.stateful.read(partial(iter, loader), passed)
+            passed, batches = self.stateful.read(passed)
         counted = counting(loader) if anatomy.is_stock(loader) else zip(repeat(None), batches)
         items = chain(repeat(Loaded(None, None), passed), starmap(self.kept, counted))
         saves_itself = self.is_trainers or self.stateful

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from copy import copy
 from dataclasses import dataclass
 from itertools import chain, cycle, islice
 from typing import Any
@@ -12,6 +13,38 @@ from cotune.core.errors import InputError
 from cotune.torch.data.bookmark import Layout, refuse_mid_epoch
 from cotune.torch.data.generators import Generators
 from cotune.torch.data.order import Draws
+
+
+@dataclass(frozen=True)
+class Split:
+    """How a loader is shared among the workers."""
+
+    is_indexed: bool
+    is_sharded: bool
+    splitter: DistributedSampler[Any] | None
+
+    def refit(
+        self, then: Layout, now: Layout, draws: Draws, apart: set[str], position: int
+    ) -> "Refit | None":
+        """Refuses to go on in mid-epoch unless the samples that are done can be told."""
+        rebatched = then.batch_size != now.batch_size
+        can_rebatch = self.is_indexed and then.batch_size and now.batch_size and not draws.is_lazy
+        if rebatched and not can_rebatch:
+            raise refuse_mid_epoch(f"its batch size was {then.batch_size}, not {now.batch_size}")
+        is_resplit = self.is_sharded and then.workers != now.workers
+        if self.is_sharded and not (self.splitter is not None and self.is_indexed):
+            if is_resplit:
+                raise refuse_mid_epoch(f"split the data {then.workers} ways, not {now.workers}")
+            if apart & draws.drawn_from:
+                raise refuse_mid_epoch(f"lacks rank {now.rank}'s order (export on every rank)")
+        elif is_resplit and not now.batch_size:
+            raise refuse_mid_epoch(f"was batched for {then.workers} workers, not {now.workers}")
+        # Another rank's digest says nothing of this one's part, and that rank checks its own.
+        is_known = not self.is_sharded or then.same_place(now)
+        refit = Refit(then, now, copy(draws), position, self.splitter if is_resplit else None)
+        if rebatched or (self.is_sharded and then != now):
+            draws.reads, draws.digest = 0, None
+        return refit if is_resplit or (rebatched and is_known) else None
 
 
 @dataclass(frozen=True)

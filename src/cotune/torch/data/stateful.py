@@ -1,13 +1,15 @@
 """Saves and restores a loader, and its parts, by their own `state_dict`."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from itertools import count
 from typing import Any, TypeAlias
 
 import msgspec
+from msgspec.structs import replace
 from torch.utils.data import DataLoader
 
 from cotune.core.errors import InputError
+from cotune.torch.contents import digest
 from cotune.torch.data import anatomy
 from cotune.torch.data.generators import Generators, States
 from cotune.torch.saving import snapshots
@@ -63,6 +65,8 @@ class Cursor(msgspec.Struct):
 
     state: bytes
     generators: States
+    # Of what it gave. None if the epoch's first read drew no random number.
+    digest: int | None = None
 
 
 class _Named:
@@ -98,7 +102,9 @@ class StatefulLoader:
 
     def cursors(self, drawn_from: set[str]) -> dict[int, Cursor]:
         return {
-            number: Cursor(it.state, {n: s for n, s in it.generators.items() if n in drawn_from})
+            number: replace(
+                it, generators={n: s for n, s in it.generators.items() if n in drawn_from}
+            )
             for number, it in self._cursors.items()
         }
 
@@ -115,33 +121,49 @@ class StatefulLoader:
             _load(self._loader, set_by_script)
             self._batches = None
 
-    def read(self, opener: Callable[[], Iterator[Any]], passed: int) -> tuple[int, Iterator[Any]]:
+    def read(self, passed: int) -> tuple[int, Iterator[Any]]:
         """How many of the epoch's batches it has passed, and the rest."""
-        (passed, cursor), self.start = self.start or (passed, None), None
-        if cursor:
-            _load(self._loader, cursor.state)
-        self._cursors, self._batches = {}, opener()
-        return passed, self._read_on(opener, passed, cursor)
+        (passed, start), self.start = self.start or (passed, None), None
+        self._cursors, opening = {}, self._generators.capture()
+        self._open(start)
+        return passed, self._read_on(passed, start, opening)
 
-    def _read_on(
-        self, opener: Callable[[], Iterator[Any]], passed: int, start: Cursor | None
-    ) -> Iterator[Any]:
+    def _open(self, start: Cursor | None) -> None:
+        if start:
+            _load(self._loader, start.state)
+        self._batches = iter(self._loader)
+
+    def _read_on(self, passed: int, start: Cursor | None, opening: States) -> Iterator[Any]:
         self._generators.restore(start.generators if start else {})
+        may_shuffle = bool(start and start.digest is not None)
         for number in count(passed):
-            self._cursors[number] = Cursor(
-                _pack("loader", self._loader), self._generators.capture()
-            )
-            self.first = self.first or self._cursors[number]
-            if self._batches is None:
-                self._batches = opener()
-            batch = next(self._batches, _END)
-            if batch is _END and start and not number:  # That state was of the last epoch's end.
-                self._batches = opener()
-                batch = next(self._batches, _END)
+            state = start.state if start else _pack("loader", self._loader)
+            self._cursors[number] = cursor = Cursor(state, self._generators.capture())
+            batch = self._next_again(start, number, opening) if start else self._next()
+            start, self.first = None, self.first or cursor
+            may_shuffle |= not number and self._generators.capture() != cursor.generators
+            cursor.digest = digest(batch) or 0 if may_shuffle else None
             self._after_read = _pack("loader", self._loader)
             if batch is _END:
                 return
             yield batch
+
+    def _next_again(self, start: Cursor, number: int, opening: States) -> Any:
+        batch = self._next()
+        if batch is _END and not number:  # That state was of the last epoch's end.
+            self._open(None)
+        elif start.digest is not None and start.digest != digest(batch):
+            # Its first read may shuffle, and must then find the generators as the epoch's did.
+            self._generators.restore(opening)
+            self._open(start)
+        else:
+            return batch
+        return self._next()
+
+    def _next(self) -> Any:
+        if self._batches is None:
+            self._batches = iter(self._loader)
+        return next(self._batches, _END)
 
 
 def _pack(path: str, part: Any) -> bytes:
