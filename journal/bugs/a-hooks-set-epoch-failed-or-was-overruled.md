@@ -9,4 +9,6 @@ The wrapped sampler is now listened to, and gets the hook's number back.
 
 Cost: none.
 
-Tests: `test_an_epoch_that_is_given_by_name_is_told_again` and `test_a_hook_has_the_last_word_to_a_sampler_that_lightning_has_wrapped`.
+The listener has since gone, for [the data contract](../data-contract.md). The job no longer tells a sampler after the hooks, and saves its `epoch`.
+
+Tests: `test_only_lightnings_hooks_tell_a_dataset_its_epoch` and `test_a_stream_is_told_the_number_that_a_hook_gave_it_if_any`.

@@ -1,6 +1,6 @@
 # A stream without its true length differs from stock
 
-Ids: loops2/12. State: partly fixed.
+Ids: loops2/12. State: fixed.
 
 A model found both from outside, under Lightning with accumulation, and with no fault.
 
@@ -8,7 +8,9 @@ On a stream with no `__len__`, a validation that fell between a step's batches w
 
 Cost: at most 5 s of waiting, where one rank's stream ends just there.
 
-Open: a stream that ends before its `__len__` gets an update for each epoch's short last step, which made 8 updates for stock's 4. Stock makes none, and adds that gradient to the next epoch's first step. No step of a job spans two epochs,
-and its checkpoints hold no gradient. No fix was tried: a refusal would stop scripts that train on every sample once. Under Hugging Face the tester once saw such an epoch end with `state.epoch` at 1.0 for stock's 0.75.
+A stream that ended before its `__len__` got an update for each epoch's short last step, which made 8 updates for stock's 4. Stock makes none, and adds that gradient to the next epoch's first step. No step of a job spans two epochs,
+so that step is now refused before its update. Nothing shows it sooner. The owner gives the true length, or accepts the short step with `data_order="any"`.
 
-Test: `test_a_stream_that_does_not_tell_its_true_length_goes_as_under_stock`, whose first case is expected to fail.
+Such a stream is still validated at its end, where stock, which never comes to the last batch, does not validate. Under Hugging Face the tester once saw such an epoch end with `state.epoch` at 1.0 for stock's 0.75.
+
+Tests: `test_a_stream_that_ends_in_a_step_and_before_its_length_is_refused_there` and the one after it.

@@ -1,6 +1,6 @@
 # A wrapped loader with lasting processes could not resume
 
-Ids: proof/3. State: partly fixed.
+Ids: proof/3. State: fixed.
 
 A model found it by reading, and then showed it with `Job`. A wrapper, such as a prefetcher, around a `DataLoader` with `persistent_workers` could not resume in the middle of any epoch
 but the first: "the loader does not repeat the order". At an epoch's start it resumed, with another shuffle than an unbroken run's.
@@ -16,7 +16,8 @@ That was not traced; such a thread draws from the shuffle's generator while the 
 
 Cost, not measured: a round trip to each process at an epoch's end, and two sets of their generators in a bookmark. A wrapper's thread that does not end is waited for once, for 2 s.
 
-Open: a wrapper that leaves its loader in mid-reading, or reads it in a thread that outlasts the epoch. Answers come through the queue that carries the batches, so asking would take batches that the wrapper may yet wait for, and hang a job that had no fault.
-Such processes are not asked, and are seeded anew. `test_lasting_processes_draw_on_though_their_wrapper_cuts_each_epoch_short` is expected to fail.
+That cannot be done for a wrapper that leaves its loader in mid-reading, or reads it in a thread that outlasts the epoch. Answers come through the queue that carries the batches, so asking would take batches that the wrapper may yet wait for, and hang a job that had no fault.
+Such processes are not asked. The job warns at the first epoch's end, and refuses a later resume unless the owner has passed `data_order`. Refusing at that first sight would end jobs that never resume.
+`test_a_resume_is_refused_if_a_wrapper_has_kept_them_from_being_asked` shows it.
 
 Tests: `test_a_wrapped_loaders_lasting_processes_draw_on` and the two after it, `test_opening_lasting_processes_for_a_resume_leaves_the_sampler_alone` and `test_a_wrapped_loader_whose_processes_last_resumes_with_the_same_samples` in tests/pytorch/test_loaders.py.

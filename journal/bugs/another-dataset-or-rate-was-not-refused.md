@@ -1,6 +1,6 @@
 # Another dataset or rate was not refused
 
-Ids: job/13, trainers/14, K22, proof/4. State: partly fixed.
+Ids: job/13, trainers/14, K22, proof/4, N5. State: fixed.
 
 A model found it, testing from outside. A relaunch on another file of the same length, or with `lr` ten times lower, went on from the checkpoint. In cross-validation, fold 2 was
 given fold 1's finished model.
@@ -23,7 +23,10 @@ projections, within a thousandth of their spread. A first version pooled all arr
 With another number of workers a setting may be the rank, so none is compared. Comparing them on a rank that has its own saved part was tried, and undone: it refused a sound relaunch of a dataset that seeds its
 noise by the number of workers (retry2/4).
 
-Still open: the same difference in a dataset that must connect or write to give a sample, as a copy that could do that could also take from a queue; in a stream's number; or with another number of workers. There the settings and the samples both change in a sound resume too, so nothing is left to tell by.
-`test_a_dataset_on_a_server_that_differs_only_in_a_name_is_refused` is expected to fail, as is the first case of `test_another_name_is_refused_at_another_size_unless_it_may_be_a_part`.
+That left a dataset on a server, a stream's numbers and other sizes unseen. And a changed `random_crop` counted as a changed seed, which hid a changed `split` (N5).
 
-Tests: the second half of `tests/pytorch/test_recipe.py`, and the last of `test_rehearsal.py`.
+So [the data contract](../data-contract.md) reads no sample. Any changed string or number is a doubt, and is refused unless the owner passes `data_id`. Only a path to the same bytes, or a number that was and is the number of workers, is excused.
+
+Cost: a script whose dataset holds a run's name or a new seed must pass `data_id`. The fork at each launch is gone. A difference that the dataset does not hold itself, as in a closure, is seen only through `data_id`.
+
+Tests: the second half of `tests/pytorch/test_recipe.py`.

@@ -1,6 +1,6 @@
 # A Lightning relaunch told the data too little
 
-Ids: fifth/1, fifth/2, fifth/4, loops2/6. State: partly fixed.
+Ids: fifth/1, fifth/2, fifth/4, loops2/6. State: fixed.
 
 Models found these, testing from outside. A hook calls the dataset's `set_epoch`, and a relaunch repeats such calls (lightning/told.py). It then trained on other data than an unbroken run, without a word, if:
 
@@ -11,11 +11,12 @@ Models found these, testing from outside. A hook calls the dataset's `set_epoch`
 
 Cost, not measured: each call walks the dataset's attributes twice more, and a relaunch repeats every call that seemed to change nothing. A search for how far a generator has gone takes up to about a second.
 
-Open:
+It still missed a call that wrote where the job did not look, and a shuffle from a generator that the hook seeded. So all of that replay is gone, for [the data contract](../data-contract.md). A part with a `set_epoch` is restored by its `state_dict`, or is
+declared to follow from the epoch, or is refused before the first step. A sampler or stream is told again, and its order is checked.
 
-- A call that notes the epoch each time, and in some epochs also writes where the job does not look: outside the dataset, or to a few items of a long array or list. It seems outdone by the next.
-- A shuffle in place from a generator that the hook seeds anew each time. From about the twelfth epoch a relaunch cannot repeat it, and warns.
-- With no fault, a stream that fixes its order as it is opened has other batches than under stock, in the first epoch only. Stock opens that epoch before `on_train_epoch_start`, and the job after it.
-  Opening it before the hooks was tried. The first step restores the job's start and so opens it again: the batches still differed, a sampler that counts its epochs then did too, and a relaunch in that epoch was refused. That was undone.
+Cost: such a script adds an option, or two methods.
 
-Tests: `tests/pytorch/test_told.py`, where two are expected to fail, as is `test_a_stream_that_the_first_epochs_hook_reorders_is_read_as_stock_does`.
+One difference from stock stays, which is no fault of a relaunch, and is in the manual. Stock opens the first epoch before `on_train_epoch_start`, and the job after it, so that hook can reorder a stream.
+Opening it before the hooks was tried, and undone: the batches still differed, and a relaunch in that epoch was refused. `test_a_stream_that_the_first_epochs_hook_reorders_is_read_as_stock_does` is expected to fail.
+
+Tests: `tests/pytorch/test_lightning_data.py`.

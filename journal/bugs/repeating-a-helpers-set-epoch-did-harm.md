@@ -1,6 +1,6 @@
 # Repeating a helper's `set_epoch` did harm
 
-Ids: retry2/1, retry2/2, retry2/3, final/1. State: partly fixed.
+Ids: retry2/1, retry2/2, retry2/3, final/1. State: fixed.
 
 A model found these as a tester, in the fix that made a Lightning relaunch [repeat calls to collate functions and transforms](lightnings-relaunch-told-the-data-too-little.md).
 
@@ -9,9 +9,7 @@ A model found these as a tester, in the fix that made a Lightning relaunch [repe
   already are as the last call left them. If they are not, it is told of every epoch, where only the last had been repeated.
 - A log of `set_epoch` calls that was saved before it had a field for generators' twists did not load. That field now has a default.
 
-Open: another tester's script moved that number after each batch too, and restored it. The relaunch repeated `set_epoch` over it (final/1), which it had not done before that fix. By reading, the same holds for a dataset, and for a helper whose calls
-change more than numbers. The fix was kept, as without it every collate function with a `set_epoch` is in the wrong epoch after a relaunch. No further fix was tried. A helper with a `state_dict` is never told again.
+Another tester's script moved that number after each batch too, and restored it. The relaunch repeated `set_epoch` over it (final/1). Under [the data contract](../data-contract.md) no call is repeated: such a helper is restored by its
+`state_dict`, and without one it is refused before the first step.
 
-Expected to fail: `test_a_collate_function_keeps_what_the_script_has_moved_on_and_restored`.
-
-Tests: `test_a_helper_may_be_told_through_its_class`, `test_a_collate_function_decays_once_for_each_epoch`, `test_a_log_without_twists_loads`.
+Tests: `test_a_collate_function_keeps_what_the_hooks_have_made_of_its_state`, and the first of `tests/pytorch/test_lightning_data.py`.

@@ -1,6 +1,6 @@
 # `set_epoch` drew another order at a resume
 
-Ids: recipes/3. State: partly fixed.
+Ids: recipes/3, U3. State: fixed.
 
 A model found it, testing from outside. A dataset drew each epoch's order in `set_epoch`, from PyTorch's global generator. After a signal in mid-epoch it trained on some samples twice and on others never, without a word.
 
@@ -18,12 +18,11 @@ Past 25 kB the log holds that count, in 20 to 110 bytes (torch/data/twists.py). 
 
 Cost: the count is found by a search, which took 0.4 s for an epoch that had drawn 100 million numbers. A resume takes twice that for each earlier epoch. A search that fails takes 1.4 s.
 
-Open: it fails for a generator that has been seeded anew, or has given over 327 million numbers in the epoch. After about 30 such epochs the log is still dropped. A resume in mid-epoch is then refused, as it would lose and repeat samples; the weights can be exported.
-One between epochs gives each sample once, but in another order, and a replacement's order may then differ from the other ranks'. `test_a_generator_that_is_seeded_in_each_epoch_is_logged_for_very_many` is expected to fail.
+That failed for a generator that was seeded anew in each epoch. Samplers' lists and arrays were saved too, but only up to 10,000 items, and a longer one resumed between epochs in another order without a word (U3).
 
-A sampler that shuffles an array, a tensor or a list of batches was refused in mid-epoch, and took another order at an epoch's end. Those are now saved like its lists, up to 10,000 indices.
-A tester (third/1, third/2) found that one which was made late came back as a list, and one that the script shares as a copy. Only an array that was there at first is saved now, and it is filled in place unless it had been replaced.
+All of this but the lending of generators is now gone, for [the data contract](../data-contract.md). Such a dataset or sampler has a `state_dict`. Without one, the dataset is refused before the first step, and the sampler by the check of
+its order, which is now also made between epochs.
 
-A report that a stream's batches differed from plain PyTorch's was the documented read-ahead: with no other draw from the stream's generator, they were the same on real processes.
+Cost: those scripts add two methods. What 0.4.0 saved for them goes on only with `data_order="any"`.
 
-Tests: `tests/pytorch/test_orders.py`. On a cluster, through two signals, each of these recipes ended equal to its unbroken run.
+Tests: `tests/pytorch/test_orders.py` and `tests/released/test_data_positions.py`.

@@ -5,7 +5,7 @@ Ids: scripts/4, scripts/5, third/6, third/7, third/8, third/14, and the leads of
 Models found these, by comparing whole runs with the stock trainers'.
 
 - The job called a dataset's `set_epoch`, which Lightning never does, nor accelerate on several workers. It overruled a hook that had given another number, and left the weights 0.17 apart. Now it tells only what stock tells.
-  Under Lightning it notes the calls of the hooks between epochs, and a relaunch repeats them (lightning/told.py).
+  Under Lightning, [the data contract](../data-contract.md) says how a relaunch gets what those hooks have done.
   A model broke the first version: it listened on the instance, which then could not be pickled; it left out the dataset's own generators; and it repeated every call, also where only the last matters.
   A resumed epoch was also opened before its hook had run. It is now opened by its first step.
 - Lightning cuts each epoch at the first one's length. The job went by the present one, and so overran a `OneCycleLR` at every launch. It now cuts likewise, and weighs a shorter epoch's last step by the batches that it has.
