@@ -21,6 +21,7 @@ from cotune.history.events import EntrySaved
 from cotune.history.files import HistoryWriter
 from cotune.storage.ledger import Ledger
 from cotune.worker.placement import Placement
+from rigs.forks import end_with_parent
 from rigs.ports import free_port
 from rigs.toy import JOB
 
@@ -29,6 +30,7 @@ LINK = 1e10
 
 
 def _main(log: Path, target: Callable[..., object], *arguments: Any) -> None:
+    end_with_parent()
     with log.open("ab") as file:
         os.dup2(file.fileno(), sys.stderr.fileno())
     target(*arguments)

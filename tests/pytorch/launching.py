@@ -11,6 +11,7 @@ import msgspec
 import torch
 
 from cotune.core.tickets import Ticket
+from rigs.forks import end_with_parent
 from rigs.ports import free_port
 
 # Forking from a server that has imported torch saves seconds for each worker.
@@ -82,6 +83,7 @@ class Worker:
 
 
 def _work(environment, pipe, train, arguments):
+    end_with_parent()
     os.environ.update({name: str(value) for name, value in environment.items()})
     # A shell has what it starts in the background ignore these, and nohup a hang-up.
     signal.signal(signal.SIGQUIT, signal.SIG_DFL)
