@@ -88,3 +88,10 @@ Live training at 0.4.0, one run each, on a very busy machine. Seconds:
 | `vit` and `muon-lm`, whose cores other work took during the run in `observe` mode | 207 to 292; 184 to 279 | 243 to 272; 267 to 307 | 306; 323 |
 
 Every forecast fell short. It prices a setting that has never run, with the error of one that has; that this is the cause was not confirmed. So [only its lower end is now shown](bugs/a-forecast-fell-short.md). No job was given advice, so the check of its range had no case.
+
+## Holding a claim against the evidence
+
+Two checks came from [a saving that read as a loss](bugs/a-saving-was-shown-as-a-loss.md) and [one that was far too large](bugs/a-saving-was-scaled-up-from-a-wait.md). Scaling the twin by the job's own miss was
+rejected: a slow link and a slow codec give the same miss, and move the twin differently. So the claim is withheld, at the range's own error of 15%.
+
+In eight simulated fleets, of 144 jobs, none had its saving withheld, and one had steps whose twin was extrapolated. Their timed rounds took 0.88 to 1.03 times the prediction.
