@@ -12,5 +12,7 @@ way to the checkpoint. The last `commit` returns before a new generation hands t
 Cost: such a script is interrupted after 12.5 s, not 3. If every rank that can upload is interrupted, or an object is one rank's alone, it lacks one update, and the next launch warns of that: the new state does not exist yet, and the old weights are gone.
 A rank that hands them on there [sees the settled weights only once its loop has ended](the-last-commit-gave-unsettled-weights.md).
 
-Tests: `test_a_signal_in_one_ranks_evaluation_saves_objects_that_have_seen_the_step`, `test_one_that_could_not_be_restored_is_not_offered`,
+Since 0.5.0 [only whole steps are saved](../whole-steps.md), which replaces this.
+
+Tests: `test_a_signal_in_one_ranks_evaluation_saves_only_objects_that_have_seen_the_step`, `test_one_that_could_not_be_restored_is_not_offered`,
 `test_a_loaders_death_does_not_throw_the_script_out_while_a_signal_is_held_back`, `test_a_replacement_in_the_last_settling_gets_objects_that_have_seen_the_last_step`.

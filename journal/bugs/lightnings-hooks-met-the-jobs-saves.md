@@ -1,6 +1,6 @@
 # Lightning's hooks met the job's saves
 
-Ids: hosts/1, hosts/2, hosts/4. State: partly fixed.
+Ids: hosts/1, hosts/2, hosts/4. State: fixed.
 
 A model found these from outside, against the stock trainer.
 
@@ -14,14 +14,11 @@ The job also calls `on_save_checkpoint` at its start, before each validation and
 at step 0, or if the script has no `on_load_checkpoint`. Otherwise the error names the hook.
 
 An exception on all ranks in a hook that ends a step or an epoch [saved nothing](saving-on-every-way-out-saved-too-much.md), as later hooks had missed that step. Now the job copies its parts before `on_step_end`, `on_epoch_end`
-and `on_train_epoch_end`. Ranks that raise there meet in the process group's store, and if all come, they save the copies and the next launch calls the hook again. If only some raise, the others' state is saved, as before.
+and `on_train_epoch_end`. A signal or an exception there saves the copies, and the next launch calls the hook again.
 
-`on_train_batch_end` cannot be called again: it needs each rank's batch and outputs, for which a rank's own part of a checkpoint has no room. Its step is saved if nothing shows that a checkpoint would miss what it does. That takes no `state`, `shared`,
-average, moving teacher or written rate, no checkpoint state in what has that hook, and no change by it in the first four steps, or at a power of two.
+`on_train_batch_end` cannot be called again: it needs each rank's batch and outputs, for which a rank's own part of a checkpoint has no room. 0.4.0 watched it in some steps, and so took a hook that seldom writes for one that never does.
+Now [the step is not whole](../whole-steps.md) until the hook returns, or calls `trainer.job.step_done()`.
 
-Open: with any of those, the steps since the checkpoint are lost. One case of `test_a_hook_that_raises_on_all_ranks_counts_once` is expected to fail. And a hook that writes to the model only now and then is taken for one that never does,
-until it is seen to; the next launch warns that the step's work may be undone.
+Cost: an exception there loses the steps since the checkpoint. Not measured: one more copy of the trained weights and optimizer state during an epoch's opening hooks.
 
-Cost, not measured: a script with an epoch hook of its own holds one more copy of its trained weights and optimizer state during that hook. What the hook changed stays until the step's end.
-
-Tests: `tests/pytorch/test_holding.py`, `test_a_validation_that_a_crash_left_due_draws_as_in_an_unbroken_run`, and seeds 7 and 10 of `test_hooks_see_what_the_stock_trainer_shows`.
+Tests: `test_a_hook_that_raises_on_all_ranks_counts_once`, `tests/pytorch/test_trainers_whole_steps.py`, `tests/pytorch/test_holding.py`, `test_a_validation_that_a_crash_left_due_draws_as_in_an_unbroken_run`, and seeds 7 and 10 of `test_hooks_see_what_the_stock_trainer_shows`.
