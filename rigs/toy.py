@@ -15,6 +15,8 @@ from cotune.core.measurements import Signals
 from cotune.worker.trainer import Applied, Commit, Contribution, Fetch, Shift
 
 JOB = "toy"
+# A shard begins with its number, and that of a streaming pod with this.
+POD_SHARD = 255
 
 
 def toy_spec(bits: Iterable[float] = (32, 16), values: int = 8, streams: bool = False) -> JobSpec:
@@ -41,10 +43,15 @@ class State(msgspec.Struct):
     own: int | None = None
     updated: int = 0
     pod: int = 0
-    # It was made from one pod's own weights, which then stood for all pods'.
+    # Those that took the last streamed step, and whether they have yet to settle since.
+    pods: tuple[int, ...] = ()
     unsettled: bool = False
     # A hash of the generations and steps that led here, in a model that keeps one.
     path: int = 0
+
+
+def unpacked(shard: bytes) -> State:
+    return msgspec.msgpack.decode(shard[1:], type=State)
 
 
 class Toy:

@@ -17,7 +17,7 @@ from cotune.core.configuration import Configuration, Position
 from cotune.worker.core.pulse import Naps
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Fetch, Sending, Shift
 from rigs.explorer.loop import CURRENT
-from rigs.toy import Toy
+from rigs.toy import POD_SHARD, State, Toy, unpacked
 
 if TYPE_CHECKING:
     from rigs.explorer.world import World
@@ -119,6 +119,9 @@ class StreamingModel(Model):
         self._updated_for, self._may_land, self.needs_one_model = 0, False, False
         # Why it took another pod's whole state, though it held one that the job went on from.
         self.taken_whole: list[str] = []
+        # What only one pod held, and the job went on or was saved without.
+        self.dropped: list[str] = []
+        self._keeps_optimizer = self._stays_apart = False
 
     async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
         await asyncio.sleep(self._world.network.delay())
@@ -132,7 +135,7 @@ class StreamingModel(Model):
         if not state.updated:
             self.twice += [self._step] * (self._updated_for == self._step)
             state.moments = _mixed(state.moments, self.configuration.version, self.result)
-            state.own = _mixed(await self.pod_digest(), state.moments)
+            state.own = _mixed(self._own_weights, state.moments)
         state.updated, state.pod, self._updated_for = batch, sending.pod, self._step
         self._may_land, self._bits = True, (sending.on_time_bits, sending.late_bits)
         self._world.shares[self._step].append(self.shift.by_pod())
@@ -151,12 +154,15 @@ class StreamingModel(Model):
         if not math.isclose(sum(arrivals.shares.values()), 1):
             self.wrong.append(self._step)
         on_time, late = self._bits
+        self._check_crew()
+        state.pods, state.unsettled = self._crew_pods, True
+        self._world.streamed_by[self._step] = state.pods
         self._take(arrivals, self._name if on_time else "")
         self._flying = self._name if late else ""
         self.applied, state.updated = (self.configuration.generation, self._step), 0
         applied, is_calm = self.advance(arrivals.non_finite_ranks), self._step > 8
         applied = replace(applied, needs_one_model=self.needs_one_model)
-        return replace(applied, pod_digest=await self.pod_digest(), rate_share=0.5**is_calm)
+        return replace(applied, pod_digest=self._own_weights, rate_share=0.5**is_calm)
 
     async def send_rest(self, sending: Sending) -> list[Piece]:
         await asyncio.sleep(self._world.network.delay())
@@ -166,7 +172,8 @@ class StreamingModel(Model):
     async def settle(self, arrivals: Arrivals) -> int:
         await asyncio.sleep(self._world.network.delay())
         self._take(arrivals, f"the rest of step {self.state.step}")
-        step, earned = self.state.step, self._world.shares
+        self._check_crew()
+        step, earned, self.state.unsettled = self.state.step, self._world.shares, False
         present = (
             {n: it.get(n, 0) for n in arrivals.shares} for it in earned[step] + earned[step + 1]
         )
@@ -176,37 +183,90 @@ class StreamingModel(Model):
         return self.state.weights
 
     async def apply(self, commit: Commit) -> Applied:
+        self._world.streamed_by.pop(self._step, None)
         self.state.weights ^= self.state.moments
         return await super().apply(commit)
 
     def keep_optimizer(self, is_so: bool) -> None:
         """It cannot take an aborted update's `moments` back, so takes the other pod's."""
+        self._keeps_optimizer = is_so
 
-    async def pod_digest(self) -> int:
-        return self.state.weights if self.state.own is None else self.state.own
+    def stay_apart(self, is_so: bool) -> None:
+        self._stays_apart = is_so
 
-    async def lend(self, shard: int, apart: bool) -> list[bytes]:
-        return [await (super().snapshot(shard) if apart else self.snapshot(shard))]
+    async def agreed_digest(self) -> int:
+        return self.state.weights
+
+    async def lend(self, shard: int, apart: bool, with_update: bool = True) -> list[bytes]:
+        if not apart:
+            return [await self.snapshot(shard)]
+        await asyncio.sleep(self._world.network.delay())
+        return [_packed(shard, replace(self.state, updated=self.state.updated * with_update))]
 
     async def snapshot(self, shard: int) -> bytes:
+        return _packed(shard, replace(await self._settled(), pods=()))
+
+    async def snapshot_apart(self, shard: int) -> bytes:
+        self._check_crew()
+        pods = self._crew_pods if len(self._crew_pods) > 1 else ()
+        state = replace(await self._settled(), pod=self._pod, pods=pods)
+        return _packed(shard if shard < self.shards else POD_SHARD, state)
+
+    async def _settled(self) -> State:
         await asyncio.sleep(self._world.network.delay())
-        own = replace(self.state, weights=await self.pod_digest(), own=None, updated=0)
-        own.unsettled |= own.weights != self.state.weights
-        return bytes([shard]) + msgspec.msgpack.encode(own)
+        if self.state.unsettled:
+            self.dropped.append(f"a distance, in a snapshot of step {self.state.step}")
+        return replace(self.state, own=None, updated=0)
 
     async def resume(self) -> int:
         self._flying, self._may_land = "", False
         return await super().resume()
 
     async def restore(self, fetch: Fetch | None, shards: int) -> int:
-        before, digest = self.state, await super().restore(fetch, shards)
+        before, packed = self.state, [bytes(await fetch(n)) for n in range(shards) if fetch]
+        shared = [each for each in packed if each[0] < Toy.shards]
+        of_pods = [unpacked(each) for each in packed if each[0] == POD_SHARD]
+
+        async def fetch_shared(index: int) -> bytes:
+            return shared[index]
+
+        digest, state = await super().restore(fetch and fetch_shared, len(shared)), self.state
         self._flying, self._updated_for, self._may_land = "", 0, False
-        if self.state.own is not None and before.own is not None and self.state.pod != before.pod:
-            behind = self.state.step - before.step
+        if of_pods:
+            self._take_own_moments({each.pod: each.moments for each in (state, *of_pods)})
+        if state.own is not None and before.own is not None and state.pod != before.pod:
+            behind = state.step - before.step
             self.taken_whole.append("one step" if behind == 1 else "more" if behind else "no step")
-        if self.state.pod != self._world.pods[self.rank]:
-            self.state.own, self.state.updated = None, 0
+        if state.pod != self._pod:
+            state.own, state.updated = None, 0
+            if self._pod in state.pods and (state.unsettled or not self._keeps_optimizer):
+                self.dropped.append(f"its pod's state of step {state.step}")
         return digest
+
+    def _take_own_moments(self, by_pod: dict[int, int]) -> None:
+        state = self.state
+        if tuple(sorted(by_pod)) != state.pods:
+            self.dropped.append(f"a pod's optimizer, in the checkpoint of step {state.step}")
+        if self._stays_apart and state.pods == self._crew_pods:
+            state.moments = by_pod.get(self._pod, 0)
+        state.pod, state.pods = self._pod, ()
+        self.restored[-1] = replace(state)
+
+    def _check_crew(self) -> None:
+        if lost := set(self.state.pods) - set(self._crew_pods):
+            self.dropped.append(f"the state of pods {lost} after step {self.state.step}")
+
+    @property
+    def _pod(self) -> int:
+        return self._world.pods[self.rank]
+
+    @property
+    def _crew_pods(self) -> tuple[int, ...]:
+        return tuple(sorted({self._world.pods[rank] for rank in self.shift.crew}))
+
+    @property
+    def _own_weights(self) -> int:
+        return self.state.weights if self.state.own is None else self.state.own
 
     @property
     def _name(self) -> str:
@@ -227,6 +287,10 @@ class StreamingModel(Model):
         state.pod = self._world.pods[self.rank]
         state.own = _mixed(state.weights if state.own is None else state.own, due)
         state.weights = _mixed(state.weights, due)
+
+
+def _packed(shard: int, state: State) -> bytes:
+    return bytes([shard]) + msgspec.msgpack.encode(state)
 
 
 def _mixed(*parts: object) -> int:

@@ -10,6 +10,7 @@ import xxhash
 
 from cotune.worker.trainer import Applied, Blob, Fetch
 from rigs.explorer.model import StreamingModel
+from rigs.toy import POD_SHARD
 
 if TYPE_CHECKING:
     from rigs.explorer.world import World
@@ -70,8 +71,8 @@ class StatefulModel(StreamingModel):
         parts: dict[int, bytes] = {}
         for index in range(_SHARED_SHARDS, shards):
             assert fetch
-            parts |= parts_in(await fetch(index))
-        digest = await super().restore(fetch, _SHARED_SHARDS)
+            parts |= {} if (shard := await fetch(index))[0] == POD_SHARD else parts_in(shard)
+        digest = await super().restore(fetch, shards)
         part = parts.get(self.rank) or next(iter(parts.values()), None)
         self._own = msgspec.msgpack.decode(part, type=tuple[int, int]) if part else (self.rank, 0)
         return digest

@@ -233,6 +233,8 @@ def judge(world: World, full_store: bool = False) -> list[str]:
         who, model = f"rank {worker.rank}", worker.model
         if model.wrong:
             breaches.append(f"result: {who} applied a wrong sum in step {model.wrong[0]}")
+        if model.dropped:
+            breaches.append(f"result: {who} dropped {model.dropped[0]}")
         if model.twice:
             breaches.append(f"result: {who} updated twice for step {model.twice[0]}")
         if rebatched := model.rebatched:

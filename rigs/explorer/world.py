@@ -101,14 +101,16 @@ class Worker:
         return bool(applied and not self.process.alive and self._has_on_disk(applied[1]))
 
     def has_state_of(self, step: int) -> bool:
+        return self.holds_in_memory(step) or self._has_on_disk(step)
+
+    def holds_in_memory(self, step: int) -> bool:
         """A replaced process cannot bring it, nor can one whose launch has begun to give way."""
         crew = {it.rank: it for it in self._world.workers if it.launch == self.launch}
         is_whole = self.launch == self._world.launch or all(
             it.process.alive for it in crew.values()
         )
         is_there = crew[self.rank] is self and self.process.alive and is_whole
-        is_in_memory = is_there and self.model.state.step == step
-        return is_in_memory or self._has_on_disk(step)
+        return is_there and self.model.state.step == step
 
     def _run_out_of_grace(self, since: float) -> None:
         if self.process.running and self.process.woke_at < since and self._notice.waits:
@@ -213,6 +215,8 @@ class World:
         self.hindered_at = -1.0
         # By step, the shares for which some pod has updated.
         self.shares: dict[int, list[dict[int, float]]] = defaultdict(list)
+        # By step, the pods that last took it, if they streamed.
+        self.streamed_by: dict[int, tuple[int, ...]] = {}
         self._sent = dict.fromkeys(pods, 0.0)
 
     def at(self, seconds: float, callback: Callable[..., object], *args: Any) -> None:
@@ -251,7 +255,22 @@ class World:
             return True
         stepped = any(e.measurement.generation > generation for e in self.of(StepMeasured))
         went_back = any(each > generation for each in self.cluster.went_back)
-        return bool(stepped or went_back or self.poison) or self.lacks_rank_state(step)
+        return bool(stepped or went_back or self.poison) or self.lacks_part_of(step)
+
+    def lacks_part_of(self, step: int) -> bool:
+        return self.lacks_rank_state(step) or self.lacks_pod_state(step)
+
+    def lacks_pod_state(self, step: int) -> bool:
+        """Whether the pods that streamed that step hold it neither all in memory nor all on disk.
+
+        One that is paused or cut off is waited for only for a while.
+        """
+        pods = set(self.streamed_by.get(step, ()))
+        holders = [it for it in self.workers if it.has_state_of(step)]
+        in_memory = {self.pods[it.rank] for it in holders if it.holds_in_memory(step)}
+        on_disk = {self.pods[it.rank] for it in holders if it._has_on_disk(step)}
+        is_calm = self.hindered_at <= self.loop.time() - _CALM_S
+        return bool(pods) and not (is_calm and (pods <= in_memory or pods <= on_disk))
 
     def lacks_rank_state(self, step: int) -> bool:
         """Whether some rank has its `state` of that step neither in memory nor on its disk."""
@@ -297,7 +316,7 @@ class World:
             self.collected.add(saved.position)
         _, last = max((it.model.applied for it in self.workers if it.model.applied), default=(0, 0))
         is_behind = event.entry.kind == "generation" and begun.effective_step <= last
-        if is_behind and self.lacks_rank_state(last):
+        if is_behind and self.lacks_part_of(last):
             self.cluster.went_back.add(begun.generation)
         if event.entry.kind != "generation" or self.hindered_at > self.loop.time() - _CALM_S:
             return

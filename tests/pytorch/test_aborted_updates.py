@@ -1,8 +1,9 @@
-"""Streaming pods are saved, aborted, left behind and taken back, and no sample counts twice.
+"""Streaming pods are saved, aborted and taken back, and each sample counts once.
 
 The model has a weight for each sample, which training on that sample raises by 1.
 """
 
+import asyncio
 import math
 
 import pytest
@@ -11,7 +12,10 @@ from torch import nn
 from torch.utils.data import DataLoader
 
 from cotune.core.configuration import Setting
+from cotune.core.errors import InputError
 from cotune.lab.workloads.emulation import EmulatedJob
+from cotune.storage.checkpoints.wholeness import whole_shards
+from cotune.torch.saving.snapshots import read_folder
 from cotune.worker.trainer import Arrivals, Commit
 from tests.lab.workloads.test_emulation import WORKLOAD
 from tests.pytorch.emulating import SUMMED, Script, emulated, trained
@@ -64,12 +68,23 @@ def aborted(updated, setting=LATE):
     return job
 
 
-def restarted(pod, setting, pods, momentum=0.0):
-    with pod.streamed.pod_weights():
-        shards = pod.learner.state.pack()
+def checkpoint(job, first=0):
+    """Pods that have not settled each add a shard, as they do to an export."""
+    states = [pod.learner.state for pod in job.pods]
+    shared, own = states[first].pack(apart=True)
+    return [
+        shared,
+        *(states[n].pod_shard() for n in states[first].pod_shards.pods().with_shard),
+        own,
+    ]
+
+
+def restarted(shards, setting, pods, momentum=0.0):
     job = tallying(setting, pods, momentum)
-    for each in job.pods:
-        take_up(each, shards)
+    for number, pod in enumerate(job.pods):
+        saved = pod.learner.state.pod_shards
+        unneeded = saved.choose(shards[0], number, set(range(pods))) if setting.streams else ()
+        take_up(pod, [shard for index, shard in enumerate(shards) if index not in unneeded])
     return job
 
 
@@ -84,8 +99,8 @@ def settle(pods, shares):
     assert len({pod.streamed.settle(Arrivals(rests, shares)) for pod in pods}) == 1
 
 
-def lend(giver, taker):
-    shared = b"".join(giver.learner.state.lend(0, 1, giver.streamed.state()))
+def lend(giver, taker, with_update=True):
+    shared = b"".join(giver.learner.state.lend(0, 1, giver.streamed.state(with_update)))
     take_up(taker, [shared, giver.learner.state.pack()[1]])
 
 
@@ -97,7 +112,7 @@ def lend(giver, taker):
 def test_once_pods_have_settled_each_sample_counts_once_at_any_size(before, setting, pods, updated):
     first = aborted(updated, before)
     first.finish()
-    trained(job := restarted(first.pods[0], setting, pods), SAMPLES // BATCH - STEPS)
+    trained(job := restarted(checkpoint(first), setting, pods), SAMPLES // BATCH - STEPS)
     assert counts(job.pods[0]) == once(range(SAMPLES))
     assert progress(job.pods[0]).dropped_distances == 0
 
@@ -114,8 +129,7 @@ def test_adamw_counts_an_aborted_step_once(setting, settles, giver):
         abort(pod, SPLIT, is_updated=rank == 0)
     if settles:
         first.finish()
-    with first.pods[giver].streamed.pod_weights():
-        shards = first.pods[giver].learner.state.pack()
+    shards = checkpoint(first, giver)
     job = EmulatedJob(WORKLOAD, setting, seed=0)
     for pod in job.pods:
         take_up(pod, shards)
@@ -144,12 +158,35 @@ def test_settling_takes_an_aborted_update_out_of_the_momentum(is_lent):
     assert momentum_of(pod) == before
 
 
-@pytest.mark.xfail(strict=True, reason="one pod's optimizer state stands for all")
-def test_a_restart_keeps_what_every_pods_momentum_holds():
+@pytest.mark.parametrize(("setting", "pods"), [(LATE, 2), (LATE, 4), (SUMMED, 2), (SUMMED, 1)])
+def test_a_restart_keeps_what_every_pods_momentum_holds(setting, pods):
     trained(first := tallying(LATE, momentum=0.8), STEPS)
     trained(whole := tallying(LATE, momentum=0.8), SAMPLES // BATCH)
-    trained(job := restarted(first.pods[0], LATE, 2, 0.8), SAMPLES // BATCH - STEPS)
-    torch.testing.assert_close(job.model[0], whole.model[0], atol=0.1, rtol=0)
+    trained(job := restarted(checkpoint(first), setting, pods, 0.8), SAMPLES // BATCH - STEPS)
+    # The weights would show it less sharply: coding alone moves so few by 0.2.
+    means = (torch.tensor([*map(momentum_of, each.pods)]).mean(0) for each in (job, whole))
+    torch.testing.assert_close(*(mean[: STEPS * BATCH] for mean in means))
+
+
+@pytest.mark.parametrize("giver", [0, 2])
+def test_pods_that_stream_on_each_take_their_own_optimizer_and_fetch_no_others(giver):
+    trained(first := tallying(LATE, 4, momentum=0.8), STEPS)
+    job = restarted(checkpoint(first, giver), LATE, 4, 0.8)
+    assert list(map(momentum_of, job.pods)) == list(map(momentum_of, first.pods))
+
+
+def test_a_stored_snapshot_is_whole_only_with_every_pods_shard():
+    trained(job := tallying(LATE, 4, momentum=0.8), STEPS)
+    shards = checkpoint(job)
+
+    async def read(key, start, stop):
+        return shards[int(key)][start:stop]
+
+    def found(keys):
+        whole = asyncio.run(whole_shards(dict.fromkeys(keys, ""), read))
+        return whole and "".join(shard.key for shard in whole)
+
+    assert (found("43210"), found("4310")) == ("01234", None)
 
 
 def test_a_settling_that_is_cut_short_leaves_the_update_in_place():
@@ -160,64 +197,47 @@ def test_a_settling_that_is_cut_short_leaves_the_update_in_place():
     assert counts(job.pods[0]) == once(range((STEPS + 1) * BATCH))
 
 
-@pytest.mark.parametrize("giver", [0, 1])
-def test_a_save_with_no_settling_counts_no_sample_twice_and_says_what_it_lacks(giver, caplog):
-    first = aborted(updated=[0])
-    trained(job := restarted(first.pods[giver], SUMMED, pods=2), SAMPLES // BATCH - STEPS)
-    lost = (STEPS - 1) * BATCH + (1 - giver) * BATCH // 2
-    assert counts(job.pods[0]) == once({*range(SAMPLES)} - {*range(lost, lost + BATCH // 2)})
-    assert (progress(job.pods[0]).dropped_distances, "1 lost in all" in caplog.text) == (1, True)
-    assert progress(first.pods[giver]).dropped_distances == 0
+def exported(folder):
+    for pod in aborted(updated=[0]).pods:
+        pod.learner.state.export(folder)
+    return folder
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a distance lives only in its pod")
-@pytest.mark.parametrize("fault", ["a save with no settling", "a pod's last worker is killed"])
-def test_what_a_pod_had_not_landed_is_not_lost(fault):
-    stayer = aborted(updated=[]).pods[0]
-    if "killed" in fault:
-        settle([stayer], {0: 0.5})
-    trained(job := restarted(stayer, SUMMED, pods=2), SAMPLES // BATCH - STEPS)
+@pytest.mark.parametrize("pods", [1, 2])
+def test_an_export_holds_what_the_pods_had_not_landed(tmp_path, pods):
+    job = restarted(read_folder(exported(tmp_path)), SUMMED, pods)
+    trained(job, SAMPLES // BATCH - STEPS)
     assert counts(job.pods[0]) == once(range(SAMPLES))
 
 
+def test_an_export_that_lacks_a_pod_is_refused_until_its_owner_gives_up_all(tmp_path, caplog):
+    first, second = sorted(exported(tmp_path).glob("pod-*.shard"))
+    second.unlink()
+    with pytest.raises(InputError, match=r"lacks what the streaming pods \[1\] held"):
+        restarted(read_folder(tmp_path), SUMMED, 2)
+    first.unlink()
+    restarted(read_folder(tmp_path), SUMMED, 2)
+    assert "2 lost in all" in caplog.text
+
+
+@pytest.mark.parametrize("updated", [[], [0], [0, 1]])
 @pytest.mark.parametrize("setting", [LATE, ON_TIME])
-@pytest.mark.parametrize("paused", ["between steps", "after an update", "before a landing"])
-def test_a_pod_that_was_only_paused_loses_nothing(setting, paused):
+def test_pods_that_stash_with_no_settling_lose_nothing(updated, setting):
     job = tallying(setting)
-    stayer, absentee = job.pods
-    for step in range(1, STEPS + 1):
-        if (step, paused) == (STEPS, "before a landing"):
-            absentee.streamed.land = lambda *_: (None, None)
-        job.step()
-    if paused == "after an update":
-        abort(absentee, setting, is_updated=True)
-    abort(stayer, setting, is_updated=True)
-    settle([stayer], {0: 0.5})
-    assert progress(stayer).dropped_distances == 1
-    lend(stayer, absentee)
-    settle(job.pods, {0: 1.0, 1: 0.0})
+    for giver, taker in zip(aborted(updated).pods, job.pods, strict=True):
+        lend(giver, taker, with_update=False)
+    assert not any(pod.streamed._update for pod in job.pods)
+    trained(job, SAMPLES // BATCH - STEPS)
+    assert counts(job.pods[0]) == once(range(SAMPLES))
+
+
+def test_distances_that_a_scripts_write_replaces_are_counted_and_logged(caplog):
+    job = tallying(LATE)
+    job.step()
     for pod in job.pods:
-        assert counts(pod) == once(range(STEPS * BATCH))
-        assert progress(pod).dropped_distances == 0
-
-
-def test_what_a_pod_has_settled_already_does_not_land_again_when_it_is_back():
-    stayer, absentee = aborted(updated=[]).pods
-    rests = [it for pod in (stayer, absentee) for it in pod.streamed.send_rest(pod.sending(8))]
-    stayer.streamed.settle(Arrivals(rests, {0: 0.5, 1: 0.5}))
-    settle([stayer], {0: 0.5})
-    lend(stayer, absentee)
-    settle([stayer, absentee], {0: 1.0, 1: 0.0})
-    assert counts(stayer) == once(range(STEPS * BATCH))
-
-
-def test_a_pod_that_is_replaced_before_it_is_missed_counts_as_lost():
-    job = aborted(updated=[])
-    lend(*job.pods)
-    job._late = []
-    trained(job, 2)
-    assert [progress(pod).dropped_distances for pod in job.pods] == [1, 1]
-    assert job.signals.dropped_distances == 1
+        pod.script.model[0].data.add_(1)
+    job.step()
+    assert job.signals.dropped_distances == 2 and "2 lost in all" in caplog.text
 
 
 @pytest.mark.parametrize("setting", [LATE, SPLIT])

@@ -168,11 +168,13 @@ def test_a_job_waits_for_a_rank_whose_stream_no_other_can_read_and_loses_no_step
     assert_each_sample_once(tmp_path)
 
 
-def test_while_streaming_a_lost_worker_costs_no_checkpoint(tmp_path):
+@pytest.mark.parametrize("is_its_pods_last", [False, True])
+def test_while_streaming_only_a_pods_last_worker_costs_any_step(tmp_path, is_its_pods_last):
     launch = Launcher(tmp_path, "cotune", 3)
-    (_, schedule), found = through_a_loss(launch, tmp_path, "dealt", {"pin": (32, 1, 2)}, 1, 20)
-    assert [each.absent for each in found] == [(1,), ()]
-    assert all(each.steps_done_again == 0 for each in found)
+    launch._pods = 3 if is_its_pods_last else 2
+    (_, schedule), found = through_a_loss(launch, tmp_path, "dealt", {"pin": (32, 1, 2)}, 2, 20)
+    assert [each.absent for each in found] == [(2,), ()]
+    assert [each.steps_done_again for each in found] == [8 * is_its_pods_last, 0]
     assert schedule == pytest.approx(EPOCHS * SAMPLES // 6, abs=1)
 
 

@@ -69,7 +69,9 @@ def outcome_of(target_loss: float | None, reached: bool) -> JobOutcome:
     return "reached" if reached else "finished" if target_loss is None else "missed"
 
 
-LossCause = Literal["diverged", "undone", "gone", "silent", "unusable", "rank-state", "unsound"]
+LossCause = Literal[
+    "diverged", "undone", "gone", "silent", "unusable", "rank-state", "pod-state", "unsound"
+]
 _LOSSES: dict[LossCause, str] = {
     "diverged": "training diverged",
     "undone": "a trial was undone",
@@ -78,6 +80,7 @@ _LOSSES: dict[LossCause, str] = {
     "unusable": "what the workers hold of them is not whole, or may not be sound",
     "rank-state": "a rank's own `state` lacks them. Pass objects that are alike on all ranks in "
     "`shared=`, and the job trains on through such a fault",
+    "pod-state": "a streaming pod's own weights or optimizer are lost",
     "unsound": "some worker's weights had gone wrong, or could not be shown to match another's",
 }
 

@@ -254,7 +254,8 @@ class Generation:
         ending = applied.finished, applied.reached
         doubt = is_in_doubt(applied.signals, skipped, bool(before and before.in_doubt))
         live = Held(position, streams, None, *ending, spread=spread, in_doubt=doubt)
-        self._holdings.live = replace(live, unproven=applied.signals.unproven)
+        pods = tuple(spread.shares) if spread else ()
+        self._holdings.live = replace(live, unproven=applied.signals.unproven, pods=pods)
         if streams:
             was_written = applied.digest == NO_DIGEST and bool(applied.pod_digest)
         else:
@@ -321,7 +322,7 @@ class Generation:
         position = stamp.generation, stamp.step
         since = carried.made_in if carried else 0
         live = self._holdings.live = replace(
-            carried or Held(position),
+            carried or Held(position, start.is_apart, pods=tuple(self._plan.pods) * start.is_apart),
             position=position,
             shards=None,
             revised=0,

@@ -180,8 +180,8 @@ class Streams(Protocol):
     """A trainer that can run a streaming setting, whose step is `accumulate`, `update` and `land`.
 
     From its first `update` on, the pods are *apart*: each has its own weights and optimizer.
-    Digests are then of the agreed weights. A snapshot adds the pod's distance to those, at its
-    share and without the update of an aborted step. Restoring one ends that.
+    Digests are then of the agreed weights. A snapshot has those and this pod's optimizer, without
+    the update of an aborted step, so the pods must have settled first. Restoring one unites them.
     """
 
     async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
@@ -201,17 +201,32 @@ class Streams(Protocol):
         Any update of an aborted step is taken back, and that step is done anew.
         """
 
-    async def lend(self, shard: int, apart: bool) -> Sequence[Blob]:
+    async def lend(self, shard: int, apart: bool, with_update: bool = True) -> Sequence[Blob]:
         """A shard in parts, which last only until the state changes.
 
         While pods are `apart`, it has all that a worker needs to stream on in this one's place.
+        Unless `with_update`, it lacks that of an aborted step, which can then have another batch.
         """
 
     def keep_optimizer(self, is_so: bool) -> None:
         """Whether the next `restore` leaves the optimizer's committed state as it is."""
 
-    async def pod_digest(self) -> int:
+    async def agreed_digest(self) -> int:
         """Of the weights in a `snapshot`."""
+
+
+@runtime_checkable
+class HasPodShard(Protocol):
+    """A trainer whose pods, while they are apart, each hold state that a checkpoint needs.
+
+    One pod makes the usual shards, and each other adds one. Those come before the last, by pod.
+    """
+
+    async def snapshot_apart(self, shard: int) -> bytes:
+        """As `snapshot`, once the pods have settled. From `shards` on, it is this pod's own."""
+
+    def stay_apart(self, is_so: bool) -> None:
+        """Whether the next `restore` may leave the pods with different optimizers."""
 
 
 @runtime_checkable

@@ -1,5 +1,6 @@
 """Lost workers, pre-emptions and undos, one at a time, and what each may cost."""
 
+import asyncio
 from itertools import cycle
 
 import pytest
@@ -19,6 +20,7 @@ from cotune.history.results.regroups import regroups
 from cotune.tuning.policy import Decision
 from cotune.worker.core import copies
 from cotune.worker.membership import vacancy
+from cotune.worker.streaming import Streaming
 from rigs.explorer import broken
 from rigs.explorer.cluster import Restless
 from rigs.explorer.losses import judge_losses, late_landings
@@ -274,13 +276,22 @@ def test_a_second_launch_waits_for_the_steps_of_a_first_that_regroups(monkeypatc
         run(regrouped_at - early)
 
 
-@pytest.mark.parametrize(("values", "settles"), [(8, True), (500_000_000, False)])
-def test_pods_settle_for_a_signal_only_if_the_link_has_time(monkeypatch, values, settles):
-    world = streaming(monkeypatch, values, steps=60, checkpoint_every=600)
+@pytest.mark.parametrize("settles", [True, False])
+def test_pods_settle_for_a_signal_or_else_each_stash_their_own(monkeypatch, settles):
+    world, settle = streaming(monkeypatch, steps=60, checkpoint_every=600), Streaming.settle
+
+    async def slowly(streaming, spread):
+        await asyncio.sleep(0 if settles or world.loop.time() > 10 else 100)
+        return await settle(streaming, spread)
+
+    monkeypatch.setattr(Streaming, "settle", slowly)
+    monkeypatch.setattr(World, "_is_hindered", lambda _: not settles and world.loop.time() < 10)
     pre_empt_all(world, 3)
     assert_no_step_again(world)
-    states = [worker.model.state for worker in world.workers[:4]]
-    assert [(it.own == it.weights, it.updated) for it in states] == [(settles, False)] * 4
+    for before in world.workers[:4]:
+        left, found = before.model.state, world.ranks[before.rank].model.restored[0]
+        assert (left.own == left.weights, left.updated) == (settles, False)
+        assert (found.own or found.weights, found.moments) == (left.own, left.moments)
 
 
 @pytest.mark.parametrize("signalled", [False, True])
@@ -408,7 +419,7 @@ def test_pods_that_unite_just_after_a_fault_settle_first(monkeypatch):
     world.at(3, world.kill, 3, 60)
     assert world.run() and judge(world) == []
     assert not world.of(RoundApplied)[-1].setting.streams
-    assert not any(worker.model.state.unsettled for worker in world.workers)
+    assert not any(worker.model.state.unsettled for worker in world.workers if worker.returned)
 
 
 @pytest.mark.parametrize("values", [8, 5_000_000])
@@ -417,7 +428,7 @@ def test_pods_settle_for_a_checkpoint_whatever_that_costs(monkeypatch, values):
     world.at(5, kill_all, world, 1)
     finish(world)
     assert entered(world)[1] > 0
-    assert not world.ranks[0].model.state.unsettled
+    assert not any(state.unsettled for state in world.ranks[0].model.restored)
 
 
 def test_streaming_pods_each_undo_a_trial_from_their_own_copy(monkeypatch):

@@ -462,7 +462,9 @@ def test_a_save_does_not_wait_for_a_rank_that_is_fetching_the_state(
     world.at(22, lambda: [world.ranks[rank].pre_empt() for rank in signalled])
     finish(world)
     saved = world.of(CheckpointAcknowledged)[0]
-    assert saved.at < (23 if comer == "a replacement" else 29) and not given_up(world)
+    assert saved.at < (23 if comer == "a replacement" else 29)
+    loses_pod = streams and comer == "a replacement"
+    assert [each.cause for each in given_up(world)] == ["pod-state"] * loses_pod
     assert saved.step == world.workers[0].model.applied[1]
 
 

@@ -90,11 +90,8 @@ def test_emulated_streaming_gives_the_weights_of_real_streaming(tmp_path, pin):
 
 
 def pod_digests(job):
-    digests = set()
-    for pod in job.pods:
-        with pod.streamed.pod_weights():
-            digests.add(pod.learner.state.digest())
-    return digests
+    own = [pod.streamed._weights.own_digest() for pod in job.pods if pod.streamed._weights]
+    return set(own) or {pod.learner.state.digest() for pod in job.pods}
 
 
 def test_scripts_see_one_model_and_pods_unite_however_the_setting_changes():

@@ -118,7 +118,7 @@ class ReplayTrainer:
     def keep_optimizer(self, is_so: bool) -> None:
         """A recording has none."""
 
-    async def pod_digest(self) -> int:
+    async def agreed_digest(self) -> int:
         return self._digest
 
     @property
@@ -170,7 +170,7 @@ class ReplayTrainer:
             _Shard(FORMAT, self._replay.cursor, self._digest, ballast, self._replay.credit)
         )
 
-    async def lend(self, shard: int, apart: bool) -> list[bytes]:
+    async def lend(self, shard: int, apart: bool, with_update: bool = True) -> list[bytes]:
         return [await self.snapshot(shard)]
 
     async def resume(self) -> int:

@@ -4,7 +4,8 @@ A job can write anything in its bucket, so each read is bounded, and only what i
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Mapping
+import re
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Annotated, Any, NamedTuple
 
 import msgspec
@@ -15,6 +16,9 @@ from cotune.storage.checkpoints.weights import HEADER, LAYOUT, OWN
 
 # Bytes `start` to `stop` of an object.
 Reader = Callable[[str, int, int], Awaitable[bytes]]
+
+# A streaming pod's shard names its tensors from `pod/STEP/POD` on. The state counts such shards.
+POD, POD_SHARDS = "pod/", "pod shards"
 
 _LENGTH_BYTES = 8
 # Enough for 100,000 tensors in a shard.
@@ -50,6 +54,12 @@ class _Layout(NamedTuple):
     fit: str | None
 
 
+def pod_of(names: Iterable[str]) -> tuple[int, int] | None:
+    """The step and pod of a shard with these tensors, if it is a streaming pod's."""
+    found = re.match(rf"{POD}(\d{{1,15}})/(\d{{1,15}})", next(iter(names), ""))
+    return (int(found[1]), int(found[2])) if found else None
+
+
 async def whole_shards(digests: Mapping[str, str], read: Reader) -> tuple[Shard, ...] | None:
     """None if some shards are missing or do not fit, or they are not from `cotune.torch`."""
 
@@ -61,18 +71,24 @@ async def whole_shards(digests: Mapping[str, str], read: Reader) -> tuple[Shard,
         return None
     turn = asyncio.Semaphore(_SHARDS_AT_ONCE)
     first, shared, own = list[Shard](), list[Shard](), list[Shard]()
+    of_pods: dict[int, list[Shard]] = {}
     try:
         layouts = dict(zip(digests, await asyncio.gather(*map(read_layout, digests)), strict=True))
         for key, (spans, size, _) in layouts.items():
             is_own = spans and all(name.startswith(OWN) for name in spans)
             kind = first if HEADER in spans else own if is_own else shared
+            if place := pod_of(spans):
+                kind = of_pods.setdefault(place[1], [])
             kind.append(Shard(key, size, digests[key]))
         [headed] = first
         header = await _header(headed.key, layouts[headed.key], read)
+        pods = msgspec.json.decode(dict(header.state.items).get(POD_SHARDS, b"0"), type=int)
     except _MALFORMED:
         return None
     # In format 1 no rank had a part of its own.
     is_whole = (1 + len(shared), len(own)) == (header.shards, int(header.format != 1))
+    is_whole &= len(of_pods) == pods
+    shared += (shards[0] for _, shards in sorted(of_pods.items()))
     fits = {layout.fit for layout in layouts.values()} - {None}
     return (headed, *shared, *own) if is_whole and len(fits) < 2 else None
 

@@ -106,7 +106,7 @@ class PostingTrainer:
         self.opened_at = 0
         # During a save: the script was stopped between two steps; and why it may not be done.
         self.is_interrupted, self.doubt = False, ""
-        self._is_fetching = self._keeps_optimizer = False
+        self._is_fetching = self._keeps_optimizer = self._stays_apart = False
 
     @property
     def gradient(self) -> Floats:
@@ -174,11 +174,19 @@ class PostingTrainer:
 
     async def snapshot(self, shard: int) -> bytes:
         pack = self._if_whole(shard, self._learner.state.shared_shard)
-        return await self._of_pod(lambda: pack(shard, self._shared_shards), packs=True)
+        return await self._call(lambda: pack(shard, self._shared_shards), packs=True)
 
-    async def lend(self, shard: int, apart: bool) -> Sequence[Blob]:
+    async def snapshot_apart(self, shard: int) -> bytes:
+        state, count = self._learner.state, self._shared_shards
+        pack = partial(state.shared_shard, shard, count, True) if shard < count else state.pod_shard
+        return await self._call(self._if_whole(shard, pack), packs=True)
+
+    def stay_apart(self, is_so: bool) -> None:
+        self._stays_apart = is_so
+
+    async def lend(self, shard: int, apart: bool, with_update: bool = True) -> Sequence[Blob]:
         lend = self._if_whole(shard, self._learner.state.lend)
-        stream = self.streamed.state if apart else lambda: None
+        stream = partial(self.streamed.state, with_update) if apart else lambda: None
         return await self._call(lambda: lend(shard, self._shared_shards, stream()), packs=True)
 
     def _if_whole(self, shard: int, work: Callable[..., T]) -> Callable[..., T]:
@@ -194,8 +202,8 @@ class PostingTrainer:
     def keep_optimizer(self, is_so: bool) -> None:
         self._keeps_optimizer = is_so
 
-    async def pod_digest(self) -> int:
-        return await self._of_pod(self._learner.state.digest)
+    async def agreed_digest(self) -> int:
+        return await self._call(self._learner.state.digest)
 
     async def own_part(self) -> bytes:
         packs = not self._is_fetching  # Or else it is for its own restore.
@@ -253,7 +261,7 @@ class PostingTrainer:
         if progress.calm.is_running_away and not progress.finished:
             raise Unsavable("its loss is growing tenfold with each step")
         survey = self._if_whole(0 if has_first_shard else 1, self.soundness.objection)
-        if objection := await self._of_pod(survey):
+        if objection := await self._call(survey):
             raise Unsavable(objection)
 
     def recipe(self) -> bytes:
@@ -283,7 +291,7 @@ class PostingTrainer:
         self._learner.replica.pod = self._pod  # Until a summed step shows that pods are not apart.
         optimizer = self._learner.optimizer_part
         own = deepcopy(optimizer.state_dict()) if self._keeps_optimizer else None
-        self.streamed.load(self._learner.restore(shards))
+        self.streamed.load(self._learner.restore(shards), self._stays_apart)
         if own:
             optimizer.load_state_dict(own)
             self._learner.updater.reset()
@@ -292,12 +300,16 @@ class PostingTrainer:
 
     async def restore(self, fetch: Fetch | None, shards: int) -> int:
         packed: Sequence[Blob]
+        of_pods, needed = self._learner.state.pod_shards, set(range(shards))
+        of_pods.wanted = None
         if fetch is None:
             packed = await asyncio.to_thread((await self._call(self.note_start)).read)
         else:
             self._is_fetching = True
             try:
-                packed = await asyncio.gather(*map(fetch, range(shards)))
+                if self._stays_apart:
+                    needed -= of_pods.choose(await fetch(0), self._pod, set(self._shift.by_pod()))
+                packed = await asyncio.gather(*map(fetch, sorted(needed)))
             finally:
                 self._is_fetching = False
         await self._call(lambda: self._load(packed))
@@ -322,13 +334,6 @@ class PostingTrainer:
         answer: Future[T] = Future()
         self.requests.put(Apply(work, answer))
         return await answer
-
-    async def _of_pod(self, work: Callable[[], T], packs: bool = False) -> T:
-        def with_its_weights() -> T:
-            with self.streamed.pod_weights():
-                return work()
-
-        return await self._call(with_its_weights, packs)
 
     async def _call(
         self, work: Callable[[], T], packs: bool = False, follows_script: bool = False

@@ -10,8 +10,8 @@ from cotune.codecs.streaming import Piece
 
 # A piece begins with the length of what rides with it: second moments, or else a mark.
 _RIDER = struct.Struct("<I")
-# It has a debt in it, and so has been weighted by its sender. It is not coded, but plain weights.
-WEIGHTED, UNCODED = b"w", b"u"
+# It is not coded, but plain weights.
+UNCODED = b"u"
 
 
 def with_rider(piece: Piece, rider: bytes) -> Piece:

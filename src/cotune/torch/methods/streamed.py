@@ -6,8 +6,7 @@ the script sees the same loss, data position and end on all ranks, as under a su
 
 import logging
 import math
-from collections.abc import Iterator, Mapping, Sequence, Set
-from contextlib import ExitStack, contextmanager
+from collections.abc import Mapping
 from itertools import chain
 from typing import Any
 
@@ -21,15 +20,17 @@ from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.gradients import Floats
 from cotune.torch.learner import Learner, Offer
 from cotune.torch.methods import drifts, moments, news
-from cotune.torch.methods.absences import Absence, Debt, Landing, Posted, Remains
 from cotune.torch.methods.counts import Counts
 from cotune.torch.methods.news import Heard, Readings, Update
-from cotune.torch.methods.riders import UNCODED, WEIGHTED, apart, take_uncoded, uncoded, with_rider
+from cotune.torch.methods.riders import UNCODED, apart, take_uncoded, uncoded, with_rider
 from cotune.torch.methods.weights import PodWeights
 from cotune.torch.saving.hashed import Hashed
+from cotune.torch.saving.pod_shards import Pods
+from cotune.torch.update.optimizers import is_stock
 from cotune.torch.update.tally import Tally
 from cotune.torch.update.updater import StepResult
 from cotune.worker.core.ballots import NO_DIGEST
+from cotune.worker.core.quotas import pod_shares
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
 
 _log = logging.getLogger(__name__)
@@ -39,10 +40,8 @@ class _Books(msgspec.Struct):
     """The same in all pods."""
 
     counts: Counts = msgspec.field(default_factory=Counts)
-    # The last landing, and the shares at which the pods' distances were earned; none once settled.
-    last: Landing = Landing(0, 0, 0)
+    # The shares at which the pods' distances were earned; none once settled.
     shares: dict[int, float] = {}
-    absences: dict[int, Absence] = {}
 
 
 class Streamed:
@@ -57,21 +56,18 @@ class Streamed:
         self._frozen, self._frozen_digest = Hashed(learner.gradients.frozen), 0
         optimizer = learner.updater.schedule.optimizer
         self._moments, self._pods = moments.Moments(learner.gradients.parameters, optimizer), 0
-        self._debt: Debt | None = None
         self._drops_told, self._is_sparse = 0, False
+        saved = learner.state.pod_shards
+        saved.pods, saved.unlanded = self._pods_apart, self._unlanded
         self.reset()
 
     def reset(self) -> None:
         """Before a restore, and `load` after it. The model keeps the agreed weights."""
         self.drop_step()
-        self._remains = self._weights and Remains(
-            self._pod, self._step, self._digest, self._weights, self._stream, self._posted
-        )
         self._weights, self._is_apart, self._books = None, False, _Books()
         self._match = Match(*(each.numel() for each in self._learner.gradients.parameters))
         # Of the step under way. It outlasts an abort, so that the pod does not take a step twice.
         self._update: Update | None = None
-        self._posted: Posted = Posted()
         # Of the step before, and of the step under way.
         self._last_readings = self._readings = Readings()
         # The script has written to weights that all pods must share.
@@ -105,8 +101,6 @@ class Streamed:
         if has_gradient and learner.leads:
             self._is_sparse = is_sparse(gradients.total)
         pieces = self._code(sending, gradients.total if has_gradient else None, step)
-        on_time, _ = apart([piece for piece in pieces if not piece.late])
-        self._posted = Posted([*self._in_flight, *on_time], sending.shards)
         return self._news(update, tally, offer), pieces
 
     def land(self, arrivals: Arrivals, setting: Setting) -> tuple[StepResult, Applied]:
@@ -132,8 +126,7 @@ class Streamed:
         learner.state.progress.dropped_distances += heard.dropped
         result, signals = learner.conclude(result, tally, offer)
         self._last_readings, self._readings = self._readings, Readings()
-        last = self._books.last = Landing(self._step, self._digest, learner.state.digest())
-        self._books.shares, self._digest = dict(arrivals.shares), last.after
+        self._books.shares, self._digest = dict(arrivals.shares), learner.state.digest()
         learner.optimizer_part.commit_update()
         self._forget_update()
         self._has_dropped = False
@@ -152,39 +145,31 @@ class Streamed:
 
     def send_rest(self, sending: Sending) -> list[Piece]:
         """Without the update of an aborted step, which is then done anew."""
-        weights, stream, debt = self._started(), self._stream, self._debt
+        weights, stream = self._started(), self._stream
         stream.recall()
         # No mean of the pods' would keep the bound, and no summed step follows to enforce it.
         if self._bounded is not None and self._learner.has_ended:
             return uncoded(self._bounded, self._pod, sending.shards, stream.shards)
-        own, rider = weights.committed.whole, b""
-        if debt and set(sending.shards) <= set(debt.shards):
-            own, rider = weights.agreed.whole.lerp(own, self._share).add_(debt.move), WEIGHTED
 
         def code(shard: int) -> list[Piece]:
             return stream.code(shard, None, sending.on_time_bits, 0, -self._step, settles=True)
 
-        with weights.own_as(own):
+        with weights.own_as(weights.committed.whole):
             pieces = chain.from_iterable(cores.each(code, sending.shards))
-            return [with_rider(piece, rider) for piece in pieces]
+            return [with_rider(piece, b"") for piece in pieces]
 
     def settle(self, arrivals: Arrivals) -> int:
         due, riders = apart(arrivals.due)
-        plain, weighted, bounded = (
-            [piece for piece, rider in zip(due, riders, strict=True) if rider == mark]
-            for mark in (b"", WEIGHTED, UNCODED)
-        )
+        bounded = [piece for piece, rider in zip(due, riders, strict=True) if rider == UNCODED]
         is_written = self._take_writes()  # What the script wrote is newer than the pieces.
         if bounded and not is_written:
             take_uncoded(bounded, self._started().agreed.whole)
             self._learner.state.progress.dropped_distances += len(arrivals.shares) - 1
             self._bounded = None
         elif not is_written:
-            self._stream.land(plain, (), arrivals.shares, cores.each)
-            if weighted:
-                self._stream.land(weighted, (), dict.fromkeys(arrivals.shares, 1.0), cores.each)
-        paid = {piece.pod for piece in weighted} - {piece.pod for piece in plain}
-        self._note_absences(arrivals.shares.keys(), paid)
+            self._stream.land(due, (), arrivals.shares, cores.each)
+        self._books.shares = {}
+        self._report_drops()
         self._forget_update()
         self._stream.adopt_agreed()
         self._started().show_agreed()
@@ -193,7 +178,6 @@ class Streamed:
 
     def drop_step(self) -> None:
         """The generation has ended, and with it the step under way and the pieces in flight."""
-        self._in_flight: Sequence[Piece] = ()
         if self._weights:
             self._stream.recall()
             if self._weights.holds_own:
@@ -202,59 +186,40 @@ class Streamed:
             if not self._is_apart:  # Summed steps may follow, with no restore between.
                 self._weights = None
 
-    @contextmanager
-    def pod_weights(self) -> Iterator[None]:
-        """In here the model holds all that this pod knows, or what the script has written since.
-
-        That is the agreed weights, and its own distance at its share. So no sample counts twice,
-        but unless the pods have just settled, the others' distances are left out.
-        """
-        progress, others = self._learner.state.progress, self._earners() - {self._pod}
-        with ExitStack() as stack:
-            if self._weights and not self._find_writes():
-                stack.enter_context(self._weights.holding_landed(self._share))
-                stack.callback(setattr, progress, "dropped_distances", progress.dropped_distances)
-                progress.dropped_distances += len(others)
-            yield
-
-    def state(self) -> dict[str, Any] | None:
+    def state(self, with_update: bool = True) -> dict[str, Any] | None:
         """Beside the agreed weights, all that a worker needs to stream on in this one's place."""
         if not self._weights:
             return None
         self._take_writes()
+        takes_back = self._weights.is_updated and not with_update
         return {
             "pod": self._pod,
-            "weights": self._weights.hidden(),
-            "is_updated": self._weights.is_updated,
+            "weights": self._weights.hidden(with_update),
+            "is_updated": self._weights.is_updated and with_update,
             "will_unite": self._will_unite,
-            "bounded": self._bounded,
+            "bounded": None if takes_back else self._bounded,
             "match": self._match.state(),
             "books": msgspec.msgpack.encode(self._books),
-            "update": self._update and tuple(self._update),
-            "optimizer": self._learner.optimizer_part.uncommitted(),
+            "update": tuple(self._update) if self._update and with_update else None,
+            "optimizer": self._learner.optimizer_part.uncommitted() if with_update else None,
         }
 
-    def load(self, state: Mapping[str, Any] | None) -> None:
+    def load(self, state: Mapping[str, Any] | None, apart: bool = False) -> None:
         """Once the model holds the agreed weights. With no `state`, all pods hold just those."""
-        if state:
-            self._books = msgspec.msgpack.decode(state["books"], type=_Books)
-        absence = self._books.absences.get(self._pod)
-        if not (self._debt and self._debt.absence == absence):
-            self._debt = self._remains.debt(absence) if self._remains and absence else None
-        self._remains = None
         if not state:
+            self._is_apart = apart
             self._report_drops()
             return
         weights = self._started()
+        self._books = msgspec.msgpack.decode(state["books"], type=_Books)
         weights.is_updated = state["is_updated"]
         for tensor, saved in zip(weights.hidden(), state["weights"], strict=True):
             tensor.copy_(saved)
         self._match.load(state["match"])
         self._will_unite = state["will_unite"]
         self._is_apart, self.owes_settling = True, self._learner.has_ended
-        if state["pod"] != self._pod:  # That pod's distance is for it alone to send.
+        if state["pod"] != self._pod:  # This pod is new, or has settled, so it has no distance.
             self._stream.adopt_agreed()
-            self._has_dropped = bool(self._share)
             self._forget_update()
             return
         self._bounded, self._update = state["bounded"], state["update"] and Update(*state["update"])
@@ -275,6 +240,21 @@ class Streamed:
     def _share(self) -> float:
         return self._books.shares.get(self._pod, 0.0)
 
+    def _pods_apart(self) -> Pods | None:
+        if not self._is_apart:
+            return None
+        shift, optimizer = self._learner.shift, self._learner.updater.schedule.optimizer
+        shares = pod_shares(shift.crew, (), shift.pods or shift.crew)
+        return Pods(self._pod, shares, is_stock(optimizer), not self._earners())
+
+    def _unlanded(self) -> dict[Tensor, Tensor]:
+        """Nothing, if the script has written to the weights since."""
+        if not self._share or self._find_writes():
+            return {}
+        weights, parameters = self._started(), self._learner.gradients.parameters
+        copies = zip(parameters, weights.committed.shaped, weights.agreed.shaped, strict=True)
+        return {parameter: (own - agreed).mul_(self._share) for parameter, own, agreed in copies}
+
     def _earners(self) -> set[int]:
         """The pods that have a distance to land."""
         return {pod for pod, share in self._books.shares.items() if share}
@@ -283,25 +263,14 @@ class Streamed:
         if self._learner.optimizer_part.take_update_back():
             self._learner.updater.reset()
             self._bounded = None
-        self._update, self._posted, self._started().is_updated = None, Posted(), False
-
-    def _note_absences(self, present: Set[int], paid: Set[int]) -> None:
-        """The pods that are `present` have settled, and some have `paid` a debt."""
-        books, progress = self._books, self._learner.state.progress
-        gone = {pod: Absence(books.last, books.shares[pod]) for pod in self._earners() - present}
-        still = {pod: it for pod, it in books.absences.items() if pod not in present}
-        books.absences, books.shares, self._debt = still | gone, {}, None
-        progress.dropped_distances += len(gone) - len(paid)
-        self._report_drops()
+        self._update, self._started().is_updated = None, False
 
     def _report_drops(self) -> None:
         progress = self._learner.state.progress
         told, self._drops_told = self._drops_told, progress.dropped_distances
-        if self._learner.leads and self._drops_told != told:
-            words = "a pod is back with what it had not landed"
-            if self._drops_told > told:
-                words = "what a pod had not landed is not in the weights"
-            _log.warning("at step %d, %s (%d lost in all)", self._step, words, self._drops_told)
+        if self._learner.leads and self._drops_told > told:
+            words = "at step %d, what a pod had not landed is not in the weights (%d lost in all)"
+            _log.warning(words, self._step, self._drops_told)
 
     def _observe_counts(self, by_pod: Mapping[int, float], shares: Mapping[int, float]) -> None:
         counts = self._books.counts
@@ -321,6 +290,7 @@ class Streamed:
 
     def _take_writes(self) -> bool:
         if is_written := self._find_writes():
+            self._has_dropped |= bool(self._share)
             self._started().start_over()
             self._bounded = None
             self._stream.adopt_agreed()
@@ -391,7 +361,7 @@ class Streamed:
             self._stream.recall()
             landing, leaving = [piece for piece in due if not piece.late], []
         self._stream.land(landing, leaving, arrivals.shares, cores.each)
-        self._pods, self._in_flight = len(arrivals.shares), leaving
+        self._pods = len(arrivals.shares)
         for piece, rider in zip(due, riders, strict=True):
             if rider and piece.pod != self._pod:
                 self._moments.take(rider, arrivals.shares[piece.pod])

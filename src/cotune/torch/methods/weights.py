@@ -58,10 +58,12 @@ class PodWeights:
         torch._foreach_copy_(copy.shaped, self._held())
         return copy.whole
 
-    def hidden(self) -> list[Tensor]:
+    def hidden(self, with_update: bool = True) -> list[Tensor]:
         """All that the model does not hold whole between steps."""
         pairs = zip(self._parameters, self.agreed.shaped, strict=True)
         rounded = [agreed for parameter, agreed in pairs if parameter.dtype != torch.float32]
+        if not with_update:
+            return [*self.committed.shaped, *rounded]
         return [*self.own.shaped, *rounded, *(self._before.shaped if self.is_updated else ())]
 
     @property
@@ -91,21 +93,6 @@ class PodWeights:
     def show_agreed(self) -> None:
         self.holds_own = self._may_be_written = False
         torch._foreach_copy_(self._held(), self.agreed.shaped)
-
-    @contextmanager
-    def holding_landed(self, share: float) -> Iterator[None]:
-        """In here the model holds what it would if this pod's distance alone had landed."""
-        self.keep_writes()
-        held_own = self.holds_own
-        copies = self._held(), self.agreed.shaped, self.committed.shaped
-        for held, agreed, own in zip(*copies, strict=True):
-            held.copy_(agreed.lerp(own, share))
-        try:
-            yield
-        finally:
-            self.show_agreed()
-            if held_own:
-                self.use_own()
 
     @contextmanager
     def own_as(self, whole: Tensor) -> Iterator[None]:

@@ -3,6 +3,7 @@
 Shard 0 holds, as the bytes of the tensor `header`, a JSON tree in which tensors stand as their
 names. Any further shard, beyond those that the header counts, holds parts that ranks keep for
 themselves: each is a whole checkpoint in one shard, as the bytes of the tensor `own/STEP/RANK`.
+Or it is a streaming pod's, whose tree is the tensor `pod/STEP/POD`.
 """
 
 import contextlib
@@ -33,11 +34,15 @@ from cotune.storage.checkpoints.weights import (
     model_file,
     safetensors_parts,
 )
+from cotune.storage.checkpoints.wholeness import POD, pod_of
+from cotune.storage.checkpoints.wholeness import POD_SHARDS as POD_SHARDS
 from cotune.torch.contents import raw
 from cotune.torch.saving.trees import as_tensor, flatten, rebuild
 from cotune.worker.trainer import Blob
 
 FORMAT = 2
+# Where `unpack` puts the trees of streaming pods, by step and pod.
+OF_PODS = "of pods"
 _WEIGHTS = (MODEL_PREFIX, "stream.weights.")
 # What optimizers keep for each weight. A script may put more beside it, on one rank alone.
 _MOMENTS = re.compile(
@@ -68,6 +73,20 @@ def parts(state: Mapping[str, Any], shard: int, shards: int) -> list[Blob]:
     step = state.get("progress", {}).get("step")
     layout = {LAYOUT: xxh3_64_hexdigest(ascii((step, beyond)).encode())}
     return safetensors_parts({name: _described(tensor) for name, tensor in mine.items()}, layout)
+
+
+def pod_shard(step: int, pod: int, state: Mapping[str, Any]) -> bytes:
+    name, tensors = f"{POD}{step}/{pod}", dict[str, Tensor]()
+    tensors[name] = as_tensor(json.dumps(flatten(state, tensors, name)).encode())
+    return b"".join(safetensors_parts({n: _described(it.detach()) for n, it in tensors.items()}))
+
+
+def header_of(first_shard: Blob, name: str) -> tuple[int, Any]:
+    """The number of shared shards, and a part of the state that holds no tensor, or None."""
+    start, layout = _contents(first_shard)
+    begin, end = layout[HEADER]["data_offsets"]
+    header = json.loads(bytes(first_shard[start + begin : start + end]))
+    return header["shards"], rebuild(dict(header["state"]["dict"]).get(name), {})
 
 
 def _is_weight(name: str) -> bool:
@@ -161,11 +180,14 @@ def unpack(shards: Sequence[Blob]) -> tuple[Any, dict[tuple[int, int], bytes]]:
     """The state that all ranks share, and their own parts by step and rank."""
     tensors: dict[str, Tensor] = {}
     own_parts: dict[tuple[int, int], bytes] = {}
-    shared_shards = 0
+    shared_shards, of_pods = 0, {}
     try:
         for shard in map(_tensors_of, shards):
             if found := own_parts_in(shard):
                 own_parts |= found
+            elif place := pod_of(shard):
+                tree = shard[POD + "{}/{}".format(*place)].numpy().tobytes()
+                of_pods[place] = rebuild(json.loads(tree), shard)
             else:
                 tensors |= shard
                 shared_shards += 1
@@ -176,7 +198,8 @@ def unpack(shards: Sequence[Blob]) -> tuple[Any, dict[tuple[int, int], bytes]]:
             raise InputError(f"the checkpoint has {header['shards']} shards, not {shared_shards}")
         if len(set(map(layout_of, shards)) - {None}) > 1:
             raise InputError("the checkpoint is damaged: its shards do not fit together")
-        return rebuild(header["state"], tensors), own_parts
+        state = rebuild(header["state"], tensors)
+        return state | ({OF_PODS: of_pods} if of_pods else {}), own_parts
     except (SafetensorError, KeyError, json.JSONDecodeError) as error:
         raise InputError(
             f"the checkpoint is damaged, or is not from cotune.torch: {error}"
@@ -203,17 +226,19 @@ def _has_name(dtype: torch.dtype) -> bool:
         return False
 
 
-def write_folder(folder: Path, shared: bytes, own: bytes, step: int, rank: int) -> None:
+def write_folder(
+    folder: Path, shared: bytes, own: bytes, step: int, rank: int, of_pods: Mapping[int, bytes] = {}
+) -> None:
     """A kill or a power cut leaves the folder's old checkpoint or the new one, whole."""
     missing = [each for each in (folder, *folder.parents) if not each.exists()]
     folder.mkdir(parents=True, exist_ok=True)
     if (folder / "1.shard").exists():
         raise InputError(f"{folder} holds a checkpoint in several shards; choose another folder")
-    own_file = folder / f"rank-{rank}-step-{step}.shard"
+    by_owner = {f"rank-{rank}": own} | {f"pod-{pod}": its for pod, its in of_pods.items()}
     partial = folder / f"{rank}-{os.getpid()}.partial"
     model = model_file([shared]) or b""
     for path, content in (
-        (own_file, own),
+        *((folder / f"{owner}-step-{step}.shard", its) for owner, its in by_owner.items()),
         (folder / "0.shard", shared),
         (folder / MODEL_FILE, model),
     ):
@@ -225,8 +250,10 @@ def write_folder(folder: Path, shared: bytes, own: bytes, step: int, rank: int) 
         _sync(folder)  # Or a power cut could keep a later file without an earlier one.
     for made in missing:
         _sync(made.parent)
-    for outdated in set(folder.glob(f"rank-{rank}-step-*.shard")) - {own_file}:
-        outdated.unlink()
+    for owner in by_owner if of_pods else (*by_owner, "pod-*"):
+        for path in folder.glob(f"{owner}-step-*.shard"):
+            if not path.name.endswith(f"-step-{step}.shard"):
+                path.unlink(missing_ok=True)
 
 
 def _sync(folder: Path) -> None:

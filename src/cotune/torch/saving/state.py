@@ -17,6 +17,7 @@ from cotune.torch.saving.hashed import Hashed
 from cotune.torch.saving.own_state import OWN_EXTRA_BYTES, OwnState
 from cotune.torch.saving.own_state import Stateful as Stateful
 from cotune.torch.saving.own_state import refuse_differing_state as refuse_differing_state
+from cotune.torch.saving.pod_shards import PodShards
 from cotune.torch.saving.recipe import Recipe
 from cotune.torch.saving.trees import with_factories
 from cotune.worker.core.outliers import Baseline
@@ -112,7 +113,7 @@ class TrainingState:
             raise InputError(
                 f"state cannot use the name {min(clash)!r}, which the job saves already"
             )
-        self.progress = Progress()
+        self.progress, self.pod_shards = Progress(), PodShards(weights)
         # What each rank saves for itself. If that is absent they get the lowest rank's, or None.
         self.own: dict[str, Stateful] = {}
         self._parts, self._weights, self._rank = parts, Hashed(weights), rank
@@ -153,12 +154,17 @@ class TrainingState:
             {f"parts.{name}": it.state_dict() for name, it in parts.items() if name != _TRAINERS}
         )
 
-    def shared_shard(self, shard: int = 0, shards: int = 1) -> bytes:
-        return b"".join(self.lend(shard, shards, None))
+    def shared_shard(self, shard: int = 0, shards: int = 1, apart: bool = False) -> bytes:
+        """If pods are `apart`, it is whole only with each other pod's `pod_shard`."""
+        return b"".join(self.lend(shard, shards, None, apart))
 
-    def lend(self, shard: int, shards: int, stream: object) -> list[Blob]:
+    def pod_shard(self) -> bytes:
+        return self.pod_shards.pack(self.progress.step, self._parts["optimizer"].state_dict())
+
+    def lend(self, shard: int, shards: int, stream: object, apart: bool = False) -> list[Blob]:
         """`stream` is for a worker that joins a streaming pod, and `load` gives it back."""
         tree = self._tree() | ({"stream": stream} if stream else {})
+        tree |= self.pod_shards.header() if apart else {}
         if shard == 0:
             tree |= {"digests": self.extra.digests(), "interrupted": self.is_interrupted}
         return snapshots.parts(tree, shard, shards)
@@ -173,13 +179,17 @@ class TrainingState:
         facts["unsettled"] = self.saw_unsettled or self.awaits_script
         return snapshots.pack(facts | self.extra.saved(0 if self.awaits_script else room))
 
-    def pack(self) -> tuple[bytes, bytes]:
+    def pack(self, apart: bool = False) -> tuple[bytes, bytes]:
         """A checkpoint with this rank's own part alone."""
         own = self.own_part(room=math.inf)
-        return self.shared_shard(), snapshots.bundle(self.progress.step, {self._rank: own})
+        return self.shared_shard(apart=apart), snapshots.bundle(
+            self.progress.step, {self._rank: own}
+        )
 
     def export(self, folder: Path) -> None:
-        snapshots.write_folder(folder, *self.pack(), self.progress.step, self._rank)
+        of_pods = {pods.first: self.pod_shard()} if (pods := self.pod_shards.pods()) else {}
+        shared, own = self.pack(apart=True)
+        snapshots.write_folder(folder, shared, own, self.progress.step, self._rank, of_pods)
 
     def recipe(self) -> bytes:
         """From any thread: what `vet` needs, of a checkpoint that has yet to be made."""
@@ -204,6 +214,7 @@ class TrainingState:
 
     def load(self, shards: Sequence[Blob]) -> Any:
         tree, own_parts = snapshots.unpack(shards)
+        unlanded = self.pod_shards.take(tree)
         progress = msgspec.convert(tree["progress"], Progress)
         # The remedy for large `state` that differs by rank is to pass it in `shared`.
         tree["parts"] = {f"shared {name}": its for name, its in tree["parts"].items()} | tree[
@@ -223,6 +234,7 @@ class TrainingState:
             )
         parts = {**self._parts, **{name: self.extra.objects[name] for name in extra}}
         _load("model", parts.pop("model"), saved)
+        self.pod_shards.land(unlanded)
         refitted = "recipe" in own and self._recipe.admit(own["recipe"], other_batch)
         for name, part in parts.items():
             if name in self.scripts_objects():

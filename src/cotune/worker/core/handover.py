@@ -10,6 +10,7 @@ from cotune.core.entries import LossCause
 from cotune.core.tickets import Address
 from cotune.worker.core.digests import unsound_states
 from cotune.worker.core.own_parts import newest_by_rank
+from cotune.worker.core.pod_state import as_held, lost_pods, stash_holders
 from cotune.worker.core.round_messages import Held, OwnPart, Present, Stashed, Wanted
 
 # If the lead is lost, one of these takes its place: the first few ranks, and one of each machine.
@@ -58,11 +59,14 @@ class Inventory:
             spread = next((its.spread for r in self.landing if (its := answers[r].live)), None)
             once_landed = replace(last, updated=0, revised=0, spread=spread)
             self._live |= dict.fromkeys(self.landing, once_landed)
+        self.lost_pods = lost_pods(self._live, answers)
         if has_rank_state and last:
             exact = {rank for rank, its in answers.items() if _own_progress(its) == last.progress}
             self.without_state = everyone - self._live.keys() - exact
             if self.without_state:
                 self._give_up("rank-state")
+        if self.lost_pods:
+            self._give_up("pod-state")
         self._copy = _newest({rank: answer.copy for rank, answer in answers.items()})
         if any(its.progress in unsound for its in self._copy.values()):
             self._copy = {}
@@ -84,6 +88,13 @@ class Inventory:
         self.stashed = self._best_stash(needed)
         if has_rank_state and self._stashes and not (self.stashed or self._live):
             self.lost = self.lost or "rank-state"
+        if self.stashed and not self._stash_holders(self.stashed):
+            self.stashed, self.lost = None, self.lost or (None if self._live else "pod-state")
+
+    def require_settled(self) -> None:
+        """The pods cannot settle any more, as what a script wrote to their weights may differ."""
+        if (live := self.live) and live.pods and live.spread and not live.finished:
+            self._give_up("pod-state")
 
     def _give_up(self, cause: LossCause) -> None:
         """The last step is neither saved nor trained on. All go back to a copy or a checkpoint."""
@@ -115,6 +126,9 @@ class Inventory:
         alike = best.life, best.progress
         return {rank for rank, its in self._stashes.items() if (its.life, its.progress) == alike}
 
+    def _stash_holders(self, best: Stashed) -> set[int]:
+        return stash_holders(best, {rank: self._answers[rank] for rank in self._level(best)})
+
     def _is_stashed(self, position: Position) -> bool:
         return self.stashed is not None and self.stashed.position == position
 
@@ -142,8 +156,7 @@ class Inventory:
     def holders(self, position: Position, stay_apart: bool) -> list[set[int]]:
         """By shard. Unless streaming pods `stay_apart`, all is taken from one of them."""
         if (best := self.stashed) and self._is_stashed(position):
-            same = {rank for rank, its in self._stashes.items() if its == best}
-            level = self._level(best)
+            same, level = self._stash_holders(best), self._level(best)
             return [same] * (best.shards - self._own_shard) + [level] * self._own_shard
         if not self.is_live(position):
             return self._holders(self._copy)
@@ -154,14 +167,14 @@ class Inventory:
         """What the workers of a pod hold, once they have taken that state up."""
         live = self.live
         if self.stashed and self._is_stashed(position):
-            return Held(position, shards=(), since=self.stashed.progress[0], stashed=True)
+            return as_held(self.stashed)
         if not (live and live.position == position):
             assert self.copy
             return self.copy
         live = replace(live, keeps_optimizer=False)
         if not (stay_apart and live.apart):
             revised = generation if live.apart else live.revised
-            return replace(live, apart=False, updated=0, revised=revised, spread=None)
+            return replace(live, apart=False, updated=0, revised=revised, spread=None, pods=())
         ranks = {rank for rank, answer in self._answers.items() if answer.pod == pod}
         if there := ranks & self._donors(True):
             return replace(live, updated=max(self._live[rank].updated for rank in there))
@@ -184,10 +197,10 @@ class Inventory:
         ]
         if not any(each.apart for each in copies.values()):
             return by_shard
-        # Each pod goes back to its own copy, unless it lacks a part of that.
+        # Each pod goes back to its own copy. One that has joined since takes another's.
         shared, pod_of = self._shards - self._own_shard, {r: self._answers[r].pod for r in copies}
         whole = set.intersection(*({pod_of[rank] for rank in it} for it in by_shard[:shared]))
-        able = {rank for rank in copies if pod_of[rank] in whole}
+        able = {r for r, its in copies.items() if {pod_of[r], *its.pods} <= whole}
         return [ranks & able for ranks in by_shard[:shared]] + by_shard[shared:]
 
 

@@ -46,6 +46,8 @@ class Muster:
         tries_first = is_untried and not self.has_diverged and len(answers) >= least
         # The generation is only to save the state.
         self.saving = is_asked_to_save and not tries_first
+        if not (self.saving or spec.may_stream):
+            inventory.require_settled()
         # A transfer may outlast a signal's grace. So a save waits for one only for a while, and
         # only if the rank has a part of its own to add.
         behind = inventory.behind if self.saving else set()
@@ -69,7 +71,9 @@ class Muster:
         if self._would_save_in_doubt:
             return None, None
         live, copy = self._inventory.live, self._inventory.copy
-        copy = None if copy and copy.in_doubt and self.saving else copy
+        # To save a copy would give up the later step, which all pods may yet stash.
+        if copy and self.saving and (copy.in_doubt or self.lost == "pod-state"):
+            copy = None
         return live.position if live else None, copy.position if copy else None
 
     @property

@@ -234,6 +234,8 @@ class Held(Struct, frozen=True, array_like=True):
     unproven: bool = False
     # In a `Start`: all of this pod holds the step, and lacks only another pod's settled weights.
     keeps_optimizer: bool = False
+    # The streaming pods that each hold a part of it which no other has.
+    pods: tuple[int, ...] = ()
 
     @property
     def progress(self) -> Position:
@@ -270,6 +272,9 @@ class Stashed(Struct, frozen=True, order=True):
     has_keepsakes: bool = False
     # Of its weights. Releases up to 0.4.0 noted none.
     digest: int = 0
+    # As in `Held`, and in its `Spread`. Up to 0.4.0, one pod's stash stood for all.
+    pods: tuple[int, ...] = ()
+    shares: tuple[tuple[int, float], ...] = ()
 
     @property
     def is_tombstone(self) -> bool:
@@ -296,6 +301,8 @@ class Uploading(Struct, frozen=True, array_like=True):
 
     of: Position
     shards: tuple[int, ...]
+    # As in `Uploaded`.
+    pod_shards: int = 0
 
 
 class Present(Message, frozen=True):
@@ -354,6 +361,8 @@ class Uploaded(Message, frozen=True):
     layout: str = ""
     # With the last shard: as in `Manifest`.
     own_step: int | None = None
+    # How many shards streaming pods add to this snapshot. Their indices follow the trainer's.
+    pod_shards: int = 0
 
 
 class Finished(Message, frozen=True):
@@ -461,6 +470,13 @@ class Start(Message, frozen=True):
     saved_parts: Source | None = None
     # The receiver's stash has its own part of the state that is taken up.
     has_stashed_part: bool = False
+
+    @property
+    def is_apart(self) -> bool:
+        """Whether each pod may begin with an optimizer of its own."""
+        if self.carried:
+            return self.carried.apart
+        return bool(self.checkpoint) and self.configuration.setting.streams
 
 
 class Released(Message, frozen=True):

@@ -74,6 +74,8 @@ class Roster:
         self._starts: Mapping[int, Start] = {}
         # Those of the last crew that have not hung up. One that does holds back at once.
         self._senders = set(range(workers))
+        # Until when no crew is gathered, unless one of these ranks answers.
+        self._awaited: dict[int, float] = {}
         self._ration = Ration(1.0)
         # By rank that is about to be ended, since when it waits for the job's state to be saved.
         self.leaving: dict[int, float] = {}
@@ -135,6 +137,8 @@ class Roster:
         absent = self._workers - len(self._present)
         if self._starts or self.ending or len(self._lost(now)) < absent:
             return None
+        if self._is_waiting(now):
+            return None
         entered = [its for its in self._present.values() if its.last_generation]
         has_waited = now - max(self._lost_at.values(), default=now) >= self._restart_s
         may_go_back = has_waited or self.is_asked_to_save
@@ -142,6 +146,17 @@ class Roster:
         if absent and not (has_run and self._suffice(now, self._present)):
             return None
         return dict(sorted(self._present.items()))
+
+    def wait_for(self, now: float, pods: Collection[Collection[int]], seconds: float) -> bool:
+        """Holds the next crew back if each of these groups has a rank that is only silent."""
+        silent = [self.unheard.intersection(ranks, self._lost_at) for ranks in pods]
+        awaited = set().union(*silent) if all(silent) else ()
+        self._awaited = {rank: self._lost_at[rank] + seconds for rank in awaited}
+        return self._is_waiting(now)
+
+    def _is_waiting(self, now: float) -> bool:
+        is_due = not self.is_asked_to_save and any(now < until for until in self._awaited.values())
+        return is_due and self._awaited.keys() <= self.unheard - self._present.keys()
 
     def leaving_for(self, now: float) -> float:
         return now - min(now, self.must_save_since, *self.leaving.values())
@@ -213,6 +228,7 @@ class Roster:
     def start(self, starts: Mapping[int, Start]) -> Mail:
         assert starts.keys() <= self._present.keys(), "a generation needs its crew's answers"
         self._starts, self._senders, self.recovery = starts, set(starts), Recovery()
+        self._awaited = {}
         return [*(self.share(self._ration) if self._ration.share < 1 else ()), *starts.items()]
 
     def ration(self, share: float) -> Mail:

@@ -1,11 +1,11 @@
 """Follows a snapshot's shards into the store, and puts its manifest together."""
 
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from cotune.core.configuration import Position
 from cotune.core.entries import Manifest
-from cotune.worker.core.round_messages import Present, Uploaded
+from cotune.worker.core.round_messages import Present, Uploaded, Uploading
 
 
 class Uploads:
@@ -55,19 +55,23 @@ class Uploads:
         """The last snapshot, if these ranks are uploading all of it that the store lacks."""
         if not (snapshot := self._snapshot):
             return None
-        covered = set(self._reports[snapshot])
-        for uploading in (answer.uploading for answer in senders.values()):
-            covered.update(uploading.shards if uploading and uploading.of == snapshot else ())
-        return snapshot if len(covered) == self._shards else None
+        reports, told = self._reports[snapshot], (answer.uploading for answer in senders.values())
+        under_way = [each for each in told if each and each.of == snapshot]
+        covered = set(reports).union(*(each.shards for each in under_way))
+        return snapshot if len(covered) == self._count([*reports.values(), *under_way]) else None
+
+    def _count(self, reports: Iterable[Uploaded | Uploading]) -> int:
+        return self._shards + max((each.pod_shards for each in reports), default=0)
 
     def conclude(self) -> Manifest | Uploaded | None:
         """Once: the awaited snapshot if the store holds it all, or else a shard that it refused."""
         if not (self.is_awaited and (snapshot := self._snapshot)):
             return None
         reports = [report for _, report in sorted(self._reports[snapshot].items())]
+        reports.sort(key=lambda report: report.index == self._shards - 1)
         shards = tuple(report.shard for report in reports if report.shard)
         refused = next((report for report in reports if not report.shard), None)
-        if not refused and len(shards) < self._shards:
+        if not refused and len(shards) < self._count(reports):
             return None
         self.is_awaited, self._losses = False, 0
         if not refused and len({report.layout for report in reports} - {""}) > 1:

@@ -4,7 +4,7 @@ import math
 
 from msgspec.structs import replace
 
-from cotune.core.configuration import FULL_BITS, Grant, Setting
+from cotune.core.configuration import Setting
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement, Signals
 from cotune.worker.core.measuring import measure
@@ -16,8 +16,6 @@ from cotune.worker.core.round_messages import Held, Ready
 
 # This leaves under a fiftieth of the squared distance. A job that streams at more settles at those.
 SETTLING_BITS = 4.0
-# Of a signal's grace, what settling may be expected to take. Else other pods' distances are lost.
-SHARE_OF_GRACE = 0.2
 
 
 class Steering:
@@ -25,8 +23,8 @@ class Steering:
 
     def __init__(self, spec: JobSpec, workers: int, elastic: bool) -> None:
         self.spec, self._workers, self._elastic = spec, workers, elastic
-        # Of the last step, and the bytes a second at which its slowest gateway's pod sent.
-        self.step_s, self._spine_rate = math.inf, 0.0
+        # Of the last step.
+        self.step_s = math.inf
         # The step that is to be decided next is streamed.
         self.streams = False
 
@@ -74,9 +72,6 @@ class Steering:
         self._apart, self._shares = None, shares
         return sequel._replace(orders=replace(orders, settle=settle))
 
-    def settles_for_signal(self, grant: Grant, grace: float) -> bool:
-        return self.crossing_s(SETTLING_BITS, grant) <= SHARE_OF_GRACE * grace
-
     def measure(
         self,
         now: float,
@@ -88,14 +83,7 @@ class Steering:
     ) -> Measurement:
         parts = parts_of(vote, len(self._crew_pods), step_s, update_s)
         measurement = measure(self.spec.name, vote, setting, step_s, parts, signals)
-        rates = (each.sent_bytes / each.busy_s for each in measurement.transfers if each.busy_s)
-        self.step_s, self._spine_rate = step_s, min(rates, default=self._spine_rate)
+        self.step_s = step_s
         self._pod_choice.observe(setting, parts)
         self._quotas.observe(now, vote.paces, step_s / setting.accumulation / 10)
         return measurement
-
-    def crossing_s(self, bits: float, grant: Grant) -> float:
-        """How long the pods would take to swap their weights at these bits."""
-        to_send = (len(set(self._crew_pods)) - 1) * self.spec.gradient_bytes * bits / FULL_BITS
-        rate = min(grant.ceiling, self._spine_rate or grant.floor)
-        return to_send / rate if rate else math.inf

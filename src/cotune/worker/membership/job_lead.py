@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
-from cotune.core.configuration import Grant, Setting
+from cotune.core.configuration import Setting
 from cotune.core.entries import Ending, Manifest, outcome_of
 from cotune.core.jobs import StartCause
 from cotune.core.measurements import Measurement
@@ -22,6 +22,7 @@ from cotune.worker.core.handover import Inventory, uploaders
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.muster import UNKNOWN_POD, Muster, newest_of
 from cotune.worker.core.pauses import PauseDetector
+from cotune.worker.core.pod_state import wait_s
 from cotune.worker.core.pulse import TICK_S, Doubt
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_health import NON_FINITE_LIMIT, Health
@@ -200,7 +201,7 @@ class JobLead:
             self._fetching = set()
             unsaved = self._placement.keeps_checkpoints and step > self._lead.checkpoint_step
             following = self._lead.announce(step + 1)
-            orders = Orders(last=self._saving, settle=self._can_settle(following.grant))
+            orders = Orders(last=self._saving, settle=True)
             sequel = Sequel(following, unsaved, orders)
         elif self._regroup and self._stopping:  # Every worker has applied the last step.
             self._end_generation(*self._regroup)
@@ -227,9 +228,6 @@ class JobLead:
         if sequel.snapshot:
             self._uploads.expect(step)
         return sequel
-
-    def _can_settle(self, grant: Grant) -> bool:
-        return self._steering.settles_for_signal(grant, self._placement.grace)
 
     def _order(self, now: float, sequel: Sequel, opening: bool, stays: bool) -> Sequel:
         if unites := self._steering.unites(sequel.configuration.setting):
@@ -370,6 +368,10 @@ class JobLead:
             return
         if not (held := self._take_stock(answers)):
             return
+        lost = [[r for r, its in enumerate(self._pods) if its == pod] for pod in held.lost_pods]
+        if self._roster.wait_for(now, lost, wait_s(place.checkpoint_every)):
+            words = "waiting for the streaming pods %s, as going on without them means going back"
+            return _log.warning(words, sorted(held.lost_pods))
         spec, saving = self._steering.spec, self._roster.is_asked_to_save
         save = saving, self._roster.least, self._save_can_wait
         muster = Muster(place.rank, answers, held, self._pods, spec, self._launch, *save)

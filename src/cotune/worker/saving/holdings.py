@@ -8,6 +8,8 @@ from io import BytesIO
 from tempfile import TemporaryFile
 from typing import IO, NamedTuple
 
+from msgspec.structs import replace
+
 from cotune.core.configuration import Configuration, Position, Stamp
 from cotune.worker.core.own_parts import newest_by_rank
 from cotune.worker.core.round_messages import Digests, Held, OwnPart
@@ -68,9 +70,8 @@ class Holdings:
             _log.warning("going back will need a checkpoint, as a copy does not fit: %s", error)
             return self.drop_copy()
         self._files[index] = file
-        self.copy = Held(
-            of.position, of.apart, tuple(self._files), spread=of.spread, in_doubt=of.in_doubt
-        )
+        copy = Held(of.position, of.apart, tuple(self._files), in_doubt=of.in_doubt)
+        self.copy = replace(copy, spread=of.spread, pods=of.pods)
 
     def read_copy(self, index: int) -> bytes:
         self._files[index].seek(0)

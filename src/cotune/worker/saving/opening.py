@@ -16,7 +16,15 @@ from cotune.worker.core.round_messages import Held, Start, Stashed
 from cotune.worker.saving import landing
 from cotune.worker.saving.relay import Relay
 from cotune.worker.saving.shards import Shards
-from cotune.worker.trainer import ANY_STEP, Arrivals, Blob, ChecksState, HasOwnPart, Streams
+from cotune.worker.trainer import (
+    ANY_STEP,
+    Arrivals,
+    Blob,
+    ChecksState,
+    HasOwnPart,
+    HasPodShard,
+    Streams,
+)
 
 
 class Opening:
@@ -77,6 +85,8 @@ class Opening:
         self._own_shards = await self._find_own_parts(start)
         if isinstance(self._trainer, Streams):
             self._trainer.keep_optimizer(bool(stays_apart and carried and carried.keeps_optimizer))
+        if isinstance(self._trainer, HasPodShard):
+            self._trainer.stay_apart(start.is_apart)
         self._restoring, self._start, self._holdings.landed = True, start, None
         count = len(start.sources) + len(self._own_shards)
         digest = await self._trainer.restore(self._fetch if count else None, count)
@@ -145,7 +155,9 @@ class Opening:
         has_keepsakes = len(kept) == self._placement.workers
 
         async def make(index: int) -> bytes | None:
-            shard = await self._make(index, live.position, kept) if steady() is live else None
+            if steady() is not live:
+                return None
+            shard = await self._make(index, live.position, kept, of_pod=bool(live.pods))
             return shard if steady() is live else None
 
         self._holdings.unlanded = None
@@ -153,29 +165,34 @@ class Opening:
         if isinstance(self._trainer, ChecksState):
             await self._trainer.vouch(has_first_shard=True)
         if live.apart:
-            assert isinstance(self._trainer, Streams)
-            digest = await self._trainer.pod_digest()
             await self.record_pod_weights(live.position)
         pod, own_shard = self._placement.pod, isinstance(self._trainer, HasOwnPart)
         variant = live.revised, live.updated, pod if live.apart else None, self._holdings.stash.life
         state = Stashed(live.position, live.progress, self._trainer.shards, *variant, has_keepsakes)
-        state = replace(state, digest=digest)
+        shares = tuple(live.spread.shares.items()) if live.spread and live.pods else ()
+        state = replace(state, digest=digest, pods=live.pods, shares=shares)
         return live if await self._holdings.stash.keep(state, own_shard, make) else None
 
     async def record_pod_weights(self, position: Position) -> None:
         """So that `cotune check` knows them again, should a generation start from them."""
         assert isinstance(self._trainer, Streams)
         if self._placement.history:
-            digest = await self._trainer.pod_digest()
+            digest = await self._trainer.agreed_digest()
             self._recorder.record(PodWeightsHeld, self._placement.rank, *position, digest)
 
     async def _make(
-        self, index: int, position: Position, keepsakes: Mapping[int, bytes] = {}
+        self,
+        index: int,
+        position: Position,
+        keepsakes: Mapping[int, bytes] = {},
+        of_pod: bool = False,
     ) -> bytes:
         trainer = self._trainer
         if isinstance(trainer, HasOwnPart) and index == trainer.shards - 1:
             own = await trainer.own_part()
             return trainer.bundle(position[1], {**keepsakes, self._placement.rank: own})
+        if of_pod and isinstance(trainer, Streams):
+            return b"".join(await trainer.lend(index, apart=True, with_update=False))
         return await trainer.snapshot(index)
 
     async def _lend(self, index: int, position: Position, apart: bool) -> Sequence[Blob]:

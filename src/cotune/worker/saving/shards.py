@@ -14,7 +14,7 @@ from cotune.worker.core.handover import uploaders
 from cotune.worker.core.round_messages import OwnPart, Start, Uploaded
 from cotune.worker.saving.saved_parts import SavedParts
 from cotune.worker.saving.uploader import Uploader, Weighted, open_store
-from cotune.worker.trainer import ChecksState, HasOwnPart, Unsavable
+from cotune.worker.trainer import ChecksState, HasOwnPart, HasPodShard, Unsavable
 
 
 def download_weight(plan: Plan, rank: int, store_pod: int | None) -> float:
@@ -70,24 +70,30 @@ class Shards:
     def choose(self, candidacy: bytes) -> None:
         self._first = int(candidacy) if candidacy else None
 
-    def _mine(self, apart: bool, chosen: Sequence[int]) -> list[int]:
-        count = self._trainer.shards - isinstance(self._trainer, HasOwnPart)
+    def _uploaders(self, apart: bool, chosen: Sequence[int]) -> list[int]:
         ranks = uploaders(self._plan, self._store_pod, apart, chosen[0] if chosen else self._first)
-        ranks, rank = [each for each in ranks if each in chosen] or ranks, self._placement.rank
-        return [index for index in range(count) if ranks[index * len(ranks) // count] == rank]
+        return [each for each in ranks if each in chosen] or ranks
 
     async def snapshot(self, position: Position, apart: bool, chosen: Sequence[int]) -> None:
         """Take this rank's shards now, and upload them behind the steps that follow."""
         self._stop_bundling()
-        self.uploader.cancel()
-        if not (mine := self._mine(apart, chosen)):
+        trainer, rank, ranks = self._trainer, self._placement.rank, self._uploaders(apart, chosen)
+        count, make = trainer.shards - isinstance(trainer, HasOwnPart), trainer.snapshot
+        mine = [index for index in range(count) if ranks[index * len(ranks) // count] == rank]
+        heads: list[int] = []
+        if apart and isinstance(trainer, HasPodShard):
+            make, pods = trainer.snapshot_apart, sorted(self._plan.pods.items())
+            heads = [pod.head for _, pod in pods if ranks[0] not in pod.ranks]
+            mine += [trainer.shards + heads.index(rank)] if rank in heads else []
+        self.uploader.begin(len(heads))
+        if not mine:
             return
         try:
             if self._checks:
                 await self._checks.vouch(has_first_shard=0 in mine)
         except Unsavable as error:
             return self.uploader.report(Uploaded(*position, mine[0], None, str(error)))
-        shards = {index: await self._trainer.snapshot(index) for index in mine}
+        shards = {index: await make(index) for index in mine}
         self.uploader.add(position, shards, None)
 
     def gather(self, part: OwnPart, of_absent: dict[int, bytes]) -> None:

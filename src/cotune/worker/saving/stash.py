@@ -33,6 +33,7 @@ SHARED = -1
 _POLL_S, _STALE_S = 0.1, 1.0
 # The labels of earlier releases lack these, and their files must keep their names.
 _NEW_DEFAULTS, _NO_DIGEST = b',"life":0,"has_keepsakes":false', b',"digest":0'
+_NO_PODS = b',"pods":[],"shares":[]'
 
 _log = logging.getLogger(__name__)
 
@@ -151,7 +152,7 @@ class Folder:
     def _file(self, label: Label) -> Path:
         text = msgspec.json.encode(label).replace(_NEW_DEFAULTS, b"").replace(_NO_DIGEST, b"")
         name, kind = (
-            xxhash.xxh3_64_hexdigest(text),
+            xxhash.xxh3_64_hexdigest(text.replace(_NO_PODS, b"")),
             "unsound" if label.state.is_tombstone else "stash",
         )
         return self._path / f"step-{label.state.position[1]}-{name}.{kind}"
@@ -166,7 +167,7 @@ class Folder:
 
 class Stash:
     def __init__(self, placement: Placement, checks: ChecksState | None = None) -> None:
-        self._checks = checks
+        self._checks, self._pod = checks, placement.pod
         ticket, self._rank, self._grace = placement.ticket, placement.rank, placement.grace
         self.path = self._folder = self._former = None
         if placement.stash and placement.keeps_checkpoints and (store := ticket.store):
@@ -206,7 +207,8 @@ class Stash:
             it for labels in by_state.values() for it in labels.values() if it.rank == self._rank
         )
         own_parts = {(label.state.life, label.state.progress): label for label in mine}
-        for state, labels in sorted(by_state.items(), key=lambda it: it[0].merit, reverse=True):
+        for state in sorted(by_state, key=self._merit, reverse=True):
+            labels = by_state[state]
             is_bad = state in self._useless or state.progress in self.unsound
             if len(labels) < state.shards or is_bad:
                 continue
@@ -225,6 +227,10 @@ class Stash:
             self.found, self.shards = state, shards
             self.has_own_part = labels[state.shards - 1].rank == self._rank
             return
+
+    def _merit(self, state: Stashed) -> tuple[object, ...]:
+        """Pods that share a folder each need their own stash."""
+        return state.life, state.progress, bool(state.pods) and state.pod == self._pod, state.merit
 
     def unload(self) -> None:
         self.found, self.shards, self.unsound = None, [], set()

@@ -65,11 +65,11 @@ class Allowance:
 
 
 def upload_weight(plan: Plan, store_pod: int | None, is_carried: bool = False) -> float:
-    """With no worker beside the store, all pods upload down its link, so they split one grant.
+    """All pods but the store's may upload down its link, so they split one grant.
 
-    There may have been none when an upload began that `is_carried` into this generation.
+    That may have had no worker when an upload began that `is_carried` into this generation.
     """
-    return 1.0 if store_pod in plan.pods and not is_carried else len(plan.pods)
+    return max(1, len(plan.pods) - (store_pod in plan.pods and not is_carried))
 
 
 def open_store(placement: Placement, pacer: Pacer | None) -> Store:
@@ -91,6 +91,7 @@ class Uploader:
         self._snapshot: Position | None = None
         self._failed: Position | None = None
         self._unfinished: set[int] = set()
+        self._pod_shards = 0
         self._uploads: list[asyncio.Task[None]] = []
         # To be repeated on each new connection to the lead.
         self.reports: list[Uploaded] = []
@@ -105,7 +106,7 @@ class Uploader:
     def uploading(self) -> Uploading | None:
         if not (self._snapshot and self._unfinished):
             return None
-        return Uploading(self._snapshot, tuple(sorted(self._unfinished)))
+        return Uploading(self._snapshot, tuple(sorted(self._unfinished)), self._pod_shards)
 
     def enter(self, plan: Plan, pacer: Pacer | None, goes_on_with: Position | None) -> None:
         if self._snapshot != goes_on_with:
@@ -125,6 +126,11 @@ class Uploader:
         self._snapshot, self._unfinished, self.reports = None, set(), []
         while self._uploads:
             self._uploads.pop().cancel()
+
+    def begin(self, pod_shards: int) -> None:
+        """A new snapshot, to which streaming pods add so many shards."""
+        self.cancel()
+        self._pod_shards = pod_shards
 
     def add(self, snapshot: Position, shards: dict[int, bytes], own_step: int | None) -> None:
         self._snapshot = snapshot
@@ -167,4 +173,4 @@ class Uploader:
                 return self.report(Uploaded(*snapshot, index, None, str(error)))
             if own_step is not None:
                 self.own_parts = shard, data
-            self.report(Uploaded(*snapshot, index, shard, "", layout, own_step))
+            self.report(Uploaded(*snapshot, index, shard, "", layout, own_step, self._pod_shards))
