@@ -6,7 +6,7 @@ Models found these, testing from outside. A rank that was paused, or pre-empted 
 
 A rank that lacked the last step was given a donor's part, whatever it had itself; and a lone keepsake was checked as if it were a whole part. Now a rank takes its part of that step from the checkpoint, or else keeps what it has in memory, or else takes its
 part of the last checkpoint, into which the lead copies the parts of absent ranks from the one before. An out-of-date copy is wrong for an object that all ranks keep alike, such as an average. So a rank takes the donor's copy only if the donor once held just what it holds, and no two ranks have been seen to differ
-(`torch/saving/likeness.py`). The first fix went by hashes after steps 1, 2, 4, 8 and so on alone, and a model that tested it lost what rank 0 had added since the last. A stash holds all ranks' keepsakes, so one machine's is enough.
+(`torch/checkpoint/likeness.py`). The first fix went by hashes after steps 1, 2, 4, 8 and so on alone, and a model that tested it lost what rank 0 had added since the last. A stash holds all ranks' keepsakes, so one machine's is enough.
 
 Cost: a replacement [gets its part through the lead](a-replacement-stops-its-job-while-the-store-is-away.md). Small objects are hashed after every step, unless they hold over 16 KiB outside tensors; a rank that lives then keeps its own, out of date or not.
 

@@ -7,4 +7,4 @@ A model found it by reading, and another showed it from outside. With `resize_ba
 The copy had lost its descriptors, but renaming and deleting need none. An audit hook now ends the copy before anything that Python would do to a file or another process, and its shared mappings are made
 read-only. Such a script fails the trial, so all wait for the slow worker. Native code that renames a file by itself is not seen by the hook.
 
-Test: `tests/pytorch/test_rehearsal.py`.
+Test: `tests/pytorch/test_dry_run.py`.

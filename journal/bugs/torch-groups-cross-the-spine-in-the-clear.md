@@ -14,7 +14,7 @@ A model that tested the first version found that it broke calls that had worked:
 
 On PyTorch 2.5.1, the oldest that is supported, a sealed collective raised in inference mode. That mode is now off inside, too. tests/pytorch/test_groups.py passes there.
 
-While a job runs, each pod's gateways pay from its grant for what all of the pod's ranks send to other pods, by gloo's tree for a broadcast and its ring for a gather (torch/tolls.py). A collective of over 4 kB goes in pieces of a pacer's quantum,
+While a job runs, each pod's gateways pay from its grant for what all of the pod's ranks send to other pods, by gloo's tree for a broadcast and its ring for a gather (torch/rate_limiter.py). A collective of over 4 kB goes in pieces of a pacer's quantum,
 on whose number the ranks first agree. The cost, not measured: one more exchange for such a collective, and two for a gather or an all-to-all; and an evaluation's gather is as slow as the grant.
 
 Gloo's framing is paid for too, at 540 bytes a message. For 102 collectives between two ranks, mostly of one value, that paid 1.3 times what the kernel sent. A `send` leaves in pieces of 32 kB, from a thread. Each waits for the last, since gloo holds them for a late receiver and would then send all at once.

@@ -19,14 +19,14 @@ from cotune.core.configuration import FULL_BITS, Configuration, Stamp
 from cotune.core.entries import Manifest
 from cotune.core.labels import Kind, Label
 from cotune.worker.core import ballots, handover
-from cotune.worker.core.copies import Copies
 from cotune.worker.core.crossing import Crossing, Parcel
+from cotune.worker.core.heartbeat import Naps
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.lead_work import Acknowledged, Begin
 from cotune.worker.core.lead_work import Work as LeadWork
-from cotune.worker.core.muster import Muster
-from cotune.worker.core.pulse import Naps
 from cotune.worker.core.quotas import pod_shares
+from cotune.worker.core.rendezvous import Muster
+from cotune.worker.core.rollback_schedule import Copies
 from cotune.worker.core.round import Obey, Round
 from cotune.worker.core.round import Work as RoundWork
 from cotune.worker.core.round_messages import Ballot, Committed, Ready, Spread, TreeMessage
@@ -35,9 +35,9 @@ from cotune.worker.membership.departure import Departure
 from cotune.worker.membership.job_lead import JobLead
 from cotune.worker.membership.succession import Succession
 from cotune.worker.parcels import Parcels
+from cotune.worker.recovery import landing, shards
+from cotune.worker.recovery.stash import Stash
 from cotune.worker.rounds import NOTHING_SENT, Rounds
-from cotune.worker.saving import landing, shards
-from cotune.worker.saving.stash import Stash
 from cotune.worker.streaming import Streaming
 from cotune.worker.trainer import Arrivals
 from rigs.explorer.cluster import Folder

@@ -27,9 +27,9 @@ from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.policy import Decision, JobView
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Source, Stashed
-from cotune.worker.saving import relay
-from cotune.worker.saving.room import Room
-from cotune.worker.saving.stash import Label
+from cotune.worker.recovery import relay
+from cotune.worker.recovery.room import Room
+from cotune.worker.recovery.stash import Label
 from rigs.explorer.loop import CURRENT, Process
 from rigs.explorer.network import CONTROLLER, STORE, Network
 from rigs.toy import POD_SHARD, State

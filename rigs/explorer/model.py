@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from cotune.codecs.streaming import Piece, shard_count
 from cotune.core.configuration import Configuration, Position
-from cotune.worker.core.pulse import Naps
+from cotune.worker.core.heartbeat import Naps
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Fetch, Sending, Shift
 from rigs.explorer.loop import CURRENT
 from rigs.toy import POD_SHARD, State, Toy, unpacked

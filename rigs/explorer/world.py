@@ -28,7 +28,7 @@ from cotune.history.events import (
 from cotune.worker import run_worker
 from cotune.worker.membership.notice import Notice
 from cotune.worker.placement import GRACE_S, Placement
-from cotune.worker.saving.stash import Label
+from cotune.worker.recovery.stash import Label
 from rigs.explorer.cluster import Cluster, Folder, Relay, Store, Uplink
 from rigs.explorer.exchange import Exchange
 from rigs.explorer.loop import Process, VirtualLoop

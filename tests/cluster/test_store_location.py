@@ -13,7 +13,7 @@ from cotune.core.errors import InputError
 from cotune.core.tickets import Address, Ticket
 from cotune.worker.core.handover import uploaders
 from cotune.worker.placement import Placement
-from cotune.worker.saving import uploader
+from cotune.worker.recovery import uploader
 
 STORES = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
 

@@ -12,7 +12,7 @@ from cotune.controller.core.controller import Controller
 from cotune.controller.core.status import job_status
 from cotune.controller.core.work import Delete, Reserve, Seed
 from cotune.core.entries import Manifest
-from cotune.torch.saving import snapshots
+from cotune.torch.checkpoint import snapshots
 from tests.controller.core.world import World, fleet_of
 from tests.storage.test_store import run
 

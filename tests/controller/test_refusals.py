@@ -5,7 +5,7 @@ import time
 
 from msgspec.structs import replace
 
-from cotune.worker.membership.liaison import ask_about
+from cotune.worker.membership.controller_link import ask_about
 from tests.controller.core.world import spec_of
 from tests.controller.rig import LiveJob, Rig, synchronous, until
 

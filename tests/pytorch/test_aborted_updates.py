@@ -15,7 +15,7 @@ from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.lab.workloads.emulation import EmulatedJob
 from cotune.storage.checkpoints.wholeness import whole_shards
-from cotune.torch.saving.snapshots import read_folder
+from cotune.torch.checkpoint.snapshots import read_folder
 from cotune.worker.trainer import Arrivals, Commit
 from tests.lab.workloads.test_emulation import WORKLOAD
 from tests.pytorch.emulating import SUMMED, Script, emulated, trained

@@ -7,7 +7,7 @@ import torch
 import torch.distributed as dist
 
 from cotune.torch import Job
-from cotune.torch.update.buffers import ROOM_BYTES, Buffers
+from cotune.torch.tensors.buffers import ROOM_BYTES, Buffers
 from tests.pytorch import toys
 from tests.pytorch.launching import Launcher, agreed_port
 from tests.pytorch.toys import Line

@@ -54,7 +54,7 @@ def exported_names(folder):
 def test_compiling_may_change_between_launches(first, keeps_wrappers_names, tmp_path):
     expected = run(None, tmp_path / "bare")
     if keeps_wrappers_names:  # As 0.4.0 did.
-        with patch("cotune.torch.saving.parts.uncompiled", lambda state: state, create=True):
+        with patch("cotune.torch.checkpoint.parts.uncompiled", lambda state: state, create=True):
             run(first, tmp_path / "first")
     else:
         run(first, tmp_path / "first")

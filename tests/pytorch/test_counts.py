@@ -6,7 +6,7 @@ import pytest
 import torch
 from torch import nn
 
-from cotune.torch.methods.counts import Counts
+from cotune.torch.streaming.counts import Counts
 from tests.pytorch.emulating import Script, emulated, trained
 
 SHARES = {0: 0.5, 1: 0.5}

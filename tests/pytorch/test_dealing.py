@@ -8,8 +8,8 @@ import pytest
 import torch
 from torch.utils.data import DataLoader, DistributedSampler
 
+from cotune.torch.checkpoint.state import Progress
 from cotune.torch.data.batches import Batches
-from cotune.torch.saving.state import Progress
 from cotune.torch.update.schedule import Schedule
 from cotune.torch.update.updater import Updater
 from tests.pytorch.toys import Line

@@ -7,8 +7,8 @@ import torch
 from torch import nn
 
 from cotune.torch.learner import Offer
-from cotune.torch.methods import drifts
-from cotune.torch.update.buffers import Buffers
+from cotune.torch.streaming import buffer_deltas
+from cotune.torch.tensors.buffers import Buffers
 
 CHANNELS = 256
 
@@ -28,9 +28,11 @@ class Pair:
         for each in self.buffers:
             each.begin()
         self.models[0](inputs)
-        sent = Offer(drifts.shrink(self.buffers[0].offer_changes(), self.buffers[0]), {}).pack()
+        sent = Offer(
+            buffer_deltas.shrink(self.buffers[0].offer_changes(), self.buffers[0]), {}
+        ).pack()
         for each in self.buffers:
-            each.adopt(drifts.expand(Offer.unpack(sent).buffers, each))
+            each.adopt(buffer_deltas.expand(Offer.unpack(sent).buffers, each))
         assert_equal(*self.models)
         return len(sent)
 

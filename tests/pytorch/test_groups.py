@@ -13,7 +13,7 @@ from torch.distributed.algorithms.ddp_comm_hooks import default_hooks
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Ticket
 from cotune.torch import groups
-from cotune.torch.tolls import Toll
+from cotune.torch.rate_limiter import Toll
 from tests.pytorch.launching import Launcher
 
 WORKERS = 3

@@ -9,11 +9,11 @@ from torch.utils.data import DataLoader
 
 from cotune.core.errors import InputError
 from cotune.core.tickets import Address, StoreAccess, Ticket
-from cotune.torch import Job, hosts
+from cotune.torch import Job, adapter
 from cotune.torch.launch import Launch
 from cotune.transport.hosts import EVERYWHERE
 from cotune.worker.core.round_messages import Source, Start
-from cotune.worker.membership.meeting import as_seen_from_here
+from cotune.worker.membership.discovery import as_seen_from_here
 from tests.pytorch.launching import Launcher
 
 SRUN = {
@@ -121,7 +121,7 @@ def test_a_job_with_pods_and_no_ticket_is_refused_unless_it_is_switched_off(monk
     assert Launch.read(variables | {"COTUNE_DISABLE": "1"}).placement(600) is None
     monkeypatch.setattr(os, "environ", variables)
     with pytest.raises(InputError, match="COTUNE_TICKET is not"):
-        hosts.is_asked_for()
+        adapter.is_asked_for()
 
 
 def sum_in_the_loop(own_group):

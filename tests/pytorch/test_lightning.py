@@ -18,7 +18,7 @@ from torch.optim import lr_scheduler
 
 from cotune.core.errors import InputError
 from cotune.lightning import Trainer
-from cotune.lightning.books import Books
+from cotune.lightning.trainer_state import Books
 from cotune.torch import meeting
 from tests.pytorch import hosting
 from tests.pytorch.hosting import on_cluster

@@ -25,8 +25,8 @@ from cotune.storage.checkpoints import Store
 from cotune.torch import Job
 from cotune.torch.engines.posting import Call
 from cotune.torch.engines.tuned import Tuned
-from cotune.torch.methods.streamed import Streamed
-from cotune.worker.core import copies
+from cotune.torch.streaming.streamed import Streamed
+from cotune.worker.core import rollback_schedule
 from cotune.worker.parcels import Parcels
 from rigs.ports import free_port
 from tests.pytorch.launching import Launcher
@@ -297,7 +297,7 @@ def test_a_job_trains_on_if_the_scripts_own_handler_returns(cotune, tmp_path):
 
 
 def diverge_once_coded(folder, bits):
-    copies.COPY_EVERY_S = 0.2
+    rollback_schedule.COPY_EVERY_S = 0.2
     model = Line(4096)
     job = Job(model, torch.optim.SGD(model.parameters(), 1e-6), [1] * 5000, min_bits=bits, epochs=1)
     coded, spoiled, last = 0, False, 0

@@ -4,7 +4,7 @@ import pytest
 import torch
 from torch import nn
 
-from cotune.torch.methods.moments import Moments
+from cotune.torch.streaming.moments import Moments
 from tests.pytorch.emulating import Script, emulated, trained
 
 BITS, SHARDS = 0.5, 3

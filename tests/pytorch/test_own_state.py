@@ -4,8 +4,8 @@ import pytest
 import torch
 
 from cotune.core.errors import InputError
-from cotune.torch.saving import own_state, snapshots
-from cotune.torch.saving.own_state import OWN_EXTRA_BYTES, OwnState
+from cotune.torch.checkpoint import own_state, snapshots
+from cotune.torch.checkpoint.own_state import OWN_EXTRA_BYTES, OwnState
 from cotune.worker.trainer import ANY_STEP
 from tests.pytorch.test_round_trips import Held
 

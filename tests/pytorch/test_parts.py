@@ -7,8 +7,8 @@ import torch
 from torch import nn, optim
 from torch.nn.utils import prune
 
-from cotune.torch.saving.optimizer_part import OptimizerPart
-from cotune.torch.saving.parts import ModelPart
+from cotune.torch.checkpoint.optimizer_part import OptimizerPart
+from cotune.torch.checkpoint.parts import ModelPart
 
 
 def layers():

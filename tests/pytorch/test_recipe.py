@@ -14,7 +14,7 @@ from torch.utils.data import DataLoader, IterableDataset, TensorDataset
 
 from cotune.core.errors import InputError
 from cotune.torch import Job
-from cotune.torch.saving.recipe import Recipe
+from cotune.torch.checkpoint.recipe import Recipe
 from cotune.torch.update.schedule import Schedule
 from cotune.transport.frames import MAX_MESSAGE_BYTES
 from tests.pytorch.toys import classifier, points

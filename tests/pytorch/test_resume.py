@@ -15,8 +15,8 @@ from torch.utils.data import DataLoader, Subset, TensorDataset
 
 from cotune.core.errors import CotuneError, InputError
 from cotune.torch import Job
-from cotune.torch.saving import snapshots
-from cotune.torch.saving.own_state import OWN_EXTRA_BYTES
+from cotune.torch.checkpoint import snapshots
+from cotune.torch.checkpoint.own_state import OWN_EXTRA_BYTES
 from tests.pytorch.launching import Launcher
 from tests.pytorch.scripts import Convolution, OwnRate, Twice, Versioned
 from tests.pytorch.toys import Line, classifier, points, train, weights

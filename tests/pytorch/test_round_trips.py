@@ -15,8 +15,8 @@ from torch import nn, optim
 from cotune.core.errors import InputError
 from cotune.storage.checkpoints.weights import model_file
 from cotune.torch import Job
-from cotune.torch.saving import own_state, snapshots
-from cotune.torch.saving.own_state import OWN_EXTRA_BYTES
+from cotune.torch.checkpoint import own_state, snapshots
+from cotune.torch.checkpoint.own_state import OWN_EXTRA_BYTES
 
 Best = namedtuple("Best", "loss step")
 Phase = enum.IntEnum("Phase", "warm cold")

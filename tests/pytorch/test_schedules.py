@@ -11,7 +11,7 @@ from torch.optim.lr_scheduler import LambdaLR, StepLR
 from torch.utils.data import DataLoader
 
 from cotune.torch import Job
-from cotune.torch.saving.functions import ignores_argument, numbers_in
+from cotune.torch.checkpoint.functions import ignores_argument, numbers_in
 from tests.pytorch.toys import classifier, points, train
 
 

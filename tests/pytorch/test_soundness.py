@@ -5,8 +5,8 @@ import math
 import pytest
 import torch
 
-from cotune.torch.saving.calm import Calm
-from cotune.torch.saving.soundness import Soundness
+from cotune.torch.checkpoint.soundness import Soundness
+from cotune.torch.checkpoint.spikes import Calm
 
 
 @pytest.mark.parametrize(

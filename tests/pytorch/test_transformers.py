@@ -19,7 +19,7 @@ from transformers.integrations import TensorBoardCallback
 
 from cotune.core.errors import CotuneError, InputError
 from cotune.transformers import Seq2SeqTrainer, Trainer
-from cotune.transformers.books import Books
+from cotune.transformers.trainer_state import Books
 from tests.pytorch import hosting
 from tests.pytorch.hosting import on_cluster
 from tests.pytorch.launching import Launcher

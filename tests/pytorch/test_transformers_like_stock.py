@@ -13,9 +13,9 @@ from accelerate.data_loader import BatchSamplerShard
 from torch.utils.data import DataLoader
 
 from cotune.core.errors import CotuneError, InputError
-from cotune.transformers.books import Books
 from cotune.transformers.counts import Counts
 from cotune.transformers.data import unprepare
+from cotune.transformers.trainer_state import Books
 from tests.pytorch import hosting
 from tests.pytorch.hooks.hugging_face import Breaking
 from tests.pytorch.launching import Launcher

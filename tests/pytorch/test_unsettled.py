@@ -5,7 +5,7 @@ from torch.nn.functional import cross_entropy
 
 from cotune.core.errors import CotuneError
 from cotune.torch import Job
-from cotune.torch.methods.streamed import Streamed
+from cotune.torch.streaming.streamed import Streamed
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import classifier, points
 

@@ -11,7 +11,7 @@ from torch.utils.checkpoint import checkpoint
 
 from cotune.codecs.ladder import RUNGS
 from cotune.torch import Job
-from cotune.torch.update.gradients import Gradients
+from cotune.torch.tensors.gradients import Gradients
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import (
     Line,

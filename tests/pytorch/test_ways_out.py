@@ -18,8 +18,8 @@ from cotune.history.events import CheckpointAcknowledged
 from cotune.history.files import read_history
 from cotune.storage.checkpoints import Store
 from cotune.torch import Job
-from cotune.torch.methods.streamed import Streamed
-from cotune.torch.saving.own_state import OWN_EXTRA_BYTES
+from cotune.torch.checkpoint.own_state import OWN_EXTRA_BYTES
+from cotune.torch.streaming.streamed import Streamed
 from rigs.ports import free_port
 from tests.pytorch.launching import Launcher
 from tests.pytorch.test_losses import once

@@ -28,7 +28,7 @@ from cotune.core.messages import MAX_TEXT
 from cotune.core.tickets import StoreAccess
 from cotune.storage.checkpoints import Store, StoreError, StoreRefused, bucket
 from cotune.storage.checkpoints import store as store_module
-from cotune.torch.saving import snapshots
+from cotune.torch.checkpoint import snapshots
 from rigs.cluster import eventually
 from tests.controller.core.world import OPEN, SAFE, WHY
 

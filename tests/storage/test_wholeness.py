@@ -4,7 +4,7 @@ import pytest
 import torch
 
 from cotune.storage.checkpoints.wholeness import whole_shards
-from cotune.torch.saving import snapshots
+from cotune.torch.checkpoint import snapshots
 
 SHARDS = 40
 

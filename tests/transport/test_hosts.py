@@ -11,7 +11,7 @@ from cotune.core.tickets import Address, Ticket
 from cotune.transport import Refused, connect, serve, tcp
 from cotune.transport.hosts import EVERYWHERE
 from cotune.worker.core.round_messages import Whereabouts
-from cotune.worker.membership.meeting import Door
+from cotune.worker.membership.discovery import Door
 from cotune.worker.placement import Placement
 from rigs.ports import free_port
 

@@ -20,7 +20,7 @@ from cotune.transport import ask, sealing, serve
 from cotune.transport.certificates import issue
 from cotune.transport.sealing import Damaged, Opener, Sealer, overhead
 from cotune.worker.core.round_messages import Source
-from cotune.worker.saving.relay import Relay
+from cotune.worker.recovery.relay import Relay
 from tests.collective.crew import TICKET, crew, until
 from tests.controller.rig import free_addresses
 from tests.transport.tap import Tap

@@ -20,9 +20,9 @@ from cotune.transport.sockets import dial
 from cotune.worker.context import Context
 from cotune.worker.core.handover import sources, uploaders
 from cotune.worker.core.round_messages import Source
-from cotune.worker.saving.relay import Relay
-from cotune.worker.saving.shards import download_weight
-from cotune.worker.saving.uploader import Allowance, upload_weight
+from cotune.worker.recovery.relay import Relay
+from cotune.worker.recovery.shards import download_weight
+from cotune.worker.recovery.uploader import Allowance, upload_weight
 from cotune.worker.tasks import Tasks
 from tests.worker.test_alone import places
 

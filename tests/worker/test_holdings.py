@@ -9,7 +9,7 @@ from tempfile import TemporaryFile
 import pytest
 
 from cotune.worker.core.round_messages import Held
-from cotune.worker.saving import holdings
+from cotune.worker.recovery import holdings
 
 LARGE, SMALL = os.urandom(200), os.urandom(50)
 

@@ -11,8 +11,8 @@ import pytest
 
 from cotune.history.files import read_history
 from cotune.history.report.runs import content_of
+from cotune.worker.core.heartbeat import TICK_S
 from cotune.worker.core.pauses import PauseDetector
-from cotune.worker.core.pulse import TICK_S
 from rigs.toy import Toy
 from tests.worker.test_alone import places, run_all
 

@@ -10,7 +10,7 @@ from cotune.core.errors import InputError
 from cotune.core.tickets import Address, StoreAccess, Ticket
 from cotune.worker.core.round_messages import Stashed
 from cotune.worker.placement import Placement
-from cotune.worker.saving.stash import Stash
+from cotune.worker.recovery.stash import Stash
 
 HERE = Address("127.0.0.1", 1)
 

@@ -8,7 +8,7 @@ import pytest
 from cotune.core.tickets import Address, Ticket
 from cotune.worker.core.lead_work import Knock
 from cotune.worker.core.round_messages import Ports, Present
-from cotune.worker.membership import liaison, vacancy
+from cotune.worker.membership import controller_link, vacancy
 from cotune.worker.placement import Placement
 from rigs.ports import free_port
 
@@ -48,7 +48,9 @@ def test_a_refused_call_frees_a_grant_only_on_a_machine_of_the_new_crew(host, is
 
     async def try_it():
         context = mock.Mock(placement=mock.Mock(ticket=Ticket(job="job", key=b"key")))
-        await liaison.Liaison(context, lead, lambda _: None)._knock(Knock(1, Address(host, 2)))
+        await controller_link.Liaison(context, lead, lambda _: None)._knock(
+            Knock(1, Address(host, 2))
+        )
 
     with mock.patch.object(liaison, "knock", return_value="vacant"):
         asyncio.run(try_it())

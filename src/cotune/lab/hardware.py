@@ -10,7 +10,7 @@ from cotune.codecs.chunks import TARGET_VALUES, split
 from cotune.codecs.parts import flat_codec, layout_for
 from cotune.core.configuration import FULL_BITS
 from cotune.core.gradients import Shapes
-from cotune.worker.core.copies import PACKING_SPEED
+from cotune.worker.core.rollback_schedule import PACKING_SPEED
 
 VALUE_BYTES = 4
 # Factoring makes three products with a matrix, and the last is twice as wide.

@@ -1,6 +1,6 @@
 """Lightning's trainer, on a cluster. See docs/trainers.md."""
 
-from cotune.torch.hosts import require_tested_version
+from cotune.torch.adapter import require_tested_version
 
 require_tested_version("lightning")
 

@@ -13,14 +13,14 @@ from lightning.pytorch.utilities.combined_loader import _shutdown_workers_and_re
 from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from cotune.core.errors import InputError
-from cotune.lightning.books import Books
 from cotune.lightning.loaders import LoaderStates, Unopened, as_one, in_whole_steps
 from cotune.lightning.set_epoch import LoggedCalls, leave_to_hooks
 from cotune.lightning.signals import terminated
 from cotune.lightning.steps import StepLoop
 from cotune.lightning.tallies import Tallies
+from cotune.lightning.trainer_state import Books
+from cotune.torch.adapter import Hosted, has_own_hook, refuse, require_same_workers, swapped
 from cotune.torch.holding import Options, swap_options
-from cotune.torch.hosts import Hosted, has_own_hook, refuse, require_same_workers, swapped
 from cotune.torch.loader_processes import Evaluations
 
 

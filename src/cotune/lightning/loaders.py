@@ -9,7 +9,7 @@ from lightning.pytorch.utilities import CombinedLoader
 from lightning.pytorch.utilities.combined_loader import _SUPPORTED_MODES
 
 from cotune.core.errors import InputError
-from cotune.lightning.books import Books
+from cotune.lightning.trainer_state import Books
 from cotune.torch.data.stateful import resumes_by_state
 from cotune.torch.loader_processes import Epochs
 

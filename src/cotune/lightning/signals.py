@@ -13,7 +13,7 @@ from typing import Any
 from lightning.pytorch.trainer.connectors.signal_connector import _SignalConnector
 from lightning.pytorch.utilities.exceptions import SIGTERMException
 
-from cotune.torch.hosts import Hosted
+from cotune.torch.adapter import Hosted
 
 
 def terminated(job: Hosted) -> SIGTERMException:

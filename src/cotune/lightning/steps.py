@@ -15,7 +15,7 @@ from torch import Tensor
 
 from cotune.core.errors import InputError
 from cotune.torch import Step, StepResult
-from cotune.torch.hosts import Hosted, has_own_hook, refuse, swapped
+from cotune.torch.adapter import Hosted, has_own_hook, refuse, swapped
 
 # Lightning 2.5 has none.
 _AVERAGING: Any = getattr(callbacks, "WeightAveraging", ())

@@ -27,7 +27,7 @@ from lightning.pytorch.utilities.signature_utils import is_param_in_hook_signatu
 
 from cotune.lightning.fit import FitLoop
 from cotune.lightning.signals import Signals
-from cotune.torch.hosts import (
+from cotune.torch.adapter import (
     DEFAULTS,
     WHOLE_MODEL,
     Hosted,

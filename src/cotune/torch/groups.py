@@ -24,7 +24,7 @@ from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
 from cotune.core.tickets import Ticket, derive_key
-from cotune.torch.tolls import MESSAGE_BYTES, Toll, no_gateway
+from cotune.torch.rate_limiter import MESSAGE_BYTES, Toll, no_gateway
 
 _RECORD_BYTES, _NONCE_BYTES, _TAG_BYTES = 1 << 26, 12, 16
 _ADDED_BYTES = _NONCE_BYTES + _TAG_BYTES

@@ -15,10 +15,10 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from cotune.core.errors import CotuneError
+from cotune.torch.checkpoint.state import Stateful
+from cotune.torch.checkpoint.trees import fingerprint
 from cotune.torch.learner import Learner
-from cotune.torch.saving.hashed import Hashed
-from cotune.torch.saving.state import Stateful
-from cotune.torch.saving.trees import fingerprint
+from cotune.torch.tensors.hashes import Hashed
 from cotune.torch.update.optimizers import is_stock, tensors_in
 
 Options = Sequence[dict[str, Any]]

@@ -17,16 +17,16 @@ from cotune.core.errors import InputError
 from cotune.core.harm import Terms
 from cotune.core.measurements import Signals
 from cotune.torch.budget import StepBudget
+from cotune.torch.checkpoint.optimizer_part import OptimizerPart
+from cotune.torch.checkpoint.replicas import OWN_NAME, OptimizerReplica
+from cotune.torch.checkpoint.state import TrainingState, refuse_differing_state
 from cotune.torch.data.batches import Batch, Batches
 from cotune.torch.data.generators import States, mix
 from cotune.torch.data.places import Places
 from cotune.torch.data.resizing import Resizer
 from cotune.torch.gauges import Gauges
-from cotune.torch.saving.optimizer_part import OptimizerPart
-from cotune.torch.saving.replicas import OWN_NAME, OptimizerReplica
-from cotune.torch.saving.state import TrainingState, refuse_differing_state
-from cotune.torch.update.buffers import Buffers, Offered, Value, refuse_differing
-from cotune.torch.update.gradients import Gradients
+from cotune.torch.tensors.buffers import Buffers, Offered, Value, refuse_differing
+from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.slowdown import SlowdownMeter
 from cotune.torch.update.statistics import Statistics

@@ -10,7 +10,7 @@ from torch import Tensor
 
 from cotune.core.configuration import Setting
 from cotune.core.errors import CotuneError
-from cotune.torch.data import rehearsal
+from cotune.torch.data import dry_run
 from cotune.torch.data.batches import Batch
 from cotune.torch.data.resizing import Trial
 from cotune.torch.engines.engine import Engine
@@ -102,7 +102,7 @@ class Step(Generic[Batch]):
     def commit(self) -> StepResult:
         """Exchange, divide by the global count, clip, and update the weights."""
         if self.trial:  # The script has passed over one of its batches.
-            rehearsal.leave(rehearsal.FAILED)
+            dry_run.leave(dry_run.FAILED)
         if self.committed:
             raise CotuneError("this step is already committed")
         if self.has_more:

@@ -28,6 +28,12 @@ from cotune.core.harm import IID_ADVICE
 from cotune.core.jobs import JobSpec, Mode
 from cotune.history.events import TargetReached
 from cotune.history.files import HistoryWriter
+from cotune.torch.checkpoint import snapshots
+from cotune.torch.checkpoint.boundary import StepBoundary
+from cotune.torch.checkpoint.optimizer_part import OptimizerPart
+from cotune.torch.checkpoint.parts import ModelPart, PassingBuffers
+from cotune.torch.checkpoint.recipe import Recipe
+from cotune.torch.checkpoint.state import Progress, Stateful, TrainingState
 from cotune.torch.data.anatomy import is_shuffled
 from cotune.torch.data.batches import Batch, Batches
 from cotune.torch.data.contract import DataOrder
@@ -42,21 +48,15 @@ from cotune.torch.holding import Holding
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
 from cotune.torch.limits import Limits, Pin, require_mode, require_positive
-from cotune.torch.methods.weights import have_extremes, share_memory
-from cotune.torch.saving import snapshots
-from cotune.torch.saving.boundary import StepBoundary
-from cotune.torch.saving.optimizer_part import OptimizerPart
-from cotune.torch.saving.parts import ModelPart, PassingBuffers
-from cotune.torch.saving.recipe import Recipe
-from cotune.torch.saving.state import Progress, Stateful, TrainingState
 from cotune.torch.step import Step
+from cotune.torch.streaming.weights import have_extremes, share_memory
 from cotune.torch.support import (
     refuse_unsupported,
     refuse_writes_in_forward,
     refusing_other_optimizers,
 )
-from cotune.torch.update.buffers import Buffers
-from cotune.torch.update.gradients import Gradients
+from cotune.torch.tensors.buffers import Buffers
+from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.optimizers import is_stock, may_magnify_rounding, may_stream
 from cotune.torch.update.schedule import Scaling, Schedule

@@ -12,7 +12,7 @@ import msgspec
 import torch.distributed as dist
 
 from cotune.torch.meeting import LOOK_S, new_store
-from cotune.torch.tolls import Toll
+from cotune.torch.rate_limiter import Toll
 
 # Each look may cross the spine, so they come only this share of the wait apart.
 _PAUSE_SHARE = 1 / 8

@@ -14,13 +14,13 @@ from transformers.trainer_utils import has_length
 
 from cotune.core.errors import InputError
 from cotune.torch import Step, StepResult
+from cotune.torch.adapter import Hosted, has_own_hook, refuse, swapped
 from cotune.torch.data.sameness import OTHER_DATA
 from cotune.torch.holding import Copies
-from cotune.torch.hosts import Hosted, has_own_hook, refuse, swapped
 from cotune.torch.loader_processes import Evaluations
-from cotune.transformers.books import REQUESTS, Books, Flops
 from cotune.transformers.data import as_dispatched, shuffles, told, unprepare
 from cotune.transformers.passes import Passes
+from cotune.transformers.trainer_state import REQUESTS, Books, Flops
 
 _OTHER_ORDER = (
     "the workers read the training data in different orders, though the trainer splits one order "

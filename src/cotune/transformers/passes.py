@@ -20,9 +20,9 @@ from torch.autograd.function import BackwardCFunction
 
 from cotune.core.errors import InputError
 from cotune.torch import Step
+from cotune.torch.adapter import Hosted, refuse, swapped
 from cotune.torch.data.generators import Generators
 from cotune.torch.engines.plain import nodes_of
-from cotune.torch.hosts import Hosted, refuse, swapped
 from cotune.transformers.counts import Counts
 
 _UNKNOWN_COUNT = (

@@ -10,7 +10,7 @@ from transformers.integrations import INTEGRATION_TO_CALLBACK
 from transformers.trainer import DEFAULT_CALLBACKS
 
 from cotune.core.environment import ticket_ignored, ticket_path
-from cotune.torch.hosts import (
+from cotune.torch.adapter import (
     DEFAULTS,
     WHOLE_MODEL,
     Hosted,

@@ -8,7 +8,7 @@ from cotune.collective import OpenExchange
 from cotune.core.jobs import JobSpec
 from cotune.worker.placement import Placement
 from cotune.worker.recorder import Recorder
-from cotune.worker.saving.holdings import Holdings
+from cotune.worker.recovery.holdings import Holdings
 from cotune.worker.tasks import Tasks
 from cotune.worker.trainer import HasRankState, Trainer
 

@@ -16,8 +16,8 @@ from cotune.worker.membership.member import Member
 from cotune.worker.membership.notice import Notice
 from cotune.worker.placement import Placement
 from cotune.worker.recorder import Recorder
-from cotune.worker.saving.holdings import Holdings
-from cotune.worker.saving.stash import Stash
+from cotune.worker.recovery.holdings import Holdings
+from cotune.worker.recovery.stash import Stash
 from cotune.worker.tasks import Tasks
 from cotune.worker.trainer import ChecksState, Trainer
 

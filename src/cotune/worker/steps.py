@@ -19,7 +19,7 @@ from cotune.history.events import GenerationEntered, InPod, RoundApplied
 from cotune.transport.control_traffic import CONTROL_TRAFFIC
 from cotune.worker.context import Context
 from cotune.worker.core.ballots import NO_DIGEST
-from cotune.worker.core.pulse import Doubt
+from cotune.worker.core.heartbeat import Doubt
 from cotune.worker.core.round import TALLY_TYPE
 from cotune.worker.core.round_messages import (
     Committed,
@@ -31,12 +31,12 @@ from cotune.worker.core.round_messages import (
 )
 from cotune.worker.core.snapshots import is_in_doubt
 from cotune.worker.membership.job_lead import JobLead
+from cotune.worker.recovery.landing import land
+from cotune.worker.recovery.opening import Opening
+from cotune.worker.recovery.saved_parts import SavedParts
+from cotune.worker.recovery.shards import Shards
+from cotune.worker.recovery.uploader import Uploader
 from cotune.worker.rounds import Rounds
-from cotune.worker.saving.landing import land
-from cotune.worker.saving.opening import Opening
-from cotune.worker.saving.saved_parts import SavedParts
-from cotune.worker.saving.shards import Shards
-from cotune.worker.saving.uploader import Uploader
 from cotune.worker.streaming import Streaming
 from cotune.worker.summing import hand_up_keepsake, summed_step
 from cotune.worker.trainer import (

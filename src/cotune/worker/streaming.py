@@ -28,9 +28,9 @@ from cotune.worker.core.round import TALLY_TYPE, Decide, Sequel
 from cotune.worker.core.round_messages import Ballot, Committed, Orders, Ready, Spread, Start
 from cotune.worker.core.steering import SETTLING_BITS
 from cotune.worker.recorder import Recorder
+from cotune.worker.recovery.holdings import Unlanded
+from cotune.worker.recovery.landing import land
 from cotune.worker.rounds import NOTHING_SENT, Rounds, as_commit, vote_of
-from cotune.worker.saving.holdings import Unlanded
-from cotune.worker.saving.landing import land
 from cotune.worker.summing import Decided, contribute
 from cotune.worker.trainer import (
     Applied,

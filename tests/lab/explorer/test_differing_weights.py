@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from cotune.history.events import RoundApplied
 from cotune.worker.membership.member import Member
-from cotune.worker.membership.way_out import WayOut
+from cotune.worker.membership.shutdown import WayOut
 from rigs.explorer.model import StreamingModel
 from rigs.explorer.network import CONTROLLER, STORE
 from rigs.explorer.schedule import Faults

@@ -18,7 +18,7 @@ from cotune.history.events import (
 )
 from cotune.history.results.regroups import regroups
 from cotune.tuning.policy import Decision
-from cotune.worker.core import copies
+from cotune.worker.core import rollback_schedule
 from cotune.worker.membership import vacancy
 from cotune.worker.streaming import Streaming
 from rigs.explorer import broken
@@ -145,7 +145,7 @@ def test_a_signal_just_after_a_bad_batch_takes_no_step_back():
 
 @pytest.mark.parametrize("seed", range(10))
 def test_a_signal_during_a_divergence_saves_no_copy_that_may_have_led_to_it(monkeypatch, seed):
-    monkeypatch.setattr(copies, "COPY_EVERY_S", 0)
+    monkeypatch.setattr(rollback_schedule, "COPY_EVERY_S", 0)
     world = calm(seed=seed, checkpoint_every=600)
     world.poison[1, 10] = 2
 

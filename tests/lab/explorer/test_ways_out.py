@@ -16,9 +16,9 @@ from cotune.history.events import CheckpointAcknowledged, Regrouped, RoundApplie
 from cotune.history.results.regroups import regroups
 from cotune.storage.checkpoints import StoreRefused
 from cotune.tuning.policy import Decision
-from cotune.worker.core import copies
+from cotune.worker.core import rollback_schedule
 from cotune.worker.core.round_messages import Setback
-from cotune.worker.membership.understudy import FIRST_STEP_S
+from cotune.worker.membership.standby import FIRST_STEP_S
 from cotune.worker.placement import GRACE_S
 from rigs.explorer.cluster import Relay, Restless, Store
 from rigs.explorer.model import StreamingModel
@@ -249,7 +249,7 @@ def test_a_bad_replacement_ends_only_itself_while_the_others_go_back(monkeypatch
         return await restore(model, fetch, shards)
 
     monkeypatch.setattr(StreamingModel, "restore", restore)
-    monkeypatch.setattr(copies.Copies, "due", lambda *_: False)
+    monkeypatch.setattr(rollback_schedule.Copies, "due", lambda *_: False)
     world = unsaved()
     world.quorum, world.restarts_failed, world.mistakes[3, 2] = 1, True, "unknown pod"
     world.poison[1, 10] = 0

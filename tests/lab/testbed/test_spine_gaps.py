@@ -76,7 +76,7 @@ def paid_and_sent_in_collectives():
 
     from cotune.core.tickets import Ticket
     from cotune.torch.groups import seal_groups
-    from cotune.torch.tolls import Toll
+    from cotune.torch.rate_limiter import Toll
     from cotune.transport.pacer import Pacer
 
     dist.init_process_group("gloo")

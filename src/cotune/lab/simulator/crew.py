@@ -6,7 +6,7 @@ from cotune.core.jobs import JobSpec
 from cotune.lab.simulator.world import Nodes
 from cotune.transport.mesh import SILENT_TICKS
 from cotune.transport.mesh import TICK_S as LINK_TICK_S
-from cotune.worker.core.pulse import TICK_S, UNANSWERED_PINGS
+from cotune.worker.core.heartbeat import TICK_S, UNANSWERED_PINGS
 from cotune.worker.core.quotas import Quotas
 from cotune.worker.core.round_roster import LOST_AFTER_S
 from cotune.worker.placement import QUORUM

@@ -24,9 +24,9 @@ from cotune.core.measurements import Signals
 from cotune.lab.workloads.script import Script
 from cotune.lab.workloads.workload import Workload
 from cotune.torch.data.generators import Generators
-from cotune.torch.methods.streamed import Streamed
-from cotune.torch.methods.summed import apply_sum
 from cotune.torch.step import Step
+from cotune.torch.streaming.streamed import Streamed
+from cotune.torch.update.summed import apply_sum
 from cotune.torch.update.updater import StepResult
 from cotune.worker.core.steering import SETTLING_BITS
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending

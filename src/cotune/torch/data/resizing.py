@@ -15,7 +15,7 @@ import torch
 from torch import Tensor
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from cotune.torch.data import rehearsal
+from cotune.torch.data import dry_run
 from cotune.torch.data.batches import Batch, Batches
 
 # A loss may gain a term as training goes on, so a trial holds for only so many steps.
@@ -74,7 +74,7 @@ class Resizer(Generic[Batch]):
         """Makes any trial that is due, and waits for it. Only the copy is given one."""
         if not self._wanted or self._wanted in self._verdicts:
             return None
-        verdict = rehearsal.fork(_PATIENCE_S + _PATIENCE * self.compute_s)
+        verdict = dry_run.fork(_PATIENCE_S + _PATIENCE * self.compute_s)
         if verdict is not None:
             self._verdicts[self._wanted] = verdict
             return None
@@ -132,7 +132,7 @@ class Trial:
             (parameter._post_accumulate_grad_hooks or {}).clear()
         _NoDropout().__enter__()  # type: ignore[no-untyped-call]
         torch.zeros(())  # The mode's first use may import something.
-        rehearsal.open_nothing_more()
+        dry_run.open_nothing_more()
 
     def backward(self, loss: Tensor, count: float) -> None:
         """The parts' gradients are taken from the whole's. After the last, the copy ends."""
@@ -147,7 +147,7 @@ class Trial:
         self._parts_count += weight * count
         if not self._shares:
             verdict = Verdict.AVERAGES if averages else Verdict.SUMS
-            rehearsal.leave(verdict if self._adds_up(self._sizes) else rehearsal.FAILED)
+            dry_run.leave(verdict if self._adds_up(self._sizes) else dry_run.FAILED)
 
     def _add_gradient(self, loss: Tensor) -> None:
         """Between passes the script must find no `.grad`, as it may clear them."""

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from torch.utils.data import DataLoader
 
 from cotune.core.errors import InputError
+from cotune.torch.checkpoint import snapshots
 from cotune.torch.contents import digest
 from cotune.torch.data import anatomy
 from cotune.torch.data.generators import Generators, States
-from cotune.torch.saving import snapshots
 
 # Packed, by the path to each part.
 PartStates: TypeAlias = dict[str, bytes]

@@ -16,9 +16,9 @@ from torch.distributed.rendezvous import rendezvous
 from torch.nn.parallel import DistributedDataParallel
 
 from cotune.core.configuration import Setting
+from cotune.torch.checkpoint.trees import as_tensor
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
-from cotune.torch.saving.trees import as_tensor
 from cotune.torch.update.updater import StepResult
 from cotune.worker.trainer import Commit, Contribution
 

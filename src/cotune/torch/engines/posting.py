@@ -13,13 +13,13 @@ from cotune.codecs.streaming import Piece
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.errors import Unsound
 from cotune.core.gradients import Floats
+from cotune.torch.checkpoint import own_state, snapshots
+from cotune.torch.checkpoint.soundness import Soundness
+from cotune.torch.checkpoint.state import Word
 from cotune.torch.learner import Learner
-from cotune.torch.methods.streamed import Streamed
-from cotune.torch.methods.summed import apply_sum
-from cotune.torch.saving import own_state, snapshots
-from cotune.torch.saving.soundness import Soundness
-from cotune.torch.saving.state import Word
-from cotune.torch.tolls import Toll
+from cotune.torch.rate_limiter import Toll
+from cotune.torch.streaming.streamed import Streamed
+from cotune.torch.update.summed import apply_sum
 from cotune.torch.update.updater import StepResult
 from cotune.worker.core.handover import shard_count
 from cotune.worker.trainer import (

@@ -15,6 +15,7 @@ from torch import Tensor
 from cotune.core.configuration import Setting
 from cotune.core.errors import Unsound
 from cotune.core.jobs import JobSpec
+from cotune.torch.checkpoint.boundary import StepBoundary
 from cotune.torch.engines.exiting import at_exit
 from cotune.torch.engines.posting import (
     Apply,
@@ -30,9 +31,8 @@ from cotune.torch.engines.shared_loop import SharedLoop
 from cotune.torch.holding import Holding
 from cotune.torch.learner import Learner
 from cotune.torch.peers import Peers
-from cotune.torch.saving.boundary import StepBoundary
-from cotune.torch.saving.hashed import glimpse
-from cotune.torch.tolls import Toll
+from cotune.torch.rate_limiter import Toll
+from cotune.torch.tensors.hashes import glimpse
 from cotune.torch.update.updater import StepResult
 from cotune.worker import run_worker
 from cotune.worker.membership.notice import Notice

@@ -26,7 +26,7 @@ from torch.optim.lr_scheduler import (
 )
 
 from cotune.core.errors import CotuneError, InputError
-from cotune.torch.saving.functions import ignores_argument
+from cotune.torch.checkpoint.functions import ignores_argument
 from cotune.torch.update.optimizers import matched
 
 Rule = Literal["auto", "sqrt", "linear", "gain", "none"]

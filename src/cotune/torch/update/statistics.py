@@ -10,7 +10,7 @@ from torch.optim import Optimizer
 from cotune.codecs.probe import probe
 from cotune.collective.core.statistics import NoiseScale, NoiseSketch
 from cotune.core.gradients import Floats
-from cotune.torch.update.gradients import Gradients
+from cotune.torch.tensors.gradients import Gradients
 
 REWEIGH_EVERY = 16
 PROBE_EVERY = 16

@@ -9,9 +9,9 @@ from typing import Literal
 import msgspec
 
 from cotune.core.configuration import Setting
-from cotune.torch.saving.state import Progress
+from cotune.torch.checkpoint.state import Progress
+from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.update.clipping import Clipping
-from cotune.torch.update.gradients import Gradients
 from cotune.torch.update.lookahead import Lookahead
 from cotune.torch.update.optimizers import (
     holds_weights,

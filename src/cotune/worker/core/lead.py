@@ -34,7 +34,6 @@ from cotune.core.messages import (
 )
 from cotune.core.tickets import Address
 from cotune.worker.core.backlog import Backlog
-from cotune.worker.core.copies import Copies
 from cotune.worker.core.lead_work import (
     Acknowledged,
     Alarm,
@@ -47,6 +46,7 @@ from cotune.worker.core.lead_work import (
     Regroup,
     Work,
 )
+from cotune.worker.core.rollback_schedule import Copies
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_messages import Orders
 from cotune.worker.core.search import Search

@@ -1,6 +1,6 @@
 """Measures the time in which a process did not run, from how late its own timer fires."""
 
-from cotune.worker.core.pulse import TICK_S
+from cotune.worker.core.heartbeat import TICK_S
 
 # A busy machine may delay a timer by this much.
 _SHORTEST_S = 1.0

@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from cotune.core.measurements import Measurement
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Held
-from cotune.worker.saving.opening import Opening
+from cotune.worker.recovery.opening import Opening
 from cotune.worker.trainer import Unsavable
 
 # The share of a signal's grace after which the state is also written to this machine's disk.

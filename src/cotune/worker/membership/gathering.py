@@ -8,7 +8,7 @@ from collections.abc import Callable
 import msgspec
 
 from cotune.transport import Channel, ChannelClosed
-from cotune.worker.core.pulse import Doubt, Naps, Pulse
+from cotune.worker.core.heartbeat import Doubt, Naps, Pulse
 from cotune.worker.core.round_messages import (
     Finished,
     Given,

@@ -12,8 +12,8 @@ from cotune.core.errors import CotuneError
 from cotune.core.messages import Update
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Whereabouts
-from cotune.worker.membership.liaison import ask_about
-from cotune.worker.membership.meeting import Door
+from cotune.worker.membership.controller_link import ask_about
+from cotune.worker.membership.discovery import Door
 from cotune.worker.membership.vacancy import knock
 
 # Between one process's questions. The workers of a large job ask so many a second between them.

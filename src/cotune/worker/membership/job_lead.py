@@ -19,11 +19,11 @@ from cotune.worker.context import Context
 from cotune.worker.core import lead_work as ledger_side
 from cotune.worker.core.digests import differing_step
 from cotune.worker.core.handover import Inventory, uploaders
+from cotune.worker.core.heartbeat import TICK_S, Doubt
 from cotune.worker.core.lead import Lead
-from cotune.worker.core.muster import UNKNOWN_POD, Muster, newest_of
 from cotune.worker.core.pauses import PauseDetector
 from cotune.worker.core.pod_state import wait_s
-from cotune.worker.core.pulse import TICK_S, Doubt
+from cotune.worker.core.rendezvous import UNKNOWN_POD, Muster, newest_of
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_health import NON_FINITE_LIMIT, Health
 from cotune.worker.core.round_messages import (
@@ -44,12 +44,12 @@ from cotune.worker.core.round_uploads import Uploads
 from cotune.worker.core.solo_lead import SoloLead
 from cotune.worker.core.spine_wait import SpineWait
 from cotune.worker.core.steering import Steering
+from cotune.worker.membership.controller_link import Liaison
 from cotune.worker.membership.departure import OVERDUE_SHARE
 from cotune.worker.membership.gathering import Gathering
-from cotune.worker.membership.liaison import Liaison
+from cotune.worker.membership.shutdown import WayOut
 from cotune.worker.membership.vacancy import landmarks
 from cotune.worker.membership.vetting import Vetting
-from cotune.worker.membership.way_out import WayOut
 from cotune.worker.trainer import Applied, HasOwnPart, Resizes, ShowsSteps
 
 # How often a job that cannot go on says what it is waiting for.

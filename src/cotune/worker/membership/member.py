@@ -12,8 +12,8 @@ from cotune.core.errors import CotuneError, InputError, Unsound
 from cotune.storage.checkpoints import StoreError
 from cotune.transport import Channel, ChannelClosed, Refused
 from cotune.worker.context import Context
+from cotune.worker.core.heartbeat import TICK_S, Doubt, Naps, Pulse
 from cotune.worker.core.own_parts import batch_of
-from cotune.worker.core.pulse import TICK_S, Doubt, Naps, Pulse
 from cotune.worker.core.round_messages import (
     Finished,
     FromLead,
@@ -35,11 +35,11 @@ from cotune.worker.core.round_messages import (
     Wanted,
 )
 from cotune.worker.membership.departure import Departure
-from cotune.worker.membership.meeting import as_seen_from_here
+from cotune.worker.membership.discovery import as_seen_from_here
 from cotune.worker.membership.notice import Notice
 from cotune.worker.membership.succession import Succession
-from cotune.worker.saving.saved_parts import SavedParts
-from cotune.worker.saving.uploader import Uploader
+from cotune.worker.recovery.saved_parts import SavedParts
+from cotune.worker.recovery.uploader import Uploader
 from cotune.worker.steps import Generation
 
 _LOOK_AGAIN_S = 1.0

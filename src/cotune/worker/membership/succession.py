@@ -12,11 +12,11 @@ from cotune.core.backoff import pauses
 from cotune.core.tickets import Address
 from cotune.transport import Channel
 from cotune.worker.context import Context
-from cotune.worker.core.pulse import Doubt
+from cotune.worker.core.heartbeat import Doubt
 from cotune.worker.core.round_messages import Hello, Start, Whereabouts
+from cotune.worker.membership.discovery import Door
 from cotune.worker.membership.inquiry import Inquiry
 from cotune.worker.membership.job_lead import REMINDER_S, JobLead
-from cotune.worker.membership.meeting import Door
 from cotune.worker.trainer import HasRecipe, TakesRoom
 
 _FIRST_PAUSE_S = 0.02

@@ -16,7 +16,7 @@ from cotune.core.messages import MAX_DOORS
 from cotune.core.tickets import Address, Ticket
 from cotune.transport.hosts import EVERYWHERE, address_towards, is_loopback, listening_address
 from cotune.worker.core.round_messages import Present, Whereabouts
-from cotune.worker.membership.meeting import seen_from, try_door
+from cotune.worker.membership.discovery import seen_from, try_door
 from cotune.worker.placement import Placement
 
 # Between a loopback address and the machine that it is on.

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from cotune.core.errors import InputError
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Whereabouts
-from cotune.worker.membership.liaison import ask_about
+from cotune.worker.membership.controller_link import ask_about
 from cotune.worker.membership.vacancy import knock
 from cotune.worker.trainer import HasRecipe
 

@@ -7,7 +7,7 @@ from functools import cached_property
 from cotune.core.entries import Shard
 from cotune.storage.checkpoints import NoCopy, Store, StoreError
 from cotune.worker.context import Context
-from cotune.worker.saving.uploader import Allowance, Uploader, open_store
+from cotune.worker.recovery.uploader import Allowance, Uploader, open_store
 
 # A longer wait for the store is logged.
 SLOW_READ_S = 5.0

@@ -11,7 +11,7 @@ import torch
 from torch import Tensor
 
 from cotune.core.errors import InputError
-from cotune.torch.saving import snapshots
+from cotune.torch.checkpoint import snapshots
 from cotune.worker.trainer import Blob
 
 

@@ -15,7 +15,7 @@ import xxhash
 from torch import Tensor
 from torch.utils.data import Dataset
 
-from cotune.torch.saving.functions import as_text
+from cotune.torch.checkpoint.functions import as_text
 
 # Data is known by this many values from each of its arrays, items of each of its lists or tables,
 # attributes of each object, and bytes from each of `_ITEMS` places in a file.

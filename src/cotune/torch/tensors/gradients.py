@@ -17,7 +17,7 @@ from cotune.collective.core.norms import Survey, survey
 from cotune.collective.memory import Scratch
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.gradients import Floats, Shapes
-from cotune.torch.update.halves import Halves
+from cotune.torch.tensors.bf16_buffers import Halves
 
 
 class Gradients:

@@ -11,8 +11,8 @@ import xxhash
 from torch import nn
 
 from cotune.core.errors import InputError
-from cotune.torch.saving.data_identity import DataIdentity
-from cotune.torch.saving.functions import as_text, numbers_in, operations_in
+from cotune.torch.checkpoint.data_identity import DataIdentity
+from cotune.torch.checkpoint.functions import as_text, numbers_in, operations_in
 from cotune.torch.update.schedule import Schedule
 
 # These say which parameters, and by what code; not what becomes of them.

@@ -5,9 +5,9 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, Protocol
 
 from cotune.core.errors import InputError
-from cotune.torch.saving import snapshots
-from cotune.torch.saving.likeness import Likeness, Trail
-from cotune.torch.saving.trees import fingerprint
+from cotune.torch.checkpoint import snapshots
+from cotune.torch.checkpoint.likeness import Likeness, Trail
+from cotune.torch.checkpoint.trees import fingerprint
 from cotune.worker.trainer import ANY_STEP, Blob
 
 # Every rank sends its own part to the lead, in one message.

@@ -14,11 +14,11 @@ from cotune.transport import Channel
 from cotune.worker.context import Context
 from cotune.worker.core.lead import REPLACED, Lead
 from cotune.worker.core.lead_work import Work
-from cotune.worker.core.muster import newest_of
+from cotune.worker.core.rendezvous import newest_of
 from cotune.worker.core.round_messages import Finished, Held, Hello, Stop
 from cotune.worker.core.round_roster import Roster
 from cotune.worker.membership.gathering import Gathering
-from cotune.worker.membership.understudy import outlived
+from cotune.worker.membership.standby import outlived
 
 # How long a job that has failed waits for the ledger to record that.
 LAST_WORD_S = 2.0

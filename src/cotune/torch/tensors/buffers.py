@@ -13,8 +13,8 @@ from torch.nn.modules.module import register_module_forward_pre_hook
 from torch.utils.hooks import RemovableHandle
 
 from cotune.core.errors import InputError
+from cotune.torch.checkpoint.trees import as_tensor
 from cotune.torch.contents import is_flat, raw
-from cotune.torch.saving.trees import as_tensor
 
 # What fits in a round's verdict, beside its tally.
 ROOM_BYTES = 768 * 1024

@@ -18,6 +18,8 @@ from torch import Tensor
 from cotune.core.environment import ticket_path
 from cotune.core.errors import InputError
 from cotune.core.tickets import read_ticket
+from cotune.torch.checkpoint.boundary import StepBoundary
+from cotune.torch.checkpoint.state import Stateful
 from cotune.torch.contents import digest
 from cotune.torch.engines.plain import OnDDP
 from cotune.torch.engines.tuned import Tuned
@@ -26,8 +28,6 @@ from cotune.torch.holding import Copies
 from cotune.torch.launch import Launch
 from cotune.torch.meeting import Meeting
 from cotune.torch.peers import Peers, interruptible_collectives
-from cotune.torch.saving.boundary import StepBoundary
-from cotune.torch.saving.state import Stateful
 from cotune.torch.step import Step
 from cotune.torch.stepper import Stepper
 from cotune.torch.update.updater import StepResult

@@ -18,14 +18,14 @@ from cotune.codecs.streaming import Match, Piece, Stream
 from cotune.collective import cores
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.gradients import Floats
+from cotune.torch.checkpoint.pod_shards import Pods
 from cotune.torch.learner import Learner, Offer
-from cotune.torch.methods import drifts, moments, news
-from cotune.torch.methods.counts import Counts
-from cotune.torch.methods.news import Heard, Readings, Update
-from cotune.torch.methods.riders import UNCODED, apart, take_uncoded, uncoded, with_rider
-from cotune.torch.methods.weights import PodWeights
-from cotune.torch.saving.hashed import Hashed
-from cotune.torch.saving.pod_shards import Pods
+from cotune.torch.streaming import buffer_deltas, moments, pod_reports
+from cotune.torch.streaming.counts import Counts
+from cotune.torch.streaming.metadata import UNCODED, apart, take_uncoded, uncoded, with_rider
+from cotune.torch.streaming.pod_reports import Heard, Readings, Update
+from cotune.torch.streaming.weights import PodWeights
+from cotune.torch.tensors.hashes import Hashed
 from cotune.torch.update.optimizers import is_stock
 from cotune.torch.update.tally import Tally
 from cotune.torch.update.updater import StepResult
@@ -112,7 +112,7 @@ class Streamed:
         was_to_unite, self._will_unite = self._will_unite, needs_one_model
         if tally.more:  # An epoch's last step says nothing of the others.
             self._observe_counts(heard.counts, arrivals.shares)
-        offer.buffers = drifts.expand(offer.buffers, learner.buffers)
+        offer.buffers = buffer_deltas.expand(offer.buffers, learner.buffers)
         if needs_one_model:  # Buffers that are too large to send may differ until pods unite.
             offer.buffers = learner.buffers.without_unsent(offer.buffers)
         else:
@@ -374,7 +374,9 @@ class Streamed:
             return rates
 
     def _news(self, update: Update, tally: Tally, offer: Offer) -> Contribution:
-        packed = news.pack(self._step + 1, update, tally, self._last_readings)
+        packed = pod_reports.pack(self._step + 1, update, tally, self._last_readings)
         is_finite, offered = not math.isinf(update.grad_norm), tally.micro_batches > 0
-        offer = Offer(drifts.shrink(offer.buffers, self._learner.buffers), offer.next_opening)
+        offer = Offer(
+            buffer_deltas.shrink(offer.buffers, self._learner.buffers), offer.next_opening
+        )
         return Contribution(packed, is_finite, 0.0, offer.pack() if offered else None)

@@ -12,8 +12,8 @@ from cotune.storage.checkpoints import Pacer, Store, StoreError
 from cotune.worker.context import Context
 from cotune.worker.core.handover import uploaders
 from cotune.worker.core.round_messages import OwnPart, Start, Uploaded
-from cotune.worker.saving.saved_parts import SavedParts
-from cotune.worker.saving.uploader import Uploader, Weighted, open_store
+from cotune.worker.recovery.saved_parts import SavedParts
+from cotune.worker.recovery.uploader import Uploader, Weighted, open_store
 from cotune.worker.trainer import ChecksState, HasOwnPart, HasPodShard, Unsavable
 
 

@@ -7,7 +7,7 @@ from typing import Any
 from torch.utils.data import DataLoader, IterableDataset
 
 from cotune.core.errors import InputError
-from cotune.torch.saving import datasets
+from cotune.torch.checkpoint import datasets
 
 
 class DataIdentity:

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 from cotune.core.configuration import Configuration, Position, Stamp
 from cotune.worker.core.own_parts import newest_by_rank
 from cotune.worker.core.round_messages import Digests, Held, OwnPart
-from cotune.worker.saving.room import Room
-from cotune.worker.saving.stash import Stash
+from cotune.worker.recovery.room import Room
+from cotune.worker.recovery.stash import Stash
 from cotune.worker.trainer import Applied, Arrivals, Shift
 
 # A larger shard of a copy is left to the kernel's file cache.

@@ -20,7 +20,7 @@ from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Listener, dial
 from cotune.transport.tls import Session
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Source
-from cotune.worker.saving.room import Room
+from cotune.worker.recovery.room import Room
 from cotune.worker.trainer import Blob
 
 # Few, so that the first shards are far down the tree while the store still sends the last.

@@ -6,7 +6,7 @@ from math import inf
 from cotune.core.entries import Manifest
 from cotune.core.tickets import Ticket
 from cotune.worker.core.round_messages import Whereabouts
-from cotune.worker.membership.liaison import ask_about
+from cotune.worker.membership.controller_link import ask_about
 from cotune.worker.membership.vacancy import knock
 
 # For the other launch to load the checkpoint and take a step.

@@ -11,8 +11,8 @@ from xxhash import xxh3_64_intdigest
 
 from cotune.core.errors import InputError, Unsound
 from cotune.core.gradients import Floats
+from cotune.torch.checkpoint import snapshots
 from cotune.torch.contents import raw
-from cotune.torch.saving import snapshots
 from cotune.torch.update.optimizers import runs_unknown_code
 from cotune.torch.update.tally import REPLICA_VOTE, digits_agree, spread
 

@@ -10,16 +10,16 @@ import msgspec
 from torch import Tensor
 
 from cotune.core.errors import InputError
-from cotune.torch.saving import snapshots
-from cotune.torch.saving.calm import Calm
-from cotune.torch.saving.compiled import named_like
-from cotune.torch.saving.hashed import Hashed
-from cotune.torch.saving.own_state import OWN_EXTRA_BYTES, OwnState
-from cotune.torch.saving.own_state import Stateful as Stateful
-from cotune.torch.saving.own_state import refuse_differing_state as refuse_differing_state
-from cotune.torch.saving.pod_shards import PodShards
-from cotune.torch.saving.recipe import Recipe
-from cotune.torch.saving.trees import with_factories
+from cotune.torch.checkpoint import snapshots
+from cotune.torch.checkpoint.compiled import named_like
+from cotune.torch.checkpoint.own_state import OWN_EXTRA_BYTES, OwnState
+from cotune.torch.checkpoint.own_state import Stateful as Stateful
+from cotune.torch.checkpoint.own_state import refuse_differing_state as refuse_differing_state
+from cotune.torch.checkpoint.pod_shards import PodShards
+from cotune.torch.checkpoint.recipe import Recipe
+from cotune.torch.checkpoint.spikes import Calm
+from cotune.torch.checkpoint.trees import with_factories
+from cotune.torch.tensors.hashes import Hashed
 from cotune.worker.core.outliers import Baseline
 from cotune.worker.trainer import Blob
 

@@ -13,9 +13,9 @@ from cotune.storage.checkpoints import Pacer
 from cotune.worker.context import Context
 from cotune.worker.core.handover import copied_shards
 from cotune.worker.core.round_messages import Held, Start, Stashed
-from cotune.worker.saving import landing
-from cotune.worker.saving.relay import Relay
-from cotune.worker.saving.shards import Shards
+from cotune.worker.recovery import landing
+from cotune.worker.recovery.relay import Relay
+from cotune.worker.recovery.shards import Shards
 from cotune.worker.trainer import (
     ANY_STEP,
     Arrivals,

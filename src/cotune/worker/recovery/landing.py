@@ -5,7 +5,7 @@ import numpy as np
 
 from cotune.codecs.streaming import Piece
 from cotune.worker.core.round import TALLY_TYPE
-from cotune.worker.saving.holdings import Holdings
+from cotune.worker.recovery.holdings import Holdings
 from cotune.worker.trainer import Applied, Arrivals, Blob, Streams
 
 _Packed = tuple[

@@ -36,8 +36,8 @@ from cotune.storage.checkpoints.weights import (
 )
 from cotune.storage.checkpoints.wholeness import POD, pod_of
 from cotune.storage.checkpoints.wholeness import POD_SHARDS as POD_SHARDS
+from cotune.torch.checkpoint.trees import as_tensor, flatten, rebuild
 from cotune.torch.contents import raw
-from cotune.torch.saving.trees import as_tensor, flatten, rebuild
 from cotune.worker.trainer import Blob
 
 FORMAT = 2

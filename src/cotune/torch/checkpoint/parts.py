@@ -8,8 +8,8 @@ from torch import Tensor, nn
 from torch.nn.utils import prune
 
 from cotune.storage.checkpoints.weights import uncompiled_name
-from cotune.torch.saving.compiled import named_like, uncompiled
-from cotune.torch.update.buffers import ROOM_BYTES
+from cotune.torch.checkpoint.compiled import named_like, uncompiled
+from cotune.torch.tensors.buffers import ROOM_BYTES
 
 
 class ModelPart:

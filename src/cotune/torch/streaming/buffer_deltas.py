@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from cotune.codecs.codec import Bytes
 from cotune.core.gradients import Floats
-from cotune.torch.update.buffers import RUNNING_AVERAGES, Buffers, Offered
+from cotune.torch.tensors.buffers import RUNNING_AVERAGES, Buffers, Offered
 
 # No buffer has these places.
 _KEYS = dict(zip(RUNNING_AVERAGES, (-1, -2), strict=True))

@@ -5,7 +5,7 @@ import os
 import numpy as np
 import pytest
 
-from cotune.torch.data import rehearsal
+from cotune.torch.data import dry_run
 
 CHANGES = {
     "rename": lambda path, mapped: path.rename(path.with_suffix(".done")),
@@ -20,8 +20,8 @@ CHANGES = {
 def test_a_copy_that_would_change_a_file_fails_first(tmp_path, change):
     (path := tmp_path / "sample").write_bytes(b"bytes")
     mapped = np.memmap(path, mode="r+")
-    if (code := rehearsal.fork(patience_s=60)) is None:
+    if (code := dry_run.fork(patience_s=60)) is None:
         CHANGES[change](path, mapped)
-        rehearsal.leave(0)
+        dry_run.leave(0)
     assert path.read_bytes() == b"bytes"
     assert code != 0

@@ -14,8 +14,8 @@ from torch.nn import Parameter
 from xxhash import xxh3_64_intdigest
 
 from cotune.core.errors import InputError
+from cotune.torch.checkpoint import subclasses
 from cotune.torch.contents import raw
-from cotune.torch.saving import subclasses
 
 _SEQUENCES: dict[str, Any] = {"tuple": tuple, "list": list, "set": set, "frozenset": frozenset}
 _FACTORIES: dict[str | None, Any] = {None: None} | {

@@ -1,0 +1,1 @@
+"""The memory of a model's gradients, weights and buffers."""
