@@ -12,7 +12,7 @@ from cotune.core.configuration import LANDINGS, Configuration, Setting
 from cotune.core.gradients import Floats, Shapes
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Signals
-from cotune.worker.trainer import Applied, Commit, Contribution, Fetch, Shift
+from cotune.worker.trainer import Applied, Assignment, Commit, Contribution, Fetch
 
 JOB = "toy"
 # A shard begins with its number, and that of a streaming pod with this.
@@ -80,13 +80,13 @@ class Toy:
         self.accumulated: list[int] = []
         self.commits: list[Commit] = []
         self.restored: list[State] = []
-        self.shift = Shift(tuple(range(workers)))
+        self.assignment = Assignment(tuple(range(workers)))
 
-    def assign(self, shift: Shift) -> None:
-        self.shift = shift
+    def assign(self, assignment: Assignment) -> None:
+        self.assignment = assignment
 
     def _weight(self, rank: int) -> float:
-        return (rank % 4 + 1) * self.shift.quota(rank, self._accumulation) / self._accumulation
+        return (rank % 4 + 1) * self.assignment.quota(rank, self._accumulation) / self._accumulation
 
     async def compute(self, step: int) -> None:
         """Tests override this and the next two."""
@@ -124,7 +124,7 @@ class Toy:
 
     async def apply(self, commit: Commit) -> Applied:
         self.commits.append(commit)
-        if not self.is_right(commit, self.shift.crew):
+        if not self.is_right(commit, self.assignment.participants):
             self.wrong.append(self._step)
         if not commit.non_finite_ranks:
             self.state.weights = xxhash.xxh3_64_intdigest(self.result.tobytes(), self.state.weights)
@@ -158,7 +158,7 @@ class Toy:
         return self.state.weights
 
     async def offer_weights(self) -> None:
-        self.gradient[:] = self.state.weights * (self.rank == self.shift.crew[0])
+        self.gradient[:] = self.state.weights * (self.rank == self.assignment.participants[0])
 
     async def adopt_weights(self) -> None:
         self.state.weights = int(self.result[0])

@@ -272,7 +272,7 @@ def no_harm_by_default(job: JobRecord):
         allowed = bits >= least and accumulation <= options.get("max_accumulation", 1)
         allowed &= not (landing and options.get("max_local_steps") == 1)
         if pin := options.get("pin"):
-            # A crew that knows of no other pod does not stream.
+            # A group that knows of no other pod does not stream.
             allowed = entry.setting in (list(pin), [32, pin[1], ""])
         elif entry.number == 1 and entry.warrant != "evidence":
             allowed &= accumulation == 1 and bits >= harmless

@@ -190,8 +190,11 @@ class JobRecord:
                 [group[rank][0]] if rank in group else [None, *unanswered[step, rank]]
                 for rank in range(len(self.plan.pods))
             ]
-            crews = (list(filter(None, choice)) for choice in product(*choices))
-            sends = next((crew for crew in crews if _explain(crew, gots[0])), None)
+            worker_groups = (list(filter(None, choice)) for choice in product(*choices))
+            sends = next(
+                (participants for participants in worker_groups if _explain(participants, gots[0])),
+                None,
+            )
             # A script's own count of steps is part of its state, and must come back with the rest.
             is_counted = all(sent["step"] == step for sent in sends or ())
             rounds.append(Round(gots, sends if is_counted else None, self.plan.pods))

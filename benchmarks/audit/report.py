@@ -64,7 +64,7 @@ def tally(record: Record) -> dict[str, Counter]:
             "{0:g} {2}".format(*each.got["setting"]).strip() for job in jobs for each in job.rounds
         ),
         "rounds by crew": Counter(
-            _crew(job, each) for job in jobs for each in job.explained_rounds
+            _participants(job, each) for job in jobs for each in job.explained_rounds
         ),
         "streamed rounds": Counter(job.name for job in jobs for _ in job.streamed_rounds),
         "pods' distances": sum(map(transitions, jobs), Counter()),
@@ -78,7 +78,7 @@ def tally(record: Record) -> dict[str, Counter]:
     }
 
 
-def _crew(job: JobRecord, each: Round) -> str:
+def _participants(job: JobRecord, each: Round) -> str:
     ranks = {sent["rank"] for sent in each.sends}
     return "whole" if len(ranks) == len(job.plan.pods) else "short" if 0 in ranks else "no rank 0"
 

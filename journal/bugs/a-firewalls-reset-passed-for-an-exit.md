@@ -8,4 +8,4 @@ A reset that answers a message of ours, which the kernel shows as unacknowledged
 
 The costs: capped jobs run at half rate while the controllers are stopped. After a power cut, a relaunch on other machines waits 13.5 s, and has half its grant until `cotune release`.
 
-Tests: `test_a_reset_in_answer_to_a_message_is_told_from_that_of_a_process_that_exits`, `test_a_reset_that_a_firewall_may_have_sent_is_no_exit`, `test_a_refused_call_frees_a_grant_only_on_a_machine_of_the_new_crew`, and tests/transport/test_uplink.py.
+Tests: `test_a_reset_in_answer_to_a_message_is_told_from_that_of_a_process_that_exits`, `test_a_reset_that_a_firewall_may_have_sent_is_no_exit`, `test_a_refused_call_frees_a_grant_only_on_a_machine_of_the_new_group`, and tests/transport/test_uplink.py.

@@ -13,4 +13,4 @@ turns to the next if that one is lost or has none. Those of absent ranks never l
 
 Cost: a round trip for each batch, when a new process leads. No job of 256 real workers was run.
 
-Tests: `tests/lab/explorer/test_keepsakes.py`, with 24 workers and a smaller limit; `test_a_batch_is_small_but_never_empty`.
+Tests: `tests/lab/explorer/test_rank_backups.py`, with 24 workers and a smaller limit; `test_a_batch_is_small_but_never_empty`.

@@ -12,4 +12,4 @@ Now every keepsake reaches every worker, and the heirs offer all of them to a le
 
 Cost: each worker holds one keepsake for each rank, and they cross the spine in both directions, once an epoch and generation.
 
-Test: `tests/worker/test_keepsakes.py`.
+Test: `tests/worker/test_rank_backups.py`.

@@ -8,4 +8,4 @@ Grants were booked by job. They are now booked by launch and link (`Rations` in 
 
 The costs: machines that die unseen strand half of their job's share until someone acts, and `status` says so. A relaunch meanwhile runs at half its grant. A job's record has two new optional fields. A silent launch that 0.3.0 was still waiting out is forgotten at the upgrade.
 
-Tests: those of silent launches and `Release` in tests/controller/core/test_leases.py; `test_a_crew_waits_for_dropped_gateways_that_may_still_send_to_each_other`.
+Tests: those of silent launches and `Release` in tests/controller/core/test_leases.py; `test_a_group_waits_for_dropped_gateways_that_may_still_send_to_each_other`.

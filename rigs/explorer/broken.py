@@ -9,7 +9,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from cotune.collective.core.inbox import Inbox, Ruling
-from cotune.collective.post import Seat
+from cotune.collective.post import Endpoint
 from cotune.collective.spine import Spine
 from cotune.controller.core import origins
 from cotune.controller.core.controller import Controller
@@ -25,8 +25,8 @@ from cotune.worker.core.lead import Lead
 from cotune.worker.core.lead_work import Acknowledged, Begin
 from cotune.worker.core.lead_work import Work as LeadWork
 from cotune.worker.core.quotas import pod_shares
-from cotune.worker.core.rendezvous import Muster
-from cotune.worker.core.rollback_schedule import Copies
+from cotune.worker.core.rendezvous import Rendezvous
+from cotune.worker.core.rollback_schedule import RollbackSchedule
 from cotune.worker.core.round import Obey, Round
 from cotune.worker.core.round import Work as RoundWork
 from cotune.worker.core.round_messages import Ballot, Committed, Ready, Spread, TreeMessage
@@ -153,7 +153,7 @@ def mixed_rounds() -> Iterator[None]:
     def blind(rule: Callable[..., Ruling], inbox: Inbox[Any], stamp: Stamp, label: Label) -> Ruling:
         return rule(inbox, replace(stamp, version=(inbox.stamp or stamp).version), label)
 
-    def exact(seat: Seat, _: float, before: Spine | None, plain: bool) -> Spine:
+    def exact(seat: Endpoint, _: float, before: Spine | None, plain: bool) -> Spine:
         return Spine(seat, FULL_BITS, before, plain)
 
     with (
@@ -311,7 +311,7 @@ def updated_again() -> Build:
 
 
 def redone_with_another_batch() -> Build:
-    return mock.patch.object(Muster, "redone", lambda *_: 0)
+    return mock.patch.object(Rendezvous, "redone", lambda *_: 0)
 
 
 def never_settled() -> Build:
@@ -368,14 +368,14 @@ def carried_behind_checkpoint() -> Build:
 
 
 def both_sides_go_on() -> Build:
-    return mock.patch.object(Roster, "is_unopposed", lambda roster, crew: True)
+    return mock.patch.object(Roster, "is_unopposed", lambda roster, participants: True)
 
 
 def let_go_before_saved() -> Build:
     note = JobLead._on_uploaded
 
     def hasty(lead: JobLead, report: Any) -> None:
-        return lead._way_out.release(report.step) if lead._saving else note(lead, report)
+        return lead._shutdown.release(report.step) if lead._saving else note(lead, report)
 
     return mock.patch.object(JobLead, "_on_uploaded", hasty)
 
@@ -391,7 +391,7 @@ def undo_ignored() -> Build:
 
 
 def copied_in_a_trial() -> Build:
-    return mock.patch.object(Copies, "due", lambda *_: True)
+    return mock.patch.object(RollbackSchedule, "due", lambda *_: True)
 
 
 def lead_never_gives_way() -> Build:
@@ -430,10 +430,10 @@ def doubt_forgotten() -> Build:
 
 
 def united_unsettled() -> Build:
-    def at_once(muster: Muster, begin: Begin) -> bool:
-        return begin.configuration.setting.streams or muster.saving
+    def at_once(rendezvous: Rendezvous, begin: Begin) -> bool:
+        return begin.configuration.setting.streams or rendezvous.saving
 
-    return mock.patch.object(Muster, "_may_stay_apart", at_once)
+    return mock.patch.object(Rendezvous, "_may_stay_apart", at_once)
 
 
 def settled_by_the_ranks_present() -> Build:
@@ -451,7 +451,7 @@ def stashed_needlessly() -> Build:
     note = JobLead._on_uploaded
 
     def hasty(lead: JobLead, report: Any) -> None:
-        return lead._way_out.release(None) if lead._saving else note(lead, report)
+        return lead._shutdown.release(None) if lead._saving else note(lead, report)
 
     return mock.patch.object(JobLead, "_on_uploaded", hasty)
 

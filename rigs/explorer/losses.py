@@ -54,21 +54,21 @@ def _passed_over(world: World) -> list[str]:
 
 
 def _two_sides(world: World) -> list[str]:
-    """Each crew has a rank of the one before, which cannot go on without it.
+    """Each group has a rank of the one before, which cannot go on without it.
 
     Only once all of that one are dead may others save what is left. A lead that is left behind
     may still commit the step that all had voted for, but no more.
     """
-    crews = sorted(world.of(Regrouped), key=lambda event: event.generation)
-    for before, after in pairwise(crews):
+    worker_groups = sorted(world.of(Regrouped), key=lambda event: event.generation)
+    for before, after in pairwise(worker_groups):
         follows = after.generation == before.generation + 1 and before.cause != "pre-empted"
-        crew = (it for it in world.workers if it.rank not in before.absent)
-        lives = any(it.born_at <= before.at and after.at < it.ended_at for it in crew)
+        participants = (it for it in world.workers if it.rank not in before.absent)
+        lives = any(it.born_at <= before.at and after.at < it.ended_at for it in participants)
         follows &= lives or after.cause != "pre-empted"
         if follows and len({*before.absent, *after.absent}) == len(world.pods):
             return [f"two sides: generation {after.generation} has no rank of the one before"]
-    # What trains on behind a crew of every rank is another copy of the job, and not a side of it.
-    whole = {each.generation for each in crews if not each.absent}
+    # What trains on behind a group of every rank is another copy of the job, and not a side of it.
+    whole = {each.generation for each in worker_groups if not each.absent}
     newest, late = 0, []
     for event in world.of(StepMeasured):
         generation = event.measurement.generation

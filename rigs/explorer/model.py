@@ -15,7 +15,15 @@ from msgspec.structs import replace
 from cotune.codecs.streaming import Piece, shard_count
 from cotune.core.configuration import Configuration, Position
 from cotune.worker.core.heartbeat import Naps
-from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Fetch, Sending, Shift
+from cotune.worker.trainer import (
+    Applied,
+    Arrivals,
+    Assignment,
+    Commit,
+    Contribution,
+    Fetch,
+    Sending,
+)
 from rigs.explorer.loop import CURRENT
 from rigs.toy import POD_SHARD, State, Toy, unpacked
 
@@ -48,8 +56,8 @@ class Model(Toy):
         """The script raises in its next step."""
         self._crashes = True
 
-    def assign(self, shift: Shift) -> None:
-        self.shift, self.has_joined = shift, True
+    def assign(self, assignment: Assignment) -> None:
+        self.assignment, self.has_joined = assignment, True
 
     def note_applying(self) -> None:
         process, self.has_stepped = CURRENT.get(), True
@@ -130,7 +138,9 @@ class StreamingModel(Model):
             self.result[:] = self.gradient
         if not self.is_right(commit, sending.ranks):
             self.wrong.append(self._step)
-        batch = sum(self.shift.quota(rank, self._accumulation) for rank in self.shift.crew)
+        batch = sum(
+            self.assignment.quota(rank, self._accumulation) for rank in self.assignment.participants
+        )
         self.rebatched += [self._step] * (state.updated not in (0, batch))
         if not state.updated:
             self.twice += [self._step] * (self._updated_for == self._step)
@@ -138,7 +148,7 @@ class StreamingModel(Model):
             state.own = _mixed(self._own_weights, state.moments)
         state.updated, state.pod, self._updated_for = batch, sending.pod, self._step
         self._may_land, self._bits = True, (sending.on_time_bits, sending.late_bits)
-        self._world.shares[self._step].append(self.shift.by_pod())
+        self._world.shares[self._step].append(self.assignment.by_pod())
         pieces = self._pieces(sending, False, self._name) if sending.on_time_bits else []
         pieces += self._pieces(sending, True, self._name) if sending.late_bits else []
         return Contribution(commit.tally, True, 0.0), pieces
@@ -148,14 +158,17 @@ class StreamingModel(Model):
         if not self._may_land:
             self.wrong.append(self._step)
         await asyncio.sleep(self._world.network.delay())
-        state, crew = self.state, self.shift.crew
-        if np.sum([*arrivals.tallies.values()], 0).tolist() != [len(crew), len(crew) * self._step]:
+        state, participants = self.state, self.assignment.participants
+        if np.sum([*arrivals.tallies.values()], 0).tolist() != [
+            len(participants),
+            len(participants) * self._step,
+        ]:
             self.wrong.append(self._step)
         if not math.isclose(sum(arrivals.shares.values()), 1):
             self.wrong.append(self._step)
         on_time, late = self._bits
-        self._check_crew()
-        state.pods, state.unsettled = self._crew_pods, True
+        self._check_participants()
+        state.pods, state.unsettled = self._active_pods, True
         self._world.streamed_by[self._step] = state.pods
         self._take(arrivals, self._name if on_time else "")
         self._flying = self._name if late else ""
@@ -172,7 +185,7 @@ class StreamingModel(Model):
     async def settle(self, arrivals: Arrivals) -> int:
         await asyncio.sleep(self._world.network.delay())
         self._take(arrivals, f"the rest of step {self.state.step}")
-        self._check_crew()
+        self._check_participants()
         step, earned, self.state.unsettled = self.state.step, self._world.shares, False
         present = (
             {n: it.get(n, 0) for n in arrivals.shares} for it in earned[step] + earned[step + 1]
@@ -207,8 +220,8 @@ class StreamingModel(Model):
         return _packed(shard, replace(await self._settled(), pods=()))
 
     async def snapshot_apart(self, shard: int) -> bytes:
-        self._check_crew()
-        pods = self._crew_pods if len(self._crew_pods) > 1 else ()
+        self._check_participants()
+        pods = self._active_pods if len(self._active_pods) > 1 else ()
         state = replace(await self._settled(), pod=self._pod, pods=pods)
         return _packed(shard if shard < self.shards else POD_SHARD, state)
 
@@ -247,13 +260,13 @@ class StreamingModel(Model):
         state = self.state
         if tuple(sorted(by_pod)) != state.pods:
             self.dropped.append(f"a pod's optimizer, in the checkpoint of step {state.step}")
-        if self._stays_apart and state.pods == self._crew_pods:
+        if self._stays_apart and state.pods == self._active_pods:
             state.moments = by_pod.get(self._pod, 0)
         state.pod, state.pods = self._pod, ()
         self.restored[-1] = replace(state)
 
-    def _check_crew(self) -> None:
-        if lost := set(self.state.pods) - set(self._crew_pods):
+    def _check_participants(self) -> None:
+        if lost := set(self.state.pods) - set(self._active_pods):
             self.dropped.append(f"the state of pods {lost} after step {self.state.step}")
 
     @property
@@ -261,8 +274,8 @@ class StreamingModel(Model):
         return self._world.pods[self.rank]
 
     @property
-    def _crew_pods(self) -> tuple[int, ...]:
-        return tuple(sorted({self._world.pods[rank] for rank in self.shift.crew}))
+    def _active_pods(self) -> tuple[int, ...]:
+        return tuple(sorted({self._world.pods[rank] for rank in self.assignment.participants}))
 
     @property
     def _own_weights(self) -> int:
@@ -279,7 +292,7 @@ class StreamingModel(Model):
     def _take(self, arrivals: Arrivals, name: str) -> None:
         state, shards = self.state, range(shard_count(self._world.values))
         names = [each for each in ((False, name), (True, self._flying)) if each[1]]
-        pods = {self._world.pods[rank] for rank in self.shift.crew}
+        pods = {self._world.pods[rank] for rank in self.assignment.participants}
         right = [(p, n, late, it.encode()) for p in pods for n in shards for late, it in names]
         due = sorted((*piece[:3], bytes(piece.payload)) for piece in arrivals.due)
         if due != sorted(right):

@@ -47,7 +47,7 @@ class StatefulModel(StreamingModel):
     async def own_part(self) -> bytes:
         return msgspec.msgpack.encode(self._own)
 
-    def keepsake(self) -> bytes | None:
+    def backup(self) -> bytes | None:
         return None if self.elastic else b"kept"
 
     def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:

@@ -105,11 +105,11 @@ class Worker:
 
     def holds_in_memory(self, step: int) -> bool:
         """A replaced process cannot bring it, nor can one whose launch has begun to give way."""
-        crew = {it.rank: it for it in self._world.workers if it.launch == self.launch}
+        participants = {it.rank: it for it in self._world.workers if it.launch == self.launch}
         is_whole = self.launch == self._world.launch or all(
-            it.process.alive for it in crew.values()
+            it.process.alive for it in participants.values()
         )
-        is_there = crew[self.rank] is self and self.process.alive and is_whole
+        is_there = participants[self.rank] is self and self.process.alive and is_whole
         return is_there and self.model.state.step == step
 
     def _run_out_of_grace(self, since: float) -> None:

@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from cotune.cluster import copies
-from cotune.cluster.copies import Copies
+from cotune.cluster.copies import LedgerCopies
 from cotune.cluster.etcd import Etcd
 from cotune.cluster.joining import Joining
 from cotune.core.transactions import Outcome, Transaction
@@ -36,7 +36,7 @@ def test_the_sound_copies_prevail_over_a_fresher_one_that_is_damaged(rig, damage
         await asyncio.gather(*(member.hold(point) for member in ledger._members.all))
         for process in reversed(rig.processes):
             process.kill()
-        database = Copies(rig[0].disk).database
+        database = LedgerCopies(rig[0].disk).database
         field = b"*%c%b" % (len(VALUE), VALUE)
         bad = field[:-1] + b"1" if damage == "a bit" else bytes(len(field))
         if damage == "its seat":
@@ -76,7 +76,7 @@ def test_a_new_member_takes_no_id_from_a_list_that_has_only_its_old_self(rig, tm
 
 
 def test_a_replica_can_promise_on_a_full_disk(tmp_path, monkeypatch):
-    Copies(tmp_path).promise(9)
+    LedgerCopies(tmp_path).promise(9)
     monkeypatch.setattr(copies, "write_private", Mock(side_effect=OSError(errno.ENOSPC, "full")))
-    Copies(tmp_path).promise(12)
-    assert Copies(tmp_path).promised == 12
+    LedgerCopies(tmp_path).promise(12)
+    assert LedgerCopies(tmp_path).promised == 12

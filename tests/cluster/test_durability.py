@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from cotune.cluster import backup, create_cluster, jobs
-from cotune.cluster.copies import Copies
+from cotune.cluster.copies import LedgerCopies
 from cotune.cluster.folder import find_or_create_cluster
 from cotune.controller.core.findings import Located
 from cotune.core.entries import Shard
@@ -42,7 +42,7 @@ def test_the_store_is_not_blamed_for_a_checkpoint_that_was_let_go(tmp_path, monk
 
 def test_a_restore_outranks_a_stopped_replica_that_is_ahead_of_the_clock(tmp_path, monkeypatch):
     cluster = create_cluster(tmp_path / "cluster")
-    first, second, _ = (Copies(cluster.disk(node)) for node in cluster.nodes_of("controller"))
+    first, second, _ = (LedgerCopies(cluster.disk(node)) for node in cluster.nodes_of("controller"))
     second.promise(2**40)
     (file := tmp_path / "backup").write_bytes(b"ledger" + hashlib.sha256(b"ledger").digest())
     for name in ("ensure_programs", "revision_of"):

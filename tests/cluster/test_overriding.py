@@ -6,7 +6,7 @@ import pytest
 
 from cotune.cluster import backup, create_cluster
 from cotune.cluster.calls import NodeReport, Unreachable
-from cotune.cluster.copies import Copies
+from cotune.cluster.copies import LedgerCopies
 from cotune.cluster.model import Node
 from cotune.cluster.status import can_go_on_without
 from cotune.core.errors import InputError
@@ -26,7 +26,7 @@ def test_full_replicas_are_overridden_only_if_a_majority_of_copies_remains(full,
 def test_a_restore_outranks_every_replica_whatever_the_clock_or_is_refused(tmp_path, monkeypatch):
     cluster = create_cluster(tmp_path)
     here, away, gone = cluster.nodes_of("controller")
-    theirs, ours = Copies(cluster.disk(away)), Copies(cluster.disk(here))
+    theirs, ours = LedgerCopies(cluster.disk(away)), LedgerCopies(cluster.disk(here))
     theirs.seal(theirs.draft(), epoch=int(time.time()) + 86400)
     (file := tmp_path / "backup").write_bytes(b"a ledger")
     monkeypatch.setattr(backup, "_verify", Mock())

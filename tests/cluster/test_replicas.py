@@ -6,7 +6,7 @@ import pytest
 
 from cotune.cluster import admin, health
 from cotune.cluster.backup import back_up, restore
-from cotune.cluster.copies import Copies
+from cotune.cluster.copies import LedgerCopies
 from cotune.core.errors import CotuneError, InputError
 from cotune.storage.ledger import Ledger, LedgerUnavailable
 from rigs.cluster import Rig, eventually
@@ -73,7 +73,7 @@ def test_a_backup_brings_back_a_ledger_whose_disks_are_all_lost(rig, tmp_path):
             await restore(rig.cluster, rig.nodes, backup, discard=False)
         rig[0].wipe()
         rig[1].wipe()
-        damaged = Copies(rig[2].disk).database
+        damaged = LedgerCopies(rig[2].disk).database
         damaged.write_bytes(bytes(damaged.stat().st_size))
         (cut := tmp_path / "cut").write_bytes(backup.read_bytes()[:-1])
         with pytest.raises(InputError, match="is damaged"):

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from cotune.cluster import create_cluster
-from cotune.cluster.copies import Copies
+from cotune.cluster.copies import LedgerCopies
 from cotune.cluster.layout import keep_layout, kept_layout
 from cotune.cluster.revoking import Register
 from cotune.storage.ledger.members import LedgerDamaged
@@ -29,8 +29,8 @@ def after_each_flip(path, read, length=None):
 
 
 def test_a_damaged_seal_makes_no_old_copy_the_freshest(tmp_path):
-    Copies(tmp_path).seal(tmp_path / "0", epoch=12)
-    epochs = after_each_flip(tmp_path / "0" / "seal", lambda: Copies(tmp_path).promised)
+    LedgerCopies(tmp_path).seal(tmp_path / "0", epoch=12)
+    epochs = after_each_flip(tmp_path / "0" / "seal", lambda: LedgerCopies(tmp_path).promised)
     assert epochs - {12} == {0}
 
 
@@ -38,7 +38,7 @@ def test_a_damaged_seal_makes_no_old_copy_the_freshest(tmp_path):
 def test_a_restore_by_an_earlier_release_is_known_by_its_epoch(tmp_path, epoch, may_be_behind):
     (tmp_path / "0").mkdir()
     (tmp_path / "0" / "seal").write_text(f'{{"format":1,"epoch":{epoch},"blank":false}}')
-    copies = Copies(tmp_path)
+    copies = LedgerCopies(tmp_path)
     assert copies.may_be_behind == may_be_behind
     copies.seal(copies.draft(), epoch + 1)
     assert not copies.may_be_behind

@@ -11,7 +11,7 @@ from cotune.core.labels import Kind, Label
 from cotune.core.tickets import Address
 from cotune.transport import mesh, tcp
 from cotune.transport.sockets import dial
-from tests.collective.crew import OPEN, TICKET, crew, until
+from tests.collective.participants import OPEN, TICKET, participants, until
 
 SHAPES = ((200, 100), (100, 100))
 
@@ -76,7 +76,7 @@ async def mixed_versions(members):
 
 def test_data_of_another_version_is_reported_and_never_merged():
     async def run():
-        async with crew([0, 1], SHAPES) as members:
+        async with participants([0, 1], SHAPES) as members:
             both = await mixed_versions(members)
             await until(lambda: all(member.troubles for member in members))
             assert "version 1" in members[0].troubles[0][2]
@@ -89,7 +89,7 @@ def test_without_the_stamp_rule_the_report_shows_the_mixed_round(monkeypatch):
     monkeypatch.setattr(Inbox, "rule", lambda *_: Ruling.ACCEPT)
 
     async def run():
-        async with crew([0, 1], SHAPES) as members:
+        async with participants([0, 1], SHAPES) as members:
             reports = await (await mixed_versions(members))
             assert reports[0].foreign_stamps == (Stamp(1, 1, 0, 1),)
 
@@ -98,7 +98,7 @@ def test_without_the_stamp_rule_the_report_shows_the_mixed_round(monkeypatch):
 
 def test_data_waits_for_a_worker_that_has_not_begun():
     async def run():
-        async with crew([0, 0, 1, 1], SHAPES) as members:
+        async with participants([0, 0, 1, 1], SHAPES) as members:
             attempts = []
             for member in reversed(members):
                 attempts.append(member.exchange.begin(Stamp(1, 1, 0, 1), 32.0))
@@ -113,7 +113,7 @@ def test_data_waits_for_a_worker_that_has_not_begun():
 @pytest.mark.parametrize("bits", [32.0, 1.0, 0.25])
 def test_aborts_at_any_moment_leave_no_trace(bits):
     async def results(aborts):
-        async with crew([0, 0, 1, 1, 2], ((900, 500), (500, 900))) as members:
+        async with participants([0, 0, 1, 1, 2], ((900, 500), (500, 900))) as members:
             for step in (1, 2):
                 for attempt in range(aborts):
                     members.begin(Stamp(1, step, attempt, 1), bits)
@@ -131,7 +131,7 @@ def test_aborts_at_any_moment_leave_no_trace(bits):
 def test_a_damaged_frame_is_not_merged_and_the_link_comes_back():
     async def run():
         cable = Cable()
-        async with crew([0, 1], SHAPES, detour=cable) as members:
+        async with participants([0, 1], SHAPES, detour=cable) as members:
             cable.damage = True
             members.begin(Stamp(1, 1, 0, 1), 32.0)
             await until(lambda: members[0].troubles)
@@ -146,7 +146,7 @@ def test_a_damaged_frame_is_not_merged_and_the_link_comes_back():
 def test_a_record_that_takes_longer_than_the_limit_on_silence_breaks_nothing(impatient):
     async def run():
         cable = Cable()
-        async with crew([0, 1], SHAPES, detour=cable) as members:
+        async with participants([0, 1], SHAPES, detour=cable) as members:
             await members.round(1)
             cable.most, cable.pause = 300, mesh.TICK_S / 4
             slow = asyncio.create_task(members.round(2))
@@ -161,7 +161,7 @@ def test_a_record_that_takes_longer_than_the_limit_on_silence_breaks_nothing(imp
 def test_silence_is_reported_and_the_round_is_redone_once_it_ends(impatient):
     async def run():
         cable = Cable()
-        async with crew([0, 1], SHAPES, detour=cable) as members:
+        async with participants([0, 1], SHAPES, detour=cable) as members:
             cable.open.clear()
             members.begin(Stamp(1, 1, 0, 1), 32.0)
             await until(lambda: all(member.troubles for member in members))
@@ -179,7 +179,7 @@ def test_neither_a_long_computation_nor_a_low_grant_nor_a_pause_is_silence(impat
     patience = mesh.SILENT_TICKS * mesh.TICK_S
 
     async def run():
-        async with crew([0, 0, 1], SHAPES, grant=Grant(100_000, 0)) as members:
+        async with participants([0, 0, 1], SHAPES, grant=Grant(100_000, 0)) as members:
             attempts = [member.exchange.begin(Stamp(1, 1, 0, 1), 32.0) for member in members]
             await asyncio.sleep(1.5 * patience)
             time.sleep(1.5 * patience)
@@ -201,7 +201,7 @@ def test_a_cut_holds_at_once_for_data_and_uploads_and_messages_pass_the_data():
             uploaded.append(2000)
 
     async def run():
-        async with crew([0, 1], ((2000, 1000),), grant=Grant(2e6, 0)) as members:
+        async with participants([0, 1], ((2000, 1000),), grant=Grant(2e6, 0)) as members:
             sock = members[0].exchange._mesh.links[1].connection._socket
             attempts, uploaded = members.begin(Stamp(1, 1, 0, 1), 32.0), []
             await until(lambda: tcp.info(sock).payload_bytes > 200_000)
@@ -238,7 +238,7 @@ def test_strangers_and_floods_do_not_stop_a_job(monkeypatch):
             pass
 
     async def run():
-        async with crew([0, 0, 1], SHAPES) as members:
+        async with participants([0, 0, 1], SHAPES) as members:
             address = members[0].exchange.address
             idle = [socket.create_connection(address) for _ in range(100)]
             babbler = socket.create_connection(address)
@@ -266,7 +266,7 @@ def test_strangers_and_floods_do_not_stop_a_job(monkeypatch):
 )
 def test_a_frame_that_fits_no_plan_is_refused_before_its_payload_is_read(label, size, why):
     async def run():
-        async with crew([0, 1], SHAPES) as members:
+        async with participants([0, 1], SHAPES) as members:
             attempts = [member.exchange.begin(Stamp(1, 1, 0, 1), 32.0) for member in members]
             attempts[1].post.broadcast(label, bytes(size), [0])
             await until(lambda: members[0].troubles)
@@ -278,7 +278,7 @@ def test_a_frame_that_fits_no_plan_is_refused_before_its_payload_is_read(label, 
 @pytest.mark.parametrize("bits", [32.0, 4.0, 0.25])
 def test_a_result_of_the_wrong_size_fails_its_round_and_is_not_written(bits):
     async def run():
-        async with crew([0, 0], SHAPES) as members:
+        async with participants([0, 0], SHAPES) as members:
             owner, other = (member.exchange.begin(Stamp(1, 1, 0, 1), bits) for member in members)
             owner.post.broadcast(Label(Kind.RESULT, 0, 0), b"8 bytes!", [1])
             other.ready(len(SHAPES))
@@ -292,7 +292,7 @@ def test_a_result_of_the_wrong_size_fails_its_round_and_is_not_written(bits):
 def test_bytes_stuck_in_a_socket_are_dropped_after_a_cut_and_never_burst_out():
     async def run():
         cable = Cable()
-        async with crew([0, 1], ((2000, 2000), (2000, 2000)), detour=cable) as members:
+        async with participants([0, 1], ((2000, 2000), (2000, 2000)), detour=cable) as members:
             sock = members[0].exchange._mesh.links[1].connection._socket
             cable.open.clear()
             members.begin(Stamp(1, 1, 0, 1), 32.0)
@@ -323,7 +323,7 @@ def test_a_trickle_too_thin_to_wake_a_large_jobs_reader_is_not_silence(impatient
     async def run():
         cable = Cable()
         cable.most = 2000
-        async with crew([0, 0], ((1000, 1000),), detour=cable) as members:
+        async with participants([0, 0], ((1000, 1000),), detour=cable) as members:
             await asyncio.gather(trickle(cable), members.round(1))
             assert not members[0].troubles
             assert np.array_equal(members[0].result, members.plain_sum())

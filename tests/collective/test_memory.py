@@ -6,7 +6,7 @@ import pytest
 
 from cotune.collective.memory import Pool
 from cotune.core.configuration import Stamp
-from tests.collective.crew import crew
+from tests.collective.participants import participants
 
 SIZE = 1 << 20
 
@@ -35,7 +35,7 @@ def test_payloads_of_many_sizes_share_a_few_buffers():
 @pytest.mark.parametrize("bits", [32.0, 0.25])
 def test_a_closed_exchange_gives_its_memory_back_without_the_collector(bits):
     async def generation():
-        async with crew([0, 0, 1, 1], ((1000, 1000),) * 2) as members:
+        async with participants([0, 0, 1, 1], ((1000, 1000),) * 2) as members:
             for step in (1, 2):
                 await members.round(step, bits)
             members.begin(Stamp(1, 3, 0, 1), bits)

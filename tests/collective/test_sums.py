@@ -11,7 +11,7 @@ from cotune.core.labels import Kind
 from cotune.lab.costs import StandIn, round_cost
 from cotune.lab.hardware import Hardware
 from cotune.transport.mesh import Link
-from tests.collective.crew import crew
+from tests.collective.participants import participants
 
 SHAPES = ((300, 40), (40,), (64, 64), (7,), (20_000,), (90, 100), (3, 5, 7))
 LAYOUTS = {
@@ -36,7 +36,7 @@ def many_chunks_and_gateways(monkeypatch):
 @pytest.mark.parametrize("pod_of", LAYOUTS.values(), ids=LAYOUTS)
 def test_the_result_is_the_sum_and_the_same_on_every_worker(pod_of):
     async def run():
-        async with crew(pod_of, SHAPES) as members:
+        async with participants(pod_of, SHAPES) as members:
             exact = members.plain_sum()
             tolerances = {32.0: 0, 16.0: 0.01, 8.0: 0.03, 1.0: 1.5, 0.25: 1.5, 0.125: 1.5}
             for step, (bits, tolerance) in enumerate(tolerances.items(), 1):
@@ -56,7 +56,7 @@ def test_the_result_is_the_sum_and_the_same_on_every_worker(pod_of):
 @pytest.mark.parametrize("bits", [32.0, 2.0, 0.25])
 def test_some_worker_reports_a_result_that_is_not_finite(bits):
     async def run():
-        async with crew([0, 0, 1, 1], SHAPES) as members:
+        async with participants([0, 0, 1, 1], SHAPES) as members:
             members[3].gradient[5] = np.inf
             assert not all(report.finite for report in await members.round(1, bits))
 
@@ -67,7 +67,7 @@ def test_some_worker_reports_a_result_that_is_not_finite(bits):
 def test_payloads_of_any_size_keep_zeros_and_replicas_alike(pod_of):
     async def run():
         random = np.random.default_rng(0)
-        async with crew(pod_of, SHAPES) as members:
+        async with participants(pod_of, SHAPES) as members:
             for step, bits in enumerate(np.repeat([32.0, 4.0, 1.0, 0.25], 4), 1):
                 for member in members:
                     live = random.random(len(member.gradient)) < (0.5, 0.01, 0, 1)[step % 4]
@@ -82,7 +82,7 @@ def test_payloads_of_any_size_keep_zeros_and_replicas_alike(pod_of):
 
 def test_finished_tensors_are_exchanged_while_later_ones_are_computed():
     async def run():
-        async with crew([0, 0, 1, 1], SHAPES) as members:
+        async with participants([0, 0, 1, 1], SHAPES) as members:
             first, exact = slice(275 * 40), members.plain_sum()  # Its last rows share a chunk.
             late = members[2].gradient[-1]
             members[2].gradient[-1] = np.nan
@@ -106,7 +106,7 @@ def test_a_stand_in_sums_exactly_and_sends_the_modelled_bytes(pod_of):
     cost = round_cost(stand_in, 8.0, [pod_of.count(pod) for pod in set(pod_of)])
 
     async def run():
-        async with crew(pod_of, ((8,), (8,)), stand_in) as members:
+        async with participants(pod_of, ((8,), (8,)), stand_in) as members:
             began = asyncio.get_running_loop().time()
             reports = await members.round(1, 8.0)
             assert asyncio.get_running_loop().time() - began >= cost.least_s
@@ -147,7 +147,7 @@ def test_a_rung_and_untouched_rows_save_bytes_inside_a_pod(
     monkeypatch.setattr("cotune.collective.exchange.MOST_FLOATS", MOST_FLOATS)
 
     async def run():
-        async with crew(pod_of, ((1000, 256),)) as members:
+        async with participants(pod_of, ((1000, 256),)) as members:
             for rank, member in enumerate(members):
                 rows = np.random.default_rng(rank).random((1000, 1)) < touched
                 member.gradient[:] = ((member.gradient + 100).reshape(1000, -1) * rows).ravel()
@@ -162,7 +162,7 @@ def test_a_rung_and_untouched_rows_save_bytes_inside_a_pod(
 
 def test_workers_that_hold_the_same_gradient_send_none_of_it_up_their_pod():
     async def run():
-        async with crew([0, 0, 0, 1, 1], SHAPES) as members:
+        async with participants([0, 0, 0, 1, 1], SHAPES) as members:
             for member, like in zip(members, (0, 0, 0, 3, 3), strict=True):
                 member.gradient = members[like].gradient.copy()
             exact = members.plain_sum()
@@ -178,7 +178,7 @@ def test_workers_that_hold_the_same_gradient_send_none_of_it_up_their_pod():
 @pytest.mark.parametrize("bits", [32.0, 4.0, 0.25])
 def test_a_skipped_round_with_other_zeros_leaves_no_trace_on_any_worker(bits):
     async def results(skips):
-        async with crew([0, 0, 1, 1], ((300, 300), (300, 300))) as members:
+        async with participants([0, 0, 1, 1], ((300, 300), (300, 300))) as members:
             dense = [member.gradient + 100 for member in members]
             for step, share in enumerate((0.05, 1, 0.1), 1):
                 live = np.random.default_rng(step).random(len(dense[0])) < share
@@ -200,7 +200,7 @@ def test_a_skipped_round_with_other_zeros_leaves_no_trace_on_any_worker(bits):
 @pytest.mark.parametrize("bits", [2.0, 0.25])
 def test_pods_can_go_plain_and_back_and_keep_their_residuals(pod_of, bits):
     async def run():
-        async with crew(pod_of, SHAPES) as members:
+        async with participants(pod_of, SHAPES) as members:
             sent = 0
             for step, plain in enumerate([False, True, True, False, True, False], 1):
                 await members.round(step, bits, plain=plain)
@@ -225,7 +225,7 @@ def test_pods_can_go_plain_and_back_and_keep_their_residuals(pod_of, bits):
 @pytest.mark.parametrize("way", ["exact", "squeezed"])
 def test_a_pod_sums_pairs_of_halves_though_subnormals_read_as_zero(workers, live, way):
     async def run():
-        async with crew([0] * workers, SHAPES, paired=way) as members:
+        async with participants([0] * workers, SHAPES, paired=way) as members:
             for step in 1, 2:
                 draw = np.random.default_rng(step)
                 size = workers, 2 * members[0].gradient.size
@@ -248,7 +248,7 @@ def test_a_pod_sums_pairs_of_halves_though_subnormals_read_as_zero(workers, live
 @pytest.mark.parametrize(("bits", "tolerance"), [(32.0, 0), (16.0, 0), (8.0, 0.02)])
 def test_a_pod_of_several_groups_sums_sparse_gradients_step_after_step(bits, tolerance):
     async def run():
-        async with crew([0] * 18, SHAPES) as members:
+        async with participants([0] * 18, SHAPES) as members:
             draw = np.random.default_rng(0)
             for step in 1, 2, 3:
                 for member in members:

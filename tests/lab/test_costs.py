@@ -14,7 +14,7 @@ from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Grant, Setting
 from cotune.lab.costs import StandIn, Way, checkpoint_cost, cost_in, load, round_cost, step_cost
 from cotune.lab.hardware import Hardware, passes
-from tests.collective.crew import crew
+from tests.collective.participants import participants
 
 MEGABYTE = ((512, 512),)
 CODEC = Hardware(encoding=1e9, decoding=1e9)
@@ -113,7 +113,7 @@ def test_a_replay_reports_its_coding_and_only_the_crossing_that_outlasts_it(pod_
     cost = round_cost(stand_in, 8, Counter(pod_of).values())
 
     async def run():
-        async with crew(pod_of, ((8,),), stand_in, Grant(250_000, 0)) as members:
+        async with participants(pod_of, ((8,),), stand_in, Grant(250_000, 0)) as members:
             began = asyncio.get_running_loop().time()
             head, *_ = await members.round(1, 8.0)
             return head, asyncio.get_running_loop().time() - began

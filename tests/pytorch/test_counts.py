@@ -34,7 +34,7 @@ def test_tokens_of_long_batches_weigh_about_as_much_as_in_a_sum():
     own_means = sum(it > 10 for step in steps for it in step) / 2 / len(steps)
     long, every = trained(job := job_of(by_rank.__getitem__), 300)[0].tolist()
     assert long / every > summed - (summed - own_means) / 4
-    assert not any(pod.streamed._books.counts.are_uneven for pod in job.pods)
+    assert not any(pod.streamed._counters.counts.are_uneven for pod in job.pods)
 
 
 def test_counts_that_vary_alike_in_all_pods_need_no_guess():

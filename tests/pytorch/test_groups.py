@@ -13,7 +13,7 @@ from torch.distributed.algorithms.ddp_comm_hooks import default_hooks
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Ticket
 from cotune.torch import groups
-from cotune.torch.rate_limiter import Toll
+from cotune.torch.rate_limiter import RateLimiter
 from tests.pytorch.launching import Launcher
 
 WORKERS = 3
@@ -97,8 +97,8 @@ def following(pods, gateways=(0, 1)):
     """Returns the list of what this rank pays."""
     paid, rank = [], dist.get_rank()
     pacer = SimpleNamespace(share=1.0, quantum=64, book=lambda size: paid.append(size) or 0.0)
-    Toll.current = Toll()
-    Toll.current.follow(pods, pacer if rank in gateways else None)
+    RateLimiter.current = RateLimiter()
+    RateLimiter.current.follow(pods, pacer if rank in gateways else None)
     return paid
 
 
@@ -152,7 +152,7 @@ def without_a_gateway():
         with pytest.raises(CotuneError, match="from pod 1"):
             dist.all_reduce(large, group=pair)
         assert after(dist.broadcast, large, 0, group=pair)[0] == 1
-        with mock.patch.object(Toll.current._allowance, "book", return_value=0.0) as book:
+        with mock.patch.object(RateLimiter.current._allowance, "book", return_value=0.0) as book:
             assert after(dist.all_reduce, own(1), group=pair) == 22
         assert book.called == (rank == 2)
     if rank == 2:

@@ -18,7 +18,7 @@ from torch.optim import lr_scheduler
 
 from cotune.core.errors import InputError
 from cotune.lightning import Trainer
-from cotune.lightning.trainer_state import Books
+from cotune.lightning.trainer_state import SavedTrainerState
 from cotune.torch import meeting
 from tests.pytorch import hosting
 from tests.pytorch.hosting import on_cluster
@@ -303,8 +303,8 @@ def test_any_object_is_kept_if_the_script_trusts_its_checkpoints(tmp_path):
 
 
 def test_a_checkpoint_of_format_1_resumes(tmp_path, monkeypatch):
-    def format_1(books):
-        trainer, loop = books._trainer, books._trainer.fit_loop
+    def format_1(trainer_state):
+        trainer, loop = trainer_state._trainer, trainer_state._trainer.fit_loop
         return {
             "callbacks": {each.state_key: each.state_dict() for each in trainer.callbacks},
             "should_stop": trainer.should_stop,
@@ -319,7 +319,7 @@ def test_a_checkpoint_of_format_1_resumes(tmp_path, monkeypatch):
 
     jobs, stock = [], fit(tmp_path / "stock", "early", stock=True)
     with hosting.ticket(tmp_path), monkeypatch.context() as old, pytest.raises(hosting.Crash):
-        old.setattr(Books, "state_dict", format_1)
+        old.setattr(SavedTrainerState, "state_dict", format_1)
         old.setattr(Module, "on_train_start", lambda module: jobs.append(module.trainer.job))
         fit(tmp_path / "old", "early", after_batch=export)
     monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))

@@ -74,9 +74,9 @@ def test_a_new_process_takes_its_own_from_an_earlier_checkpoint():
     assert Rank(0, 0).load(donor.shared(9), parts) == ((0, 6), 9, 9, True)
 
 
-def test_its_part_of_the_same_step_outranks_a_keepsake_and_a_keepsake_a_donor(caplog):
-    donor, keepsake = Rank(0, 9), snapshots.pack({"own": {"data": {"bookmark": "kept"}}})
-    parts = {(9, 0): donor.part(), (ANY_STEP, 1): keepsake}
+def test_its_part_of_the_same_step_outranks_a_backup_and_a_backup_a_donor(caplog):
+    donor, backup = Rank(0, 9), snapshots.pack({"own": {"data": {"bookmark": "kept"}}})
+    parts = {(9, 0): donor.part(), (ANY_STEP, 1): backup}
     assert (new := Rank(1, 0)).load(donor.shared(9), parts)[0] == (0, 9)
     assert new.rest["own"] == {"data": {"bookmark": "kept", "later": 0, "step": 9}}
     assert "takes another's" in caplog.text

@@ -6,7 +6,7 @@ import pytest
 import torch
 
 from cotune.torch.checkpoint.soundness import Soundness
-from cotune.torch.checkpoint.spikes import Calm
+from cotune.torch.checkpoint.spikes import SpikeDetector
 
 
 @pytest.mark.parametrize(
@@ -43,10 +43,10 @@ def test_a_mask_that_the_script_writes_between_two_surveys_is_saved(mask, step):
 
 
 def after(*steps):
-    calm = Calm()
+    spikes = SpikeDetector()
     for step in [(1.0, 0.1, 1.0)] * 10 + list(steps):
-        calm.observe(*step)
-    return calm
+        spikes.observe(*step)
+    return spikes
 
 
 @pytest.mark.parametrize("leap", [(20, 0.1, 1), (-20, 0.1, 1), (1, 2, 1), (1, math.nan, 20)])
@@ -60,10 +60,10 @@ def test_a_slow_divergence_stays_unproven_but_a_new_level_does_not():
 
 
 def test_a_warm_up_is_no_leap():
-    calm = Calm()
+    spikes = SpikeDetector()
     for step in range(1000):
-        calm.observe(1.0, step / 1000 or 1e-8, 1.0)
-        assert not calm.owed
+        spikes.observe(1.0, step / 1000 or 1e-8, 1.0)
+        assert not spikes.owed
 
 
 @pytest.mark.parametrize(

@@ -19,7 +19,7 @@ from transformers.integrations import TensorBoardCallback
 
 from cotune.core.errors import CotuneError, InputError
 from cotune.transformers import Seq2SeqTrainer, Trainer
-from cotune.transformers.trainer_state import Books
+from cotune.transformers.trainer_state import SavedTrainerState
 from tests.pytorch import hosting
 from tests.pytorch.hosting import on_cluster
 from tests.pytorch.launching import Launcher
@@ -401,11 +401,11 @@ def test_the_notes_in_a_checkpoint_of_format_1_are_taken_up(tmp_path):
     trainer, _ = build(tmp_path, "early")
     state = {"epoch": 1.5, "global_step": 9, "num_input_tokens_seen": 0, "best_metric": 2.0}
     callbacks = {"0 EarlyStoppingCallback": {"early_stopping_patience_counter": 1}}
-    books = Books(trainer, resumes=False)
-    books.load_state_dict({"json": json.dumps([state, callbacks, True, 1])})
+    trainer_state = SavedTrainerState(trainer, resumes=False)
+    trainer_state.load_state_dict({"json": json.dumps([state, callbacks, True, 1])})
     stopping = trainer.pop_callback(transformers.EarlyStoppingCallback)
     assert (trainer.state.global_step, stopping.early_stopping_patience_counter) == (9, 1)
-    assert (books.stops, books.open_epoch) == (False, 1)
+    assert (trainer_state.stops, trainer_state.open_epoch) == (False, 1)
 
 
 @pytest.mark.parametrize("version", ["4.57.6", "5.4.0", "6.0.0"])

@@ -15,7 +15,7 @@ from torch.utils.data import DataLoader
 from cotune.core.errors import CotuneError, InputError
 from cotune.transformers.counts import Counts
 from cotune.transformers.data import unprepare
-from cotune.transformers.trainer_state import Books
+from cotune.transformers.trainer_state import SavedTrainerState
 from tests.pytorch import hosting
 from tests.pytorch.hooks.hugging_face import Breaking
 from tests.pytorch.launching import Launcher
@@ -151,8 +151,8 @@ def test_a_hook_that_changes_the_clipping_is_refused(tmp_path):
 def test_an_array_among_the_metrics_is_saved(tmp_path):
     trainer, _ = build(tmp_path)
     trainer.state.log_history.append({"by class": np.array([0.5, 1.0])})
-    books = Books(trainer, resumes=False)
-    books.load_state_dict(books.state_dict())
+    trainer_state = SavedTrainerState(trainer, resumes=False)
+    trainer_state.load_state_dict(trainer_state.state_dict())
     assert trainer.state.log_history == [{"by class": [0.5, 1.0]}]
 
 

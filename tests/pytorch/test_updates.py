@@ -356,7 +356,7 @@ def test_a_halved_gradient_is_rounded_once_and_its_sum_is_widened_in_place(width
     model = nn.Sequential(nn.Linear(8, width), nn.Linear(width, width))
     model.unused = nn.Parameter(torch.ones(5))
     gradients, heard = Gradients(model, torch.optim.SGD(model.parameters())), []
-    paired = gradients.halves.paired
+    paired = gradients.bf16.paired
 
     def hear(tensors):
         heard.append(paired.gradient[: sum(map(math.prod, paired.shapes[:tensors]))].tobytes())
@@ -373,7 +373,7 @@ def test_a_halved_gradient_is_rounded_once_and_its_sum_is_widened_in_place(width
         expected = torch.tensor(gradients.local).bfloat16()
         gradients.local[:], heard[:] = math.nan, []
         step(halved=True)
-    assert gradients.halves.own.equal(expected)
+    assert gradients.bf16.own.equal(expected)
     assert np.isfinite(paired.gradient).all()
     assert all(map(paired.gradient.tobytes().startswith, heard))
     assert bool(passes) == any(heard)

@@ -406,7 +406,7 @@ def lose_the_lead(job, model, step):
     """It is saved for a signal. The other rank saves a later step, and ends the launch."""
     if (step, job.rank) == (5, 0):
         signal.raise_signal(signal.SIGTERM)
-    if job.rank == 1 and job._learner.shift.crew == (1,):
+    if job.rank == 1 and job._learner.assignment.participants == (1,):
         job.stop()
 
 

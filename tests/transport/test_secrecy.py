@@ -21,7 +21,7 @@ from cotune.transport.certificates import issue
 from cotune.transport.sealing import Damaged, Opener, Sealer, overhead
 from cotune.worker.core.round_messages import Source
 from cotune.worker.recovery.relay import Relay
-from tests.collective.crew import TICKET, crew, until
+from tests.collective.participants import TICKET, participants, until
 from tests.controller.rig import free_addresses
 from tests.transport.tap import Tap
 
@@ -71,7 +71,7 @@ def test_no_record_opens_if_flipped_repeated_or_moved(monkeypatch):
 @pytest.mark.parametrize(("pods", "readable"), [([0, 1], False), ([0, 0], True)])
 def test_gradients_and_votes_can_be_read_only_inside_a_pod(pods, readable):
     async def run():
-        async with crew(pods, ((300, 400),), detour=tap.before) as members:
+        async with participants(pods, ((300, 400),), detour=tap.before) as members:
             for member in members:
                 member.gradient[:] = 1234.5
             await members.round(1)

@@ -7,7 +7,7 @@ from cotune.core.measurements import LinkSample, Measurement, Parts, Signals, Tr
 from cotune.tuning.arrays import Grid
 from cotune.tuning.learning.timing import Timing
 from cotune.tuning.outlook import Outlook
-from cotune.tuning.planning.board import Board, Seat
+from cotune.tuning.planning.board import Board, JobEntry
 from cotune.tuning.planning.forecast import LinkForecast
 from cotune.tuning.planning.granting import priorities
 from cotune.tuning.planning.planner import Planner
@@ -140,7 +140,7 @@ def test_no_price_makes_it_pay_to_send_as_much_for_the_same_progress_but_more_sl
     unbarred = dict.fromkeys(Outlook._fields, 0 * ones) | {"recipe": 0, "recipe_work_s": 0.0}
     useless = {"own_s": grid.accumulation, "sent_bytes": ones, "progress_left": 1.0}
     board = Board(
-        [Seat("job", grid, ones[:1], ones < 0, Outlook(**unbarred | useless), float)], None
+        [JobEntry("job", grid, ones[:1], ones < 0, Outlook(**unbarred | useless), float)], None
     )
     assert board.costs(ones[:1] / 10, price * ones[:1], slice(None)).argmin() == 0
 
@@ -149,6 +149,8 @@ def test_a_move_to_streaming_at_the_same_bits_counts_against_the_jobs_that_may_m
     grid, ones = Grid([Setting(0.5, 1), Setting(0.5, 1, landing="split")]), np.ones(2)
     alike = dict.fromkeys(Outlook._fields, ones) | {"recipe": 0, "recipe_work_s": 0.0}
     outlook = Outlook(**alike | {"progress_left": 1.0})
-    board = Board([Seat(str(n), grid, ones[:1], ones < 0, outlook, float) for n in range(20)], None)
+    board = Board(
+        [JobEntry(str(n), grid, ones[:1], ones < 0, outlook, float) for n in range(20)], None
+    )
     planner = Planner(board, ones[:1], True)
     assert sum(planner.move(row, 1) for row in range(20)) == 2

@@ -9,7 +9,7 @@ from cotune.worker.core.outliers import STRIKE_LIMIT, Baseline, OutlierCheck
 WORKERS = pytest.mark.parametrize("workers", [2, 3, 256])
 
 
-class Crew:
+class Participants:
     def __init__(self, workers, baseline=None):
         saved = msgspec.to_builtins(baseline or Baseline())
         self.ranks = [(OutlierCheck(n), msgspec.convert(saved, Baseline)) for n in range(workers)]
@@ -36,78 +36,91 @@ class Crew:
 
 
 def trained(workers):
-    crew = Crew(workers)
-    assert not any(crew.run(20))
-    return crew
+    participants = Participants(workers)
+    assert not any(participants.run(20))
+    return participants
 
 
 @WORKERS
 @pytest.mark.parametrize("scale", [300, 1e4, 1e15])
 def test_a_bad_rank_is_suspect_at_once_and_then_named(workers, scale):
-    assert all((crew := trained(workers)).run(STRIKE_LIMIT - 1, {1: scale}))
-    assert crew.named() == []
-    assert all(crew.run(1, {1: scale}))
-    assert crew.named() == [1]
+    assert all((participants := trained(workers)).run(STRIKE_LIMIT - 1, {1: scale}))
+    assert participants.named() == []
+    assert all(participants.run(1, {1: scale}))
+    assert participants.named() == [1]
 
 
 @pytest.mark.parametrize("workers", [16, 256])
 def test_all_ranks_of_a_bad_machine_are_named(workers):
-    assert all((crew := trained(workers)).run(STRIKE_LIMIT, dict.fromkeys(range(8, 16), 1e4)))
-    assert crew.named() == list(range(8, 16))
+    assert all(
+        (participants := trained(workers)).run(STRIKE_LIMIT, dict.fromkeys(range(8, 16), 1e4))
+    )
+    assert participants.named() == list(range(8, 16))
 
 
 @WORKERS
 def test_a_relaunch_finds_it_again(workers):
-    assert all((crew := Crew(workers, trained(workers).baseline)).run(STRIKE_LIMIT, {0: 1e4}))
-    assert crew.named() == [0]
+    assert all(
+        (participants := Participants(workers, trained(workers).baseline)).run(
+            STRIKE_LIMIT, {0: 1e4}
+        )
+    )
+    assert participants.named() == [0]
 
 
 @WORKERS
 def test_it_is_not_cleared_by_the_harm_that_it_does_to_its_peers(workers):
-    (crew := trained(workers)).run(1, {1: 1e4})
-    assert all(crew.run(STRIKE_LIMIT + 2, {1: 10}, everyone=1e3))
-    assert crew.named() == [1]
+    (participants := trained(workers)).run(1, {1: 1e4})
+    assert all(participants.run(STRIKE_LIMIT + 2, {1: 10}, everyone=1e3))
+    assert participants.named() == [1]
 
 
 @WORKERS
 def test_nor_by_a_sound_step_now_and_then_or_by_having_no_batch(workers):
-    crew = trained(workers)
+    participants = trained(workers)
     for _ in range(STRIKE_LIMIT // 2):
-        assert all(crew.run(2, {1: 1e4}) + crew.run(5, counts={1: 0}) + crew.run(2))
-    assert crew.named() == [1]
+        assert all(
+            participants.run(2, {1: 1e4}) + participants.run(5, counts={1: 0}) + participants.run(2)
+        )
+    assert participants.named() == [1]
 
 
 @WORKERS
 def test_at_the_end_two_outliers_are_a_fault_and_one_is_a_spike(workers):
-    crew = trained(workers)
+    participants = trained(workers)
     for expected in (False, []), (True, [1]):
-        crew.run(1, {1: 1e4})
-        assert (crew.baseline.is_suspect(finished=True), crew.named(finished=True)) == expected
+        participants.run(1, {1: 1e4})
+        assert (
+            participants.baseline.is_suspect(finished=True),
+            participants.named(finished=True),
+        ) == expected
 
 
 @WORKERS
 def test_a_spike_on_one_rank_only_puts_off_a_save(workers):
-    crew = trained(workers)
+    participants = trained(workers)
     for _ in range(5):
-        assert crew.run(4, {1: 1e6}) + crew.run(4) == [True] * 6 + [False] * 2
-        assert crew.named() == crew.named(finished=True) == []
+        assert participants.run(4, {1: 1e6}) + participants.run(4) == [True] * 6 + [False] * 2
+        assert participants.named() == participants.named(finished=True) == []
 
 
 @WORKERS
 def test_a_rank_may_have_another_scale_from_the_start_also_through_a_spike_of_all(workers):
-    crew = Crew(workers)
+    participants = Participants(workers)
     for everyone in 1, 1e4, 1:
-        assert not any(crew.run(20, {1: 1e4}, everyone))
+        assert not any(participants.run(20, {1: 1e4}, everyone))
 
 
 @WORKERS
 def test_counts_may_change_at_any_time(workers):
-    crew, peers_are_empty = trained(workers), dict.fromkeys(range(1, workers), 0)
+    participants, peers_are_empty = trained(workers), dict.fromkeys(range(1, workers), 0)
     for counts in {0: 100_000}, {0: 1, 1: 100_000}, {0: 0}, peers_are_empty, {}:
-        assert not any(crew.run(15, counts=counts))
+        assert not any(participants.run(15, counts=counts))
 
 
 @WORKERS
 def test_new_data_may_come_to_one_rank_of_a_model_that_knows_the_old_by_heart(workers):
-    crew = trained(workers)
-    assert not any(crew.run(100, everyone=1e-4) + crew.run(20, {1: 3e3}, everyone=1e-4))
+    participants = trained(workers)
+    assert not any(
+        participants.run(100, everyone=1e-4) + participants.run(20, {1: 3e3}, everyone=1e-4)
+    )

@@ -1,4 +1,4 @@
-"""Which doors a crew files, and what a later launch may conclude from them."""
+"""Which doors a group files, and what a later launch may conclude from them."""
 
 import asyncio
 from unittest import mock
@@ -15,13 +15,15 @@ from rigs.ports import free_port
 TICKET = Ticket(job="job", key=b"key", controllers=(Address("192.0.2.9", 1),))
 
 
-def filed(monkeypatch, crew):
-    """`crew` has each rank's pod, its door, and whether it is new."""
+def filed(monkeypatch, participants):
+    """`group` has each rank's pod, its door, and whether it is new."""
     monkeypatch.setattr(vacancy, "address_towards", lambda _: "192.0.2.1")
-    place = Placement(ticket=TICKET, rank=0, workers=len(crew), pod=0, lead=crew[0][1], host="")
+    place = Placement(
+        ticket=TICKET, rank=0, workers=len(participants), pod=0, lead=participants[0][1], host=""
+    )
     answers = {
         rank: Present(1, pod, Ports(door, door, door), 0, is_new=is_new)
-        for rank, (pod, door, is_new) in enumerate(crew)
+        for rank, (pod, door, is_new) in enumerate(participants)
     }
     return vacancy.landmarks(place, answers)
 
@@ -35,23 +37,23 @@ def test_a_loopback_door_is_vacant_only_on_its_own_machine(monkeypatch, host, ma
 
 
 def test_the_doors_of_those_that_hold_the_state_are_filed_first_and_from_every_pod(monkeypatch):
-    crew = [(rank // 8, Address(f"192.0.2.{rank}", rank), rank < 8) for rank in range(24)]
-    assert [door.port for door in filed(monkeypatch, crew)] == [8, 16, 9, 10]
+    participants = [(rank // 8, Address(f"192.0.2.{rank}", rank), rank < 8) for rank in range(24)]
+    assert [door.port for door in filed(monkeypatch, participants)] == [8, 16, 9, 10]
 
 
 @pytest.mark.parametrize(
     ("host", "is_proof"),
     [("192.0.2.1", True), ("127.0.0.1 on 192.0.2.1", True), ("192.0.2.2", False)],
 )
-def test_a_refused_call_frees_a_grant_only_on_a_machine_of_the_new_crew(host, is_proof):
+def test_a_refused_call_frees_a_grant_only_on_a_machine_of_the_new_group(host, is_proof):
     lead = mock.Mock(doors=(Address("192.0.2.1", 1),))
 
     async def try_it():
         context = mock.Mock(placement=mock.Mock(ticket=Ticket(job="job", key=b"key")))
-        await controller_link.Liaison(context, lead, lambda _: None)._knock(
+        await controller_link.ControllerLink(context, lead, lambda _: None)._knock(
             Knock(1, Address(host, 2))
         )
 
-    with mock.patch.object(liaison, "knock", return_value="vacant"):
+    with mock.patch.object(controller_link, "knock", return_value="vacant"):
         asyncio.run(try_it())
     assert (lead.vacated.called, lead.unanswered.called) == (is_proof, not is_proof)

@@ -14,7 +14,7 @@ import grpc
 from aetcd import rpc
 
 from cotune.cluster.calls import NodeReport, Unreachable, gather_reports
-from cotune.cluster.copies import Copies, revision_of
+from cotune.cluster.copies import LedgerCopies, revision_of
 from cotune.cluster.files import drafting, hold_lock, make_folder
 from cotune.cluster.folder import first_controller
 from cotune.cluster.model import Cluster, Node
@@ -69,7 +69,7 @@ async def restore(
     await revision_of(path, cluster.file.etcd)
     make_folder(cluster.home(node))
     with hold_lock(cluster.lock(node), str(node)):
-        copies = Copies(cluster.disk(node))
+        copies = LedgerCopies(cluster.disk(node))
         reports = await gather_reports(cluster, cluster.nodes_of("controller"))
         others = [each.ledger for each in reports if isinstance(each, NodeReport) and each.ledger]
         for each, report in zip(cluster.nodes_of("controller"), reports, strict=True):
@@ -80,7 +80,9 @@ async def restore(
                 )
         if not discard:
             await _require_no_ledger(cluster, local, reports)
-        here = (Copies(cluster.disk(each)).promised for each in local if each.kind == node.kind)
+        here = (
+            LedgerCopies(cluster.disk(each)).promised for each in local if each.kind == node.kind
+        )
         # The clock is a second line of defence, should a lost disk turn up again.
         epochs = [*here, *(report.epoch for report in others), int(time.time())]
         copies.adopt(path, max(epochs) + 1)
@@ -93,7 +95,9 @@ async def _require_no_ledger(
         if isinstance(report, NodeReport) and report.ledger:
             has_ledger = bool(report.ledger.position) or report.ledger.phase is not Phase.STOPPED
         elif node in local:
-            has_ledger = await Copies(cluster.disk(node)).position(cluster.file.etcd) is not None
+            has_ledger = (
+                await LedgerCopies(cluster.disk(node)).position(cluster.file.etcd) is not None
+            )
         else:
             raise InputError(
                 f"{node} does not answer, and may still have a ledger; give --discard-current too"

@@ -40,7 +40,7 @@ class Seal(Struct, frozen=True):
     restored: bool = False
 
 
-class Copies:
+class LedgerCopies:
     def __init__(self, disk: Path) -> None:
         self._disk = disk
         make_folder(disk)

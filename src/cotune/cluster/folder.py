@@ -9,7 +9,7 @@ from pathlib import Path
 
 import tomlkit
 
-from cotune.cluster.copies import Copies
+from cotune.cluster.copies import LedgerCopies
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.programs import best_etcd_series
@@ -132,7 +132,7 @@ def found_ledger(cluster: Cluster, local: Sequence[Node]) -> None:
 
     It never does so by itself, as jobs would then quietly start again from their first step.
     """
-    Copies(cluster.disk(first_controller(local))).found()
+    LedgerCopies(cluster.disk(first_controller(local))).found()
 
 
 def first_controller(local: Sequence[Node]) -> Node:

@@ -14,7 +14,7 @@ from aetcd import rpc
 
 from cotune.cluster.calls import Excuse, NodeReport, Request, Unreachable, gather_reports
 from cotune.cluster.children import Child
-from cotune.cluster.copies import Copies
+from cotune.cluster.copies import LedgerCopies
 from cotune.cluster.etcd import Etcd, await_snapshot
 from cotune.cluster.joining import POLL_S, Joining
 from cotune.cluster.model import Cluster, Node
@@ -45,7 +45,7 @@ _log = structlog.get_logger()
 class LedgerSupervisor:
     def __init__(self, cluster: Cluster, replica: int) -> None:
         self._cluster, self._replica = cluster, replica
-        self._copies = Copies(cluster.disk(Node("controller", replica)))
+        self._copies = LedgerCopies(cluster.disk(Node("controller", replica)))
         self._etcd = Etcd(cluster, replica)
         self._members = Members(cluster.ledger)
         self._own = self._members.all[replica]

@@ -7,7 +7,7 @@ from cotune.collective.attempt import TreeAttempt
 from cotune.collective.core.inbox import Inbox, Ruling
 from cotune.collective.interface import Events
 from cotune.collective.memory import Pool
-from cotune.collective.post import Seat
+from cotune.collective.post import Endpoint
 from cotune.core.configuration import Stamp
 from cotune.core.labels import Kind, Label
 from cotune.transport.frames import BadFrame
@@ -24,7 +24,7 @@ class Arrivals:
         self._events = events
         self._inbox = Inbox[tuple[int, memoryview]]()
 
-    def expect(self, seats: Sequence[Seat]) -> None:
+    def expect(self, seats: Sequence[Endpoint]) -> None:
         """They differ only in how they cut the gradient."""
         self._seat = seat = seats[0]
         duties = [duty for each in seats for duty in each.duties]

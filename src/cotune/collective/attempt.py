@@ -10,7 +10,7 @@ from cotune.codecs.interface import Payload
 from cotune.codecs.stages import Stages, is_in_place
 from cotune.collective.core.duties import Duty
 from cotune.collective.interface import Courier, Report
-from cotune.collective.post import Post, Seat
+from cotune.collective.post import Endpoint, Post
 from cotune.collective.spine import Spine
 from cotune.collective.work import Work
 from cotune.core.configuration import Stamp
@@ -25,7 +25,7 @@ class TreeAttempt:
     Each chunk has a task of its own, so chunks pass through the stages independently.
     """
 
-    def __init__(self, seat: Seat, stamp: Stamp, spine: Spine, courier: Courier | None) -> None:
+    def __init__(self, seat: Endpoint, stamp: Stamp, spine: Spine, courier: Courier | None) -> None:
         work = Work(spine.is_floating, seat.buffers)
         self.stamp, self.post = stamp, Post(seat, stamp, work, courier)
         self._seat, self._spine = seat, spine

@@ -11,7 +11,7 @@ from cotune.collective.attempt import TreeAttempt
 from cotune.collective.core.duties import assign
 from cotune.collective.core.plan import Plan
 from cotune.collective.interface import Buffers, Courier, Events
-from cotune.collective.post import Seat
+from cotune.collective.post import Endpoint
 from cotune.collective.spine import Spine
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.errors import CotuneError
@@ -55,7 +55,7 @@ class TreeExchange:
             self.pacer = Pacer(share, ticket.control_interval, buffer_s)
         cuts = self._chunks(), self._float_chunks(min(pod.lanes for pod in plan.pods.values()))
         rest = buffers, self._mesh, self.pacer, self._arrivals.memory
-        self._seats = [Seat(rank, plan, assign(plan, rank, it), *rest) for it in cuts]
+        self._seats = [Endpoint(rank, plan, assign(plan, rank, it), *rest) for it in cuts]
         self._seat = self._seats[0]
         self._arrivals.expect(self._seats)
         pacers = {

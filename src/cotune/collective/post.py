@@ -33,7 +33,7 @@ class Alternating(Protocol):
     alternates: bool
 
 
-class Seat(Struct, frozen=True):
+class Endpoint(Struct, frozen=True):
     """What stays the same for one worker through a generation."""
 
     rank: int
@@ -54,7 +54,7 @@ class Seat(Struct, frozen=True):
 
 
 class Post:
-    def __init__(self, seat: Seat, stamp: Stamp, work: Work, courier: Courier | None) -> None:
+    def __init__(self, seat: Endpoint, stamp: Stamp, work: Work, courier: Courier | None) -> None:
         self.seat, self.stamp, self.work, self.courier = seat, stamp, work, courier
         # The stamps, other than the attempt's, on any data that was merged.
         self.foreign_stamps: set[Stamp] = set()

@@ -8,7 +8,7 @@ from cotune.codecs.stages import PairedStages, Stages
 from cotune.collective.core.duties import Duty
 from cotune.collective.core.plan import spine_bytes
 from cotune.collective.interface import Paired
-from cotune.collective.post import Post, Seat
+from cotune.collective.post import Endpoint, Post
 from cotune.core.configuration import FULL_BITS
 from cotune.core.gradients import Floats
 
@@ -17,7 +17,7 @@ class Spine:
     """Lasts for as long as the rung does, and holds its codecs' state."""
 
     def __init__(
-        self, seat: Seat, bits: float, before: "Spine | None", plain: bool = False
+        self, seat: Endpoint, bits: float, before: "Spine | None", plain: bool = False
     ) -> None:
         self.bits = bits
         plan, rank = seat.plan, seat.rank

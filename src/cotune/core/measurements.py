@@ -41,7 +41,7 @@ class Signals(Struct, frozen=True, array_like=True):
     held_out_loss: float | None = None
     # The job's last step was skipped for its data, and not for the weights that it leaves.
     ends_sound: bool = False
-    # The loss or the update has just leapt, and only further steps can show what comes of that.
+    # The loss or the update has just spiked, and only further steps can show what comes of that.
     unproven: bool = False
     # How often, so far, what a streaming pod had not landed could not be kept.
     dropped_distances: int = 0

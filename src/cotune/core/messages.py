@@ -29,7 +29,7 @@ MAX_TEXT = 256
 MAX_DOORS = 4
 # A token's bits above these name the launch that its lead belongs to.
 TOKEN_BITS = 32
-# A crew may do its last step again: one pod can always have applied it alone.
+# A group may do its last step again: one pod can always have applied it alone.
 REDONE_STEPS = 1
 
 # A caller's identity is one of these; the first two are followed by a job's name or a pod's number.
@@ -110,7 +110,7 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     holds: Position | None = None
     # Its generation waits for ranks, so this renews no lease, and only repeats `holds`.
     is_stuck: bool = False
-    # A generation whose doors it has tried: none has a later step than its crew; or one has.
+    # A generation whose doors it has tried: none has a later step than its group; or one has.
     deserted: int = 0
     sighted: int = 0
     # With `entry`: the doors of its generation.

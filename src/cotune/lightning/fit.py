@@ -18,8 +18,8 @@ from cotune.lightning.set_epoch import LoggedCalls, leave_to_hooks
 from cotune.lightning.signals import terminated
 from cotune.lightning.steps import StepLoop
 from cotune.lightning.tallies import Tallies
-from cotune.lightning.trainer_state import Books
-from cotune.torch.adapter import Hosted, has_own_hook, refuse, require_same_workers, swapped
+from cotune.lightning.trainer_state import SavedTrainerState
+from cotune.torch.adapter import TrainerAdapter, has_own_hook, refuse, require_same_workers, swapped
 from cotune.torch.holding import Options, swap_options
 from cotune.torch.loader_processes import Evaluations
 
@@ -28,14 +28,14 @@ class FitLoop(_FitLoop):
     """Call `join` before `on_fit_start`. The job then runs until `held` is closed."""
 
     epoch_loop: StepLoop
-    books: Books
+    trainer_state: SavedTrainerState
     tallies: Tallies
     held: ExitStack
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
         super().__init__(trainer, trainer.min_epochs, trainer.max_epochs)
         self.epoch_loop = StepLoop(trainer, trainer.min_steps, trainer.max_steps)
-        self.job: Hosted | None = None
+        self.job: TrainerAdapter | None = None
         self._options = options
         self._loader_states: LoaderStates | None = None
         self._restored_options: Options = []
@@ -52,7 +52,7 @@ class FitLoop(_FitLoop):
         """The job resumes the loaders."""
 
     def join(self) -> None:
-        self.open_epoch, self.books = None, Books(self.trainer)
+        self.open_epoch, self.trainer_state = None, SavedTrainerState(self.trainer)
         self.epoch_loop.measured_epoch, self.epoch_loop.counts_anew = -1, False
         self.tallies = Tallies(self.trainer)
         as_written = swap_options(self.trainer.optimizers[0])
@@ -68,10 +68,10 @@ class FitLoop(_FitLoop):
         self.job.join(has_own_checkpoint=bool(self.trainer.ckpt_path))
         self.epoch_loop.max_steps = self.job.max_steps or self.max_steps
         self._fix_options(self.job)
-        if self.job.progress.step or self.books.was_restored:
+        if self.job.progress.step or self.trainer_state.was_restored:
             self._restored_options = swap_options(self.trainer.optimizers[0], as_written)
 
-    def _read_as_lightning(self, job: Hosted) -> None:
+    def _read_as_lightning(self, job: TrainerAdapter) -> None:
         reader = job.reader
         may_be_short = reader.is_indexed or reader.data_order == "any"
         own = 1 if may_be_short else self.trainer.accumulate_grad_batches
@@ -86,7 +86,7 @@ class FitLoop(_FitLoop):
         self._processes.open(epoch)
         return self._loader_states.open(epoch) if self._loader_states else 0
 
-    def _fix_options(self, job: Hosted) -> None:
+    def _fix_options(self, job: TrainerAdapter) -> None:
         trainer = self.trainer
         job.fix(
             optimizers=lambda: list(trainer.optimizers),
@@ -105,7 +105,7 @@ class FitLoop(_FitLoop):
         swap_options(self.trainer.optimizers[0], self._restored_options)
         self._restored_options = []
 
-    def _make_job(self) -> Hosted:
+    def _make_job(self) -> TrainerAdapter:
         trainer, steps = self.trainer, self.epoch_loop
         module = trainer.lightning_module
         self.setup_data()
@@ -128,8 +128,8 @@ class FitLoop(_FitLoop):
             trainer.gradient_clip_algorithm == "value" or _sees_gradients(trainer)
         )
         shared: dict[str, Any] = {f"scheduler {n}": other for n, other in enumerate(others)}
-        shared |= {**self._options.get("shared", {}), "trainer": self.books}
-        own: dict[str, Any] = {"trainer": self.books.asker, "tallies": self.tallies}
+        shared |= {**self._options.get("shared", {}), "trainer": self.trainer_state}
+        own: dict[str, Any] = {"trainer": self.trainer_state.asker, "tallies": self.tallies}
         own["evaluations"] = self._evaluations = Evaluations(trainer.global_rank)
         own["told"] = self._logged_calls = LoggedCalls()
         loader, self._processes = as_one(
@@ -137,7 +137,9 @@ class FitLoop(_FitLoop):
         )
         own["processes"] = self._processes
         if any(hasattr(each, "load_state_dict") for each in self._combined_loader.flattened):
-            own["loaders"] = self._loader_states = LoaderStates(self._combined_loader, self.books)
+            own["loaders"] = self._loader_states = LoaderStates(
+                self._combined_loader, self.trainer_state
+            )
         # Where Lightning has started the processes itself, it has set no RANK.
         place = {"RANK": trainer.global_rank, "WORLD_SIZE": trainer.world_size}
         place["LOCAL_WORLD_SIZE"] = trainer.num_devices
@@ -147,7 +149,7 @@ class FitLoop(_FitLoop):
                 os.environ[name] = value
                 undo.callback(os.environ.pop, name)
             require_same_workers(trainer.world_size, "set devices and num_nodes to match")
-            return Hosted(
+            return TrainerAdapter(
                 module,
                 trainer.optimizers[0],
                 loader,
@@ -163,11 +165,16 @@ class FitLoop(_FitLoop):
             )
 
     def run(self) -> None:
-        job, trainer, steps, books = self.job, self.trainer, self.epoch_loop, self.books
+        job, trainer, steps, trainer_state = (
+            self.job,
+            self.trainer,
+            self.epoch_loop,
+            self.trainer_state,
+        )
         assert job
-        if self.is_resuming and not books.was_restored:
+        if self.is_resuming and not trainer_state.was_restored:
             self._take_up_own_checkpoint(job)
-        if self.skip and not books.was_restored:  # No hook hears of it.
+        if self.skip and not trainer_state.was_restored:  # No hook hears of it.
             with self.held:
                 job.next_step(ends=lambda: True)
             return
@@ -178,7 +185,7 @@ class FitLoop(_FitLoop):
             steps.follow(job)
         self.on_run_start()
         self.forget_restart()
-        books.has_begun = True
+        trainer_state.has_begun = True
         signals: Any = trainer._signal_connector
         validate, reset = steps.val_loop.run, steps.val_loop.reset
 
@@ -191,8 +198,8 @@ class FitLoop(_FitLoop):
             held = job.holding.over_evaluation(steps.is_in_step, steps.averages)
             # If a signal interrupts it, the next launch begins it again.
             with (
-                books.frozen(until_commit=steps.is_in_step),
-                held if books.is_frozen else nullcontext(),
+                trainer_state.frozen(until_commit=steps.is_in_step),
+                held if trainer_state.is_frozen else nullcontext(),
                 self.tallies.over_validation(),
                 self._evaluations.evaluating(),
             ):
@@ -205,7 +212,7 @@ class FitLoop(_FitLoop):
         )
         self.held.enter_context(self.tallies.running())
         self.held.enter_context(job.before_updates(steps.before_update))
-        sharing = job.sharing_signals(lambda: not (books.is_frozen or steps.is_resumable))
+        sharing = job.sharing_signals(lambda: not (trainer_state.is_frozen or steps.is_resumable))
         with sharing, signals.ending_all(job), self.held:
             steps.finish_validation(job)
             self._space_validations(job.size_ratio)
@@ -216,8 +223,8 @@ class FitLoop(_FitLoop):
                 # Now, so that a checkpoint after this step holds it.
                 if result and (job.progress.epoch != result.epoch or job.progress.finished):
                     self._end_epoch()
-                    books.freeze()
-                books.outdate()
+                    trainer_state.freeze()
+                trainer_state.outdate()
                 if trainer.received_sigterm:
                     raise terminated(job)
         self._end_epoch()
@@ -251,14 +258,14 @@ class FitLoop(_FitLoop):
             if opens and not (self.stops or progress.finished):
                 self._count_epochs(progress.epoch, is_open=False)
                 self.open_epoch = progress.epoch
-                opening = self.job.opening_epoch(is_held=self.books.is_frozen)
+                opening = self.job.opening_epoch(is_held=self.trainer_state.is_frozen)
                 with opening:
                     self.on_advance_start()
                 self.job.reader.opened_by_trainer = progress.epoch
                 if not progress.position:
                     self.epoch_loop.reset()
         self.job.refuse_changes()
-        self.books.outdate()
+        self.trainer_state.outdate()
         if self.open_epoch is None or self.stops or progress.finished:
             return self.stops
         self._count_epochs(progress.epoch)
@@ -275,7 +282,7 @@ class FitLoop(_FitLoop):
         self._count_epochs(self.open_epoch)
         if self.open_epoch < self.job.progress.epoch:
             self.epoch_loop.end_epoch()
-        self.books.outdate()
+        self.trainer_state.outdate()
         self.job.step_has_ended()
         with self.job.drawing_on(), self.job.repeatable("on_train_epoch_end"):
             self.on_advance_end()
@@ -289,7 +296,7 @@ class FitLoop(_FitLoop):
             self.epoch_progress.increment_ready()
             self.epoch_progress.increment_started()
 
-    def _take_up_own_checkpoint(self, job: Hosted) -> None:
+    def _take_up_own_checkpoint(self, job: TrainerAdapter) -> None:
         epochs: Any = self.epoch_progress.total
         progress = self.epoch_loop.batch_progress
         batches: Any = progress.current

@@ -9,7 +9,7 @@ from lightning.pytorch.utilities import CombinedLoader
 from lightning.pytorch.utilities.combined_loader import _SUPPORTED_MODES
 
 from cotune.core.errors import InputError
-from cotune.lightning.trainer_state import Books
+from cotune.lightning.trainer_state import SavedTrainerState
 from cotune.torch.data.stateful import resumes_by_state
 from cotune.torch.loader_processes import Epochs
 
@@ -93,8 +93,8 @@ class LoaderStates:
     """Of loaders that have a `state_dict`: as the epoch began, or as Lightning's own checkpoint has
     them. The job reads on from there, unless a single loader's later state is in its bookmark."""
 
-    def __init__(self, combined: CombinedLoader, books: Books) -> None:
-        self._combined, self._books = combined, books
+    def __init__(self, combined: CombinedLoader, trainer_state: SavedTrainerState) -> None:
+        self._combined, self._trainer_state = combined, trainer_state
         # The open epoch, the loaders' states as it began, and its batches that were done by then.
         self._epoch, self._opening, self._done = -1, b"", 0
         self._loaded: dict[str, Any] | None = None
@@ -102,7 +102,11 @@ class LoaderStates:
     def start_from(self, states: list[Any], epoch: int, done: int) -> None:
         """A checkpoint of Lightning's own, after which the loaders go on by themselves."""
         if states:
-            self._loaded = {"epoch": epoch, "opening": self._books.pickled(states), "done": done}
+            self._loaded = {
+                "epoch": epoch,
+                "opening": self._trainer_state.pickled(states),
+                "done": done,
+            }
 
     def open(self, epoch: int) -> int:
         """Comes just before the job opens the loaders. Returns the batches that they are past."""
@@ -126,7 +130,9 @@ class LoaderStates:
         self._loaded = saved if saved and saved["epoch"] != self._epoch else None
 
     def _now(self) -> bytes:
-        return self._books.pickled(self._combined._state_dicts())
+        return self._trainer_state.pickled(self._combined._state_dicts())
 
     def _load(self, packed: bytes) -> None:
-        self._combined._load_state_dicts(self._books.unpickled("the loaders' state", packed))
+        self._combined._load_state_dicts(
+            self._trainer_state.unpickled("the loaders' state", packed)
+        )

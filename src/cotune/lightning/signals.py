@@ -13,10 +13,10 @@ from typing import Any
 from lightning.pytorch.trainer.connectors.signal_connector import _SignalConnector
 from lightning.pytorch.utilities.exceptions import SIGTERMException
 
-from cotune.torch.adapter import Hosted
+from cotune.torch.adapter import TrainerAdapter
 
 
-def terminated(job: Hosted) -> SIGTERMException:
+def terminated(job: TrainerAdapter) -> SIGTERMException:
     """Lightning's exits with 0, for which a launcher would never start this rank again."""
     must_restart = "JOB_COMPLETION_INDEX" in os.environ or job.has_lost_a_worker
     return SIGTERMException(128 + signal.SIGTERM) if must_restart else SIGTERMException()
@@ -29,7 +29,7 @@ class Signals(_SignalConnector):
         self.received_sigterm = True
 
     @contextmanager
-    def ending_all(self, job: Hosted) -> Iterator[None]:
+    def ending_all(self, job: TrainerAdapter) -> Iterator[None]:
         stock = signal.getsignal(signal.SIGTERM)
         if current_thread() is not main_thread() or not callable(stock):
             yield

@@ -15,7 +15,7 @@ from torch import Tensor
 
 from cotune.core.errors import InputError
 from cotune.torch import Step, StepResult
-from cotune.torch.adapter import Hosted, has_own_hook, refuse, swapped
+from cotune.torch.adapter import TrainerAdapter, has_own_hook, refuse, swapped
 
 # Lightning 2.5 has none.
 _AVERAGING: Any = getattr(callbacks, "WeightAveraging", ())
@@ -69,7 +69,7 @@ class StepLoop(_TrainingEpochLoop):
     def averages(self) -> bool:
         return any(isinstance(each, _AVERAGING) for each in self.trainer.callbacks)
 
-    def follow(self, job: Hosted) -> None:
+    def follow(self, job: TrainerAdapter) -> None:
         """Sets Lightning's counters from the job's, as a step may have been aborted."""
         batches, done = self.batch_progress, job.batches_done
         earlier = batches.total.ready - batches.current.ready
@@ -81,7 +81,7 @@ class StepLoop(_TrainingEpochLoop):
         self._count_steps(job.global_step)
         self._batches_that_stepped = job.global_step
 
-    def train(self, job: Hosted, step: Step[Any]) -> StepResult | None:
+    def train(self, job: TrainerAdapter, step: Step[Any]) -> StepResult | None:
         """None if the step was aborted, or a stop has cut it short."""
         self.follow(job)
         self._job, self.step, self._passed = job, step, range(0)
@@ -95,7 +95,7 @@ class StepLoop(_TrainingEpochLoop):
         # A streaming pod holds its own weights until the commit.
         is_in_step = job.step_is_own and not step.setting.streams
         job.holding.begin_step(step.setting.streams)
-        trainer.fit_loop.books.begin_step()
+        trainer.fit_loop.trainer_state.begin_step()
         collective = [each for each in trainer.callbacks if isinstance(each, _HEAR_EVERY_STEP)]
         with ExitStack() as self._until_commit, ExitStack() as self._after_commit:
             for each in collective:
@@ -113,7 +113,7 @@ class StepLoop(_TrainingEpochLoop):
                     self._validate_if_due(fetcher)
                     if trainer.should_stop and trainer.fit_loop._can_stop_early:
                         job.stop_in_step()
-                        self._outdate_books()
+                        self._outdate_trainer_state()
                         return None
             if not step.committed:  # This worker had no batch.
                 self.commit_if_whole()
@@ -126,7 +126,7 @@ class StepLoop(_TrainingEpochLoop):
                     )
             if self._result.outcome == "aborted":
                 job.holding.take_back_step()
-                trainer.fit_loop.books.take_back_step()
+                trainer.fit_loop.trainer_state.take_back_step()
                 trainer.fit_loop.tallies.take_back()
                 return None
             self._log_job()
@@ -164,7 +164,7 @@ class StepLoop(_TrainingEpochLoop):
             return min(own, whole - number // own * own)
         return self.batch_idx % own + 1 + len(self.step.peek(own)) if self._job.step_is_own else own
 
-    def finish_validation(self, job: Hosted) -> None:
+    def finish_validation(self, job: TrainerAdapter) -> None:
         """Begins it again, if the checkpoint was taken when a signal interrupted it."""
         if self.is_validating:
             self._passed, self._first_batch = range(0), self._batches_so_far() - 1
@@ -201,7 +201,7 @@ class StepLoop(_TrainingEpochLoop):
         if self._result.outcome == "aborted":
             return
         self.is_validating = True
-        self._outdate_books()
+        self._outdate_trainer_state()
         if not self._result.applied:
             job.fill_gradients(self._result)
             self.before_update()
@@ -212,7 +212,7 @@ class StepLoop(_TrainingEpochLoop):
         others = self._batches_done(job, self._result.epoch) - self.batch_progress.current.ready
         self.batch_progress.increment_by(others, is_last_batch=self.has_ended_epoch)
         self._count_steps(job.global_step)
-        # What is due at a step that the job has leapt over happens now.
+        # What is due at a step that the job has spiked over happens now.
         for callback in trainer.checkpoint_callbacks:
             if isinstance(callback, ModelCheckpoint) and _due(
                 passed[:-1], callback._every_n_train_steps
@@ -274,11 +274,11 @@ class StepLoop(_TrainingEpochLoop):
     def _broadcast_sigterm_tensor(self) -> None:
         """Not at each batch, over the spine: a worker that leaves is missed at the next step."""
 
-    def _outdate_books(self) -> None:
-        self.trainer.fit_loop.books.thaw()
+    def _outdate_trainer_state(self) -> None:
+        self.trainer.fit_loop.trainer_state.thaw()
         self.trainer.fit_loop.tallies.go_on()
 
-    def _batches_done(self, job: Hosted, epoch: int) -> int:
+    def _batches_done(self, job: TrainerAdapter, epoch: int) -> int:
         if epoch == job.progress.epoch:
             return job.batches_done
         whole = self.epoch_length

@@ -43,7 +43,7 @@ class Tallies:
         self._metrics = {name: each for name, each in modules if isinstance(each, Metric)}
         self._has_begun = True
         self.take_back()
-        if self._trainer.fit_loop.books.was_restored:
+        if self._trainer.fit_loop.trainer_state.was_restored:
             for metric in self._metrics.values():  # Its figure is made of all ranks' sums.
                 here = is_incomplete(metric._update_count)
                 if self._trainer.strategy.reduce_boolean_decision(here, all=False):

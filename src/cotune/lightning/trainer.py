@@ -30,7 +30,7 @@ from cotune.lightning.signals import Signals
 from cotune.torch.adapter import (
     DEFAULTS,
     WHOLE_MODEL,
-    Hosted,
+    TrainerAdapter,
     has_own_hook,
     is_asked_for,
     place_as_torchrun,
@@ -91,7 +91,7 @@ class Trainer(pl.Trainer):
         return job.horizon(math.inf if own == -1 else own, steps.is_scheduling) or own
 
     @property
-    def job(self) -> Hosted | None:
+    def job(self) -> TrainerAdapter | None:
         """Of the latest `fit`, if that had a ticket."""
         return getattr(self.fit_loop, "job", None)
 
@@ -107,8 +107,8 @@ class _Checkpoints(_CheckpointConnector):
         loop: Any = self.trainer.fit_loop
         if self.trainer.state.fn == TrainerFn.FITTING:
             loop.restore_options()
-            if loop.books.was_restored:
-                loop.books.restore_counters()
+            if loop.trainer_state.was_restored:
+                loop.trainer_state.restore_counters()
                 return
         super().restore_training_state()
 

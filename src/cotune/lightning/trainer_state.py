@@ -25,7 +25,7 @@ FORMAT = 2
 _HELD = "the job's tensor"
 
 
-class Books:
+class SavedTrainerState:
     """Make it while the trainer holds any checkpoint that the script gave to `fit`."""
 
     def __init__(self, trainer: Any) -> None:
@@ -260,11 +260,11 @@ class Books:
 class _Asker:
     """Has the ranks that upload nothing make the checkpoint too."""
 
-    def __init__(self, books: Books) -> None:
-        self._books = books
+    def __init__(self, trainer_state: SavedTrainerState) -> None:
+        self._trainer_state = trainer_state
 
     def state_dict(self) -> dict[str, Any]:
-        self._books.state_dict()
+        self._trainer_state.state_dict()
         return {}
 
     def load_state_dict(self, saved: Any) -> None:

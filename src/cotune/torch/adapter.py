@@ -41,7 +41,7 @@ _UNSHARED = "_ddp_params_and_buffers_to_ignore"
 Recast = Callable[[Iterator[Any]], Iterator[Any]]
 
 
-class Hosted(Stepper[Any]):
+class TrainerAdapter(Stepper[Any]):
     """A job inside a trainer's loop."""
 
     def __init__(self, *parts: Any, own: Mapping[str, Stateful], **options: Any) -> None:
@@ -315,7 +315,7 @@ class Hosted(Stepper[Any]):
         """Whether every worker has the owner's micro-batches in the step under way, and no more."""
         assert self._step
         own, setting = self._learner.updater.own_accumulation, self._step.setting
-        counts = {setting.accumulation, *self._learner.shift.quotas}
+        counts = {setting.accumulation, *self._learner.assignment.quotas}
         return counts == {own} and self._learner.updater.counted == 1 and not self._step.trial
 
 

@@ -24,7 +24,7 @@ from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
 from cotune.core.tickets import Ticket, derive_key
-from cotune.torch.rate_limiter import MESSAGE_BYTES, Toll, no_gateway
+from cotune.torch.rate_limiter import MESSAGE_BYTES, RateLimiter, no_gateway
 
 _RECORD_BYTES, _NONCE_BYTES, _TAG_BYTES = 1 << 26, 12, 16
 _ADDED_BYTES = _NONCE_BYTES + _TAG_BYTES
@@ -194,10 +194,10 @@ class _Sealed:
     def __init__(self, group: dist.ProcessGroup, cipher: AESGCM) -> None:
         self._group, self._cipher = group, cipher
         self._rank, self._size = group.rank(), group.size()
-        self._toll = Toll.current or Toll()
+        self._limiter = RateLimiter.current or RateLimiter()
         self._ranks = dist.get_process_group_ranks(group)
         self._own = self._ranks[self._rank]
-        self._near = [self._toll.shares_pod(self._own, each) for each in self._ranks]
+        self._near = [self._limiter.shares_pod(self._own, each) for each in self._ranks]
         self._far_pairs = sum(self._near) * (self._size - sum(self._near))
 
     def broadcast(self, tensors: Tensors, opts: Any) -> None:
@@ -289,14 +289,14 @@ class _Sealed:
             self.reduce_scatter_single(output, own, opts)
 
     def send(self, tensors: Tensors, to: int, tag: int) -> _Sending:
-        sealed, toll = self._seal(tensors[0]), self._toll
+        sealed, limiter = self._seal(tensors[0]), self._limiter
         crosses = self._crossing([(self._rank, to, 1)])
-        if crosses and len(sealed) > _SMALL_BYTES and not toll.share:
-            raise no_gateway(toll.pod_of(self._own) or 0)
+        if crosses and len(sealed) > _SMALL_BYTES and not limiter.share:
+            raise no_gateway(limiter.pod_of(self._own) or 0)
 
         def send() -> None:
             for piece in torch.split(sealed, _SEND_BYTES):
-                toll.pay_alone(crosses * (len(piece) + MESSAGE_BYTES))
+                limiter.pay_alone(crosses * (len(piece) + MESSAGE_BYTES))
                 self._stock("send", [piece], to, tag).wait()
 
         return _Sending((self._group, to, tag), send)
@@ -341,7 +341,7 @@ class _Sealed:
         """Of these, between ranks of the group, the bytes that leave this rank's pod."""
         ranks, size = self._ranks, self._size
         among_all = ((ranks[start % size], ranks[end % size], each) for start, end, each in sends)
-        return self._toll.crossing(self._own, among_all)
+        return self._limiter.crossing(self._own, among_all)
 
     def _paid(
         self, sealed: Tensors, crossing: int, messages: int, size: float
@@ -350,27 +350,27 @@ class _Sealed:
 
         `crossing` bytes leave this pod in all, and each piece in so many `messages`.
         """
-        toll, whole, framing = self._toll, 1, messages * MESSAGE_BYTES
-        share = toll.share if self._size == dist.get_world_size() else 1.0
-        has_gateway = toll.has_head(self._own, self._ranks)
+        limiter, whole, framing = self._limiter, 1, messages * MESSAGE_BYTES
+        share = limiter.share if self._size == dist.get_world_size() else 1.0
+        has_gateway = limiter.has_head(self._own, self._ranks)
         if size > _SMALL_BYTES:
             whole, share = self._agree(crossing)
             has_gateway |= crossing > _SMALL_BYTES
         for number in range(whole):
-            if toll.share or has_gateway:
-                toll.pay((crossing / whole + framing) * share)
+            if limiter.share or has_gateway:
+                limiter.pay((crossing / whole + framing) * share)
             elif crossing and not number:
-                toll.pay_alone((crossing + framing) // sum(self._near))
+                limiter.pay_alone((crossing + framing) // sum(self._near))
             yield [it[len(it) * number // whole : len(it) * (number + 1) // whole] for it in sealed]
 
     def _agree(self, crossing: int) -> tuple[int, float]:
         """The number of pieces, and the part that each gateway here pays. All refuse together."""
-        own = self._toll.pod_of(self._own)
+        own = self._limiter.pod_of(self._own)
         told = torch.empty(self._size, 3, dtype=torch.int32)
-        said = [-1 if own is None else own, crossing > _SMALL_BYTES, self._toll.pieces(crossing)]
+        said = [-1 if own is None else own, crossing > _SMALL_BYTES, self._limiter.pieces(crossing)]
         self._stock("allgather", [told.unbind()], [told.new_tensor(said)]).wait()
         ring = self._crossing((it, it + 1, 2 * (self._size - 1)) for it in range(self._size))
-        self._toll.pay(ring * MESSAGE_BYTES * self._toll.share)
+        self._limiter.pay(ring * MESSAGE_BYTES * self._limiter.share)
         pods, is_large, pieces = told.T
         whole, share = 1, 1.0
         for pod in pods.unique().tolist():

@@ -34,7 +34,7 @@ from cotune.torch.update.tally import Tally, digits_agree, spread
 from cotune.torch.update.updater import Goal, StepResult, Updater, smooth_loss
 from cotune.worker.core.outliers import OutlierCheck
 from cotune.worker.core.quotas import share_out
-from cotune.worker.trainer import Blob, Commit, Contribution, Shift
+from cotune.worker.trainer import Assignment, Blob, Commit, Contribution
 
 NO_BATCH = "the loader gave no batch"
 
@@ -85,7 +85,7 @@ class Learner(Generic[Batch]):
     # A trainer's hooks may change the data before an epoch, so only its first step opens it.
     hooks_open_epochs: bool = False
     _statistics: Statistics = field(init=False)
-    shift: Shift = field(init=False)
+    assignment: Assignment = field(init=False)
     # Of the step that began last.
     places: Places = field(init=False)
     _step_is_open: bool = False
@@ -101,7 +101,7 @@ class Learner(Generic[Batch]):
 
     def __post_init__(self) -> None:
         self.state.own["data"] = self.batches
-        self.shift = Shift(tuple(range(self.workers)))
+        self.assignment = Assignment(tuple(range(self.workers)))
         optimizer = self.updater.schedule.optimizer
         self.replica = OptimizerReplica(optimizer, self.state.optimizer_state, self.workers)
         self.state.own[OWN_NAME] = self.replica
@@ -130,7 +130,7 @@ class Learner(Generic[Batch]):
 
     @property
     def leads(self) -> bool:
-        return self.rank == self.shift.crew[0]
+        return self.rank == self.assignment.participants[0]
 
     def restore(self, shards: Sequence[Blob]) -> Any:
         """Returns what the shards hold for a streaming pod, if anything."""
@@ -175,25 +175,27 @@ class Learner(Generic[Batch]):
 
     def begin(self, setting: Setting) -> int:
         """Returns this worker's micro-batches."""
-        shift, accumulation = self.shift, setting.accumulation
-        if shift.share(accumulation) > 1:  # The job's last step is cut short.
-            able = {rank: 1.0 for rank, quota in enumerate(shift.quotas) if quota}
+        assignment, accumulation = self.assignment, setting.accumulation
+        if assignment.share(accumulation) > 1:  # The job's last step is cut short.
+            able = {rank: 1.0 for rank, quota in enumerate(assignment.quotas) if quota}
             quotas = share_out(accumulation * self.workers, able)
-            shift = Shift(shift.crew, tuple(quotas.get(rank, 0) for rank in range(self.workers)))
-        extra = 0 if shift.quotas else self._extra_micro_batches(setting)
+            assignment = Assignment(
+                assignment.participants, tuple(quotas.get(rank, 0) for rank in range(self.workers))
+            )
+        extra = 0 if assignment.quotas else self._extra_micro_batches(setting)
         self.updater.counted = accumulation / (accumulation + extra)
-        self.updater.share = shift.share(accumulation) / self.updater.counted
-        self.resizer.begin(shift.sizes, self.state.progress.step)
-        self.seek(shift)
-        whole = shift.micro_batches(accumulation) + extra * self.workers
+        self.updater.share = assignment.share(accumulation) / self.updater.counted
+        self.resizer.begin(assignment.sizes, self.state.progress.step)
+        self.seek(assignment)
+        whole = assignment.micro_batches(accumulation) + extra * self.workers
         self.places = self.batches.places(self.state.progress.position, whole)
-        self.gradients.begin(halved=setting.streams and self.shift.has_company(self.rank))
+        self.gradients.begin(halved=setting.streams and self.assignment.has_company(self.rank))
         self.buffers.begin()
         # Every save checks this too, but the first may be minutes away.
         is_due = self.workers > 1 and self.state.progress.step.bit_count() == 1
         self._large_state = self.state.too_large() if is_due else {}
         self._step_is_open = True
-        return shift.quota(self.rank, accumulation) + extra
+        return assignment.quota(self.rank, accumulation) + extra
 
     def spent_micro_batches(self) -> set[int]:
         """Of this worker's in the step under way, by number: those that must add no gradient."""
@@ -203,7 +205,7 @@ class Learner(Generic[Batch]):
 
     def _extra_micro_batches(self, setting: Setting) -> int:
         """Spread evenly over the steps by their numbers, so that a restart changes nothing."""
-        pods, step = len(set(self.shift.pods)) or self.workers, self.state.progress.step
+        pods, step = len(set(self.assignment.pods)) or self.workers, self.state.progress.step
         each_step = self.terms._replace(pods=pods).make_up(setting) * setting.accumulation
         return int((step + 1) * each_step) - int(step * each_step)
 
@@ -250,7 +252,7 @@ class Learner(Generic[Batch]):
     def apply(self, commit: Commit, setting: Setting) -> tuple[StepResult, Signals]:
         """Moves the model by the sum of all workers' gradients, or skips the step."""
         tally, offer = Tally.unpack(commit.tally, setting.bits), Offer.unpack(commit.offer)
-        self.check_agreement(tally, offer, len(self.shift.crew))
+        self.check_agreement(tally, offer, len(self.assignment.participants))
         result = self.skipped_step(setting, commit.non_finite_ranks)
         if tally.count > 0 and not commit.non_finite_ranks:
             self.estimate_noise(tally)
@@ -304,7 +306,7 @@ class Learner(Generic[Batch]):
         if result.applied:
             smooth_loss(progress, result.loss, tally.micro_batches / self.workers)
             clipped = min(result.grad_norm, self.updater.max_grad_norm or math.inf)
-            progress.calm.observe(result.loss, result.lr, clipped)
+            progress.spikes.observe(result.loss, result.lr, clipped)
             self._look_for_outliers(tally)
             result = replace(result, samples_seen=progress.samples_seen)
         if not progress.finished:
@@ -317,7 +319,7 @@ class Learner(Generic[Batch]):
         progress.finished = bool(tally.stop) or progress.target_claimed or self.goal.met(progress)
         self._awaits_word = self.goal.script_judges and not (was_finished or tally.stop)
         signals = self._signals(result, tally)
-        unproven = progress.calm.owed > 0 or progress.gradient_baseline.owed > 0
+        unproven = progress.spikes.owed > 0 or progress.gradient_baseline.owed > 0
         signals = msgspec.structs.replace(
             signals, unproven=unproven, dropped_distances=progress.dropped_distances
         )
@@ -391,8 +393,10 @@ class Learner(Generic[Batch]):
         if progress.position or not (progress.step and self.hooks_open_epochs):
             self.seek()
 
-    def seek(self, shift: Shift | None = None) -> None:
-        self.batches.assign((shift or self.shift).quotas, self.shift.pods, self.resizer.sizes)
+    def seek(self, assignment: Assignment | None = None) -> None:
+        self.batches.assign(
+            (assignment or self.assignment).quotas, self.assignment.pods, self.resizer.sizes
+        )
         progress = self.state.progress
         progress.position = self.batches.seek(progress.epoch, progress.position)
 

@@ -27,11 +27,11 @@ def no_gateway(pod: int) -> CotuneError:
     )
 
 
-class Toll:
+class RateLimiter:
     """For the script's thread. The worker's says which pacer to follow."""
 
     # Of the job that is running in this process. With none there is no grant.
-    current: ClassVar["Toll | None"] = None
+    current: ClassVar["RateLimiter | None"] = None
 
     def __init__(self) -> None:
         self._pods: Sequence[int] = ()

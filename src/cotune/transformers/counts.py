@@ -12,7 +12,7 @@ import msgspec
 import torch.distributed as dist
 
 from cotune.torch.meeting import LOOK_S, new_store
-from cotune.torch.rate_limiter import Toll
+from cotune.torch.rate_limiter import RateLimiter
 
 # Each look may cross the spine, so they come only this share of the wait apart.
 _PAUSE_SHARE = 1 / 8
@@ -66,5 +66,5 @@ class Counts:
             self._store.set(self._keys[dist.get_rank()], post.decode())
 
     def _charge(self, posts: list[bytes]) -> None:
-        if toll := Toll.current:
-            toll.charge_for_all(dist.get_rank(), sum(_KEY_BYTES + len(each) for each in posts))
+        if limiter := RateLimiter.current:
+            limiter.charge_for_all(dist.get_rank(), sum(_KEY_BYTES + len(each) for each in posts))

@@ -14,13 +14,13 @@ from transformers.trainer_utils import has_length
 
 from cotune.core.errors import InputError
 from cotune.torch import Step, StepResult
-from cotune.torch.adapter import Hosted, has_own_hook, refuse, swapped
+from cotune.torch.adapter import TrainerAdapter, has_own_hook, refuse, swapped
 from cotune.torch.data.sameness import OTHER_DATA
 from cotune.torch.holding import Copies
 from cotune.torch.loader_processes import Evaluations
 from cotune.transformers.data import as_dispatched, shuffles, told, unprepare
 from cotune.transformers.passes import Passes
-from cotune.transformers.trainer_state import REQUESTS, Books, Flops
+from cotune.transformers.trainer_state import REQUESTS, Flops, SavedTrainerState
 
 _OTHER_ORDER = (
     "the workers read the training data in different orders, though the trainer splits one order "
@@ -43,19 +43,19 @@ class Loop:
         checkpoint: str | None,
     ) -> None:
         self._trainer, self._model, self._checkpoint = trainer, model, checkpoint
-        self._books = Books(trainer, resumes=bool(checkpoint))
+        self._trainer_state = SavedTrainerState(trainer, resumes=bool(checkpoint))
         args, state, scheduler = trainer.args, trainer.state, trainer.lr_scheduler
         self._accumulation = args.gradient_accumulation_steps
         _, self._epoch_steps, *_, self._epoch_batches, _ = trainer.set_initial_training_values(
             args, prepared
         )
-        shared: dict[str, Any] = {**options.get("shared", {}), "trainer": self._books}
+        shared: dict[str, Any] = {**options.get("shared", {}), "trainer": self._trainer_state}
         if isinstance(scheduler, ReduceLROnPlateau | GreedyLR):  # An evaluation steps these.
             shared["scheduler"], scheduler = scheduler, None
         self._evaluations = Evaluations(args.process_index)
         loader, sharded = unprepare(prepared)
         self._optimizer, self._streams = trainer.optimizer.optimizer, False
-        self.job = Hosted(
+        self.job = TrainerAdapter(
             trainer.model,
             self._optimizer,
             loader,
@@ -67,7 +67,7 @@ class Loop:
             max_grad_norm=args.max_grad_norm if args.max_grad_norm > 0 else None,
             scaler=trainer.accelerator.scaler,
             sharded=sharded,
-            own={"flops": Flops(trainer, self._books), "evaluations": self._evaluations},
+            own={"flops": Flops(trainer, self._trainer_state), "evaluations": self._evaluations},
             **{"iid_data": shuffles(prepared), **options, "shared": shared},
         )
         self.job.cut_epochs(reads_on=True, recast=partial(as_dispatched, prepared))
@@ -118,24 +118,24 @@ class Loop:
         self._trainer.state.max_steps = self.job.max_steps
 
     def run(self, ignore_keys: list[str] | None, start_time: float) -> None:
-        trainer, job, books = self._trainer, self.job, self._books
+        trainer, job, trainer_state = self._trainer, self.job, self._trainer_state
         self._ignore_keys, self._start_time = ignore_keys, start_time
-        books.has_begun = True
+        trainer_state.has_begun = True
         self._follow_evaluations_loaders()
-        if books.was_restored:
+        if trainer_state.was_restored:
             if trainer.args.eval_on_start:
-                books.overlook_eval_on_start()
-            if books.unlogged:
-                trainer._globalstep_last_logged, loss = books.unlogged
+                trainer_state.overlook_eval_on_start()
+            if trainer_state.unlogged:
+                trainer._globalstep_last_logged, loss = trainer_state.unlogged
                 trainer._tr_loss = torch.tensor(loss)
             with job.drawing_on():
                 self._end_unended()
                 self._log_evaluate_save()
                 self._note_stop()
-                if books.open_epoch != job.progress.epoch:
+                if trainer_state.open_epoch != job.progress.epoch:
                     self._end_epoch()
-            if books.open_epoch == job.progress.epoch and not job.progress.finished:
-                books.open_epoch = None  # The stock resume begins it again.
+            if trainer_state.open_epoch == job.progress.epoch and not job.progress.finished:
+                trainer_state.open_epoch = None  # The stock resume begins it again.
         elif self._checkpoint and not job.progress.step:
             trainer._load_rng_state(self._checkpoint)
             epoch, steps = divmod(trainer.state.global_step, self._epoch_steps)
@@ -166,20 +166,20 @@ class Loop:
 
     def _before_step(self, opens: bool = True) -> bool:
         """Whether to stop. After a restore, an epoch may have yet to end."""
-        books, progress = self._books, self.job.progress
-        if books.unended:  # The job has gone back to such a checkpoint.
+        trainer_state, progress = self._trainer_state, self.job.progress
+        if trainer_state.unended:  # The job has gone back to such a checkpoint.
             with self.job.drawing_on():
                 self._end_unended()
                 self._log_evaluate_save()
                 self._note_stop()
-        if books.open_epoch != progress.epoch:
+        if trainer_state.open_epoch != progress.epoch:
             self._end_epoch()
-            if opens and not (books.stops or progress.finished or self._is_out_of_epochs):
+            if opens and not (trainer_state.stops or progress.finished or self._is_out_of_epochs):
                 with self.job.opening_epoch(is_held=True):
-                    books.open_epoch = progress.epoch
+                    trainer_state.open_epoch = progress.epoch
                     self._tell("on_epoch_begin")
         self.job.refuse_changes()
-        return books.stops or self._is_out_of_epochs
+        return trainer_state.stops or self._is_out_of_epochs
 
     @property
     def _is_out_of_epochs(self) -> bool:
@@ -189,10 +189,10 @@ class Loop:
         return is_as_written and progress.epoch >= self._trainer.state.num_train_epochs
 
     def _end_epoch(self) -> None:
-        if self._books.open_epoch is not None:
+        if self._trainer_state.open_epoch is not None:
             self.job.step_has_ended()
             with self._ending(), self.job.repeatable("on_epoch_end") as copies:
-                self._books.open_epoch = None
+                self._trainer_state.open_epoch = None
                 self._tell("on_epoch_end")
             self._follow_hooks(copies)
             self._note_stop()
@@ -206,8 +206,8 @@ class Loop:
 
     def _end_unended(self) -> None:
         """A checkpoint may be from before `on_step_end`, and count in other batches."""
-        if unended := self._books.unended:
-            self._books.step_is_open = True
+        if unended := self._trainer_state.unended:
+            self._trainer_state.step_is_open = True
             self._trainer.state.global_step = max(0, self.job.global_step - unended)
             self._end_steps()
 
@@ -222,7 +222,9 @@ class Loop:
 
     def _note_stop(self) -> None:
         state, control = self._trainer.state, self._trainer.control
-        self._books.stops |= control.should_training_stop and state.global_step < state.max_steps
+        self._trainer_state.stops |= (
+            control.should_training_stop and state.global_step < state.max_steps
+        )
 
     def _train(self, step: Step[Any]) -> None:
         trainer, job, passes = self._trainer, self.job, self._passes
@@ -238,8 +240,8 @@ class Loop:
                 cuts = trainer.control.should_epoch_stop and job.step_is_own
                 why = "stock would carry the gradient into the next epoch; ask in on_step_end"
                 refuse("should_epoch_stop between micro-batches", cuts, why)
-            elif not self._books.step_is_open:
-                self._books.step_is_open = True
+            elif not self._trainer_state.step_is_open:
+                self._trainer_state.step_is_open = True
                 self._tell("on_step_begin")
                 job.holding.begin_step(step.setting.streams)  # An abort does not repeat that hook.
             done += step.has_more
@@ -258,7 +260,7 @@ class Loop:
         done = job.batches_done or (self._epoch_batches if self._is_sized else done)
         trainer.state.epoch = result.epoch + done / self._epoch_batches
         if unended := job.global_step - trainer.state.global_step:
-            self._books.unended, trainer.state.global_step = unended, job.global_step
+            self._trainer_state.unended, trainer.state.global_step = unended, job.global_step
             is_heard = self._is_heard("on_step_end")  # Or else a copy is not worth its time.
             hooks = job.repeatable("on_step_end") if is_heard else nullcontext(Copies())
             with self._ending(), hooks as copies:
@@ -310,14 +312,14 @@ class Loop:
 
     def _end_steps(self) -> None:
         """Callbacks hear of each of the owner's steps. What they ask for is done after the last."""
-        trainer, requests, self._books.unended = self._trainer, set(), 0
+        trainer, requests, self._trainer_state.unended = self._trainer, set(), 0
         passed = range(trainer.state.global_step + 1, self.job.global_step + 1)
         for number in passed:
-            if not self._books.step_is_open:
+            if not self._trainer_state.step_is_open:
                 self._tell("on_step_begin")
             trainer.state.global_step = number
             self._tell("on_step_end")
-            self._books.step_is_open = False
+            self._trainer_state.step_is_open = False
             requests |= {name for name in REQUESTS if getattr(trainer.control, name)}
         vars(trainer.control).update(dict.fromkeys(requests, True))
 

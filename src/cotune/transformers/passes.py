@@ -20,7 +20,7 @@ from torch.autograd.function import BackwardCFunction
 
 from cotune.core.errors import InputError
 from cotune.torch import Step
-from cotune.torch.adapter import Hosted, refuse, swapped
+from cotune.torch.adapter import TrainerAdapter, refuse, swapped
 from cotune.torch.data.generators import Generators
 from cotune.torch.engines.plain import nodes_of
 from cotune.transformers.counts import Counts
@@ -46,7 +46,7 @@ class Passes:
         self.tokens, self.flops = 0, 0.0
         self.losses: list[float] = []
 
-    def run(self, job: Hosted, step: Step[Any]) -> Iterator[None]:
+    def run(self, job: TrainerAdapter, step: Step[Any]) -> Iterator[None]:
         """Pauses before each pass, or once if there is none."""
         trainer, own = self._trainer, self._trainer.args.gradient_accumulation_steps
         self._job, self.tokens, self.flops, self.losses = job, 0, 0.0, []

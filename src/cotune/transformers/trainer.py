@@ -13,7 +13,7 @@ from cotune.core.environment import ticket_ignored, ticket_path
 from cotune.torch.adapter import (
     DEFAULTS,
     WHOLE_MODEL,
-    Hosted,
+    TrainerAdapter,
     is_asked_for,
     refuse,
     require_same_workers,
@@ -43,7 +43,7 @@ class Trainer(transformers.Trainer):
     """`cotune` holds options of `Job`, such as `{"min_bits": 4}`."""
 
     # Of the latest `train`, if that had a ticket.
-    job: Hosted | None = None
+    job: TrainerAdapter | None = None
     _loop: Loop | None = None
 
     def __init__(self, *args: Any, cotune: Mapping[str, Any] | None = None, **kwargs: Any) -> None:

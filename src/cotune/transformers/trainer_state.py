@@ -18,7 +18,7 @@ _DERIVED |= {"logging_steps", "eval_steps", "save_steps"}
 _DERIVED |= {"is_local_process_zero", "is_world_process_zero"}
 
 
-class Books:
+class SavedTrainerState:
     """`resumes` if the script has asked for a resume, which then goes by the stock rules."""
 
     def __init__(self, trainer: Any, resumes: bool) -> None:
@@ -102,22 +102,22 @@ class Books:
 class Flops:
     """This rank's operations and loss, which the trainer gathers only at a log or a save."""
 
-    def __init__(self, trainer: Any, books: Books) -> None:
-        self._trainer, self._books = trainer, books
+    def __init__(self, trainer: Any, trainer_state: SavedTrainerState) -> None:
+        self._trainer, self._trainer_state = trainer, trainer_state
 
     def state_dict(self) -> dict[str, float]:
         trainer = self._trainer
         saved = {"unstored": trainer.current_flos}
-        may_log = trainer.control.should_log or self._books.unended
-        if self._books.has_begun and may_log:  # The save came before the log.
+        may_log = trainer.control.should_log or self._trainer_state.unended
+        if self._trainer_state.has_begun and may_log:  # The save came before the log.
             saved |= {"logged": trainer._globalstep_last_logged, "loss": float(trainer._tr_loss)}
         return saved
 
     def load_state_dict(self, saved: Any) -> None:
-        if saved and self._books.was_restored:
+        if saved and self._trainer_state.was_restored:
             self._trainer.current_flos = saved["unstored"]
-            if "logged" in saved and not self._books.has_begun:
-                self._books.unlogged = saved["logged"], saved["loss"]
+            if "logged" in saved and not self._trainer_state.has_begun:
+                self._trainer_state.unlogged = saved["logged"], saved["loss"]
 
 
 def _plain(value: Any) -> Any:

@@ -20,7 +20,7 @@ from cotune.tuning.learning.timing import is_free
 from cotune.tuning.levers import Levers
 from cotune.tuning.outlook import Outlook
 from cotune.tuning.planning.assessing import assess
-from cotune.tuning.planning.board import AS_WRITTEN, RULED_OUT, Board, Seat, costs, round_times
+from cotune.tuning.planning.board import AS_WRITTEN, RULED_OUT, Board, JobEntry, costs, round_times
 from cotune.tuning.planning.checks import due_check
 from cotune.tuning.planning.forecast import LinkMemory
 from cotune.tuning.planning.granting import Granter
@@ -44,7 +44,7 @@ class SearchPolicy:
         self._beliefs = self._knowledge.beliefs
         self._network = Network(fleet)
         self._granter = Granter(fleet, levers.priority)
-        self._seats: dict[str, Seat] = {}
+        self._seats: dict[str, JobEntry] = {}
         self._planner: Planner | None = None
         self._is_reseated = False
 
@@ -53,7 +53,9 @@ class SearchPolicy:
         belief = self._knowledge.admit(spec, memory)
         uses = np.isin(self._network.pods, spine_pods(spec)).astype(float)
         off_limits = self._levers.off_limits(belief.grid)
-        seat = Seat(spec.name, belief.grid, uses, off_limits, self._outlook(belief), belief.inertia)
+        seat = JobEntry(
+            spec.name, belief.grid, uses, off_limits, self._outlook(belief), belief.inertia
+        )
         self._seats[spec.name], self._is_reseated = seat, True
         self._granter.shares.add(spec)
 
@@ -147,10 +149,10 @@ class SearchPolicy:
             return Board(list(self._seats.values()), before)
         return before
 
-    def _pace_alone(self, now: float, seat: Seat) -> float:
+    def _pace_alone(self, now: float, seat: JobEntry) -> float:
         return float((seat.uses / self._capacity(now)).max(initial=0.0))
 
-    def _terms(self, now: float, seat: Seat) -> tuple[float, float]:
+    def _terms(self, now: float, seat: JobEntry) -> tuple[float, float]:
         """What a byte takes to cross for a job, and the price of a byte a second."""
         alone = self._pace_alone(now, seat)
         if self._planner:

@@ -38,15 +38,15 @@ from cotune.worker.recovery.shards import Shards
 from cotune.worker.recovery.uploader import Uploader
 from cotune.worker.rounds import Rounds
 from cotune.worker.streaming import Streaming
-from cotune.worker.summing import hand_up_keepsake, summed_step
+from cotune.worker.summing import hand_up_backup, summed_step
 from cotune.worker.trainer import (
     Applied,
     Arrivals,
+    Assignment,
     Contribution,
     HasOwnPart,
     SendsAside,
     SharesWeights,
-    Shift,
     Streams,
 )
 
@@ -115,7 +115,7 @@ class Generation:
         self, start: Start, lead: JobLead | None, uploader: Uploader, parts: SavedParts
     ) -> None:
         """`lead` is given on the worker that leads."""
-        plan = self._plan = Plan(start.pods, self._context.spec.gradient_bytes, start.crew)
+        plan = self._plan = Plan(start.pods, self._context.spec.gradient_bytes, start.participants)
         self._lead, rank = lead, self._placement.rank
         self._holdings.neighbours = (plan.vote_parent(rank), *plan.vote_children(rank))
         self._rounds.join(start, plan, lead.decide if lead else None)
@@ -218,20 +218,22 @@ class Generation:
     async def _step(self, orders: Orders) -> Committed:
         rounds, began = self._rounds, self._clock()
         configuration, streams = rounds.configuration, rounds.configuration.setting.streams
-        shift = self._assign(orders)
+        assignment = self._assign(orders)
         if streams:
             assert self._streaming
-            step = await self._streaming.step(shift, orders, self._digest, self._pod_digest)
+            step = await self._streaming.step(assignment, orders, self._digest, self._pod_digest)
         else:
             assert not self._apart, "pods with different optimizers cannot sum their gradients"
-            step = await summed_step(self._context, rounds, self._plan, shift, orders, self._digest)
+            step = await summed_step(
+                self._context, rounds, self._plan, assignment, orders, self._digest
+            )
         await self._stands()
         async with self._applying:
             applied = await step.apply()
         verdict = step.verdict
         skipped = bool(verdict.non_finite_ranks or not verdict.result_finite)
         self._note(applied, verdict.stamp, configuration, skipped, step.foreign_stamps)
-        self._holdings.forget_keepsakes(before=configuration.generation)
+        self._holdings.forget_backups(before=configuration.generation)
         rounds.exchange.scale_residuals(applied.residual_share)
         if self._lead:
             step_s = self._clock() - began
@@ -280,21 +282,21 @@ class Generation:
         """Lands the step that the last generation ended in, or else gives it up."""
         if arrivals:
             assert self._holdings.unlanded and isinstance(self._trainer, Streams)
-            stamp, configuration, shift = self._holdings.unlanded
-            self._trainer.assign(shift)
+            stamp, configuration, assignment = self._holdings.unlanded
+            self._trainer.assign(assignment)
             async with self._applying:
                 applied = await land(self._trainer, self._holdings, arrivals)
             self._note(applied, stamp, configuration, bool(arrivals.non_finite_ranks))
         self._holdings.unlanded, self._pod_digest = None, 0
         self._assign(Orders())
 
-    def _assign(self, orders: Orders) -> Shift:
-        shift = Shift(self._plan.ranks, orders.quotas, self._plan.pod_of, orders.sizes)
-        self._trainer.assign(shift)
-        return shift
+    def _assign(self, orders: Orders) -> Assignment:
+        assignment = Assignment(self._plan.ranks, orders.quotas, self._plan.pod_of, orders.sizes)
+        self._trainer.assign(assignment)
+        return assignment
 
     def _on_part(self, part: OwnPart) -> None:
-        if part.keepsake:
+        if part.backup:
             self._holdings.keep(part)
         elif self._lead and self._shards:
             self._shards.gather(part, self._lead.absent_parts)
@@ -318,7 +320,7 @@ class Generation:
         goes_on = carried if carried and carried.shards is None else None
         self._opening.opened(keeps_copy=goes_on is not None)
         if not goes_on:
-            self._holdings.forget_keepsakes(before=stamp.generation)
+            self._holdings.forget_backups(before=stamp.generation)
         position = stamp.generation, stamp.step
         since = carried.made_in if carried else 0
         live = self._holdings.live = replace(
@@ -335,7 +337,7 @@ class Generation:
         if sharing and not (verdict.orders.last or self.finished):
             self._assign(verdict.orders)
             self._digest = await sharing.adopt_start(verdict.offer)
-            hand_up_keepsake(self._context, self._rounds)
+            hand_up_backup(self._context, self._rounds)
         self._context.recorder.record(
             GenerationEntered,
             self._placement.rank,

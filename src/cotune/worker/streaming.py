@@ -35,11 +35,11 @@ from cotune.worker.summing import Decided, contribute
 from cotune.worker.trainer import (
     Applied,
     Arrivals,
+    Assignment,
     Commit,
     Contribution,
-    HalvesGradient,
+    HasBf16Gradient,
     Sending,
-    Shift,
     Streams,
 )
 
@@ -57,7 +57,7 @@ class Streaming:
         self._rank, self._pod = context.placement.rank, context.placement.pod
         self._changing = changing
         unrecorded = Recorder(replace(context.placement, history=None))
-        paired = trainer.paired if isinstance(trainer, HalvesGradient) else None
+        paired = trainer.paired if isinstance(trainer, HasBf16Gradient) else None
         self.in_pod = Rounds(context._replace(recorder=unrecorded), rounds.worry, buffers=paired)
         self._in_pod_bits = FULL_BITS if paired else IN_POD_BITS
         self._connected = False
@@ -77,22 +77,24 @@ class Streaming:
         self._ranks, self.heads = pod.ranks, self._rank == pod.head
         self._shards = tuple(n for n in range(plan.shards) if pod.owner(n) == self._rank)
 
-    async def step(self, shift: Shift, orders: Orders, digest: int, pod_digest: int) -> Decided:
+    async def step(
+        self, assignment: Assignment, orders: Orders, digest: int, pod_digest: int
+    ) -> Decided:
         rounds, holdings, clock = self._rounds, self._context.holdings, self._rounds.clock
         stamp, setting = rounds.stamp, rounds.configuration.setting
         await broadcast_buffers(self._context, rounds, self._plan)
         # No step is applied unless the whole pod takes it under this version, from equal weights.
         ticket = struct.pack("<2q2Q", stamp.step, stamp.version, digest, pod_digest)
-        commit, foreign_stamps, busy_s = await self._sum_in_pod(shift, orders, ticket)
+        commit, foreign_stamps, busy_s = await self._sum_in_pod(assignment, orders, ticket)
 
         bits = self._choose_bits(stamp)
         async with self._changing:
             news, pieces = await self._trainer.update(commit, self._sending(*bits))
         assert holdings.live
-        batch = shift.micro_batches(orders.accumulation or setting.accumulation)
-        spread = Spread(shift.by_pod(), max(SETTLING_BITS, setting.step_bits))
+        batch = assignment.micro_batches(orders.accumulation or setting.accumulation)
+        spread = Spread(assignment.by_pod(), max(SETTLING_BITS, setting.step_bits))
         holdings.live = replace(holdings.live, apart=True, updated=batch, spread=spread)
-        holdings.unlanded = Unlanded(stamp, rounds.configuration, shift)
+        holdings.unlanded = Unlanded(stamp, rounds.configuration, assignment)
         parts = [(Kind.LATE if it.late else Kind.ON_TIME, it.shard, it.payload) for it in pieces]
         parts += [(Kind.ON_TIME, shard, b"") for shard in self._shards if not bits[0]]
         parts += self._ballot(stamp, digest, news, commit)
@@ -134,7 +136,7 @@ class Streaming:
         return digest
 
     async def _sum_in_pod(
-        self, shift: Shift, orders: Orders, ticket: bytes
+        self, assignment: Assignment, orders: Orders, ticket: bytes
     ) -> tuple[Commit, tuple[Stamp, ...], float]:
         """Also returns any foreign stamps, and the time for the micro-batches and their sum."""
         rounds, in_pod, is_alone = self._rounds, self.in_pod, len(self._ranks) == 1
@@ -146,7 +148,7 @@ class Streaming:
             in_pod.begin(self._in_pod_bits)
         ready = (lambda _: None) if is_alone else in_pod.ready
         own = await contribute(
-            self._context, rounds, shift, orders, ready, rounds.exchange.take_transfer
+            self._context, rounds, assignment, orders, ready, rounds.exchange.take_transfer
         )
         if is_alone:
             self._pod_vote = vote = vote_of(rounds.stamp, self._rank, own, 0, NOTHING_SENT)

@@ -13,7 +13,7 @@ from cotune.worker.broadcast import broadcast_buffers
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Committed, Orders, OwnPart, Ready
 from cotune.worker.rounds import Rounds, as_commit
-from cotune.worker.trainer import Applied, Contribution, HasOwnPart, Shift
+from cotune.worker.trainer import Applied, Assignment, Contribution, HasOwnPart
 
 
 class Decided(NamedTuple):
@@ -31,7 +31,7 @@ class Decided(NamedTuple):
 async def contribute(
     context: Context,
     rounds: Rounds,
-    shift: Shift,
+    assignment: Assignment,
     orders: Orders,
     ready: Callable[[int], None],
     transfer: Callable[[], Transfer | None] = lambda: None,
@@ -43,24 +43,29 @@ async def contribute(
         setting = replace(configuration.setting, accumulation=orders.accumulation)
         configuration = replace(configuration, setting=setting)
     own = await trainer.accumulate(rounds.stamp.step, configuration, ready)
-    quota = shift.quota(rank, configuration.setting.accumulation)
-    hand_up_keepsake(context, rounds)
+    quota = assignment.quota(rank, configuration.setting.accumulation)
+    hand_up_backup(context, rounds)
     pace = own.compute_s / quota / own.load if orders.timed and quota else 0.0
     return replace(own, pace=pace, transfer=transfer())
 
 
-def hand_up_keepsake(context: Context, rounds: Rounds) -> None:
-    if isinstance(context.trainer, HasOwnPart) and (content := context.trainer.keepsake()):
+def hand_up_backup(context: Context, rounds: Rounds) -> None:
+    if isinstance(context.trainer, HasOwnPart) and (content := context.trainer.backup()):
         stamp, rank = rounds.stamp, context.placement.rank
         rounds.hand_up(OwnPart(stamp.generation, stamp.step, rank, content, True), rank)
 
 
 async def summed_step(
-    context: Context, rounds: Rounds, plan: Plan, shift: Shift, orders: Orders, digest: int
+    context: Context,
+    rounds: Rounds,
+    plan: Plan,
+    assignment: Assignment,
+    orders: Orders,
+    digest: int,
 ) -> Decided:
     await broadcast_buffers(context, rounds, plan)
     rounds.begin(rounds.configuration.setting.bits, orders.plain, in_one_trip=True)
-    own = await contribute(context, rounds, shift, orders, rounds.ready)
+    own = await contribute(context, rounds, assignment, orders, rounds.ready)
     contributed = rounds.clock()
     verdict, foreign_stamps, vote = await rounds.settle(own, digest)
     commit, busy_s = as_commit(verdict, sorted(plan.ranks)), rounds.clock() - contributed

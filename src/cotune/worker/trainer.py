@@ -14,7 +14,7 @@ from cotune.core.measurements import Measurement, Signals, Transfer
 from cotune.transport.pacer import Pacer
 from cotune.worker.core.quotas import pod_shares
 
-# In place of the step of a bundle that holds a keepsake.
+# In place of the step of a bundle that holds a backup.
 ANY_STEP = -1
 
 Blob = bytes | memoryview
@@ -44,11 +44,11 @@ class Contribution(Struct, frozen=True):
     load: float = 1.0
 
 
-class Shift(Struct, frozen=True):
+class Assignment(Struct, frozen=True):
     """Who does the steps that follow."""
 
     # The ranks that take part. The first leads: it alone reports signals, and offers the start.
-    crew: tuple[int, ...]
+    participants: tuple[int, ...]
     # Micro-batches an update, by rank. Empty: each rank does the setting's accumulation.
     quotas: tuple[int, ...] = ()
     # By rank, where that is known.
@@ -61,14 +61,17 @@ class Shift(Struct, frozen=True):
         return self.quotas[rank] if self.quotas else accumulation
 
     def has_company(self, rank: int) -> bool:
-        """Whether another of the crew is known to be in its pod."""
-        return bool(self.pods) and sum(self.pods[it] == self.pods[rank] for it in self.crew) > 1
+        """Whether another of the group is known to be in its pod."""
+        return (
+            bool(self.pods)
+            and sum(self.pods[it] == self.pods[rank] for it in self.participants) > 1
+        )
 
     def micro_batches(self, accumulation: int) -> int:
-        return sum(self.quota(rank, accumulation) for rank in self.crew)
+        return sum(self.quota(rank, accumulation) for rank in self.participants)
 
     def by_pod(self) -> dict[int, float]:
-        return pod_shares(self.crew, self.quotas, self.pods)
+        return pod_shares(self.participants, self.quotas, self.pods)
 
     def share(self, accumulation: int) -> float:
         """The batch over the one that the setting names."""
@@ -147,7 +150,7 @@ class Trainer(Buffers, Protocol):
     # Any rank can do any micro-batch. If not, there are no quotas, and the job needs every rank.
     elastic: bool
 
-    def assign(self, shift: Shift) -> None:
+    def assign(self, assignment: Assignment) -> None:
         """Holds until the next call."""
 
     async def accumulate(
@@ -230,7 +233,7 @@ class HasPodShard(Protocol):
 
 
 @runtime_checkable
-class HalvesGradient(Protocol):
+class HasBf16Gradient(Protocol):
     # Where a worker has company in its pod, a streamed step uses these for `gradient` and `result`.
     paired: Paired
 
@@ -239,7 +242,7 @@ class HalvesGradient(Protocol):
 class Resizes(Protocol):
     @property
     def resizable(self) -> int:
-        """The samples in a micro-batch, while a `Shift` may have other `sizes`; else 0."""
+        """The samples in a micro-batch, while a `Assignment` may have other `sizes`; else 0."""
 
 
 @runtime_checkable
@@ -287,7 +290,7 @@ class HasOwnPart(Protocol):
     async def own_part(self) -> bytes:
         """This rank's, after the last applied step. It must fit in one message."""
 
-    def keepsake(self) -> bytes | None:
+    def backup(self) -> bytes | None:
         """Unless elastic: a part with which a replacement could go on with this rank's data.
 
         It is asked for before each vote, and is None if the last one given would still do.

@@ -88,7 +88,7 @@ def test_a_launch_that_is_killed_while_it_waits_for_a_cap_leaves_the_policy():
 @pytest.mark.parametrize(
     ("cap", "pods", "waits"), [(100, 2, True), (100, 1, False), (None, 2, False)]
 )
-def test_a_crew_waits_for_dropped_gateways_that_may_still_send_to_each_other(cap, pods, waits):
+def test_a_group_waits_for_dropped_gateways_that_may_still_send_to_each_other(cap, pods, waits):
     world = World(fleet_of(cap=cap))
     job = world.start()
     job.do(job.lead.request_generation(world.now, job.spec, "lost-worker", 9, 1, unheard_pods=pods))
@@ -121,7 +121,7 @@ def test_a_new_leader_books_no_ceiling_that_a_job_has_given_up_to_another():
     assert fleet_status(world.controller, world.now).links[0].granted == 100
 
 
-def test_gateways_that_a_crew_has_dropped_keep_room_for_their_trickle():
+def test_gateways_that_a_group_has_dropped_keep_room_for_their_trickle():
     world = World(fleet_of(cap=100))
     job = world.start()
     job.do(job.lead.request_generation(world.now, job.spec, "lost-worker", 9, 1, unheard_pods=2))

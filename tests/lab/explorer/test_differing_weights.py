@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from cotune.history.events import RoundApplied
 from cotune.worker.membership.member import Member
-from cotune.worker.membership.shutdown import WayOut
+from cotune.worker.membership.shutdown import Shutdown
 from rigs.explorer.model import StreamingModel
 from rigs.explorer.network import CONTROLLER, STORE
 from rigs.explorer.schedule import Faults
@@ -83,10 +83,10 @@ def test_nor_if_those_that_saw_it_die_before_they_can_tell(monkeypatch, way, pod
             die(member._placement.rank)
         await fail(member, error)
 
-    def end_job(way_out, ending, end_job=WayOut.end_job):
-        if way_out._roster.running and b"differ" in msgspec.json.encode(ending):
-            return die(way_out._placement.rank)
-        end_job(way_out, ending)
+    def end_job(shutdown, ending, end_job=Shutdown.end_job):
+        if shutdown._roster.running and b"differ" in msgspec.json.encode(ending):
+            return die(shutdown._placement.rank)
+        end_job(shutdown, ending)
 
     def die(rank):
         dead.append(rank)
@@ -95,7 +95,7 @@ def test_nor_if_those_that_saw_it_die_before_they_can_tell(monkeypatch, way, pod
 
     world, dead = spoiled(monkeypatch, way, 1, pods, is_written), []
     monkeypatch.setattr(Member, "fail", fail)
-    monkeypatch.setattr(WayOut, "end_job", end_job)
+    monkeypatch.setattr(Shutdown, "end_job", end_job)
     assert_starts_anew(world)
     assert 0 in dead
 
@@ -105,12 +105,12 @@ def test_nor_if_those_that_saw_it_die_before_they_can_tell(monkeypatch, way, pod
 def test_the_stash_of_a_rank_that_never_heard_is_not_taken_up(monkeypatch, caplog, way, has_ledger):
     """Either the ledger or the other machines' disks know better."""
 
-    def end_job(way_out, ending, end_job=WayOut.end_job):
+    def end_job(shutdown, ending, end_job=Shutdown.end_job):
         if not cut:
             cut.append(world.network.cut(lambda *ends: 1 in ends))
             world.at(0.1, world.workers[1].pre_empt)
             world.at(20, relaunch)
-        end_job(way_out, ending)
+        end_job(shutdown, ending)
 
     def relaunch():
         for path, disk in world.disks.items():
@@ -121,7 +121,7 @@ def test_the_stash_of_a_rank_that_never_heard_is_not_taken_up(monkeypatch, caplo
 
     world, cut = spoiled(monkeypatch, way, 1), []
     world.restart = lambda *_: None
-    monkeypatch.setattr(WayOut, "end_job", end_job)
+    monkeypatch.setattr(Shutdown, "end_job", end_job)
     if not has_ledger:
         cut_off(world, CONTROLLER, 1, 30)
     assert_starts_anew(world)

@@ -182,7 +182,7 @@ def test_a_slow_worker_is_given_less():
     world = calm(steps=100)
     world.slowness[2] = 8
     assert world.run() and judge(world) == []
-    assert world.ranks[2].model.shift.quotas[2] == 0
+    assert world.ranks[2].model.assignment.quotas[2] == 0
     assert world.loop.time() < 100 * world.step_s * 8 / 2
 
 

@@ -172,7 +172,7 @@ def test_a_job_that_ends_while_the_store_is_full_waits_for_room():
 @pytest.mark.parametrize("seed", range(4))
 def test_a_new_rank_0_and_a_spare_that_pass_for_a_second_launch_never_fail(seed, monkeypatch):
     monkeypatch.setattr(gathering, "SPARE_WAITS_S", 0)
-    monkeypatch.setattr(inquiry, "_PAUSE_S", 60)  # Or the ledger would show them the crew first.
+    monkeypatch.setattr(inquiry, "_PAUSE_S", 60)  # Or the ledger would show them the group first.
     world = World(seed, [0, 1], 150)
     world.network.latency, world.network.straggle = 0.002, 0
     world.at(1, world.start, 1)

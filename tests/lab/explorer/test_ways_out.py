@@ -249,7 +249,7 @@ def test_a_bad_replacement_ends_only_itself_while_the_others_go_back(monkeypatch
         return await restore(model, fetch, shards)
 
     monkeypatch.setattr(StreamingModel, "restore", restore)
-    monkeypatch.setattr(rollback_schedule.Copies, "due", lambda *_: False)
+    monkeypatch.setattr(rollback_schedule.RollbackSchedule, "due", lambda *_: False)
     world = unsaved()
     world.quorum, world.restarts_failed, world.mistakes[3, 2] = 1, True, "unknown pod"
     world.poison[1, 10] = 0
@@ -278,12 +278,12 @@ def test_a_second_launch_takes_the_steps_of_a_first_that_has_long_waited_for_a_r
 
 
 @pytest.mark.parametrize("streams", [False, True])
-@pytest.mark.parametrize("way_out", ["relaunch", "pre_empt_all"])
-def test_one_bad_batch_on_the_way_out_costs_no_step(monkeypatch, streams, way_out):
+@pytest.mark.parametrize("shutdown", ["relaunch", "pre_empt_all"])
+def test_one_bad_batch_on_the_way_out_costs_no_step(monkeypatch, streams, shutdown):
     for step in range(11, 17):
         world = unsaved(monkeypatch if streams else None, steps=30)
         world.bad_batches.add((1, step))
-        when(world, lambda world=world: world.front[1] == 13, getattr(Faults(world), way_out))
+        when(world, lambda world=world: world.front[1] == 13, getattr(Faults(world), shutdown))
         assert_no_step_again(world)
 
 
@@ -672,7 +672,7 @@ def test_a_replacement_joins_while_rank_0_is_away():
     assert world.ranks[3].returned and world.of(Regrouped)[-1].at < 20
 
 
-def test_a_second_launch_that_waits_for_its_rank_0_joins_no_crew_of_the_first():
+def test_a_second_launch_that_waits_for_its_rank_0_joins_no_group_of_the_first():
     world = unsaved(steps=200)
     world.at(3, world.kill, 3, 1000)
     world.at(4, setattr, world, "launch", 1)

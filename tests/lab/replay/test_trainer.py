@@ -16,7 +16,7 @@ JOB = replace(SMALL.jobs[0], workers=3, compute=1e-6, restart=0.0, target_loss=3
 FIRST = Configuration(JOB.name, 1, 1, 1, Setting(32.0, 1), Grant(1e9, 1e6), Reason("test", ""))
 
 
-def crew(events):
+def participants(events):
     return [ReplayTrainer(JOB, rank, 1, events.append) for rank in range(JOB.workers)]
 
 
@@ -31,7 +31,7 @@ async def step(trainers, number, configurations=None, summed=(0, 1, 2)):
 def test_workers_agree_on_every_step_and_finish_together():
     async def train():
         events = []
-        trainers = crew(events)
+        trainers = participants(events)
         for number in range(1, 200):
             applied = await step(trainers, number)
             assert len({(each.digest, each.finished) for each in applied}) == 1
@@ -45,17 +45,17 @@ def test_workers_agree_on_every_step_and_finish_together():
 @pytest.mark.parametrize("summed", [(0, 1), (0, 1, 1), (0, 1, 2, 2)])
 def test_a_worker_left_out_or_counted_twice_is_caught(summed):
     with pytest.raises(WrongSum):
-        asyncio.run(step(crew([]), 1, summed=summed))
+        asyncio.run(step(participants([]), 1, summed=summed))
 
 
 def test_a_mixed_round_is_caught():
     with pytest.raises(WrongSum):
-        asyncio.run(step(crew([]), 1, [FIRST, FIRST, replace(FIRST, version=2)]))
+        asyncio.run(step(participants([]), 1, [FIRST, FIRST, replace(FIRST, version=2)]))
 
 
 def test_a_restored_job_goes_on_as_if_nothing_had_happened():
     async def train():
-        trainers, restored = crew([]), crew([])
+        trainers, restored = participants([]), participants([])
         for number in range(1, 6):
             before = await step(trainers, number)
         shards = [await trainers[0].snapshot(shard) for shard in range(trainers[0].shards)]

@@ -12,7 +12,7 @@ from cotune.lab.costs import WIRE_OVERHEAD
 from cotune.lab.scenario.loading import load
 from cotune.lab.simulator import spine
 from cotune.lab.simulator.comparison import POLICIES, run_policy
-from cotune.lab.simulator.crew import DEAD_S, SILENT_S
+from cotune.lab.simulator.participants import DEAD_S, SILENT_S
 from cotune.lab.simulator.simulation import simulate
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.policy import Decision

@@ -76,13 +76,13 @@ def paid_and_sent_in_collectives():
 
     from cotune.core.tickets import Ticket
     from cotune.torch.groups import seal_groups
-    from cotune.torch.rate_limiter import Toll
+    from cotune.torch.rate_limiter import RateLimiter
     from cotune.transport.pacer import Pacer
 
     dist.init_process_group("gloo")
     seal_groups(Ticket(job="job", key=b"shared"))
-    Toll.current, pacer = Toll(), Pacer(1.0, 1.0, 0.01)
-    Toll.current.follow((0, 1), pacer)
+    RateLimiter.current, pacer = RateLimiter(), Pacer(1.0, 1.0, 0.01)
+    RateLimiter.current.follow((0, 1), pacer)
     pacer.bucket = mock.Mock(rate=1e5, **{"take.return_value": 0.0})
     dist.barrier()
     before = psutil.net_io_counters(pernic=True)["lo"].bytes_sent

@@ -139,7 +139,7 @@ class Links:
         return bool(spec and may_run and job.granted < self.unlimited(spec))
 
     def may_have_strays(self, now: float, job: Job, request: GenerationRequest) -> bool:
-        """Whether workers that are not in the new crew may still send under the last grant."""
+        """Whether workers that are not in the new group may still send under the last grant."""
         spec = job.latest.spec
         if not (spec and job.holds_share and job.granted < self.unlimited(spec)):
             return False

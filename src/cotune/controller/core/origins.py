@@ -87,7 +87,7 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
     if claim := max(claimed, default=None):
         return claim
     doors, spec = job.latest.doors, job.latest.spec
-    # A generation that had none of this crew may have taken steps that no leader has heard of.
+    # A generation that had none of this group may have taken steps that no leader has heard of.
     has_missed_it = request.live and request.live[0] < job.generation
     is_level = front[1] <= reach and not (has_missed_it and set(doors).isdisjoint(request.doors))
     if request.live and is_level:

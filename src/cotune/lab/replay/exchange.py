@@ -16,7 +16,7 @@ from cotune.collective.attempt import TreeAttempt
 from cotune.collective.core.duties import Duty
 from cotune.collective.core.plan import Plan
 from cotune.collective.interface import Buffers, Courier, Events
-from cotune.collective.post import Post, Seat
+from cotune.collective.post import Endpoint, Post
 from cotune.collective.spine import Spine
 from cotune.core.configuration import FULL_BITS, Stamp
 from cotune.core.gradients import Floats
@@ -98,7 +98,7 @@ class _ActedSpine(Spine):
     inside the pod, while its gateways swap as many bytes as the gradient would have taken.
     """
 
-    def __init__(self, seat: Seat, bits: float, stand_in: StandIn) -> None:
+    def __init__(self, seat: Endpoint, bits: float, stand_in: StandIn) -> None:
         super().__init__(seat, FULL_BITS, None)
         plan, self._rank = seat.plan, seat.rank
         sizes = [len(pod.ranks) for pod in plan.pods.values()]

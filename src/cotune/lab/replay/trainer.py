@@ -24,7 +24,15 @@ from cotune.lab.replay.exchange import acted, acted_text
 from cotune.lab.scenario.cursor import Cursor, Failure
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.scenario.replay import Replay
-from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Fetch, Sending, Shift
+from cotune.worker.trainer import (
+    Applied,
+    Arrivals,
+    Assignment,
+    Commit,
+    Contribution,
+    Fetch,
+    Sending,
+)
 
 FORMAT = 1
 
@@ -59,7 +67,7 @@ class ReplayTrainer:
         self._job = job
         self._rank = rank
         self._record = record
-        self._shift = Shift(tuple(range(job.workers)))
+        self._assignment = Assignment(tuple(range(job.workers)))
         self._replay = Replay(job, seed)
         self._vectors = CheckVectors(job.name, rank, job.workers)
         self._jitter = random.Random(f"{seed}/{job.name}/{rank}")
@@ -68,8 +76,8 @@ class ReplayTrainer:
         self._configuration: Configuration
         self._last_failure: tuple[Setting, Failure | None] | None = None
 
-    def assign(self, shift: Shift) -> None:
-        self._shift = shift
+    def assign(self, assignment: Assignment) -> None:
+        self._assignment = assignment
 
     async def accumulate(
         self, step: int, configuration: Configuration, ready: Callable[[int], None]
@@ -77,7 +85,7 @@ class ReplayTrainer:
         started = time.monotonic()
         setting, self._step, self._configuration = configuration.setting, step, configuration
         self.gradient[:], _ = self._vectors.own_and_sum(step, configuration, (self._rank,))
-        quota = self._shift.quota(self._rank, setting.accumulation)
+        quota = self._assignment.quota(self._rank, setting.accumulation)
         ends = started + self._compute_time(quota)
         if overlap_s := self._job.stand_in.overlap_s:
             await _sleep_until(ends - overlap_s)
@@ -86,7 +94,7 @@ class ReplayTrainer:
         return Contribution(np.ones(1, np.float32), True, time.monotonic() - started)
 
     async def apply(self, commit: Commit) -> Applied:
-        self._check_sum(commit, self._shift.crew)
+        self._check_sum(commit, self._assignment.participants)
         await asyncio.sleep(self._cost.update_s)
         return self._advance(self.result.data)
 
@@ -103,7 +111,7 @@ class ReplayTrainer:
     async def land(self, arrivals: Arrivals) -> Applied:
         on_time = {acted_text(piece.payload) for piece in arrivals.due if not piece.late}
         workers = sum(tally[0] for tally in arrivals.tallies.values())
-        if on_time != {self._name} or workers != len(self._shift.crew):
+        if on_time != {self._name} or workers != len(self._assignment.participants):
             raise WrongSum(f"rank {self._rank} of {self._job.name} got wrong pieces: {on_time}")
         await _sleep_until(max(self._spread_at, time.monotonic()) + self._stream.landing_s)
         return self._advance(self._name)
@@ -155,9 +163,9 @@ class ReplayTrainer:
     def _advance(self, outcome: bytes | memoryview) -> Applied:
         step, setting = self._step, self._configuration.setting
         self._digest = xxhash.xxh3_64_intdigest(outcome, seed=self._digest)
-        self._replay.advance(setting, self._shift.share(setting.accumulation))
+        self._replay.advance(setting, self._assignment.share(setting.accumulation))
         reached = self._replay.reached
-        if self._rank != self._shift.crew[0]:
+        if self._rank != self._assignment.participants[0]:
             return Applied(Signals(None), self._digest, reached, reached)
         self._record_truth(step, setting)
         return Applied(self._replay.signals(), self._digest, reached, reached)

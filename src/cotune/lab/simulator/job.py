@@ -15,8 +15,8 @@ from cotune.history import events as ev
 from cotune.lab.scenario.replay import Replay
 from cotune.lab.simulator.clock import Timer
 from cotune.lab.simulator.control_plane import ControlPlane
-from cotune.lab.simulator.crew import Crew
 from cotune.lab.simulator.gateways import Gateways
+from cotune.lab.simulator.participants import Participants
 from cotune.lab.simulator.setbacks import Setbacks
 from cotune.lab.simulator.steps import Steps
 from cotune.lab.simulator.storage import Snapshot, Storage
@@ -60,7 +60,7 @@ class JobActor:
         self._why: tuple[StartCause, str] = "first", "the job's lead has started"
         # Why the generation is to end at its next commit.
         self._regroup: tuple[StartCause, str] | None = None
-        self._crew = Crew(job.spec())
+        self._participants = Participants(job.spec())
         # In the workers' memory, beside the replay's own state.
         self._live: Position | None = None
         self._copy: tuple[Position, Snapshot] | None = None
@@ -73,7 +73,7 @@ class JobActor:
 
     @property
     def stepping(self) -> bool:
-        return self.phase is Phase.TRAINING and self._crew.is_whole
+        return self.phase is Phase.TRAINING and self._participants.is_whole
 
     @property
     def busy(self) -> bool:
@@ -82,7 +82,7 @@ class JobActor:
 
     @property
     def obstacle(self) -> str:
-        if not self._crew.is_whole:
+        if not self._participants.is_whole:
             return "too many of its workers never came back"
         if self.phase is Phase.TRAINING:
             return "other tenants leave it nothing of a link"
@@ -98,7 +98,7 @@ class JobActor:
         self._review(lead_returned=True)
 
     def tick(self) -> None:
-        self._perform(self._lead.tick(self._clock.now, whole=self._crew.is_whole))
+        self._perform(self._lead.tick(self._clock.now, whole=self._participants.is_whole))
 
     def connected(self) -> None:
         self._perform(self._lead.connected(self._clock.now))
@@ -108,19 +108,19 @@ class JobActor:
 
     def fail(self, rank: int, dies: bool) -> None:
         """It stalls the round until it is back, or counts as lost."""
-        crew = self._crew
-        if self.stepping and rank in crew.ranks:
+        participants = self._participants
+        if self.stepping and rank in participants.ranks:
             self._steps.abort()
             why = f"rank {rank} {'was lost' if dies else 'fell silent'}"
             self._record(ev.RoundAborted(self._clock.now, self.job.name, 0, self._stamp(), why))
-        self._clock.at(crew.fail(self._clock.now, rank, dies), self._review)
+        self._clock.at(participants.fail(self._clock.now, rank, dies), self._review)
         if self.phase in (Phase.UNSUBMITTED, Phase.OVER):
             return
-        if rank == crew.lead:
+        if rank == participants.lead:
             self._control.disconnect(self.job.name, exited=dies)
-        if dies and rank in crew.ranks:
+        if dies and rank in participants.ranks:
             self._end_generation("lost-worker", f"rank {rank} was lost")
-        if dies and rank == crew.lead:
+        if dies and rank == participants.lead:
             self._lead, self._health = self._new_lead()
 
     def heal(self, rank: int, died: bool) -> None:
@@ -128,10 +128,10 @@ class JobActor:
             self._clock.after(self.job.restart, self.heal, rank, False)
             return
         stalled = not self.stepping
-        self._crew.heal(rank)
+        self._participants.heal(rank)
         if self.stepping and stalled:
             self._steps.redo()
-        self._review(lead_returned=rank == self._crew.lead)
+        self._review(lead_returned=rank == self._participants.lead)
 
     def give_up(self, why: str) -> None:
         self._record(ev.Note(self._clock.now, f"Job {self.job.name} cannot finish: {why}."))
@@ -142,27 +142,30 @@ class JobActor:
         self._over()
 
     def _review(self, lead_returned: bool = False) -> None:
-        crew, now = self._crew, self._clock.now
+        participants, now = self._participants, self._clock.now
         if self.phase in (Phase.UNSUBMITTED, Phase.OVER):
             return
-        if lead_returned and crew.lead in crew.present:
+        if lead_returned and participants.lead in participants.present:
             self._control.connect(self.job.name, self)
-        if not crew.can_start(now):
+        if not participants.can_start(now):
             return
-        if self.phase is not Phase.GATHERING and not crew.is_whole:
+        if self.phase is not Phase.GATHERING and not participants.is_whole:
             self._end_generation("lost-worker", "ranks have fallen silent")
         if self.phase is Phase.GATHERING:
             self._request_generation()
-        elif crew.present != crew.ranks:
+        elif participants.present != participants.ranks:
             self._regroup = self._regroup or ("rejoined", "ranks have joined")
 
     def _request_generation(self) -> None:
-        crew = self._crew
-        crew.muster()
-        if crew.lead not in crew.ranks:
-            crew.lead, (self._lead, self._health) = min(crew.ranks), self._new_lead()
+        participants = self._participants
+        participants.rendezvous()
+        if participants.lead not in participants.ranks:
+            participants.lead, (self._lead, self._health) = (
+                min(participants.ranks),
+                self._new_lead(),
+            )
             self._control.connect(self.job.name, self)
-        if not crew.holders & crew.ranks:
+        if not participants.holders & participants.ranks:
             self._live = self._copy = None
         self.phase, self._regroup = Phase.STARTING, None
         held = self._live, self._copy[0] if self._copy else None
@@ -213,7 +216,7 @@ class JobActor:
         self._step, self._cut_version = configuration.effective_step, 0
         self._obey(configuration.version, configuration.grant)
         if self._generation > 1:
-            regrouped = self.job.name, self._generation, *self._why, self._crew.absent
+            regrouped = self.job.name, self._generation, *self._why, self._participants.absent
             self._record(ev.Regrouped(self._clock.now, *regrouped))
         if begin.carried is None:
             lost = partial(self.give_up, "no store node holds its checkpoint")
@@ -221,7 +224,7 @@ class JobActor:
             return
         goes_on = begin.carried == self._live
         state = self._state() if goes_on or not self._copy else self._copy[1]
-        loads = not (goes_on and self._crew.ranks <= self._crew.holders)
+        loads = not (goes_on and self._participants.ranks <= self._participants.holders)
         load_s = loads * self._storage.cost.load_s
         self._restart = self._clock.after(
             REGROUP_S + load_s, self._enter_generation, begin.carried, state
@@ -235,7 +238,10 @@ class JobActor:
         now, name, generation = self._clock.now, self.job.name, self._generation
         if carried != self._live:
             self._copy = None
-        self._live, self._crew.holders = (generation, self._step - 1), self._crew.ranks
+        self._live, self._participants.holders = (
+            (generation, self._step - 1),
+            self._participants.ranks,
+        )
         self._health.begin(self._lead.checkpoint_step)
         origin = carried[0] if carried else 0
         self._record(ev.GenerationEntered(now, name, 0, *self._live, self._digest, origin))
@@ -245,7 +251,7 @@ class JobActor:
         if self._configuration.why_empty:
             return self._run_empty_round()
         self._begin_step(self._lead.decide(now, self._step - 1, None).orders.copy)
-        if not self._crew.is_whole:
+        if not self._participants.is_whole:
             self._steps.abort()
 
     def _run_empty_round(self) -> None:
@@ -261,7 +267,7 @@ class JobActor:
         if copies and self._live:
             self._copy = self._live, self._state()
             pause_s += self._storage.cost.copy_s
-        micro_batches, self._share = self._crew.shares(setting.accumulation)
+        micro_batches, self._share = self._participants.shares(setting.accumulation)
         self._steps.begin(setting, micro_batches, pause_s)
 
     def _obey(self, version: int, grant: Grant) -> None:

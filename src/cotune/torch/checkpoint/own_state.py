@@ -97,7 +97,7 @@ class OwnState:
                 later = self._copies(donor).items()
                 states |= {n: it for n, it in later if self._is_outdone(n, mine["digests"], donor)}
             return states, mine
-        # A keepsake holds a rank's data alone, so the rest comes from another.
+        # A backup holds a rank's data alone, so the rest comes from another.
         donor = _donor(parts, step)
         earlier = max((at for at, its in parts if its == rank and 0 <= at < step), default=None)
         older = _tree_of(parts[earlier, rank]) if earlier is not None else {}
@@ -126,8 +126,8 @@ class OwnState:
         }
         states |= {} if is_in_memory else {name: kept[name] for name in own}
         rest = donor.get("own", {})
-        if keepsake := mine.get("own"):
-            rest = rest | {"data": keepsake["data"] | {"later": rest.get("data"), "step": step}}
+        if backup := mine.get("own"):
+            rest = rest | {"data": backup["data"] | {"later": rest.get("data"), "step": step}}
         return states, donor | {"own": rest}
 
     def _copies(self, part: Any) -> dict[str, Any]:
@@ -176,7 +176,7 @@ def refuse_differing_state(names: Iterable[str]) -> InputError:
 
 
 def is_whole(part: bytes) -> bool:
-    """False for a keepsake."""
+    """False for a backup."""
     return "digests" in _tree_of(part)
 
 

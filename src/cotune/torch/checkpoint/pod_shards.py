@@ -80,10 +80,10 @@ class PodShards:
             if its := [each[number] for each in moves if number in each]:
                 weight.data.copy_(sum(its, weight.data))
 
-    def choose(self, first_shard: Blob, pod: int, crew_pods: set[int]) -> set[int]:
+    def choose(self, first_shard: Blob, pod: int, active_pods: set[int]) -> set[int]:
         """Pods that stream on as they were each take their own. Gives the shards not needed."""
         shared, header = snapshots.header_of(first_shard, "pods")
-        if not (header and (pods := Pods(**header)).shares.keys() == crew_pods):
+        if not (header and (pods := Pods(**header)).shares.keys() == active_pods):
             return set()
         self.wanted = pod
         return {index for index, other in enumerate(pods.with_shard, shared) if other != pod}

@@ -1,4 +1,4 @@
-"""Whether training has just leapt, so that its weights may yet diverge."""
+"""Whether training has just spiked, so that its weights may yet diverge."""
 
 import math
 
@@ -6,21 +6,21 @@ import msgspec
 
 from cotune.worker.core.lead import HEALTHY_STEPS
 
-_LEAP = 10.0
+_SPIKE = 10.0
 # A level rises by the first factor at most, and sinks by the second. So it settles above nine
 # values in ten, and does not keep up with a divergence.
 _RISE, _SINK = 1.2, 0.98
 
 
-class Calm(msgspec.Struct):
+class SpikeDetector(msgspec.Struct):
     """The same on every worker."""
 
     steps: int = 0
     # The usual size of a loss, and of a rate times its gradient.
     levels: tuple[float, float] = (0.0, 0.0)
-    # How many more steps must follow the last leap.
+    # How many more steps must follow the last spike.
     owed: int = 0
-    # How often in a row the loss has leapt over the last one, and over its highest level.
+    # How often in a row the loss has spiked over the last one, and over its highest level.
     climbs: int = 0
     last_loss: float = 0.0
     highest_level: float = 0.0
@@ -35,7 +35,7 @@ class Calm(msgspec.Struct):
         self.steps, self.owed = self.steps + 1, max(self.owed - 1, 0)
         self.levels = self._follow(self.levels[0], abs(loss)), self._follow(self.levels[1], reach)
         self.highest_level = max(self.highest_level, self.levels[0])
-        has_climbed = abs(loss) > _LEAP * max(self.last_loss, self.highest_level)
+        has_climbed = abs(loss) > _SPIKE * max(self.last_loss, self.highest_level)
         self.climbs, self.last_loss = (self.climbs + 1) * has_climbed, abs(loss)
 
     def _follow(self, level: float, value: float) -> float:
@@ -43,6 +43,6 @@ class Calm(msgspec.Struct):
             return level
         if not level or self.steps <= HEALTHY_STEPS:  # A warm-up may begin at next to nothing.
             return max(level, value)
-        if value > _LEAP * level:
+        if value > _SPIKE * level:
             self.owed = HEALTHY_STEPS
         return min(max(value, _SINK * level), _RISE * level)

@@ -17,7 +17,7 @@ from cotune.torch.checkpoint.own_state import Stateful as Stateful
 from cotune.torch.checkpoint.own_state import refuse_differing_state as refuse_differing_state
 from cotune.torch.checkpoint.pod_shards import PodShards
 from cotune.torch.checkpoint.recipe import Recipe
-from cotune.torch.checkpoint.spikes import Calm
+from cotune.torch.checkpoint.spikes import SpikeDetector
 from cotune.torch.checkpoint.trees import with_factories
 from cotune.torch.tensors.hashes import Hashed
 from cotune.worker.core.outliers import Baseline
@@ -78,7 +78,8 @@ class Progress(msgspec.Struct):
     scales_means: bool = False
     # As in `Schedule.with_cuts`.
     rate_cuts: tuple[float, ...] = ()
-    calm: Calm = msgspec.field(default_factory=Calm)
+    # Checkpoints hold it under this name.
+    spikes: SpikeDetector = msgspec.field(default_factory=SpikeDetector, name="calm")
     gradient_baseline: Baseline = msgspec.field(default_factory=Baseline)
 
     @property

@@ -301,7 +301,7 @@ class Batches(Generic[Batch]):
             self.load_state_dict({**self.state_dict(), "bookmark": mark.freeze()()})
 
     def _caught_up(self, loaded: Mapping[str, Any], position: int) -> bytes | None:
-        """The bookmark that was loaded. A keepsake comes with another rank's of a `later` step."""
+        """The bookmark that was loaded. A backup comes with another rank's of a `later` step."""
         packed: bytes | None = loaded["bookmark"]
         if not (packed and (later := loaded.get("later")) and later["bookmark"]):
             return packed

@@ -78,7 +78,7 @@ class Bookmark(msgspec.Struct):
         return apart
 
     def catch_up(self, later: "Bookmark", generators: Generators, step: int, opens: bool) -> None:
-        """For a keepsake, whose generators have been drawn from since. `later` is another rank's.
+        """For a backup, whose generators have been drawn from since. `later` is another rank's.
 
         Those that were alike on both ranks stay alike, and the others get new numbers. `opens`: the
         next step begins an epoch, which only one of the two may have opened.

@@ -17,7 +17,7 @@ from cotune.torch.checkpoint import own_state, snapshots
 from cotune.torch.checkpoint.soundness import Soundness
 from cotune.torch.checkpoint.state import Word
 from cotune.torch.learner import Learner
-from cotune.torch.rate_limiter import Toll
+from cotune.torch.rate_limiter import RateLimiter
 from cotune.torch.streaming.streamed import Streamed
 from cotune.torch.update.summed import apply_sum
 from cotune.torch.update.updater import StepResult
@@ -26,12 +26,12 @@ from cotune.worker.trainer import (
     ANY_STEP,
     Applied,
     Arrivals,
+    Assignment,
     Blob,
     Commit,
     Contribution,
     Fetch,
     Sending,
-    Shift,
     Unsavable,
 )
 
@@ -44,7 +44,7 @@ _COPIES_IN_A_STATE, _SLACK_BYTES = 4, 1 << 22
 @dataclass(frozen=True)
 class Compute:
     setting: Setting
-    shift: Shift
+    assignment: Assignment
     ready: Callable[[int], None]
     answer: Future[Contribution]
 
@@ -60,7 +60,7 @@ class Apply:
 @dataclass(frozen=True)
 class Call:
     work: Callable[[], Any]
-    shift: Shift
+    assignment: Assignment
     answer: Future[Any]
     # It makes a copy of the script's objects.
     packs: bool = False
@@ -88,16 +88,16 @@ class PostingTrainer:
         self._learner, self._pod = learner, pod
         self.shapes = learner.gradients.shapes
         self.alternates = learner.gradients.alternates
-        self.paired = learner.gradients.halves.paired
+        self.paired = learner.gradients.bf16.paired
         self.streamed, self.measured = Streamed(learner, pod), learner.gauges.add
-        self.toll = Toll()
-        self.follow = self.toll.follow
+        self.limiter = RateLimiter()
+        self.follow = self.limiter.follow
         self._part_step = self.own_step = 0
         self.state_bytes = _COPIES_IN_A_STATE * self.gradient.nbytes + _SLACK_BYTES
         self._shared_shards = shard_count(learner.workers, self.gradient.nbytes)
         self.shards = self._shared_shards + 1
-        self.elastic, self._shift = learner.batches.elastic, learner.shift
-        self._keepsake: bytes | None = None
+        self.elastic, self._assignment = learner.batches.elastic, learner.assignment
+        self._backup: bytes | None = None
         self._order_kept: object = None
         # For a restart before the first checkpoint.
         self._start: snapshots.Spilled | None = None
@@ -126,13 +126,13 @@ class PostingTrainer:
             self.soundness.trust()
         return self._start
 
-    def assign(self, shift: Shift) -> None:
-        self._shift = shift
+    def assign(self, assignment: Assignment) -> None:
+        self._assignment = assignment
 
     async def accumulate(
         self, step: int, configuration: Configuration, ready: Callable[[int], None]
     ) -> Contribution:
-        request = Compute(configuration.setting, self._shift, ready, Future())
+        request = Compute(configuration.setting, self._assignment, ready, Future())
         self.requests.put(request)
         return await request.answer
 
@@ -218,17 +218,17 @@ class PostingTrainer:
         word: Word = ("reached" if learner.claims_target else "stopped") if is_unheard else ""
         return state.progress.step, state.progress.own_steps, state.own_part(word)
 
-    def keepsake(self) -> bytes | None:
-        keepsake, self._keepsake = self._keepsake, None
-        return keepsake
+    def backup(self) -> bytes | None:
+        backup, self._backup = self._backup, None
+        return backup
 
     def note_order(self, anew: bool = False) -> None:
-        """On the user's thread, before the step loop asks for a keepsake."""
+        """On the user's thread, before the step loop asks for a backup."""
         batches = self._learner.batches
         if not self.elastic and (anew or batches.order_drawn != self._order_kept):
             data = {"bookmark": batches.bookmark().freeze()()}
             self._order_kept = batches.order_drawn
-            self._keepsake = snapshots.pack({"own": {"data": data}})
+            self._backup = snapshots.pack({"own": {"data": data}})
 
     def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:
         """A checkpoint counts updates, and `step` counts rounds."""
@@ -258,7 +258,7 @@ class PostingTrainer:
             raise Unsavable(
                 "a rank's gradient has just been far beyond its peers', as its log says"
             )
-        if progress.calm.is_running_away and not progress.finished:
+        if progress.spikes.is_running_away and not progress.finished:
             raise Unsavable("its loss is growing tenfold with each step")
         survey = self._if_whole(0 if has_first_shard else 1, self.soundness.objection)
         if objection := await self._call(survey):
@@ -308,7 +308,9 @@ class PostingTrainer:
             self._is_fetching = True
             try:
                 if self._stays_apart:
-                    needed -= of_pods.choose(await fetch(0), self._pod, set(self._shift.by_pod()))
+                    needed -= of_pods.choose(
+                        await fetch(0), self._pod, set(self._assignment.by_pod())
+                    )
                 packed = await asyncio.gather(*map(fetch, sorted(needed)))
             finally:
                 self._is_fetching = False
@@ -339,7 +341,7 @@ class PostingTrainer:
         self, work: Callable[[], T], packs: bool = False, follows_script: bool = False
     ) -> T:
         answer: Future[T] = Future()
-        self.requests.put(Call(work, self._shift, answer, packs, follows_script))
+        self.requests.put(Call(work, self._assignment, answer, packs, follows_script))
         return await answer
 
 

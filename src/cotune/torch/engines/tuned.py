@@ -31,7 +31,7 @@ from cotune.torch.engines.shared_loop import SharedLoop
 from cotune.torch.holding import Holding
 from cotune.torch.learner import Learner
 from cotune.torch.peers import Peers
-from cotune.torch.rate_limiter import Toll
+from cotune.torch.rate_limiter import RateLimiter
 from cotune.torch.tensors.hashes import glimpse
 from cotune.torch.update.updater import StepResult
 from cotune.worker import run_worker
@@ -73,7 +73,7 @@ class Tuned:
     ) -> None:
         self._learner, self._boundary, self._holding = learner, boundary, holding
         self._trainer = trainer = PostingTrainer(learner, placement.pod)
-        learner.batches.keeps_marks, Toll.current = True, trainer.toll
+        learner.batches.keeps_marks, RateLimiter.current = True, trainer.limiter
         self._requests, self._streamed = trainer.requests, trainer.streamed
         self._unserved: Request | None = None
         self._computing: Compute | None = None
@@ -137,7 +137,7 @@ class Tuned:
                     self._serve(request)
                 elif not request.answer.cancelled():
                     assert isinstance(request, Compute)
-                    self._computing, self._learner.shift = request, request.shift
+                    self._computing, self._learner.assignment = request, request.assignment
                     return request.setting
 
     def _look_over(self) -> None:
@@ -251,7 +251,7 @@ class Tuned:
                 self._loop.tell(lambda: self._notice.fail(error))
                 self._loop.join(CLOSING_S)
         finally:
-            Toll.current = None
+            RateLimiter.current = None
             self._loop.cancel()
             self._loop.join(CLOSING_S)
             preemption.disarm()
@@ -260,7 +260,7 @@ class Tuned:
     def _leave_by_itself(self) -> Unsound | None:
         """A script may leave over a high loss, and then no other rank is to save those weights."""
         rank, progress = self._learner.rank, self._learner.state.progress
-        if self._applied_steps and progress.calm.owed:
+        if self._applied_steps and progress.spikes.owed:
             why = f"its script left just after a leap, so step {progress.own_steps} is not saved"
             _log.warning("rank %d ends the job: %s", rank, why)
             return Unsound(why)
@@ -322,7 +322,7 @@ class Tuned:
 
     def _serve(self, call: Call) -> None:
         if not (answer := call.answer).cancelled():
-            self._learner.shift, self._digest = call.shift, None
+            self._learner.assignment, self._digest = call.assignment, None
             try:
                 self._answer(answer, call.work())
             except Exception as error:  # It comes back as the end, once the others have heard.

@@ -9,29 +9,31 @@ from torch import Tensor
 from cotune.codecs.streaming import Piece
 
 # A piece begins with the length of what rides with it: second moments, or else a mark.
-_RIDER = struct.Struct("<I")
+_METADATA = struct.Struct("<I")
 # It is not coded, but plain weights.
 UNCODED = b"u"
 
 
-def with_rider(piece: Piece, rider: bytes) -> Piece:
-    return piece._replace(payload=b"".join([_RIDER.pack(len(rider)), rider, piece.payload]))
+def with_metadata(piece: Piece, metadata: bytes) -> Piece:
+    return piece._replace(
+        payload=b"".join([_METADATA.pack(len(metadata)), metadata, piece.payload])
+    )
 
 
 def apart(pieces: Sequence[Piece]) -> tuple[list[Piece], list[memoryview]]:
-    """The coder's pieces and their riders, in an order that is the same on every worker."""
-    plain, riders = [], []
+    """The coder's pieces and their metadata, in an order that is the same on every worker."""
+    plain, all_metadata = [], []
     for piece in sorted(pieces, key=lambda piece: piece[:3]):
-        (length,) = _RIDER.unpack_from(piece.payload)
-        rest = memoryview(piece.payload)[_RIDER.size :]
+        (length,) = _METADATA.unpack_from(piece.payload)
+        rest = memoryview(piece.payload)[_METADATA.size :]
         plain.append(piece._replace(payload=rest[length:]))
-        riders.append(rest[:length])
-    return plain, riders
+        all_metadata.append(rest[:length])
+    return plain, all_metadata
 
 
 def uncoded(whole: Tensor, pod: int, shards: Iterable[int], count: int) -> list[Piece]:
     parts = np.array_split(whole.numpy(), count)
-    return [with_rider(Piece(pod, n, False, parts[n].tobytes()), UNCODED) for n in shards]
+    return [with_metadata(Piece(pod, n, False, parts[n].tobytes()), UNCODED) for n in shards]
 
 
 def take_uncoded(pieces: Sequence[Piece], whole: Tensor) -> None:

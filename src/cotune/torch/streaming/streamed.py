@@ -22,7 +22,7 @@ from cotune.torch.checkpoint.pod_shards import Pods
 from cotune.torch.learner import Learner, Offer
 from cotune.torch.streaming import buffer_deltas, moments, pod_reports
 from cotune.torch.streaming.counts import Counts
-from cotune.torch.streaming.metadata import UNCODED, apart, take_uncoded, uncoded, with_rider
+from cotune.torch.streaming.metadata import UNCODED, apart, take_uncoded, uncoded, with_metadata
 from cotune.torch.streaming.pod_reports import Heard, Readings, Update
 from cotune.torch.streaming.weights import PodWeights
 from cotune.torch.tensors.hashes import Hashed
@@ -36,7 +36,7 @@ from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sendi
 _log = logging.getLogger(__name__)
 
 
-class _Books(msgspec.Struct):
+class _Counters(msgspec.Struct):
     """The same in all pods."""
 
     counts: Counts = msgspec.field(default_factory=Counts)
@@ -64,7 +64,7 @@ class Streamed:
     def reset(self) -> None:
         """Before a restore, and `load` after it. The model keeps the agreed weights."""
         self.drop_step()
-        self._weights, self._is_apart, self._books = None, False, _Books()
+        self._weights, self._is_apart, self._counters = None, False, _Counters()
         self._match = Match(*(each.numel() for each in self._learner.gradients.parameters))
         # Of the step under way. It outlasts an abort, so that the pod does not take a step twice.
         self._update: Update | None = None
@@ -116,7 +116,7 @@ class Streamed:
         if needs_one_model:  # Buffers that are too large to send may differ until pods unite.
             offer.buffers = learner.buffers.without_unsent(offer.buffers)
         else:
-            learner.check_agreement(tally, offer, len(learner.shift.crew))
+            learner.check_agreement(tally, offer, len(learner.assignment.participants))
         self._land(arrivals)
         weights.show_agreed()
         if heard.is_applied:
@@ -126,7 +126,7 @@ class Streamed:
         learner.state.progress.dropped_distances += heard.dropped
         result, signals = learner.conclude(result, tally, offer)
         self._last_readings, self._readings = self._readings, Readings()
-        self._books.shares, self._digest = dict(arrivals.shares), learner.state.digest()
+        self._counters.shares, self._digest = dict(arrivals.shares), learner.state.digest()
         learner.optimizer_part.commit_update()
         self._forget_update()
         self._has_dropped = False
@@ -156,11 +156,13 @@ class Streamed:
 
         with weights.own_as(weights.committed.whole):
             pieces = chain.from_iterable(cores.each(code, sending.shards))
-            return [with_rider(piece, b"") for piece in pieces]
+            return [with_metadata(piece, b"") for piece in pieces]
 
     def settle(self, arrivals: Arrivals) -> int:
-        due, riders = apart(arrivals.due)
-        bounded = [piece for piece, rider in zip(due, riders, strict=True) if rider == UNCODED]
+        due, all_metadata = apart(arrivals.due)
+        bounded = [
+            piece for piece, metadata in zip(due, all_metadata, strict=True) if metadata == UNCODED
+        ]
         is_written = self._take_writes()  # What the script wrote is newer than the pieces.
         if bounded and not is_written:
             take_uncoded(bounded, self._started().agreed.whole)
@@ -168,7 +170,7 @@ class Streamed:
             self._bounded = None
         elif not is_written:
             self._stream.land(due, (), arrivals.shares, cores.each)
-        self._books.shares = {}
+        self._counters.shares = {}
         self._report_drops()
         self._forget_update()
         self._stream.adopt_agreed()
@@ -199,7 +201,7 @@ class Streamed:
             "will_unite": self._will_unite,
             "bounded": None if takes_back else self._bounded,
             "match": self._match.state(),
-            "books": msgspec.msgpack.encode(self._books),
+            "books": msgspec.msgpack.encode(self._counters),
             "update": tuple(self._update) if self._update and with_update else None,
             "optimizer": self._learner.optimizer_part.uncommitted() if with_update else None,
         }
@@ -211,7 +213,7 @@ class Streamed:
             self._report_drops()
             return
         weights = self._started()
-        self._books = msgspec.msgpack.decode(state["books"], type=_Books)
+        self._counters = msgspec.msgpack.decode(state["books"], type=_Counters)
         weights.is_updated = state["is_updated"]
         for tensor, saved in zip(weights.hidden(), state["weights"], strict=True):
             tensor.copy_(saved)
@@ -238,13 +240,13 @@ class Streamed:
 
     @property
     def _share(self) -> float:
-        return self._books.shares.get(self._pod, 0.0)
+        return self._counters.shares.get(self._pod, 0.0)
 
     def _pods_apart(self) -> Pods | None:
         if not self._is_apart:
             return None
-        shift, optimizer = self._learner.shift, self._learner.updater.schedule.optimizer
-        shares = pod_shares(shift.crew, (), shift.pods or shift.crew)
+        assignment, optimizer = self._learner.assignment, self._learner.updater.schedule.optimizer
+        shares = pod_shares(assignment.participants, (), assignment.pods or assignment.participants)
         return Pods(self._pod, shares, is_stock(optimizer), not self._earners())
 
     def _unlanded(self) -> dict[Tensor, Tensor]:
@@ -257,7 +259,7 @@ class Streamed:
 
     def _earners(self) -> set[int]:
         """The pods that have a distance to land."""
-        return {pod for pod, share in self._books.shares.items() if share}
+        return {pod for pod, share in self._counters.shares.items() if share}
 
     def _forget_update(self) -> None:
         if self._learner.optimizer_part.take_update_back():
@@ -273,7 +275,7 @@ class Streamed:
             _log.warning(words, self._step, self._drops_told)
 
     def _observe_counts(self, by_pod: Mapping[int, float], shares: Mapping[int, float]) -> None:
-        counts = self._books.counts
+        counts = self._counters.counts
         were_uneven = counts.are_uneven
         counts.observe(by_pod, shares, self._learner.places.micro_batches)
         if counts.are_uneven and not were_uneven and self._learner.leads:
@@ -316,14 +318,14 @@ class Streamed:
         one_model = self._is_written or learner.updater.needs_one_model
         # Only the job's count can say what a loss weighs that has none of its own.
         one_model |= bool(learner.buffers.too_large() or (tally.loss and not tally.count))
-        one_model |= self._books.counts.are_uneven
+        one_model |= self._counters.counts.are_uneven
         told = result.applied, result.grad_norm, one_model, self._has_dropped
         return Update(*told, result.lr, result.lr_factor)
 
     def _apply(self, tally: Tally, skipped: StepResult) -> StepResult:
         learner, weights, count = self._learner, self._started(), tally.count
         if tally.more and self._share:
-            count = self._books.counts.divisor(count, self._share, learner.places.micro_batches)
+            count = self._counters.counts.divisor(count, self._share, learner.places.micro_batches)
         sample = self._match.sample(learner.gradients.total, skipped.step) / count
         self._readings = Readings(tally.sketch, sample)
         # A longer step would overshoot a bound.
@@ -349,22 +351,22 @@ class Streamed:
 
         def code(shard: int) -> list[Piece]:
             *first, last = self._stream.code(shard, gradient, *bits, seed, self._match.noise_share)
-            rider = self._moments.part(singles, seed, shard, shards, rows)
-            return [*(with_rider(piece, b"") for piece in first), with_rider(last, rider)]
+            metadata = self._moments.part(singles, seed, shard, shards, rows)
+            return [*(with_metadata(piece, b"") for piece in first), with_metadata(last, metadata)]
 
         return list(chain.from_iterable(cores.each(code, sending.shards)))
 
     def _land(self, arrivals: Arrivals) -> None:
-        (due, riders), (leaving, _) = apart(arrivals.due), apart(arrivals.leaving)
+        (due, all_metadata), (leaving, _) = apart(arrivals.due), apart(arrivals.leaving)
         landing = due
         if self._will_unite:  # A late piece may be older than what the script has written.
             self._stream.recall()
             landing, leaving = [piece for piece in due if not piece.late], []
         self._stream.land(landing, leaving, arrivals.shares, cores.each)
         self._pods = len(arrivals.shares)
-        for piece, rider in zip(due, riders, strict=True):
-            if rider and piece.pod != self._pod:
-                self._moments.take(rider, arrivals.shares[piece.pod])
+        for piece, metadata in zip(due, all_metadata, strict=True):
+            if metadata and piece.pod != self._pod:
+                self._moments.take(metadata, arrivals.shares[piece.pod])
 
     def _rates(self, setting: Setting) -> tuple[float, float]:
         """A pod that has left the step to the others follows the schedule all the same."""

@@ -18,7 +18,7 @@ LEAST_SQUEEZED = 1 << 23
 _WIDENED_AT_ONCE = 1 << 16
 
 
-class Halves:
+class Bf16Buffers:
     def __init__(self, shapes: Shapes) -> None:
         *ends, size = accumulate(map(prod, shapes), initial=0)
         pairs = -(-size // 2)

@@ -17,7 +17,7 @@ from cotune.collective.core.norms import Survey, survey
 from cotune.collective.memory import Scratch
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.gradients import Floats, Shapes
-from cotune.torch.tensors.bf16_buffers import Halves
+from cotune.torch.tensors.bf16_buffers import Bf16Buffers
 
 
 class Gradients:
@@ -37,10 +37,10 @@ class Gradients:
         self.parameters = [parameter for _, parameter in named]
         self.frozen = [each for each in model.parameters() if each not in self._trained]
         self.shapes: Shapes = tuple(tuple(p.shape) for p in self.parameters)
-        self.halves, self.is_halved = Halves(self.shapes), False
-        self._total_memory = Scratch(len(self.halves.whole))
-        self.local, self.total = self.halves.whole, self._total_memory.values
-        flats = torch.from_numpy(self.local), torch.from_numpy(self.total), self.halves.own
+        self.bf16, self.is_halved = Bf16Buffers(self.shapes), False
+        self._total_memory = Scratch(len(self.bf16.whole))
+        self.local, self.total = self.bf16.whole, self._total_memory.values
+        flats = torch.from_numpy(self.local), torch.from_numpy(self.total), self.bf16.own
         self._local_views, self._summed_views, self._half_views = map(self._views, flats)
         # By the address of a total: a tensor over it, and the views of that which become `.grad`.
         self._lent: dict[int, tuple[Tensor, list[Tensor]]] = {}
@@ -96,11 +96,11 @@ class Gradients:
         # The activations are about to need it. Releasing `local` too made a step 4% longer.
         if not (halved and self._waits_in_fp32):
             self._total_memory.release()
-        if halved and self.local is not self.halves.whole:
+        if halved and self.local is not self.bf16.whole:
             self.alternate()
         self.is_halved, self._own_views = halved, self._half_views if halved else self._local_views
         if halved:
-            self.halves.begin()
+            self.bf16.begin()
         self.total = self.summed
         self.used[:] = self._final = 0
         self._waiting.clear()
@@ -137,16 +137,16 @@ class Gradients:
             self._own_views[index].zero_()
         self._halve(slice(self._final, None))
         if unscale != 1:
-            (self.halves.own if self.is_halved else torch.from_numpy(self.local)).mul_(unscale)
+            (self.bf16.own if self.is_halved else torch.from_numpy(self.local)).mul_(unscale)
 
     @property
-    def own(self) -> Floats | Halves:
-        return self.halves if self.is_halved else self.local
+    def own(self) -> Floats | Bf16Buffers:
+        return self.bf16 if self.is_halved else self.local
 
     def survey_local(self, bits: float, step: int) -> Survey:
         """Once it is complete. If it is halved, the norm is rough and there is no sketch."""
         if self.is_halved:
-            return Survey(float(torch.linalg.vector_norm(self.halves.own)), np.empty(0, np.float32))
+            return Survey(float(torch.linalg.vector_norm(self.bf16.own)), np.empty(0, np.float32))
         self._local_survey = survey(self.local, bits, step, cores.each)
         return self._local_survey
 
@@ -158,7 +158,7 @@ class Gradients:
     def take_pods_for_total(self) -> None:
         """For a streamed step, which is halved unless this worker is alone in its pod."""
         if self.is_halved:
-            self.halves.widen()
+            self.bf16.widen()
         self.total = self.local
 
     def alternate(self) -> None:
@@ -238,8 +238,8 @@ class Gradients:
         return self._own_views is self._summed_views
 
     def _halve(self, final: slice) -> None:
-        if self._waits_in_fp32 and (halves := self._half_views[final]):
-            torch._foreach_copy_(halves, self._own_views[final])
+        if self._waits_in_fp32 and (bf16 := self._half_views[final]):
+            torch._foreach_copy_(bf16, self._own_views[final])
 
     def _take(self, indices: Iterable[int]) -> None:
         first: dict[int, Tensor] = {}

@@ -21,7 +21,7 @@ _LONGEST_PRICED = np.log(4)
 
 
 @dataclass
-class Seat:
+class JobEntry:
     """One job's place on the board, which outlasts any one board."""
 
     name: str
@@ -57,7 +57,7 @@ def costs(log_rounds: Reals, round_s: Reals, sent_bytes: Reals, price: Reals | f
 class Board:
     """Holds for one set of jobs; make another when a job arrives or leaves."""
 
-    def __init__(self, seats: Sequence[Seat], before: "Board | None") -> None:
+    def __init__(self, seats: Sequence[JobEntry], before: "Board | None") -> None:
         self.seats = list(seats)
         self.row = {seat.name: row for row, seat in enumerate(seats)}
         shape = len(seats), max(len(seat.grid) for seat in seats)

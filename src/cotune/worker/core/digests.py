@@ -1,6 +1,6 @@
 """Which states must not be saved or trained on, as their weights differ or may differ.
 
-A vote compares the weights of the step before it. So no vote need have compared a crew's last step,
+A vote compares the weights of the step before. So no vote need have compared a group's last step,
 or only a worker that has died since may have seen it fail. It is compared here once more.
 """
 

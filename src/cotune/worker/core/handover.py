@@ -1,4 +1,4 @@
-"""What a gathered crew holds of the job's state, and who fetches each shard from whom."""
+"""What a gathered group holds of the job's state, and who fetches each shard from whom."""
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
@@ -22,7 +22,7 @@ _SHARD_BYTES = 32_000_000
 class Inventory:
     """`own_shard`: the last shard differs by rank.
 
-    `personal`: no rank can do without its own, or else its keepsake. With `has_rank_state`, only
+    `personal`: no rank can do without its own, or else its backup. With `has_rank_state`, only
     its own of the very same step will do.
     """
 
@@ -33,7 +33,7 @@ class Inventory:
         shards: int,
         own_shard: bool,
         personal: bool,
-        keepsakes: Iterable[OwnPart] = (),
+        backups: Iterable[OwnPart] = (),
         has_rank_state: bool = False,
     ) -> None:
         self._answers, self._shards, self._own_shard = answers, shards, own_shard
@@ -44,8 +44,8 @@ class Inventory:
         # Why the job cannot go on from the last step that some of them hold.
         self.lost: LossCause | None = None
         everyone = set(range(workers))
-        offered = (part for answer in answers.values() for part in answer.keepsakes)
-        self._keepsakes = newest_by_rank([*keepsakes, *offered]) if personal else {}
+        offered = (part for answer in answers.values() for part in answer.backups)
+        self._backups = newest_by_rank([*backups, *offered]) if personal else {}
         self._live = _newest({rank: answer.live for rank, answer in answers.items()})
         unsound = unsound_states(answers.values())
         if unsound and all(its.progress in unsound for its in self._live.values()):
@@ -70,15 +70,15 @@ class Inventory:
         self._copy = _newest({rank: answer.copy for rank, answer in answers.items()})
         if any(its.progress in unsound for its in self._copy.values()):
             self._copy = {}
-        # The keepsakes that are needed for the last step, and those that may have them.
+        # The backups that are needed for the last step, and those that may have them.
         self.wanted: Wanted | None = None
         self.keepers = {rank: answers[rank] for rank in self._live}
         if personal and last:
             since = last.progress[0]
-            fresh = {rank for rank, part in self._keepsakes.items() if part.generation >= since}
+            fresh = {rank for rank, part in self._backups.items() if part.generation >= since}
             if lacking := everyone - self._live.keys() - fresh:
                 self.wanted = Wanted(tuple(sorted(lacking)), since)
-        if personal and everyone - self._live.keys() - self._keepsakes.keys():
+        if personal and everyone - self._live.keys() - self._backups.keys():
             self._give_up("unusable")
         needed = everyone if personal or has_rank_state else set()
         if needed - self._copy.keys() or not all(self._holders(self._copy)):
@@ -107,8 +107,8 @@ class Inventory:
         return self._answers.keys() - self._live.keys() if self.live and not self.stashed else set()
 
     def of(self, answers: Mapping[int, Present]) -> "Inventory":
-        """Of a part of the crew."""
-        rest = self._own_shard, self._personal, self._keepsakes.values(), self.has_rank_state
+        """Of a part of the group."""
+        rest = self._own_shard, self._personal, self._backups.values(), self.has_rank_state
         return Inventory(answers, self._workers, self._shards, *rest)
 
     def _best_stash(self, needed: set[int]) -> Stashed | None:
@@ -117,9 +117,9 @@ class Inventory:
             return None
         level = self._level(best)
         with_own_part = {rank for rank in level if self._answers[rank].has_own_part}
-        has_keepsakes = all(self._stashes[rank].has_keepsakes for rank in level)
-        has_keepsakes &= not self.has_rank_state
-        return best if has_keepsakes or needed <= with_own_part else None
+        has_backups = all(self._stashes[rank].has_backups for rank in level)
+        has_backups &= not self.has_rank_state
+        return best if has_backups or needed <= with_own_part else None
 
     def _level(self, best: Stashed) -> set[int]:
         """The ranks whose stash is of that step, if perhaps of another pod."""
@@ -149,8 +149,8 @@ class Inventory:
         return self.live is not None and self.live.position == position
 
     def lacking_own_part(self, position: Position | None) -> dict[int, bytes]:
-        """The keepsakes of the ranks that do not hold that state themselves."""
-        kept = self._keepsakes.items() if self.is_live(position) else ()
+        """The backups of the ranks that do not hold that state themselves."""
+        kept = self._backups.items() if self.is_live(position) else ()
         return {rank: part.content for rank, part in kept if rank not in self._live}
 
     def holders(self, position: Position, stay_apart: bool) -> list[set[int]]:

@@ -46,7 +46,7 @@ from cotune.worker.core.lead_work import (
     Regroup,
     Work,
 )
-from cotune.worker.core.rollback_schedule import Copies
+from cotune.worker.core.rollback_schedule import RollbackSchedule
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_messages import Orders
 from cotune.worker.core.search import Search
@@ -55,7 +55,7 @@ from cotune.worker.core.witnessing import checkpoint_step_of, contradiction
 
 # A job never goes back past a published snapshot, so this many healthy steps must follow it first.
 HEALTHY_STEPS = 3
-# A crew that has missed a generation gives absent ranks this long to bring its steps. They may
+# A group that has missed a generation gives absent ranks this long to bring its steps. They may
 # first have to find that their own lead is silent.
 LATER_STEPS_AWAITED_S = 15.0
 REPLACED = Reason("fenced", "another lead has begun to start this job, and takes its place")
@@ -164,10 +164,10 @@ class Lead:
         upload: Position | None = None,
         lost: LossCause | None = None,
     ) -> list[Work]:
-        """Call only with a crew that is gathered and out of the old generation.
+        """Call only with a group that is gathered and out of the old generation.
 
         `token` is random, and `after` is the newest generation that any of them has been in.
-        `held` is their last step and their copy. Unless `unopposed`, the other ranks may be a crew
+        `held` is their last step and their copy. Unless `unopposed`, the other ranks may be a group
         too. Both then ask for the generation after the same one, which the ledger gives once.
         """
         self._leave_generation()
@@ -184,7 +184,7 @@ class Lead:
         return self._follow_ledger(now) or self._report(now)
 
     def hold(self, now: float, step: Position | None, can_save: bool = True) -> list[Work]:
-        """Its workers' latest step, for which any other crew is to wait while it `can_save`."""
+        """Its workers' latest step, for which any other group is to wait while it `can_save`."""
         before, self._holds, self._offers = self._claim, step, can_save and self._saves
         return self._report(now) if self._phase == "between" and self._claim != before else []
 
@@ -211,7 +211,7 @@ class Lead:
         ending = entry.ending
         if ending and ending.outcome != "failed":
             return Reason("too-late", "the job has already finished")
-        # A crew that has missed a generation, and may not overrule it, has no way to go on.
+        # A group that has missed a generation, and may not overrule it, has no way to go on.
         is_left_behind = after < generation and self._request and self._overrules_at == inf
         if ending and (is_left_behind or not ending.is_presumed):
             code = "unsound" if ending.is_unsound else "failed"
@@ -397,7 +397,7 @@ class Lead:
         if self._phase == "running":
             is_meant = update.evicted == self._generation
         elif is_meant := self._claim is not None and update.awaited == self._claim:
-            self._overrules_at = -inf  # No crew has a later step.
+            self._overrules_at = -inf  # No group has a later step.
         return [Evicted(update.asker and update.asker >> TOKEN_BITS)] if is_meant else []
 
     def _try_doors(self, now: float, generation: int, doors: Sequence[Address]) -> list[Work]:
@@ -507,7 +507,9 @@ class Lead:
             self._trusted_from = 0
         assert self._spec
         was_empty = bool(self._in_force and self._in_force.why_empty)  # So it took no copy.
-        self._copies = Copies(now, self._spec, lacks_copy or was_empty, self._trusted_from)
+        self._copies = RollbackSchedule(
+            now, self._spec, lacks_copy or was_empty, self._trusted_from
+        )
         self._request, self._hurried = None, False
         self._phase = "running"
         self._generation = configuration.generation

@@ -40,20 +40,20 @@ class Cut(Struct, frozen=True):
 
 
 class Knock(Struct, frozen=True):
-    """Try a door of an earlier crew: call `unanswered`, or `found`; and `vacated` if it is."""
+    """Try a door of an earlier group: call `unanswered`, or `found`; and `vacated` if it is."""
 
     generation: int
     door: Address
 
 
 class Evicted(Struct, frozen=True):
-    """Another crew waits for the last step. Save it; and `give_way`, if that is another launch."""
+    """Another group waits for the last step. Save it; and `give_way`, if that is another launch."""
 
     launch: int | None
 
 
 class Refused(Struct, frozen=True):
-    """This crew may not start, though it holds the job's state. Another may be requested."""
+    """This group may not start, though it holds the job's state. Another may be requested."""
 
     reason: Reason
 

@@ -1,6 +1,6 @@
 """Takes what only one rank holds up the vote tree to the lead, and so within the grant.
 
-Everyone on the way keeps the newest of each rank. A keepsake also goes down every other branch, so
+Everyone on the way keeps the newest of each rank. A backup also goes down every other branch, so
 that it outlives any machine, the lead's too. It travels ahead of the vote that follows it.
 """
 
@@ -21,7 +21,7 @@ class OwnParts:
         self._newest: dict[tuple[int, bool], tuple[OwnPart, int]] = {}
 
     def add(self, part: OwnPart, sender: int) -> list[Send]:
-        key = part.rank, part.keepsake
+        key = part.rank, part.backup
         if key in self._newest and self._newest[key][0].step > part.step:
             return []
         self._newest[key] = part, sender
@@ -32,7 +32,7 @@ class OwnParts:
         return [Send((peer,), part) for part, sender in held if peer in self._takers(part, sender)]
 
     def _takers(self, part: OwnPart, sender: int) -> Sequence[int]:
-        neighbours = self._parent, *(self._children if part.keepsake else ())
+        neighbours = self._parent, *(self._children if part.backup else ())
         return tuple(peer for peer in neighbours if peer is not None and peer != sender)
 
 
@@ -41,17 +41,17 @@ def newest_by_rank(parts: Iterable[OwnPart]) -> dict[int, OwnPart]:
 
 
 def batch_of(
-    keepsakes: Mapping[int, OwnPart], ranks: Iterable[int | None], since: int = 0
+    backups: Mapping[int, OwnPart], ranks: Iterable[int | None], since: int = 0
 ) -> tuple[OwnPart, ...]:
     """Of these ranks and from generation `since` on: the first, and as many more as are small."""
-    held = (keepsakes[rank] for rank in ranks if rank is not None and rank in keepsakes)
+    held = (backups[rank] for rank in ranks if rank is not None and rank in backups)
     parts = [part for part in held if part.generation >= since]
     sizes = accumulate(len(part.content) for part in parts)
     return tuple(parts[: max(1, sum(size <= _BATCH_BYTES for size in sizes))])
 
 
 class Recovery:
-    """A lead that lacks lost ranks' keepsakes asks for them, from one worker at a time."""
+    """A lead that lacks lost ranks' backups asks for them, from one worker at a time."""
 
     def __init__(self) -> None:
         self.parts: list[OwnPart] = []
@@ -70,8 +70,8 @@ class Recovery:
         return rank
 
     def hear(self, rank: int, given: Given) -> None:
-        self.parts += given.keepsakes
+        self.parts += given.backups
         if self._asked and self._asked[0] == rank:
-            if not given.keepsakes:
+            if not given.backups:
                 self._spent[rank] = self._asked[1]
             self._asked = None

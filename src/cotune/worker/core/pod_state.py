@@ -1,4 +1,4 @@
-"""Whether a crew has all that streaming pods each hold alone: a distance and an optimizer.
+"""Whether a group has all that streaming pods each hold alone: a distance and an optimizer.
 
 No other pod can stand in for one that is lost, so the job then goes back to a checkpoint.
 """

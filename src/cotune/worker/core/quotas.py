@@ -36,12 +36,16 @@ class Quotas:
     def __init__(
         self,
         workers: int,
-        crew: Sequence[int],
+        participants: Sequence[int],
         keeps_batch: bool,
         pods: Sequence[int] = (),
         even: bool = False,
     ) -> None:
-        self._workers, self._crew, self._keeps_batch = workers, sorted(crew), keeps_batch
+        self._workers, self._participants, self._keeps_batch = (
+            workers,
+            sorted(participants),
+            keeps_batch,
+        )
         self._pods, self._is_even = pods, even
         self._ratios: dict[int, deque[float]] = defaultdict(lambda: deque(maxlen=_TIMINGS))
         # By slow rank: how many times slower, and when it was last timed.
@@ -59,24 +63,26 @@ class Quotas:
 
     def sizes(self, usual: int, accumulation: int, streams: bool = False) -> tuple[int, ...]:
         """Samples in each rank's micro-batches; empty unless that is quicker than `of`."""
-        if not (usual and self.slowness and len(self._crew) == self._workers):
+        if not (usual and self.slowness and len(self._participants) == self._workers):
             return ()
         if (key := (usual, accumulation, streams)) not in self._sizes:
             # Since sizes change anyway, those a little slower than most are spared too.
-            costs = {rank: median(self._ratios[rank] or [1.0]) for rank in self._crew}
+            costs = {rank: median(self._ratios[rank] or [1.0]) for rank in self._participants}
             sizes = self._resize(usual, costs, streams)
             quotas = dict(enumerate(self.of(accumulation, streams) or [1] * self._workers))
             is_quicker = _rate(sizes, costs) > _WORTH_SHRINKING * _rate(quotas, costs)
-            self._sizes[key] = tuple(sizes[rank] for rank in self._crew) if is_quicker else ()
+            self._sizes[key] = (
+                tuple(sizes[rank] for rank in self._participants) if is_quicker else ()
+            )
         return self._sizes[key]
 
     def of_redone(self, micro_batches: int) -> tuple[int, ...]:
         """For a streamed step that keeps the batch with which it was begun."""
-        chosen = self._whole(micro_batches, dict.fromkeys(self._crew, 1.0), streams=True)
+        chosen = self._whole(micro_batches, dict.fromkeys(self._participants, 1.0), streams=True)
         return tuple(chosen.get(rank, 0) for rank in range(self._workers))
 
     def wants_timing(self, now: float) -> bool:
-        due = len(self._crew) > 1 and now - self._asked_at >= TIMED_EVERY_S
+        due = len(self._participants) > 1 and now - self._asked_at >= TIMED_EVERY_S
         if due:
             self._asked_at = now
         return due
@@ -119,7 +125,8 @@ class Quotas:
 
     def _choose(self, accumulation: int, streams: bool) -> tuple[int, ...]:
         costs = {
-            rank: 1.0 if self._is_even else self.slowness.get(rank, 1.0) for rank in self._crew
+            rank: 1.0 if self._is_even else self.slowness.get(rank, 1.0)
+            for rank in self._participants
         }
         rate = partial(_rate, costs=costs)
         chosen = self._whole(accumulation * self._workers, costs, streams)
@@ -159,9 +166,11 @@ def share_out(
     return quotas
 
 
-def pod_shares(crew: Iterable[int], quotas: Sequence[int], pods: Sequence[int]) -> dict[int, float]:
+def pod_shares(
+    participants: Iterable[int], quotas: Sequence[int], pods: Sequence[int]
+) -> dict[int, float]:
     """Of a step's micro-batches. They are the same at any accumulation."""
     counts: Counter[int] = Counter()
-    for rank in crew:
+    for rank in participants:
         counts[pods[rank]] += quotas[rank] if quotas else 1
     return {pod: count / counts.total() for pod, count in sorted(counts.items())}

@@ -1,4 +1,4 @@
-"""A gathered crew: what its lead asks of the ledger, and what it then tells each rank."""
+"""A gathered group: what its lead asks of the ledger, and what it then tells each rank."""
 
 from collections import Counter
 from collections.abc import Mapping
@@ -15,7 +15,7 @@ from cotune.worker.core.round_messages import Held, Present, Source, Start
 UNKNOWN_POD = -1
 
 
-class Muster:
+class Rendezvous:
     """`pods` are by rank, as last known. `least` workers can train.
 
     `has_time`: a save can wait for a few more steps.
@@ -57,13 +57,13 @@ class Muster:
             answers = {rank: its for rank, its in answers.items() if rank not in left_out}
             inventory = inventory.of(answers)
         self.answers, self._inventory, self.lost = answers, inventory, inventory.lost
-        self.crew = (lead, *(rank for rank in answers if rank != lead))
+        self.participants = (lead, *(rank for rank in answers if rank != lead))
         self.pods = tuple(answers[r].pod if r in answers else pod for r, pod in enumerate(pods))
         self._old_pods = set(pods)
         self.absent = tuple(rank for rank in range(len(pods)) if rank not in answers)
         # With the absent ranks, so that the tuner sees the same job through a fault.
         self.spec = spec.placed(dict(Counter(pod for pod in self.pods if pod != UNKNOWN_POD)))
-        self.plan = Plan(self.pods, self.spec.gradient_bytes, self.crew)
+        self.plan = Plan(self.pods, self.spec.gradient_bytes, self.participants)
 
     @property
     def held(self) -> tuple[Position | None, Position | None]:
@@ -83,11 +83,11 @@ class Muster:
 
     @property
     def suspects(self) -> list[int]:
-        """The new ranks that a refusal of this crew is most likely about."""
-        new = [rank for rank in self.crew if self.answers[rank].is_new]
+        """The new ranks that a refusal of this group is most likely about."""
+        new = [rank for rank in self.participants if self.answers[rank].is_new]
         old_pods = {its.pod for its in self.answers.values() if not its.is_new} | self._old_pods
         moved = [rank for rank in new if self.answers[rank].pod not in old_pods]
-        return moved or (new[:1] if self.crew[0] in new else new)
+        return moved or (new[:1] if self.participants[0] in new else new)
 
     def senders(self, store_pod: int | None) -> dict[int, Present]:
         """The ranks that may go on with an upload. None may if the last snapshot is due."""
@@ -153,7 +153,7 @@ class Muster:
                 begin.checkpoint,
                 carried[self.pods[rank]],
                 self.pods,
-                self.crew,
+                self.participants,
                 {peer: its.exchange for peer, its in ports.items()},
                 tuple(self._source(by_rank.get(rank), rank) for by_rank in givers),
                 doors,
@@ -168,7 +168,7 @@ class Muster:
                 _has_stashed_part(answers[rank], begin, carried[self.pods[rank]]),
             )
 
-        return {rank: start(rank) for rank in self.crew}
+        return {rank: start(rank) for rank in self.participants}
 
     def _above(self, rank: int) -> int | None:
         """Its pod's head, and above that the lead."""

@@ -9,7 +9,7 @@ COPY_EVERY_S, _TRAINING_PER_COPYING = 30.0, 200
 PACKING_SPEED, _STATE_PER_GRADIENT = 1e9, 3
 
 
-class Copies:
+class RollbackSchedule:
     """For one generation. None is taken before step `trusted_from`.
 
     `is_lacking`: it began from a copy or a checkpoint, after which the workers keep no copy.

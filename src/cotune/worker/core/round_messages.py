@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from cotune.core.configuration import Configuration, Grant, Position, Stamp
 from cotune.core.entries import Manifest, Shard
@@ -131,7 +131,7 @@ class LinksDown(Message, frozen=True):
 class OwnPart(Message, frozen=True):
     """Up: what this rank alone holds of the snapshot after `step`. The lead uploads them as one.
 
-    It is deflated, unless it is a keepsake. That is of no snapshot: it is what a replacement needs
+    It is deflated, unless it is a backup. That is of no snapshot: it is what a replacement needs
     to go on with this rank's data.
     """
 
@@ -139,7 +139,7 @@ class OwnPart(Message, frozen=True):
     step: int
     rank: int
     content: bytes
-    keepsake: bool = False
+    backup: bool = False
 
 
 TreeMessage = Ready | Objection | Committed | Aborted | InPod | Cut | Worry | LinksDown | OwnPart
@@ -268,8 +268,8 @@ class Stashed(Struct, frozen=True, order=True):
     pod: int | None = None
     # As in `Entry`: a fork may take the name of a deleted job.
     life: int = 0
-    # Each own part in it comes with all other ranks' keepsakes.
-    has_keepsakes: bool = False
+    # Each own part in it comes with all other ranks' backups. Stashes hold it under this name.
+    has_backups: bool = field(default=False, name="has_keepsakes")
     # Of its weights. Releases up to 0.4.0 noted none.
     digest: int = 0
     # As in `Held`, and in its `Spread`. Up to 0.4.0, one pod's stash stood for all.
@@ -318,7 +318,7 @@ class Present(Message, frozen=True):
     live: Held | None = None
     copy: Held | None = None
     # Its own and its neighbours' in the vote tree, which may have reached no other.
-    keepsakes: tuple[OwnPart, ...] = ()
+    backups: tuple[OwnPart, ...] = ()
     # What an earlier launch left on its machine, and whether that has this rank's own part.
     stashed: Stashed | None = None
     has_own_part: bool = False
@@ -340,7 +340,7 @@ class Present(Message, frozen=True):
 class Given(Message, frozen=True):
     """Answers `Wanted`, with some of them; or none, if it has none."""
 
-    keepsakes: tuple[OwnPart, ...]
+    backups: tuple[OwnPart, ...]
 
 
 class Leaving(Message, frozen=True):
@@ -375,7 +375,7 @@ class Stop(Message, frozen=True):
     why: str
     # It goes on under another lead, to which a process that has not yet trained may belong.
     is_fenced: bool = False
-    # It has ended well, and so has the crew of this generation.
+    # It has ended well, and so has the group of this generation.
     finished_in: int = 0
     # The newest checkpoint's step, if a later one is worth a stash.
     saved_step: int | None = None
@@ -393,7 +393,7 @@ class Ping(Message, frozen=True):
     """Either way: answer if you run. With `nap`: repeat that, if our generation still stands."""
 
     nap: int = 0
-    # From the lead: some of the crew are away, or do not answer.
+    # From the lead: some of the group are away, or do not answer.
     is_short: bool = False
 
 
@@ -417,7 +417,7 @@ class RollCall(Message, frozen=True):
 
 
 class Wanted(Message, frozen=True):
-    """The lead lacks these ranks' keepsakes, of generation `since` or a later one."""
+    """The lead lacks these ranks' backups, of generation `since` or a later one."""
 
     ranks: tuple[int, ...]
     since: int
@@ -436,7 +436,7 @@ class Source(Struct, frozen=True, array_like=True):
 
 
 class Start(Message, frozen=True):
-    """All of `crew` have answered `call`: take up `carried`, or else `checkpoint`, and train."""
+    """All of `group` have answered `call`: take up `carried`, or else `checkpoint`, and train."""
 
     call: int
     # Drawn at random when the job is launched. It tells the job's own leads from a second copy's.
@@ -447,7 +447,7 @@ class Start(Message, frozen=True):
     # By rank; -1 if it is absent and its pod is not known.
     pods: tuple[int, ...]
     # The lead is first.
-    crew: tuple[int, ...]
+    participants: tuple[int, ...]
     # Only of the peers that the receiver dials.
     addresses: dict[int, Address]
     # By shard, the relay that has it for the receiver; None for its own memory, or the store.
@@ -455,7 +455,7 @@ class Start(Message, frozen=True):
     # The doors of those that may take the lead's place.
     heirs: dict[int, Address]
     # The receiver's own, if it needs that.
-    keepsake: bytes | None
+    backup: bytes | None
     # As `addresses`, for a streaming pod's own sums.
     in_pod: dict[int, Address]
     # The generation only saves the state.
@@ -483,7 +483,7 @@ class Released(Message, frozen=True):
     """Those that are leaving may go. The job is saved as of this step, or could not be."""
 
     saved_step: int | None
-    # A generation that the ledger gave this crew to save in, and that it had no use for.
+    # A generation that the ledger gave this group to save in, and that it had no use for.
     unused: int = 0
 
 

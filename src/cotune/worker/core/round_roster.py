@@ -1,6 +1,6 @@
 """The lead's list of the job's processes, and so the start and end of generations.
 
-A generation ends with a roll call. The next has a crew of the ranks that answer it, and starts once
+A generation ends with a roll call. The next has the ranks that answer it, and starts once
 the rest are lost. If too few would be left, silence ends no generation: waiting for a paused or
 cut-off worker is then never slower than starting again with it.
 """
@@ -42,7 +42,7 @@ Mail = list[tuple[int, FromLead]]
 class Roster:
     """`first_call` is drawn at random, so that no two lead processes number a call alike.
 
-    `least` workers make a crew. Those in `gone` are known to be lost already.
+    `least` workers make a group. Those in `gone` are known to be lost already.
     """
 
     def __init__(
@@ -70,11 +70,11 @@ class Roster:
         self._lost_at = {rank: now + FINDING_S * (rank not in gone) for rank in range(workers)}
         self._present: dict[int, Present] = {}
         self.recovery = Recovery()
-        # By rank of the crew, while a generation runs.
+        # By rank of the group, while a generation runs.
         self._starts: Mapping[int, Start] = {}
-        # Those of the last crew that have not hung up. One that does holds back at once.
+        # Those of the last group that have not hung up. One that does holds back at once.
         self._senders = set(range(workers))
-        # Until when no crew is gathered, unless one of these ranks answers.
+        # Until when no group is gathered, unless one of these ranks answers.
         self._awaited: dict[int, float] = {}
         self._ration = Ration(1.0)
         # By rank that is about to be ended, since when it waits for the job's state to be saved.
@@ -102,7 +102,7 @@ class Roster:
         return self._present
 
     @property
-    def crew(self) -> Collection[int]:
+    def participants(self) -> Collection[int]:
         return self._starts.keys()
 
     @property
@@ -133,7 +133,7 @@ class Roster:
         return [rank for rank in needed if rank in self._lost_at]
 
     def gathered(self, now: float) -> dict[int, Present] | None:
-        """The next crew's answers, once there is one and while no generation runs."""
+        """The next group's answers, once there is one and while no generation runs."""
         absent = self._workers - len(self._present)
         if self._starts or self.ending or len(self._lost(now)) < absent:
             return None
@@ -148,7 +148,7 @@ class Roster:
         return dict(sorted(self._present.items()))
 
     def wait_for(self, now: float, pods: Collection[Collection[int]], seconds: float) -> bool:
-        """Holds the next crew back if each of these groups has a rank that is only silent."""
+        """Holds the next group back if each of these groups has a rank that is only silent."""
         silent = [self.unheard.intersection(ranks, self._lost_at) for ranks in pods]
         awaited = set().union(*silent) if all(silent) else ()
         self._awaited = {rank: self._lost_at[rank] + seconds for rank in awaited}
@@ -161,9 +161,9 @@ class Roster:
     def leaving_for(self, now: float) -> float:
         return now - min(now, self.must_save_since, *self.leaving.values())
 
-    def is_unopposed(self, crew: Collection[int]) -> bool:
+    def is_unopposed(self, participants: Collection[int]) -> bool:
         """Whether the other ranks are too few to be training by themselves."""
-        return self._workers - len(crew) < self.least
+        return self._workers - len(participants) < self.least
 
     def refusal(self, hello: Hello) -> Stop | None:
         """Why this process may not join. The job goes on without it."""
@@ -176,7 +176,7 @@ class Roster:
             return Stop(f"rank {hello.rank} has another model or other settings than the lead")
         if hello.process in self._retired:
             return Stop(f"another process has taken over rank {hello.rank}")
-        if (self.closed or isinstance(self.ending, Finished)) and not self._is_in_crew(hello):
+        if (self.closed or isinstance(self.ending, Finished)) and not self._participates(hello):
             return TOO_LATE
         return None
 
@@ -185,7 +185,7 @@ class Roster:
         rank = hello.rank
         if self.ending:
             return [(rank, self.ending)]
-        stays = self._is_in_crew(hello)
+        stays = self._participates(hello)
         self._senders |= {rank} if stays else set()
         self._lost_at.pop(rank, None)
         self._present.pop(rank, None)
@@ -258,17 +258,17 @@ class Roster:
     def share(self, news: Setback | Ration) -> Mail:
         return [(rank, news) for rank in self._starts]
 
-    def _is_in_crew(self, hello: Hello) -> bool:
+    def _participates(self, hello: Hello) -> bool:
         is_known = hello.rank in self._starts and self._processes[hello.rank] == hello.process
         return is_known and (hello.call == self.call or self.closed)
 
     def _lost(self, now: float) -> set[int]:
         return {rank for rank, at in self._lost_at.items() if at <= now}
 
-    def _suffice(self, now: float, crew: Collection[int]) -> bool:
-        if len(crew) >= self.least or not self.is_asked_to_save:
-            return len(crew) >= self.least
-        return self.is_unopposed(crew) or self.leaving_for(now) >= MINORITY_WAITS_S
+    def _suffice(self, now: float, participants: Collection[int]) -> bool:
+        if len(participants) >= self.least or not self.is_asked_to_save:
+            return len(participants) >= self.least
+        return self.is_unopposed(participants) or self.leaving_for(now) >= MINORITY_WAITS_S
 
     def _to_all(self, message: FromLead) -> Mail:
         return [(rank, message) for rank in self._processes]

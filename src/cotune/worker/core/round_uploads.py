@@ -25,12 +25,17 @@ class Uploads:
         self._losses = 0
 
     def enter(
-        self, generation: int, since: int, goes_on: bool, crew: Collection[int], new: set[int]
+        self,
+        generation: int,
+        since: int,
+        goes_on: bool,
+        participants: Collection[int],
+        new: set[int],
     ) -> None:
         """`goes_on`: with the last snapshot. `since` is as in `Manifest`."""
         self._generation, self._since = generation, since
-        stayed = [rank for rank in self._seniors if rank in crew and rank not in new]
-        self._seniors = list(dict.fromkeys([*stayed, *crew]))
+        stayed = [rank for rank in self._seniors if rank in participants and rank not in new]
+        self._seniors = list(dict.fromkeys([*stayed, *participants]))
         if not goes_on:
             self._losses += self.is_awaited
             self._snapshot, self.is_awaited = None, False

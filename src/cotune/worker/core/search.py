@@ -8,7 +8,7 @@ from cotune.core.tickets import Address
 class Search:
     def __init__(self) -> None:
         self._generation = self._sighted = 0
-        # Each is silent, or has a later step than this lead's crew.
+        # Each is silent, or has a later step than this lead's group.
         self._left: list[Address] = []
 
     def of(self, generation: int, doors: Sequence[Address]) -> list[Address]:

@@ -3,7 +3,7 @@
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Grant
 
-# Bytes a second, enough for heartbeats. A gateway that its crew has dropped may still send this.
+# Bytes a second, enough for heartbeats. A gateway that its group has dropped may still send this.
 TRICKLE = 4000.0
 # For a rank that has no pacer: a ping and a pong in each tick of its pulse, with their
 # acknowledgements, come to about two thirds of this.

@@ -31,7 +31,7 @@ class SoloLead(Lead):
         upload: Position | None = None,
         lost: LossCause | None = None,
     ) -> list[Work]:
-        if not unopposed:  # There is no ledger to choose between two crews.
+        if not unopposed:  # There is no ledger to choose between two groups.
             return []
         self._spec, live = spec, held[0]
         reason = Reason("no-controller", "the job's own setting, as it has no controller")

@@ -29,19 +29,27 @@ class Steering:
         self.streams = False
 
     def enter(
-        self, crew: tuple[int, ...], pods: tuple[int, ...], redone: int, carried: Held | None
+        self,
+        participants: tuple[int, ...],
+        pods: tuple[int, ...],
+        redone: int,
+        carried: Held | None,
     ) -> None:
         """`redone`: the micro-batches of the first step, if some pod has updated with them."""
-        self._crew_pods, self._redone, self.streams = [pods[rank] for rank in crew], redone, False
-        self._crew, self._pods = crew, pods
+        self._active_pods, self._redone, self.streams = (
+            [pods[rank] for rank in participants],
+            redone,
+            False,
+        )
+        self._participants, self._pods = participants, pods
         # Until the opening is decided: the state, if the pods begin apart.
         self._apart = carried if carried and carried.apart else None
         # Of the last streamed step that was ordered, or that any pod has updated for.
         self._shares = self._apart.spread.shares if self._apart and self._apart.spread else None
         self._quotas = Quotas(
-            self._workers, crew, self.spec.keeps_batch, pods, self.spec.even_shares
+            self._workers, participants, self.spec.keeps_batch, pods, self.spec.even_shares
         )
-        self._pod_choice = PodChoice(self.spec, self._crew_pods)
+        self._pod_choice = PodChoice(self.spec, self._active_pods)
 
     def unites(self, following: Setting) -> bool:
         """Whether the pods must go back to one model first."""
@@ -67,7 +75,9 @@ class Steering:
             timed = self.spec.mode != "observe" and self._quotas.wants_timing(now)
             orders = replace(orders, quotas=quotas, sizes=sizes, timed=timed)
         # A distance lands at the share for which it was earned, and a checkpoint lacks none.
-        shares = pod_shares(self._crew, orders.quotas, self._pods) if setting.streams else None
+        shares = (
+            pod_shares(self._participants, orders.quotas, self._pods) if setting.streams else None
+        )
         settle |= self._shares is not None and (sequel.snapshot or shares != self._shares)
         self._apart, self._shares = None, shares
         return sequel._replace(orders=replace(orders, settle=settle))
@@ -81,7 +91,7 @@ class Steering:
         update_s: float,
         signals: Signals,
     ) -> Measurement:
-        parts = parts_of(vote, len(self._crew_pods), step_s, update_s)
+        parts = parts_of(vote, len(self._active_pods), step_s, update_s)
         measurement = measure(self.spec.name, vote, setting, step_s, parts, signals)
         self.step_s = step_s
         self._pod_choice.observe(setting, parts)

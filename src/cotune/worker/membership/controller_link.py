@@ -43,7 +43,7 @@ async def ask_about(ticket: Ticket) -> Update | None:
     return updates[0] if updates else None
 
 
-class Liaison:
+class ControllerLink:
     """It outlasts the worker's own tasks, so that the ledger can hear why they stopped."""
 
     def __init__(

@@ -198,19 +198,21 @@ class Gathering:
 
     @property
     def _is_short(self) -> bool:
-        crew = self._roster.crew
-        return any(rank not in self._channels or self._pulses[rank].is_faint for rank in crew)
+        participants = self._roster.participants
+        return any(
+            rank not in self._channels or self._pulses[rank].is_faint for rank in participants
+        )
 
     def _vouch(self, ask: bool) -> None:
-        """The generation stands if all its crew have answered since the lead itself last slept."""
-        naps, crew = self._naps.count(self._clock()), self._roster.crew
-        if unheard := [rank for rank in crew if self._vouched.get(rank, 0) < naps]:
+        """The generation stands if all its group have answered since the lead itself last slept."""
+        naps, participants = self._naps.count(self._clock()), self._roster.participants
+        if unheard := [rank for rank in participants if self._vouched.get(rank, 0) < naps]:
             return self.post([(rank, Ping(naps)) for rank in unheard if ask])
         self.post(
             [
                 (rank, Pong(nap, self._is_short))
                 for rank, nap in self._asking.items()
-                if rank in crew
+                if rank in participants
             ]
         )
         self._asking = {}

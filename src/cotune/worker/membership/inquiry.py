@@ -1,6 +1,6 @@
-"""A process that has never been in its job, and finds no crew, asks the ledger about it.
+"""A process that has never been in its job, and finds no group, asks the ledger about it.
 
-It learns the doors of a crew that trains on without rank 0, or that there is nothing to wait for.
+It learns the doors of a group that trains on without rank 0, or that there is nothing to wait for.
 """
 
 import asyncio
@@ -63,7 +63,7 @@ class Inquiry:
         return _words(ending, wait_s) if self._clock() - self._ended_at >= wait_s else None
 
     async def _try_doors(self, update: Update) -> None:
-        """A crew that looks for rank 0 elsewhere is another launch."""
+        """A group that looks for rank 0 elsewhere is another launch."""
         place = self._placement
         for found in await asyncio.gather(*(knock(place.ticket, door) for door in update.doors)):
             if isinstance(found, Whereabouts) and found.home == place.lead:

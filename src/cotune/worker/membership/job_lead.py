@@ -23,7 +23,7 @@ from cotune.worker.core.heartbeat import TICK_S, Doubt
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.pauses import PauseDetector
 from cotune.worker.core.pod_state import wait_s
-from cotune.worker.core.rendezvous import UNKNOWN_POD, Muster, newest_of
+from cotune.worker.core.rendezvous import UNKNOWN_POD, Rendezvous, newest_of
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_health import NON_FINITE_LIMIT, Health
 from cotune.worker.core.round_messages import (
@@ -44,10 +44,10 @@ from cotune.worker.core.round_uploads import Uploads
 from cotune.worker.core.solo_lead import SoloLead
 from cotune.worker.core.spine_wait import SpineWait
 from cotune.worker.core.steering import Steering
-from cotune.worker.membership.controller_link import Liaison
+from cotune.worker.membership.controller_link import ControllerLink
 from cotune.worker.membership.departure import OVERDUE_SHARE
 from cotune.worker.membership.gathering import Gathering
-from cotune.worker.membership.shutdown import WayOut
+from cotune.worker.membership.shutdown import Shutdown
 from cotune.worker.membership.vacancy import landmarks
 from cotune.worker.membership.vetting import Vetting
 from cotune.worker.trainer import Applied, HasOwnPart, Resizes, ShowsSteps
@@ -80,7 +80,7 @@ class JobLead:
         ticket, workers, live = place.ticket, place.workers, context.holdings.live
         kind = Lead if ticket.controllers else SoloLead
         self._lead = kind(ticket.control_interval, place.keeps_checkpoints)
-        self._liaison = Liaison(context, self._lead, self._perform)
+        self._controller = ControllerLink(context, self._lead, self._perform)
         self._pods = last.pods if last else (UNKNOWN_POD,) * workers
         self._launch = last.launch if last else 1 + self._randomness.getrandbits(30)
         self._roster = Roster(
@@ -89,35 +89,43 @@ class JobLead:
             context.least,
             fingerprint,
             self._randomness.getrandbits(62),
-            gone=set(range(workers)) - {place.rank, *last.crew[1:]} if last else (),
+            gone=set(range(workers)) - {place.rank, *last.participants[1:]} if last else (),
             committed=live.position if live else ORIGIN,
             restart_s=min(RESTART_S, place.patience / 2),
         )
         self._gathering = Gathering(
             self._roster, place.rank, self._review, self._on_uploaded, self._on_failed, hears
         )
-        self._way_out = WayOut(
+        self._shutdown = Shutdown(
             context, self._lead, self._roster, self._gathering, self._perform, self._review
         )
-        self.fail = self._way_out.fail
+        self.fail = self._shutdown.fail
         self._vetting = Vetting(context, self._review)
         self._health = Health(context.spec.default.accumulation)
         self._spine_wait, self._uploads = SpineWait(), Uploads(self._trainer.shards)
         # The ranks that could upload a snapshot.
         self._uploaders: list[int] = []
         self.absent_parts: dict[int, bytes] = {}
-        # The crew for which a generation was last requested, or that is in it.
-        self._muster: Muster | None = None
+        # The group for which a generation was last requested, or that is in it.
+        self._rendezvous: Rendezvous | None = None
         # The generation that any cause for going back is about.
         self._blamed = 0
         self._closed_at, self._whole_at = math.inf, self._clock()
-        self._enter(generation=0, restored_step=0, crew=())
+        self._enter(generation=0, restored_step=0, participants=())
         self._timers = [self._tasks.start(work) for work in (self._keep_time(), self._watch())]
 
     def _enter(
-        self, generation: int, restored_step: int, crew: tuple[int, ...], saving: bool = False
+        self,
+        generation: int,
+        restored_step: int,
+        participants: tuple[int, ...],
+        saving: bool = False,
     ) -> None:
-        self._generation, self._restored_step, self._crew = generation, restored_step, crew
+        self._generation, self._restored_step, self._participants = (
+            generation,
+            restored_step,
+            participants,
+        )
         self._vote: Ready | None = None
         self._pauses = PauseDetector(self._clock(), time.process_time())
         self._setback = Setback(())
@@ -133,7 +141,7 @@ class JobLead:
         self._last_step = 0
         self._wants_proof = self._is_empty = False
         # The ranks that keep a generation which only saves from opening.
-        self._fetching = self._muster.awaited if self._muster else set[int]()
+        self._fetching = self._rendezvous.awaited if self._rendezvous else set[int]()
 
     @property
     def running(self) -> int:
@@ -150,7 +158,7 @@ class JobLead:
 
     @property
     def is_ending(self) -> bool:
-        return bool(self._roster.closed or self._roster.ending or self._way_out.understudy)
+        return bool(self._roster.closed or self._roster.ending or self._shutdown.standby)
 
     @property
     def holds_up_save(self) -> bool:
@@ -164,22 +172,22 @@ class JobLead:
         return self._roster.leaving_for(self._clock()) < OVERDUE_SHARE * self._placement.grace
 
     async def attend(self, channel: Channel, hello: Hello) -> None:
-        await self._way_out.attend(channel, hello)
+        await self._shutdown.attend(channel, hello)
 
     async def close(self) -> None:
         for timer in self._timers:
             timer.cancel()
         self._vetting.close()
-        self._way_out.close()
+        self._shutdown.close()
         try:
-            await self._way_out.see_off()
+            await self._shutdown.see_off()
         finally:
             self._roster.ending = self._roster.ending or Stop("its lead has given way")
             self._gathering.close()
-            await self._liaison.close()
+            await self._controller.close()
 
     def _on_failed(self, failure: Stop) -> None:
-        self._way_out.on_failed(failure)
+        self._shutdown.on_failed(failure)
 
     def relay_cuts(self, relay: Callable[[Cut], None]) -> None:
         self._relay_cut = relay
@@ -195,7 +203,7 @@ class JobLead:
         if vote.digest is None:
             why = f"the workers' weights differ after step {step if opening else step - 1}"
             if not opening or self._has_one_start:
-                self._way_out.end_job(Stop(why, is_unsound=True))
+                self._shutdown.end_job(Stop(why, is_unsound=True))
             return Objection(vote.stamp, why)
         if opening and (self._saving or self._trained):
             self._fetching = set()
@@ -215,7 +223,7 @@ class JobLead:
         else:
             self._vote, self._roster.committed = vote, (self._generation, step)
             # No other generation could begin, so this one goes on.
-            stays = self._liaison.lacks_leader and not opening
+            stays = self._controller.lacks_leader and not opening
             if stays and self._steering.streams:
                 self._lead.stream_on(step + 1)
             saves = self._placement.keeps_checkpoints and not (opening or self._regroup)
@@ -254,11 +262,11 @@ class JobLead:
                 self._regroup = self._regroup or ("rejoined", "the optimizer needs one model")
         self._trained, self._reached = applied.finished, applied.reached
         self._wants_proof = applied.signals.unproven and not applied.finished
-        self._way_out.has_veterans = True
+        self._shutdown.has_veterans = True
         measurement = steering.measure(now, self._vote, setting, step_s, update_s, applied.signals)
         measurement = replace(measurement, paused_s=self._pauses.take(now, time.process_time()))
         self._recorder.measured(measurement)
-        if self._muster and (hint := self._spine_wait.hint(self._muster.spec, measurement)):
+        if self._rendezvous and (hint := self._spine_wait.hint(self._rendezvous.spec, measurement)):
             _log.warning("%s", hint)
         if isinstance(self._trainer, ShowsSteps):
             self._trainer.measured(measurement)
@@ -269,7 +277,7 @@ class JobLead:
         if why := self._health.diverged(measurement):
             self._on_divergence(why)
         elif applied.finished and self._placement.keeps_checkpoints and self._lead.weights_in_doubt:
-            self._way_out.end_job(Stop(self._unsaved(measurement.step, "its loss was not finite")))
+            self._shutdown.end_job(Stop(self._unsaved(measurement.step, "its loss was not finite")))
         elif applied.finished and self._placement.keeps_checkpoints and not self._stopping:
             self._last_step = measurement.step
             self._uploads.expect(measurement.step)
@@ -286,7 +294,7 @@ class JobLead:
 
     def _on_divergence(self, why: str) -> None:
         if self._health.hopeless or not self._placement.ticket.controllers:
-            self._way_out.end_job(Stop(why))
+            self._shutdown.end_job(Stop(why))
         else:
             self._end_generation("diverged", why)
 
@@ -300,9 +308,9 @@ class JobLead:
         roster = self._roster
         if not roster.running and (step := differing_step(roster.answers.values())):
             why = f"the workers' weights differ after step {step}"
-            return self._way_out.end_job(Stop(why, is_unsound=True))
-        self._way_out.offer_newest()
-        if roster.running and self._liaison.lacks_leader:
+            return self._shutdown.end_job(Stop(why, is_unsound=True))
+        self._shutdown.offer_newest()
+        if roster.running and self._controller.lacks_leader:
             return  # No other generation could begin, and this one may yet go on.
         self._gathering.post(roster.review(self._clock()))
         if not roster.running:
@@ -317,7 +325,7 @@ class JobLead:
             # After a step without a finite loss, the next few show whether the weights are sound.
             why = f"ranks {sorted(roster.leaving)} are being ended"
             if not roster.leaving:
-                parting = self._way_out.parting
+                parting = self._shutdown.parting
                 why = parting.why if parting else "other workers wait for its steps"
             left_s = LAST_STEPS_S - roster.leaving_for(now := self._clock())
             can_step = not (self._trained or roster.missing(now) or self._lead.weights_in_doubt)
@@ -331,23 +339,23 @@ class JobLead:
             if self._trained:
                 self._end_generation(*self._regroup)
 
-    def _is_mustered(self) -> bool:
-        muster, answers = self._muster, self._roster.gathered(self._clock())
+    def _is_gathered(self) -> bool:
+        rendezvous, answers = self._rendezvous, self._roster.gathered(self._clock())
         return bool(
-            muster
-            and muster.gathered == answers
-            and muster.is_asked_to_save == self._roster.is_asked_to_save
+            rendezvous
+            and rendezvous.gathered == answers
+            and rendezvous.is_asked_to_save == self._roster.is_asked_to_save
         )
 
     def _take_stock(self, answers: dict[int, Present]) -> Inventory | None:
-        """None while keepsakes are being fetched."""
+        """None while backups are being fetched."""
         place, trainer, recovery = self._placement, self._trainer, self._roster.recovery
         if recovery.is_waiting(answers):
             return None
         own_shard = isinstance(trainer, HasOwnPart)
         personal = own_shard and not trainer.elastic
-        keepsakes = *self._holdings.keepsakes.values(), *recovery.parts
-        needs = own_shard, personal, keepsakes, self._has_rank_state
+        backups = *self._holdings.backups.values(), *recovery.parts
+        needs = own_shard, personal, backups, self._has_rank_state
         held = Inventory(answers, place.workers, trainer.shards, *needs)
         if held.wanted and (keeper := recovery.ask(held.keepers, place.pod)) is not None:
             self._gathering.post([(keeper, held.wanted)])
@@ -356,11 +364,11 @@ class JobLead:
 
     def _request_generation(self) -> None:
         now, place = self._clock(), self._placement
-        self._way_out.turn_away_strangers()
-        if self._way_out.understudy:
-            return self._way_out.give_way() if self._roster.leaving else None
+        self._shutdown.turn_away_strangers()
+        if self._shutdown.standby:
+            return self._shutdown.give_way() if self._roster.leaving else None
         answers = self._roster.gathered(now)
-        if not answers or place.rank not in answers or self._is_mustered():
+        if not answers or place.rank not in answers or self._is_gathered():
             return
         if self._roster.cause in ("diverged", "undone") and newest_of(answers)[0] > self._blamed:
             return self._end_generation("lost-worker", "the job has gone on under another lead")
@@ -374,83 +382,93 @@ class JobLead:
             return _log.warning(words, sorted(held.lost_pods))
         spec, saving = self._steering.spec, self._roster.is_asked_to_save
         save = saving, self._roster.least, self._save_can_wait
-        muster = Muster(place.rank, answers, held, self._pods, spec, self._launch, *save)
-        self._muster, self._launch = muster, muster.launch
-        self._lead.inherit(muster.setbacks)
+        rendezvous = Rendezvous(place.rank, answers, held, self._pods, spec, self._launch, *save)
+        self._rendezvous, self._launch = rendezvous, rendezvous.launch
+        self._lead.inherit(rendezvous.setbacks)
         newest = max((its.live.position[1] for its in answers.values() if its.live), default=0)
         if held.without_state and newest > self._lead.checkpoint_step:
             words = "step %d can be neither saved nor trained on without the `state` of ranks %s"
             _log.warning(words, newest, sorted(held.without_state))
         cause = self._roster.cause
-        if muster.has_diverged:
-            cause, self._blamed = "diverged", muster.after
-        elif muster.saving and cause != "diverged":
+        if rendezvous.has_diverged:
+            cause, self._blamed = "diverged", rendezvous.after
+        elif rendezvous.saving and cause != "diverged":
             cause = "pre-empted"
         self._roster.cause = cause
-        if muster.saving and not (any(muster.held) or muster.stashed or cause == "diverged"):
+        if rendezvous.saving and not (
+            any(rendezvous.held) or rendezvous.stashed or cause == "diverged"
+        ):
             # A generation would only give up what others may hold.
-            return self._way_out.release(None)
-        token = muster.launch << TOKEN_BITS
+            return self._shutdown.release(None)
+        token = rendezvous.launch << TOKEN_BITS
         token |= self._randomness.getrandbits(TOKEN_BITS)
         unopposed, whole = self._roster.is_unopposed(answers), len(answers) == place.workers
-        senders = muster.senders(place.store_pod)
-        crew = (
-            muster.after,
-            muster.held,
+        senders = rendezvous.senders(place.store_pod)
+        participants = (
+            rendezvous.after,
+            rendezvous.held,
             unopposed,
             whole,
             landmarks(place, answers),
-            muster.stashed,
-            muster.stashed_life,
-            muster.saving,
+            rendezvous.stashed,
+            rendezvous.stashed_life,
+            rendezvous.saving,
             len({self._pods[rank] for rank in self._roster.unheard} - {UNKNOWN_POD}),
             self._uploads.survivor(senders) if senders else None,
-            muster.lost,
+            rendezvous.lost,
         )
-        self._recorder.record(GenerationAsked, muster.launch, cause, muster.after, muster.spec)
-        self._perform(self._lead.request_generation(now, muster.spec, cause, token, *crew))
+        self._recorder.record(
+            GenerationAsked, rendezvous.launch, cause, rendezvous.after, rendezvous.spec
+        )
+        self._perform(
+            self._lead.request_generation(now, rendezvous.spec, cause, token, *participants)
+        )
 
     def _begin(self, begin: ledger_side.Begin) -> None:
-        muster, roster = self._muster, self._roster
-        if not (muster and self._is_mustered()):  # So this generation stays unused.
-            self._muster = None
+        rendezvous, roster = self._rendezvous, self._roster
+        if not (rendezvous and self._is_gathered()):  # So this generation stays unused.
+            self._rendezvous = None
             return self._perform(self._lead.end_generation(self._clock()))
         generation, step = begin.configuration.generation, begin.configuration.effective_step - 1
-        if muster.saving and step <= self._lead.checkpoint_step:
-            return self._way_out.release(step, unused=generation)
-        self._pods, carried = muster.pods, muster.carried(begin, self._placement.rank)
-        since = carried.made_in if carried and muster.saving else 0
-        self._enter(generation, step, muster.crew, muster.saving)
+        if rendezvous.saving and step <= self._lead.checkpoint_step:
+            return self._shutdown.release(step, unused=generation)
+        self._pods, carried = rendezvous.pods, rendezvous.carried(begin, self._placement.rank)
+        since = carried.made_in if carried and rendezvous.saving else 0
+        self._enter(generation, step, rendezvous.participants, rendezvous.saving)
         self._is_empty = bool(begin.configuration.why_empty)
-        new = {rank for rank, its in muster.answers.items() if its.is_new}
-        self._uploads.enter(generation, since, bool(begin.upload), muster.crew, new)
-        self.absent_parts = muster.absent_parts(begin)
-        self._uploaders = uploaders(muster.plan, self._placement.store_pod)
+        new = {rank for rank, its in rendezvous.answers.items() if its.is_new}
+        self._uploads.enter(generation, since, bool(begin.upload), rendezvous.participants, new)
+        self.absent_parts = rendezvous.absent_parts(begin)
+        self._uploaders = uploaders(rendezvous.plan, self._placement.store_pod)
         self._wants_proof = bool(carried and carried.wants_proof)
-        self._steering.enter(muster.crew, muster.pods, muster.redone(begin), carried)
-        if muster.saving:
+        self._steering.enter(
+            rendezvous.participants, rendezvous.pods, rendezvous.redone(begin), carried
+        )
+        if rendezvous.saving:
             self._lead.hurry()
         elif (
             carried and carried.finished and carried.in_doubt and self._placement.keeps_checkpoints
         ):
-            return self._way_out.end_job(Stop(self._unsaved(step, "its loss was not finite")))
+            return self._shutdown.end_job(Stop(self._unsaved(step, "its loss was not finite")))
         elif carried and carried.finished:
             self._trained, self._reached = True, carried.reached
             self._last_step = step * self._placement.keeps_checkpoints
         elif carried and carried.in_doubt:
             self._lead.doubt()
         self._health.begin(self._lead.checkpoint_step)
-        recipe = muster.spec.default, muster.spec.harmless, muster.spec.finite
-        self._recorder.record(RecipeDeclared, generation, *recipe, muster.launch)
+        recipe = rendezvous.spec.default, rendezvous.spec.harmless, rendezvous.spec.finite
+        self._recorder.record(RecipeDeclared, generation, *recipe, rendezvous.launch)
         if generation > 1:
-            self._recorder.record(Regrouped, generation, roster.cause, roster.why, muster.absent)
+            self._recorder.record(
+                Regrouped, generation, roster.cause, roster.why, rendezvous.absent
+            )
         level = logging.INFO if roster.cause == "first" else logging.WARNING
         words = "generation %d resumes after step %d, with %d workers: %s"
-        _log.log(level, words, generation, step, len(muster.crew), roster.why)
+        _log.log(level, words, generation, step, len(rendezvous.participants), roster.why)
         if begin.given_up:
             _log.warning("%s", begin.given_up.told(step + 1))
-        roster.ration(self._liaison.share())
-        self._gathering.post(roster.start(muster.starts(roster.call, begin)))
+        roster.ration(self._controller.share())
+        self._gathering.post(roster.start(rendezvous.starts(roster.call, begin)))
         self._review_uploads()
 
     def _on_uploaded(self, report: Uploaded) -> None:
@@ -464,12 +482,12 @@ class JobLead:
             case Manifest() as manifest:
                 self._perform(self._lead.uploaded(self._clock(), manifest))
             case Uploaded(step=step, error=error) if step == self._last_step:
-                return self._way_out.end_unsaved(Stop(self._unsaved(step, error)))
+                return self._shutdown.end_unsaved(Stop(self._unsaved(step, error)))
             case Uploaded(step=step, error=error):
                 _log.error("%s", self._unsaved(step, error))
                 self._perform(self._lead.uploaded(self._clock(), None))
                 if self._saving:
-                    return self._way_out.release(None)
+                    return self._shutdown.release(None)
         if self._all_trained and not self._uploads.is_awaited and not self._roster.closed:
             self._roster.closed, self._closed_at = True, self._clock()
             ending = Ending(outcome_of(self._steering.spec.target_loss, self._reached))
@@ -495,7 +513,7 @@ class JobLead:
             self._gathering.probe(
                 doubt if roster.may_lose_some or doubt is Doubt.TROUBLE else Doubt.NONE
             )
-            self._gathering.post(roster.ration(self._liaison.share()))
+            self._gathering.post(roster.ration(self._controller.share()))
             self._review()
 
     async def _keep_time(self) -> None:
@@ -509,15 +527,15 @@ class JobLead:
             if now - self._closed_at > patience:
                 why = f"no controller acknowledged step {self._last_step} in {patience:g} s"
                 if self._lead.checkpoint_step >= self._last_step:
-                    self._way_out.end_job(Finished())
-                self._way_out.end_unsaved(Stop(f"its end may not be saved: {why}"))
-            elif self._way_out.is_past_saving(self._liaison.lacks_leader):
-                self._way_out.release(None)
+                    self._shutdown.end_job(Finished())
+                self._shutdown.end_unsaved(Stop(f"its end may not be saved: {why}"))
+            elif self._shutdown.is_past_saving(self._controller.lacks_leader):
+                self._shutdown.release(None)
             elif not roster.closed and now - self._whole_at > patience:
                 why = f"ranks {missing} have been out of reach for {patience:g} s"
-                self._way_out.wind_up(Stop(why))
+                self._shutdown.wind_up(Stop(why))
             elif not roster.running:
-                self._way_out.end_if_superseded()
+                self._shutdown.end_if_superseded()
             if now >= remind_at:
                 remind_at = now + REMINDER_S
                 self._say_what_is_awaited(missing if now - self._whole_at > REMINDER_S / 2 else [])
@@ -527,14 +545,14 @@ class JobLead:
             _log.warning("waiting for a controller to record the job's end")
         elif ranks:
             _log.warning("waiting for ranks %s", ranks)
-        elif self._roster.gathered(self._clock()) and not self._way_out.understudy:
+        elif self._roster.gathered(self._clock()) and not self._shutdown.standby:
             _log.warning("waiting for a controller to let the job start; see `cotune status`")
 
     def _perform(self, work: Iterable[ledger_side.Work]) -> None:
         for item in work:
             match item:
                 case Report():
-                    self._liaison.send(item)
+                    self._controller.send(item)
                 case ledger_side.Begin():
                     self._begin(item)
                 case ledger_side.Regroup("undone", why) if not self._saving:
@@ -546,19 +564,19 @@ class JobLead:
                     if self._relay_cut and self._roster.running:
                         self._relay_cut(self._cut)
                 case ledger_side.Knock():
-                    self._liaison.knock(item)
+                    self._controller.knock(item)
                 case ledger_side.Evicted(launch):
-                    self._way_out.on_evicted(by_own_launch=launch == self._launch)
+                    self._shutdown.on_evicted(by_own_launch=launch == self._launch)
                 case ledger_side.Refused(reason):
-                    muster, self._muster = self._muster, None
-                    self._way_out.on_refused(reason, muster.suspects if muster else [])
+                    rendezvous, self._rendezvous = self._rendezvous, None
+                    self._shutdown.on_refused(reason, rendezvous.suspects if rendezvous else [])
                 case ledger_side.Acknowledged(manifest):
                     self._recorder.record(
                         CheckpointAcknowledged, manifest.generation, manifest.step
                     )
                     if self._saving and self._roster.running:
-                        self._way_out.release(manifest.step)
+                        self._shutdown.release(manifest.step)
                 case ledger_side.Dismissed(reason):
-                    self._way_out.dismiss(reason)
+                    self._shutdown.dismiss(reason)
                 case ledger_side.Alarm(reason):
                     _log.error("refusing the controller's word: %s", reason.text)

@@ -70,7 +70,7 @@ class Member:
         self._start: Start | None = None
         self._setback = Setback(())
         self._saved_step: int | None = None
-        # A new lead would take it for another crew's, and wait for that.
+        # A new lead would take it for another group's, and wait for that.
         self._unused_generation = 0
         # The roll call heard last, and what belongs to the one answered last.
         self._call: RollCall | None = None
@@ -80,11 +80,11 @@ class Member:
         self._clock = asyncio.get_running_loop().time
         # Its naps, and how many it had taken when its generation was last known to stand.
         self._naps, self._naps_cleared, self._cleared = Naps(self._clock()), 0, asyncio.Event()
-        self._is_unsure = self._crew_is_short = False
+        self._is_unsure = self._lacks_ranks = False
         # The lead that it follows has it in a generation. Another's may be using the grant.
         self._is_led = False
         # That generation is the lead's newest.
-        self._is_in_crew = False
+        self._participates = False
         self._departure: Departure | None = None
         self._has_trained = self._is_unsound = False
         # A lead's own failure, for which this worker ends once another lead has saved its steps.
@@ -152,7 +152,7 @@ class Member:
     async def _follow_leads(self) -> Finished | Stop:
         ending: Finished | Stop | None = None
         while ending is None:
-            self._channel, self._is_led, self._is_in_crew = None, False, False
+            self._channel, self._is_led, self._participates = None, False, False
             self._doubting.set()
             self._channel = await self._succession.reach()
             ending = await self._follow(self._channel) if self._channel else self._give_up()
@@ -221,10 +221,10 @@ class Member:
                 return None
             match order:
                 case RollCall():
-                    self._call, self._is_in_crew = order, False
+                    self._call, self._participates = order, False
                     self._called.set()
                 case Wanted(ranks, since):
-                    self._send(Given(batch_of(self._holdings.keepsakes, ranks, since)))
+                    self._send(Given(batch_of(self._holdings.backups, ranks, since)))
                 case Start():
                     self._begin(order)
                 case Ration(share) if self._generation:
@@ -245,10 +245,10 @@ class Member:
                     elif self._inherited:
                         return self._inherited
                 case Ping(nap, is_short):
-                    self._crew_is_short = is_short
+                    self._lacks_ranks = is_short
                     self._send(Pong(nap))
                 case Pong(nap, is_short):
-                    self._crew_is_short = is_short
+                    self._lacks_ranks = is_short
                     if nap > self._naps_cleared:
                         self._naps_cleared = nap
                         self._cleared.set()
@@ -266,7 +266,9 @@ class Member:
     @property
     def _is_whole(self) -> bool:
         start = self._start
-        return bool(start and self._is_in_crew and len(start.crew) == self._placement.workers)
+        return bool(
+            start and self._participates and len(start.participants) == self._placement.workers
+        )
 
     @property
     def _is_new(self) -> bool:
@@ -304,7 +306,7 @@ class Member:
         self._generation = Generation(self._context, self._doubting.set, self._stands)
         holdings, start = self._holdings, self._start
         unlanded = holdings.unlanded.stamp if holdings.unlanded else None
-        rank, kept = self._placement.rank, holdings.keepsakes
+        rank, kept = self._placement.rank, holdings.backups
         return Present(
             call.call,
             self._placement.pod,
@@ -339,7 +341,7 @@ class Member:
         if not self._call:  # It has just walked out.
             return
         assert generation and self._present and self._present.call == start.call
-        self._is_led = self._is_in_crew = True
+        self._is_led = self._participates = True
         if generation.training:  # It comes again after each reconnection.
             self._doubting.set()
         else:
@@ -467,9 +469,9 @@ class Member:
                 self._send(Ping())
             elif sign == "silent" and could and self._channel:
                 self._channel.abort()
-            self._crew_is_short &= doubt is Doubt.TROUBLE
+            self._lacks_ranks &= doubt is Doubt.TROUBLE
             if self._generation:
-                is_stuck = self._crew_is_short or self._pulse.is_faint
+                is_stuck = self._lacks_ranks or self._pulse.is_faint
                 self._generation.hold_back(is_stuck or not self._is_led)
             self._doubting.clear()
             await (asyncio.sleep(TICK_S) if doubt else self._doubting.wait())

@@ -30,7 +30,7 @@ FAILOVER_S = 10.0
 _log = logging.getLogger(__name__)
 
 
-class WayOut:
+class Shutdown:
     """It asks the roster for a save, as a signal does. `release` follows once that is over."""
 
     def __init__(
@@ -53,11 +53,11 @@ class WayOut:
         # Some worker has trained, so a new one's error is only its own.
         self.has_veterans = False
         # Set while it has saved for another launch, and waits to see whether that one trains.
-        self.understudy: asyncio.Task[None] | None = None
+        self.standby: asyncio.Task[None] | None = None
         self._recorded, self._led_at = asyncio.Event(), self._clock()
 
     def offer_newest(self) -> None:
-        """Lets the controller know which step another crew must wait for."""
+        """Lets the controller know which step another group must wait for."""
         roster, live = self._roster, self._newest
         self.has_veterans |= any(not its.is_new for its in roster.answers.values())
         if not roster.ending:
@@ -66,7 +66,7 @@ class WayOut:
 
     async def attend(self, channel: Channel, hello: Hello) -> None:
         if (fence := self._fence) and not hello.last_generation:
-            if self.understudy:  # The other launch looks for its lead here, so both cannot stay.
+            if self.standby:  # The other launch looks for its lead here, so both cannot stay.
                 self.give_way()
             return channel.send(msgspec.msgpack.encode(fence))
         reason = self._lead.superseded(hello.last_generation, hello.launch)
@@ -92,7 +92,7 @@ class WayOut:
             self.end_unsaved(failure)
         elif self._spares_the_job(failure) and not self._roster.ending:
             _log.warning("the job goes on without a new worker: %s", failure.why)
-        elif self.understudy:
+        elif self.standby:
             self.give_way()
         else:
             self.wind_up(failure)
@@ -117,7 +117,7 @@ class WayOut:
         """A job that has failed may still be saved, as for a lead whose own error that was."""
         reason = self._lead.superseded(*newest_of(self._roster.answers))
         may_save = reason and reason.code == "failed" and self._roster.is_asked_to_save
-        if reason and not (may_save or self.understudy):
+        if reason and not (may_save or self.standby):
             self.dismiss(reason)
 
     def dismiss(self, reason: Reason) -> None:
@@ -147,7 +147,7 @@ class WayOut:
     def release(self, saved_step: int | None, unused: int = 0) -> None:
         """The job is saved as of that step, or could not be."""
         if self._fence and self._could_go_on:
-            self.understudy = self._tasks.start(self._stand_by())
+            self.standby = self._tasks.start(self._stand_by())
             self._gathering.post(self._roster.release(self._lead.checkpoint_step, unused))
             self._perform(self._lead.end_generation(self._clock()))
         elif self._fence:
@@ -171,7 +171,7 @@ class WayOut:
             return self.give_way()
         _log.warning("the other launch has ended without a step, so this one goes on")
         lead.outlive(generation)
-        self.parting = self.understudy = None
+        self.parting = self.standby = None
         self._review()
 
     @property
@@ -193,8 +193,8 @@ class WayOut:
         self._perform(self._lead.hold(self._clock(), None))
 
     def close(self) -> None:
-        if self.understudy:
-            self.understudy.cancel()
+        if self.standby:
+            self.standby.cancel()
 
     async def see_off(self) -> None:
         """Waits for the ranks to hear of the end, and for the ledger to record a failure."""

@@ -78,7 +78,9 @@ class Succession:
 
     def hears_lead(self) -> bool:
         """Through the exchange, which only the lead of this worker's generation is part of."""
-        leads_it = self._start and self._followed and self._followed[0] == self._start.crew[0]
+        leads_it = (
+            self._start and self._followed and self._followed[0] == self._start.participants[0]
+        )
         return bool(leads_it) and self._hears(self._last)
 
     def started(self, start: Start) -> None:
@@ -88,7 +90,7 @@ class Succession:
         self.door.known |= {rank: door for rank, door in start.heirs.items() if rank}
 
     def stand_apart(self) -> None:
-        """From the lead that it follows, whose crew may lack this worker's steps."""
+        """From the lead that it follows, whose group may lack this worker's steps."""
         if self._followed and not self.lead:
             self._apart = self._followed[1], self._clock() + _APART_S
 

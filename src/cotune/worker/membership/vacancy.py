@@ -2,7 +2,7 @@
 
 A generation needs all its workers, and each keeps its door open for as long as it lives. So one
 door whose machine answers that nothing listens there shows that the generation is over. But a
-firewall gives that answer too, so it counts only from a machine that the new crew is on. Behind any
+firewall gives that answer too, so it counts only from a machine of the new worker group. Behind any
 other door it may be cut off and training, at half its rate, so the next launch takes the rest.
 That its steps are gone too takes every door: each is vacant, or has nothing later.
 """
@@ -24,7 +24,7 @@ _ON = " on "
 
 
 def landmarks(place: Placement, answers: Mapping[int, Present]) -> tuple[Address, ...]:
-    """A few of a crew's doors, in as many pods and on as many machines; its veterans' first."""
+    """A few of a group's doors, in as many pods and on as many machines; its veterans' first."""
     met: Counter[int | str] = Counter()
     order = []
     for rank in sorted(answers, key=lambda rank: (answers[rank].is_new, rank)):

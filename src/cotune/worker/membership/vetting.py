@@ -12,7 +12,7 @@ from cotune.worker.trainer import HasRecipe
 
 
 class Vetting:
-    """`on_passed` is called once a new crew may ask for a generation. A misfit fails the worker."""
+    """`on_passed` runs once a new group may ask for a generation. A misfit fails the worker."""
 
     def __init__(self, context: Context, on_passed: Callable[[], None]) -> None:
         self._context, self._on_passed = context, on_passed

@@ -15,7 +15,7 @@ from cotune.worker.core.own_parts import newest_by_rank
 from cotune.worker.core.round_messages import Digests, Held, OwnPart
 from cotune.worker.recovery.room import Room
 from cotune.worker.recovery.stash import Stash
-from cotune.worker.trainer import Applied, Arrivals, Shift
+from cotune.worker.trainer import Applied, Arrivals, Assignment
 
 # A larger shard of a copy is left to the kernel's file cache.
 _COPY_IN_MEMORY_BYTES = 32 << 20
@@ -28,7 +28,7 @@ class Unlanded(NamedTuple):
 
     stamp: Stamp
     configuration: Configuration
-    shift: Shift
+    assignment: Assignment
 
 
 class Holdings:
@@ -42,7 +42,7 @@ class Holdings:
         # Of the last step that it applied, until a generation has opened since.
         self.digests: Digests | None = None
         self._was_written = False
-        self.keepsakes: dict[int, OwnPart] = {}
+        self.backups: dict[int, OwnPart] = {}
         # In the vote tree of the last generation.
         self.neighbours: Sequence[int | None] = ()
         self._files: dict[int, IO[bytes]] = {}
@@ -53,13 +53,11 @@ class Holdings:
         self.digests = Digests(position, applied.digest, applied.pod_digest, needs_match)
 
     def keep(self, part: OwnPart) -> None:
-        self.keepsakes = newest_by_rank([*self.keepsakes.values(), part])
+        self.backups = newest_by_rank([*self.backups.values(), part])
 
-    def forget_keepsakes(self, before: int) -> None:
+    def forget_backups(self, before: int) -> None:
         """Those of earlier generations are no longer being kept up to date here."""
-        self.keepsakes = {
-            r: part for r, part in self.keepsakes.items() if part.generation >= before
-        }
+        self.backups = {r: part for r, part in self.backups.items() if part.generation >= before}
 
     async def add_to_copy(self, of: Held, index: int, shard: bytes) -> None:
         is_large = len(shard) > _COPY_IN_MEMORY_BYTES

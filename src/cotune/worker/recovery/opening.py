@@ -102,8 +102,8 @@ class Opening:
         if not isinstance(trainer, HasOwnPart):
             return []
         found: list[bytes | None] = []
-        if start.keepsake:
-            found.append(trainer.bundle(ANY_STEP, {rank: start.keepsake}))
+        if start.backup:
+            found.append(trainer.bundle(ANY_STEP, {rank: start.backup}))
         carried, live = start.carried, self._holdings.live
         is_anothers = bool(carried and start.sources[-1])
         if live:
@@ -151,8 +151,8 @@ class Opening:
             return None
 
         # With these, one machine's stash will do for ranks that split the data themselves.
-        kept = {rank: part.content for rank, part in self._holdings.keepsakes.items()}
-        has_keepsakes = len(kept) == self._placement.workers
+        kept = {rank: part.content for rank, part in self._holdings.backups.items()}
+        has_backups = len(kept) == self._placement.workers
 
         async def make(index: int) -> bytes | None:
             if steady() is not live:
@@ -168,7 +168,7 @@ class Opening:
             await self.record_pod_weights(live.position)
         pod, own_shard = self._placement.pod, isinstance(self._trainer, HasOwnPart)
         variant = live.revised, live.updated, pod if live.apart else None, self._holdings.stash.life
-        state = Stashed(live.position, live.progress, self._trainer.shards, *variant, has_keepsakes)
+        state = Stashed(live.position, live.progress, self._trainer.shards, *variant, has_backups)
         shares = tuple(live.spread.shares.items()) if live.spread and live.pods else ()
         state = replace(state, digest=digest, pods=live.pods, shares=shares)
         return live if await self._holdings.stash.keep(state, own_shard, make) else None
@@ -184,13 +184,13 @@ class Opening:
         self,
         index: int,
         position: Position,
-        keepsakes: Mapping[int, bytes] = {},
+        backups: Mapping[int, bytes] = {},
         of_pod: bool = False,
     ) -> bytes:
         trainer = self._trainer
         if isinstance(trainer, HasOwnPart) and index == trainer.shards - 1:
             own = await trainer.own_part()
-            return trainer.bundle(position[1], {**keepsakes, self._placement.rank: own})
+            return trainer.bundle(position[1], {**backups, self._placement.rank: own})
         if of_pod and isinstance(trainer, Streams):
             return b"".join(await trainer.lend(index, apart=True, with_update=False))
         return await trainer.snapshot(index)

@@ -32,7 +32,7 @@ class Shards:
         uploader: Uploader,
         parts: SavedParts,
     ) -> None:
-        self._crew, self._checkpoint = plan.ranks, start.checkpoint
+        self._participants, self._checkpoint = plan.ranks, start.checkpoint
         self._saved_parts: bytes | None = None
         self._placement, self._trainer = context.placement, context.trainer
         self._tasks, self._pacer, self.uploader = context.tasks, pacer, uploader
@@ -105,13 +105,13 @@ class Shards:
         parts = self._gathered.get(newest, {})
         self._gathered = {newest: parts}
         is_news, parts[part.rank] = part.rank not in parts, zlib.decompress(part.content)
-        if is_news and len(parts) == len(self._crew):
+        if is_news and len(parts) == len(self._participants):
             last, own_step = self._trainer.bundle_all(parts | of_absent), self._trainer.own_step
             self._bundling = self._tasks.start(self._upload_own(newest, last, own_step))
 
     async def _upload_own(self, position: Position, last: bytes, own_step: int) -> None:
         """A rank that is away keeps the part that it had in the checkpoint before."""
-        trainer, away = self._trainer, set(range(self._placement.workers)) - set(self._crew)
+        trainer, away = self._trainer, set(range(self._placement.workers)) - set(self._participants)
         assert isinstance(trainer, HasOwnPart)
         index = trainer.shards - 1
         try:

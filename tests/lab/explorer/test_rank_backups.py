@@ -9,7 +9,7 @@ from rigs.explorer.network import Channel
 from rigs.explorer.schedule import Faults
 from tests.lab.explorer.test_stories import calm, entered, finish, no_trials  # noqa: F401
 
-WORKERS, KEEPSAKE_BYTES, MESSAGE_BYTES = 24, 50_000, 400_000
+WORKERS, BACKUP_BYTES, MESSAGE_BYTES = 24, 50_000, 400_000
 
 
 def parts_in(shard):
@@ -27,9 +27,9 @@ class Splitting(StreamingModel):
         self._renews = True
         return await super().adopt_start(offer)
 
-    def keepsake(self):
+    def backup(self):
         renews, self._renews = self._renews, False
-        return bytes([self.rank]) * KEEPSAKE_BYTES if renews else None
+        return bytes([self.rank]) * BACKUP_BYTES if renews else None
 
     def bundle(self, step, parts):
         return b"\2" + msgspec.msgpack.encode({"parts": [part[0] for part in parts.values()]})

@@ -47,7 +47,7 @@ class Member:
         self.troubles.append((stamp, peer, why))
 
 
-class Crew(list):
+class Participants(list):
     def begin(self, stamp, bits, **way):
         attempts = [member.exchange.begin(stamp, bits, **way) for member in self]
         for member, attempt in zip(self, attempts, strict=True):
@@ -76,9 +76,11 @@ async def until(condition):
 
 
 @contextlib.asynccontextmanager
-async def crew(pod_of, shapes, stand_in=None, grant=OPEN, detour=None, paired=None):
+async def participants(pod_of, shapes, stand_in=None, grant=OPEN, detour=None, paired=None):
     """`detour(address)` may give another address by which to reach rank 0."""
-    members = Crew(Member(rank, shapes, stand_in, paired=paired) for rank in range(len(pod_of)))
+    members = Participants(
+        Member(rank, shapes, stand_in, paired=paired) for rank in range(len(pod_of))
+    )
     size = stand_in.gradient_bytes if stand_in else members[0].gradient.nbytes
     members.plan = plan = Plan(pod_of, size)
     addresses = {rank: member.exchange.address for rank, member in enumerate(members)}

@@ -10,14 +10,14 @@ from cotune.worker.core.heartbeat import TICK_S, UNANSWERED_PINGS
 from cotune.worker.core.quotas import Quotas
 from cotune.worker.core.round_roster import LOST_AFTER_S
 from cotune.worker.placement import QUORUM
-from cotune.worker.trainer import Shift
+from cotune.worker.trainer import Assignment
 
 # From a worker's death, or the start of its silence, until the lead goes on without it.
 DEAD_S = LOST_AFTER_S + TICK_S / 2
 SILENT_S = (SILENT_TICKS + 0.5) * LINK_TICK_S + UNANSWERED_PINGS * TICK_S
 
 
-class Crew:
+class Participants:
     def __init__(self, spec: JobSpec) -> None:
         self._spec, self._everyone = spec, frozenset(range(spec.workers))
         self._nodes = Nodes(spec.workers)
@@ -64,7 +64,7 @@ class Crew:
         is_settled = max(self._lost_at.values()) <= now
         return is_settled and len(present) >= self._least and bool(present & self.holders)
 
-    def muster(self) -> None:
+    def rendezvous(self) -> None:
         self.ranks = self.present
         is_short = self.ranks != self._everyone
         ranks, spec = sorted(self.ranks), self._spec
@@ -75,4 +75,4 @@ class Crew:
         if self._quotas is None:
             return accumulation, 1.0
         quotas = self._quotas.of(accumulation)
-        return max(quotas), Shift((), quotas).share(accumulation)
+        return max(quotas), Assignment((), quotas).share(accumulation)
