@@ -342,14 +342,15 @@ class World:
     def _stand_ins(self) -> contextlib.ExitStack:
         writer = SimpleNamespace(write=self.events.append, close=lambda: None)
         generator = lambda: random.Random(self.random.getrandbits(64))  # noqa: E731
+        uplinks = SimpleNamespace(of_job=partial(Uplink, self.cluster))
         stack = contextlib.ExitStack()
         for name, stand_in in {
-            "membership.meeting.connect": self.network.connect,
-            "saving.opening.Relay": partial(Relay, self.network, []),
-            "saving.stash.Folder": partial(Folder, self.network, self.disks, {}),
-            "membership.meeting.serve": self.network.serve,
-            "membership.liaison.Uplink": SimpleNamespace(of_job=partial(Uplink, self.cluster)),
-            "saving.uploader.Store": partial(Store, self.cluster),
+            "membership.discovery.connect": self.network.connect,
+            "recovery.opening.Relay": partial(Relay, self.network, []),
+            "recovery.stash.Folder": partial(Folder, self.network, self.disks, {}),
+            "membership.discovery.serve": self.network.serve,
+            "membership.controller_link.Uplink": uplinks,
+            "recovery.uploader.Store": partial(Store, self.cluster),
             "recorder.HistoryWriter": lambda *_: writer,
             "recorder.time": self.loop,
             # It would look the made-up hosts up for real.
