@@ -33,4 +33,9 @@ An older checkpoint must not cost a new one.
 | **take no more than stays free,** less two uploads for each running job | they shrink as the store fills, well ahead of need, and bytes that are yet to be freed are not asked for twice |
 
 The job whose older checkpoints take most room gives first. One that failed or was stopped gives none, as nobody may have looked at it yet.
+Another S3 service does not say what is free, but frees at once. There a job that is refused an upload tells the leader, and its own older checkpoints go. A
+last checkpoint then gets through, and otherwise the next does. No job's word may cost another anything, so those of ended jobs stay.
 To make room files no new record in the store, which may be full. So after a restore the leader drops from a backup's list those that the store no longer has.
+
+Live, on three disks of 100 MB, a job that saved 3 MB every 2 s kept up to six checkpoints, and then three. But the store had filled by then, with deleted ones that Garage had yet to free. The leader
+hears of the room up to 15 s late, so it is ahead of need only if jobs save less often than that.

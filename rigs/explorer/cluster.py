@@ -22,7 +22,7 @@ from cotune.core.tickets import Address, Ticket
 from cotune.core.transactions import Outcome, Transaction
 from cotune.history.events import EntrySaved
 from cotune.lab.ledger import write
-from cotune.storage.checkpoints import StoreError
+from cotune.storage.checkpoints import StoreError, StoreFull
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.policy import Decision, JobView
 from cotune.worker.context import Context
@@ -290,7 +290,7 @@ class Store:
             await asyncio.sleep(self._cluster.upload_s)
         if self._cluster.store_is_full:
             self._cluster.refused_at = self._cluster.loop.time()
-            raise StoreError("the store's disk is full")
+            raise StoreFull("the store's disk is full")
         shard = Shard(f"{generation}/{step}/{data.hex()}", len(data), "")
         self._cluster.objects[shard.key] = (generation, step), data
         self._cluster.uploaded.add((generation, step))

@@ -79,6 +79,16 @@ async def test_older_checkpoints_make_room_for_new_ones(make, ends):
     assert await forkable(world, "job", saved) == steps[-3:]
 
 
+@with_store
+async def test_so_they_do_in_a_store_that_tells_only_the_job_that_it_is_full(make):
+    runner, saved = await trained(world := make(), "job", 8)
+    _, others = await trained(world, "other", 8)
+    runner.do(runner.lead.ask_for_room(world.now))
+    await world.rest()
+    assert await forkable(world, "job", saved) == [each.step for each in saved[-3:]]
+    assert len(await forkable(world, "other", others)) > 3
+
+
 @pytest.mark.parametrize("made_room", [False, True])
 @pytest.mark.parametrize("backup", ["before", "midway", "at the end"])
 @with_store

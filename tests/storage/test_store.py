@@ -26,7 +26,7 @@ from cotune.core.entries import Entry, Manifest
 from cotune.core.errors import InputError
 from cotune.core.messages import MAX_TEXT
 from cotune.core.tickets import StoreAccess
-from cotune.storage.checkpoints import Store, StoreError, StoreRefused, bucket
+from cotune.storage.checkpoints import Store, StoreError, StoreFull, StoreRefused, bucket
 from cotune.storage.checkpoints import store as store_module
 from cotune.torch.checkpoint import snapshots
 from rigs.cluster import eventually
@@ -299,7 +299,7 @@ def test_a_collection_that_failed_is_tried_again(monkeypatch):
 def test_a_full_disk_is_named():
     async def test(store, endpoints):
         set_moods(endpoints, "full", "full", "full")
-        with pytest.raises(StoreError, match="disk is full"):
+        with pytest.raises(StoreFull, match="disk is full"):
             await store().put(1, 10, DATA)
 
     run(test)

@@ -121,6 +121,8 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     clock: float = 0.0
     # Its machine's time of day when that clock read zero.
     epoch: float = 0.0
+    # The store is too full for its snapshot.
+    needs_room: bool = False
 
 
 class Launches(Struct, frozen=True):

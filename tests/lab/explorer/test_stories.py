@@ -14,7 +14,7 @@ from cotune.history.events import (
     RoundAborted,
     RoundApplied,
 )
-from cotune.storage.checkpoints import StoreRefused
+from cotune.storage.checkpoints import StoreFull, StoreRefused
 from cotune.worker.core.round_health import REPEAT_LIMIT
 from cotune.worker.membership import gathering, inquiry
 from rigs.explorer.cluster import Restless, Store
@@ -159,6 +159,19 @@ def test_a_job_that_could_not_save_its_end_fails_and_says_what_is_left(full_at, 
     world = calm(checkpoint_every=1.0)
     world.at(full_at, setattr, world.cluster, "store_is_full", True)
     assert all(f"step 30 is not saved, and {left}" in error for error in errors(world))
+
+
+def test_older_checkpoints_never_keep_a_job_from_saving_its_end(monkeypatch):
+    async def put_within_quota(store, generation, step, data):
+        if len({position for position, _ in world.cluster.objects.values()} | {(1, step)}) > 4:
+            refused.append(step)
+            raise StoreFull("the store's disk is full")
+        return await put(store, generation, step, data)
+
+    world, put, refused = calm(steps=100, checkpoint_every=1.0), Store.put, []
+    monkeypatch.setattr(Store, "put", put_within_quota)
+    finish(world)
+    assert refused and max(each.step for each in world.of(CheckpointAcknowledged)) == 100
 
 
 def test_a_job_that_ends_while_the_store_is_full_waits_for_room():

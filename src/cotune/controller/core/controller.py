@@ -22,7 +22,7 @@ from cotune.controller.core.records import FleetRecord, JobRecord
 from cotune.controller.core.retention import WHOLE_ENDED_JOBS, Retention, keeps_all_checkpoints
 from cotune.controller.core.shelf import load_jobs
 from cotune.controller.core.stamps import Stamps
-from cotune.controller.core.thinning import older_allowed, thinned
+from cotune.controller.core.thinning import older_allowed, older_of, thinned
 from cotune.controller.core.tuner import Tuner
 from cotune.controller.core.work import (
     Collect,
@@ -134,6 +134,8 @@ class Controller:
             job.lost_touch()
             return []
         owes = job.hear(now, report)
+        if report.needs_room and older_of(job.latest.checkpoints):
+            self._older_allowed[job.name], owes = 0, True
         refusal = report.request and self._hear_request(job, report.request)
         self.links.count(job)
         if refusal and report.request:  # Another launch of the job may be training.

@@ -7,6 +7,10 @@ class StoreError(CotuneError):
     """The store could not do it, at any endpoint; the message has each one's answer."""
 
 
+class StoreFull(StoreError):
+    pass
+
+
 class StoreRefused(StoreError):
     """The store answers, and will not do it however often it is asked."""
 

@@ -41,6 +41,7 @@ from cotune.storage.checkpoints.failures import (
     NoBucket,
     NoCopy,
     StoreError,
+    StoreFull,
     StoreRefused,
     Unknown,
     WrongClock,
@@ -328,7 +329,7 @@ class Store:
                 kind = NoCopy if _most_are(Missing, failures) else StoreRefused
                 raise kind(f"cannot {action}: {answers}")
             if clock() >= deadline or Full in kinds:
-                raise StoreError(f"cannot {action}: {answers}")
+                raise (StoreFull if Full in kinds else StoreError)(f"cannot {action}: {answers}")
             if clock() >= warn_at:
                 warn_at = clock() + _WARN_EVERY_S
                 _log.warning("still trying to %s: %s", action, answers)

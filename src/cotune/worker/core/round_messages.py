@@ -363,6 +363,8 @@ class Uploaded(Message, frozen=True):
     own_step: int | None = None
     # How many shards streaming pods add to this snapshot. Their indices follow the trainer's.
     pod_shards: int = 0
+    # In place of all that: the store is full. The upload may yet be tried again.
+    needs_room: bool = False
 
 
 class Finished(Message, frozen=True):

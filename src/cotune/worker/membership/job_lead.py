@@ -472,6 +472,8 @@ class JobLead:
         self._review_uploads()
 
     def _on_uploaded(self, report: Uploaded) -> None:
+        if report.needs_room:
+            return self._perform(self._lead.ask_for_room(self._clock()))
         self._uploads.add(report)
         self._review_uploads()
 

@@ -12,7 +12,7 @@ from cotune.core.backoff import pauses
 from cotune.core.configuration import Position
 from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
-from cotune.storage.checkpoints import Pacer, Store, StoreError, StoreRefused
+from cotune.storage.checkpoints import Pacer, Store, StoreError, StoreFull, StoreRefused
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Uploaded, Uploading
 from cotune.worker.placement import Placement
@@ -148,6 +148,8 @@ class Uploader:
             try:
                 return await self._store.put(*snapshot, data)
             except StoreError as error:
+                if isinstance(error, StoreFull):
+                    self._send(Uploaded(*snapshot, 0, None, needs_room=True))
                 if isinstance(error, StoreRefused) or self._clock() >= self._retries_until:
                     raise
                 _log.warning("the last step is not saved yet: %s", error)
