@@ -21,6 +21,7 @@ from cotune.codecs import kernels, ladder
 from cotune.codecs.chunks import split
 from cotune.codecs.payloads import Format
 from cotune.codecs.probe import probe
+from cotune.codecs.spec import CodecSpec
 from cotune.codecs.streaming import Stream
 
 REPEATS = 7
@@ -46,7 +47,7 @@ def measure(bits, shapes, gradient):
     chunks, out = split(shapes), np.zeros_like(gradient)
     spans = [slice(chunk.start, chunk.stop) for chunk in chunks]
     codecs = [Format(bits, chunk.shapes) for chunk in chunks]
-    coders = [ladder.coder(bits, chunk.shapes, 0) for chunk in chunks]
+    coders = [ladder.coder(CodecSpec.of_rung(bits), chunk.shapes, 0) for chunk in chunks]
     payloads = {}
 
     def encode(step):

@@ -3,6 +3,7 @@
 import numpy as np
 
 from cotune.codecs.ladder import coder
+from cotune.codecs.spec import CodecSpec
 
 SHAPES = ((96,), (96, 160), (7,), (3, 5), (128, 64))
 SIZE = 96 + 96 * 160 + 7 + 15 + 128 * 64
@@ -10,7 +11,7 @@ SIZE = 96 + 96 * 160 + 7 + 15 + 128 * 64
 
 class Pods:
     def __init__(self, bits, count=2, shapes=SHAPES):
-        self.coders = [coder(bits, shapes, pod) for pod in range(count)]
+        self.coders = [coder(CodecSpec.of_rung(bits), shapes, pod) for pod in range(count)]
 
     def round(self, sums, step, commit=True):
         """The result, after checking that all pods have the same bits."""

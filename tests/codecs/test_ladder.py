@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from cotune.codecs.ladder import RUNGS, coder, payload_bytes, wire_bits
+from cotune.codecs.spec import CodecSpec
 from tests.codecs.pods import SHAPES, SIZE, Pods, gradients, relative_error
 
 WITH_FEEDBACK = [bits for bits in RUNGS if bits <= 2]
@@ -34,7 +35,10 @@ def test_only_a_neighbouring_low_rank_rung_takes_over_the_residual(bits, kept):
     fleet = Pods(0.25, 3)
     fleet.round(gradients(1, 3)[0], 1)
     before = fleet.residual()
-    fleet.coders = [coder(bits, SHAPES, pod, replacing=old) for pod, old in enumerate(fleet.coders)]
+    fleet.coders = [
+        coder(CodecSpec.of_rung(bits), SHAPES, pod, replacing=old)
+        for pod, old in enumerate(fleet.coders)
+    ]
     np.testing.assert_array_equal(fleet.residual(), before if kept else 0)
 
 
@@ -86,7 +90,11 @@ def test_a_lower_rung_never_sends_more():
 
 
 def test_a_payload_of_another_rung_is_refused():
-    ours, theirs, sums = coder(4, SHAPES, 0), coder(8, SHAPES, 1), gradients(1)[0]
+    ours, theirs, sums = (
+        coder(CodecSpec.of_rung(4), SHAPES, 0),
+        coder(CodecSpec.of_rung(8), SHAPES, 1),
+        gradients(1)[0],
+    )
     with pytest.raises(ValueError, match="a payload has"):
         ours.finish([theirs.encode(sums[1], 1)], sums[0])
 
@@ -94,9 +102,11 @@ def test_a_payload_of_another_rung_is_refused():
 DECODE = """
 import hashlib, sys, numpy as np
 from cotune.codecs.ladder import RUNGS, coder
+from cotune.codecs.spec import CodecSpec
 digest = hashlib.sha256()
 for bits in RUNGS:
-    each, out = coder(bits, ((300, 500), (40,)), 0), np.empty(150_040, np.float32)
+    each = coder(CodecSpec.of_rung(bits), ((300, 500), (40,)), 0)
+    out = np.empty(150_040, np.float32)
     for step in range(3):
         # Any bytes under 64 are a payload, and a finite one.
         payloads = np.random.default_rng(step).integers(40, 64, (2, each.size), np.uint8)

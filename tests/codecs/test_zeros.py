@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from cotune.codecs.ladder import RUNGS, coder
+from cotune.codecs.spec import CodecSpec
 from tests.codecs.pods import SHAPES, SIZE, Pods, gradients, relative_error
 
 MATRIX = slice(96, 96 + 96 * 160)
@@ -78,7 +79,10 @@ def test_a_large_table_costs_its_touched_rows_and_they_arrive_precisely(bits):
 
 @pytest.mark.parametrize("bits", RUNGS)
 def test_a_fixed_mask_is_sent_once(bits):
-    one, mask = coder(bits, SHAPES, 0), np.random.default_rng(0).random(SIZE) < 0.1
+    one, mask = (
+        coder(CodecSpec.of_rung(bits), SHAPES, 0),
+        np.random.default_rng(0).random(SIZE) < 0.1,
+    )
     sizes = []
     for step, (values, out) in enumerate(gradients(2)):
         payload = one.encode(values * mask, step)

@@ -1,6 +1,8 @@
 """Cuts a flat gradient into the chunks that are coded and sent one by one."""
 
+from bisect import bisect_left
 from collections.abc import Iterator
+from itertools import accumulate
 from math import ceil, prod
 
 from msgspec import Struct
@@ -22,12 +24,21 @@ class Chunk(Struct, frozen=True):
     shapes: Shapes
     # The chunk is final once this many tensors are.
     tensors: int
+    # The `typical_size` of the whole model. A smaller tensor gets a finer grid.
+    typical: int = 0
+
+
+def typical_size(shapes: Shapes) -> int:
+    """The size of the tensor that holds the model's middle value, with tensors in order of size."""
+    sizes = sorted(map(prod, shapes))
+    return sizes[bisect_left(list(accumulate(sizes)), sum(sizes) / 2)] if sizes else 0
 
 
 def split(shapes: Shapes, target_values: int = TARGET_VALUES) -> tuple[Chunk, ...]:
     """Chunks of about `target_values` that cover the gradient in order, the same for every rung."""
     chunks: list[Chunk] = []
     start = stop = tensors = largest = 0
+    typical = typical_size(shapes)
     gathered: list[tuple[int, ...]] = []
     for index, shape in enumerate(shapes):
         for piece in _pieces(shape, target_values):
@@ -36,12 +47,12 @@ def split(shapes: Shapes, target_values: int = TARGET_VALUES) -> tuple[Chunk, ..
             # Biases and norms ride along with a large neighbour, which saves them a frame.
             riders = filled - max(largest, size)
             if filled > target_values and riders > target_values // 16:
-                chunks.append(Chunk(start, stop, tuple(gathered), tensors))
+                chunks.append(Chunk(start, stop, tuple(gathered), tensors, typical))
                 start, largest, gathered = stop, 0, []
             gathered.append(piece)
             stop, largest, tensors = stop + size, max(largest, size), index + 1
     if gathered:
-        chunks.append(Chunk(start, stop, tuple(gathered), tensors))
+        chunks.append(Chunk(start, stop, tuple(gathered), tensors, typical))
     return tuple(chunks)
 
 

@@ -20,7 +20,7 @@ class Coder(Protocol):
     payloads in the same order write the same bits, on any processor.
     """
 
-    # Bytes in a payload of values with no zeros. Others are of any size.
+    # Bytes expected in a payload. One may have any length up to its spec's `largest_bytes`.
     size: int
 
     def encode(self, pod_sum: Floats, step: int) -> Payload:

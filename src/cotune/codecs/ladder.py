@@ -5,6 +5,7 @@ from math import prod
 from cotune.codecs.chunks import split
 from cotune.codecs.interface import Coder
 from cotune.codecs.parts import parts
+from cotune.codecs.spec import CodecSpec
 from cotune.codecs.summing import SummingCoder
 from cotune.core.gradients import Shapes
 
@@ -12,13 +13,20 @@ RUNGS = (32.0, 16.0, 8.0, 4.0, 2.0, 1.0, 0.5, 0.25, 0.125, 0.0625, 0.03125)
 
 
 def coder(
-    bits: float, shapes: Shapes, pod_index: int, seed: int = 0, replacing: Coder | None = None
+    spec: CodecSpec,
+    shapes: Shapes,
+    pod_index: int,
+    seed: int = 0,
+    replacing: Coder | None = None,
+    typical: int = 0,
 ) -> Coder:
     """One pod's coder for one chunk. Give each chunk its own `seed`, such as its start.
+    `typical` is that of the `Chunk`.
 
     At the same rung, or a neighbouring low-rank one, it takes over the residual of the coder that
     it replaces, which holds several steps' gradient. A much finer rung would send that at once.
     """
+    bits = spec.expected_bits
     new = SummingCoder(bits, shapes, pod_index, seed)
     if isinstance(replacing, SummingCoder):
         lower, higher = sorted((bits, replacing.bits))

@@ -9,6 +9,7 @@ from cotune.codecs.chunks import Chunk
 from cotune.codecs.interface import Coder, Payload
 from cotune.codecs.kernels import add_pairs, squeeze
 from cotune.codecs.sparse import GLANCE_STRIDE
+from cotune.codecs.spec import FP32, CodecSpec
 from cotune.codecs.summing import SummingCoder
 from cotune.core.configuration import FULL_BITS
 from cotune.core.gradients import Floats
@@ -23,7 +24,7 @@ class Stages:
 
     def __init__(
         self,
-        bits: float,
+        spec: CodecSpec,
         chunk: Chunk,
         pod_index: int,
         rank: int,
@@ -31,12 +32,15 @@ class Stages:
         plain: bool = False,
     ) -> None:
         shapes, replaced = chunk.shapes, before.across if before else None
+        bits = spec.expected_bits
         self.is_plain = plain or bits >= FULL_BITS
         partial_bits = FULL_BITS if plain else ladder.partial_bits(bits)
         self._up = SummingCoder(partial_bits, shapes, rank, ~chunk.start)
         # Only the owner encodes with it, and so only the owner's has a residual.
-        self.across: Coder = ladder.coder(bits, shapes, pod_index, chunk.start, replaced)
-        self._down = ladder.coder(FULL_BITS, shapes, pod_index) if self.is_plain else self.across
+        self.across: Coder = ladder.coder(
+            spec, shapes, pod_index, chunk.start, replaced, chunk.typical
+        )
+        self._down = ladder.coder(FP32, shapes, pod_index) if self.is_plain else self.across
         self._coders = self._up, self.across, self._down
 
     def begin(self) -> None:
@@ -72,7 +76,7 @@ class PairedStages(Stages):
     """Inside one pod, where each float is a pair. Unless `exact`, a value moves as one byte."""
 
     def __init__(self, chunk: Chunk, exact: bool, take: Callable[[int], memoryview]) -> None:
-        super().__init__(FULL_BITS, chunk, 0, 0)
+        super().__init__(FP32, chunk, 0, 0)
         self._exact, self._take = exact, take
 
     def add(self, own: Floats, partials: Sequence[Payload], out: Floats) -> Floats:

@@ -8,6 +8,7 @@ import numpy as np
 
 from cotune.codecs import ladder
 from cotune.codecs.chunks import Chunk, split
+from cotune.codecs.spec import CodecSpec
 from cotune.codecs.stages import Stages
 from cotune.core.gradients import Floats, Shapes
 from cotune.core.jobs import RungCost
@@ -28,7 +29,7 @@ def rung_costs(shapes: Shapes, rungs: Iterable[float]) -> tuple[RungCost, ...]:
     tries = range(min(_MOST_TRIES, 1 + _SAMPLED_VALUES // len(values)))
     costs = []
     for bits in rungs:
-        stages, out = Stages(bits, chunk, 0, 0), np.ones_like(values)
+        stages, out = Stages(CodecSpec.of_rung(bits), chunk, 0, 0), np.ones_like(values)
         seconds = np.min([_time_round(stages, values, out) for _ in tries], axis=0)
         each_s, shared_s = (seconds * ends[-1] / len(values)).tolist()
         costs.append(RungCost(bits, ladder.partial_bits(bits), each_s, shared_s))

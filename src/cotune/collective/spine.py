@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 
 from cotune.codecs.floating import FLOAT_BITS
 from cotune.codecs.interface import Coder, Payload
+from cotune.codecs.spec import CodecSpec
 from cotune.codecs.stages import PairedStages, Stages
 from cotune.collective.core.duties import Duty
 from cotune.collective.core.plan import spine_bytes
@@ -35,7 +36,9 @@ class Spine:
         self.stages: dict[int, Stages] = {
             number: PairedStages(chunk, seat.buffers.exact, seat.memory.take)
             if isinstance(seat.buffers, Paired)
-            else Stages(bits, chunk, pod_index, rank, replaced.get(number), self.is_plain)
+            else Stages(
+                CodecSpec.of_rung(bits), chunk, pod_index, rank, replaced.get(number), self.is_plain
+            )
             for chunk, number, *_ in seat.duties
         }
         # Of the chunks that this worker owns. They hold its residuals.

@@ -16,6 +16,7 @@ from torch import Tensor
 
 from cotune.codecs import ladder
 from cotune.codecs.chunks import split
+from cotune.codecs.spec import CodecSpec
 from cotune.codecs.stages import Stages
 from cotune.codecs.streaming import Piece, shard_count
 from cotune.core.configuration import Setting
@@ -76,7 +77,10 @@ class EmulatedSpine:
         self._bits = bits
         for chunk, stages in zip(self._chunks, self._stages, strict=True):
             before: Sequence[Stages | None] = stages or [None] * self._pods
-            stages[:] = [Stages(bits, chunk, pod, pod, each) for pod, each in enumerate(before)]
+            stages[:] = [
+                Stages(CodecSpec.of_rung(bits), chunk, pod, pod, each)
+                for pod, each in enumerate(before)
+            ]
 
 
 class EmulatedPod:

@@ -1,0 +1,71 @@
+"""What a codec is: all that two pods must agree on to read each other's payloads."""
+
+from enum import StrEnum
+from math import ceil, inf, log2, prod
+
+from msgspec import Struct
+
+from cotune.core.gradients import Shapes
+
+
+class Form(StrEnum):
+    FP32 = "fp32"
+    BF16 = "bf16"
+    # Each value's error is independent noise, and nothing arrives late.
+    CAUTIOUS = "cautious"
+    # Small values wait until they have added up. It takes fewer bits, and can harm.
+    BOLD = "bold"
+    # The rotated and low-rank codecs, which send a fixed number of bits.
+    RUNG = "rung"
+
+
+class CodecSpec(Struct, frozen=True):
+    """A bounded form has either a `bound`, or the `bits` that each sender's bound follows."""
+
+    form: Form
+    # The largest error of a value, as a share of its scale.
+    bound: float | None = None
+    bits: float | None = None
+
+    def __post_init__(self) -> None:
+        given = [number for number in (self.bound, self.bits) if number is not None]
+        if len(given) != 1 or not 0 < given[0] < inf or (self.bound and not self.is_bounded):
+            raise ValueError(f"{self} needs bits above 0 or, in a bounded form, a bound above 0")
+
+    @classmethod
+    def of_rung(cls, bits: float) -> "CodecSpec":
+        return cls(Form.FP32 if bits >= 32 else Form.BF16 if bits >= 16 else Form.RUNG, bits=bits)
+
+    @property
+    def is_bounded(self) -> bool:
+        return self.form in (Form.CAUTIOUS, Form.BOLD)
+
+    @property
+    def is_floating(self) -> bool:
+        """Such a codec treats each value alone, so a gradient may be cut anywhere."""
+        return self.form in (Form.FP32, Form.BF16)
+
+    @property
+    def feedback(self) -> bool:
+        """Whether a sender adds what one step's payload left out to the next step's values."""
+        return self.is_bounded or self.expected_bits <= 2
+
+    @property
+    def expected_bits(self) -> float:
+        """For each value of a large, dense matrix."""
+        if self.bound is None:
+            assert self.bits
+            return self.bits
+        if self.form is Form.CAUTIOUS:
+            return 0.2 + log2(1.42 + 4.27 / self.bound**2) / 2
+        return log2(1 + 4.27 / self.bound**2) / 2
+
+    def expected_bytes(self, shapes: Shapes) -> int:
+        return ceil(self.expected_bits * sum(map(prod, shapes)) / 8)
+
+    def largest_bytes(self, shapes: Shapes) -> int:
+        """No payload of a chunk is longer, and a longer one is refused."""
+        return sum(4 * prod(shape) + 64 for shape in shapes) + 512
+
+
+FP32, BF16 = CodecSpec.of_rung(32.0), CodecSpec.of_rung(16.0)
