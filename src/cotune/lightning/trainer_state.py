@@ -19,6 +19,7 @@ from cotune.torch.adapter import has_own_hook, swapped
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.parts import ModelPart
 from cotune.torch.holding import copied, is_same
+from cotune.torch.tensors.memory import address
 
 FORMAT = 2
 # A tensor that the job saves anyway stands in the checkpoint as {_HELD: its name}.
@@ -283,7 +284,7 @@ def _mapped(value: Any, change: Callable[[Any], Any]) -> Any:
 def _place(tensor: Tensor) -> object:
     if tensor.layout != torch.strided:
         return id(tensor)
-    return tensor.data_ptr(), tensor.dtype, tensor.shape, tensor.stride()
+    return address(tensor), tensor.dtype, tensor.shape, tensor.stride()
 
 
 def _is_storable(value: object) -> bool:

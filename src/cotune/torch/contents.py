@@ -1,34 +1,15 @@
 """What a sample or a tensor holds, in a form that is the same in every process."""
 
-import ctypes
 import io
 import pickle
 from collections.abc import Mapping
 from dataclasses import fields, is_dataclass
 from types import FunctionType
 
-import numpy as np
-import torch
 import xxhash
 from torch import Tensor
-from torch.nn import Parameter
 
-
-def is_flat(tensor: Tensor) -> bool:
-    """Its memory is just its values in order, so `raw` gives that and no copy."""
-    is_plain = type(tensor) in (Tensor, Parameter) and tensor.is_cpu and tensor.is_contiguous()
-    return is_plain and not (tensor.is_conj() or tensor.is_neg())
-
-
-def raw(tensor: Tensor) -> memoryview:
-    """To be read at once. `numpy()` would forbid for good that the tensor is resized."""
-    if is_flat(tensor):
-        # A sixth of the time of the way below, which counts for a model of many tensors.
-        memory = (ctypes.c_ubyte * tensor.nbytes).from_address(tensor.data_ptr())
-        vars(memory)["owner"] = tensor
-        return memoryview(memory).cast("B")
-    flat = tensor.detach().resolve_conj().resolve_neg().contiguous().reshape(-1)
-    return np.from_dlpack(flat.as_strided((flat.numel(),), (1,)).view(torch.uint8)).data
+from cotune.torch.tensors.memory import raw
 
 
 def digest(value: object) -> int | None:

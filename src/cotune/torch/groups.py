@@ -25,6 +25,7 @@ from torch.utils._pytree import tree_leaves
 
 from cotune.core.tickets import Ticket, derive_key
 from cotune.torch.rate_limiter import MESSAGE_BYTES, RateLimiter, no_gateway
+from cotune.torch.tensors.memory import raw
 
 _RECORD_BYTES, _NONCE_BYTES, _TAG_BYTES = 1 << 26, 12, 16
 _ADDED_BYTES = _NONCE_BYTES + _TAG_BYTES
@@ -401,8 +402,7 @@ class _Sealed:
         return _STOCK[name].__get__(self._group)(*arguments)
 
     def _seal(self, tensor: Tensor) -> Tensor:
-        values = torch.empty(tensor.shape, dtype=tensor.dtype).copy_(tensor.detach())
-        plain, sealed = values.view(-1).view(torch.uint8).numpy().data, bytearray()
+        plain, sealed = raw(tensor), bytearray()
         for start in range(0, len(plain), _RECORD_BYTES):
             sealed += (nonce := os.urandom(_NONCE_BYTES))
             sealed += self._cipher.encrypt(nonce, plain[start : start + _RECORD_BYTES], None)
@@ -411,7 +411,7 @@ class _Sealed:
     def _open(self, sealed: Tensor, into: Tensor) -> None:
         plain = bytearray()
         for start in range(0, len(sealed), _RECORD_BYTES + _ADDED_BYTES):
-            record = sealed[start : start + _RECORD_BYTES + _ADDED_BYTES].numpy().data
+            record = raw(sealed[start : start + _RECORD_BYTES + _ADDED_BYTES])
             try:
                 plain += self._cipher.decrypt(record[:_NONCE_BYTES], record[_NONCE_BYTES:], None)
             except InvalidTag:

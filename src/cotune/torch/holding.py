@@ -19,6 +19,7 @@ from cotune.torch.checkpoint.state import Stateful
 from cotune.torch.checkpoint.trees import fingerprint
 from cotune.torch.learner import Learner
 from cotune.torch.tensors.hashes import Hashed
+from cotune.torch.tensors.memory import address
 from cotune.torch.update.optimizers import is_stock, tensors_in
 
 Options = Sequence[dict[str, Any]]
@@ -239,7 +240,7 @@ class Holding:
         state = self._parts[name].state_dict()
         if name != "model":
             return state
-        weights = {each.data_ptr() for each in self._model.parameters()}
+        weights = {address(each) for each in self._model.parameters()}
         return {key: it for key, it in state.items() if _address(it) not in weights}
 
     def _holds(self) -> Copies:
@@ -364,5 +365,5 @@ def is_same(one: object, other: object) -> bool:
 
 def _address(value: object) -> int | None:
     if isinstance(value, Tensor) and value.layout == torch.strided and value.numel():
-        return value.data_ptr()
+        return address(value)
     return None

@@ -12,7 +12,7 @@ from xxhash import xxh3_64_intdigest
 from cotune.core.errors import InputError, Unsound
 from cotune.core.gradients import Floats
 from cotune.torch.checkpoint import snapshots
-from cotune.torch.contents import raw
+from cotune.torch.tensors.memory import digest
 from cotune.torch.update.optimizers import runs_unknown_code
 from cotune.torch.update.tally import REPLICA_VOTE, digits_agree, spread
 
@@ -103,7 +103,7 @@ class OptimizerReplica:
 
 def _digests(tree: object) -> Iterator[int]:
     if isinstance(tree, Tensor):
-        yield xxh3_64_intdigest(raw(tree.to_dense()))
+        yield digest(tree.to_dense())
     elif isinstance(tree, np.ndarray):
         yield xxh3_64_intdigest(tree.tobytes())
     elif isinstance(tree, Mapping | list | tuple):

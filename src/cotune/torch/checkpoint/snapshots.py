@@ -37,7 +37,7 @@ from cotune.storage.checkpoints.weights import (
 from cotune.storage.checkpoints.wholeness import POD, pod_of
 from cotune.storage.checkpoints.wholeness import POD_SHARDS as POD_SHARDS
 from cotune.torch.checkpoint.trees import as_tensor, flatten, rebuild
-from cotune.torch.contents import raw
+from cotune.torch.tensors.memory import raw, to_bytes
 from cotune.worker.trainer import Blob
 
 FORMAT = 2
@@ -173,7 +173,7 @@ def own_parts_in(shard: Mapping[str, Tensor] | bytes) -> dict[tuple[int, int], b
     """By step and rank. A shard of the shared state has none."""
     tensors = _tensors_of(shard) if isinstance(shard, bytes) else shard
     places = {name: name.split("/")[1:] for name in tensors if name.startswith(OWN)}
-    return {(int(at), int(of)): tensors[n].numpy().tobytes() for n, (at, of) in places.items()}
+    return {(int(at), int(of)): to_bytes(tensors[n]) for n, (at, of) in places.items()}
 
 
 def unpack(shards: Sequence[Blob]) -> tuple[Any, dict[tuple[int, int], bytes]]:
@@ -186,12 +186,12 @@ def unpack(shards: Sequence[Blob]) -> tuple[Any, dict[tuple[int, int], bytes]]:
             if found := own_parts_in(shard):
                 own_parts |= found
             elif place := pod_of(shard):
-                tree = shard[POD + "{}/{}".format(*place)].numpy().tobytes()
+                tree = to_bytes(shard[POD + "{}/{}".format(*place)])
                 of_pods[place] = rebuild(json.loads(tree), shard)
             else:
                 tensors |= shard
                 shared_shards += 1
-        header = json.loads(tensors[HEADER].numpy().tobytes())
+        header = json.loads(to_bytes(tensors[HEADER]))
         if header["format"] > FORMAT:
             raise InputError(f"the checkpoint has format {header['format']}; this reads {FORMAT}")
         if header["shards"] != shared_shards:

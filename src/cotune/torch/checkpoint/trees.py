@@ -15,7 +15,7 @@ from xxhash import xxh3_64_intdigest
 
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint import subclasses
-from cotune.torch.contents import raw
+from cotune.torch.tensors.memory import digest, to_bytes
 
 _SEQUENCES: dict[str, Any] = {"tuple": tuple, "list": list, "set": set, "frozenset": frozenset}
 _FACTORIES: dict[str | None, Any] = {None: None} | {
@@ -115,7 +115,7 @@ def rebuild(tree: Any, tensors: Mapping[str, Tensor]) -> Any:
         case "parameter":
             return Parameter(rebuild(content[0], tensors), content[1])
         case "bytes":
-            return rebuild(content, tensors).numpy().tobytes()
+            return to_bytes(rebuild(content, tensors))
         case "array" | "scalar":
             data, dtype = rebuild(content[0], tensors), rebuild(content[1], tensors)
             array: Any = np.ndarray(content[2], descr_to_dtype(dtype), bytearray(data))
@@ -163,7 +163,7 @@ def fingerprint(value: object, where: str) -> Fingerprint:
         match kind:
             case "tensor" | "strided":
                 tensor = tensors[content if kind == "tensor" else content[0]]
-                return f"{tensor.dtype}{[*tensor.shape]}{xxh3_64_intdigest(raw(tensor))}"
+                return f"{tensor.dtype}{[*tensor.shape]}{digest(tensor)}"
             case "dict" | "counter" | "set" | "frozenset":
                 return f"{kind}({','.join(sorted(map(text_of, content)))})"
             case "default":

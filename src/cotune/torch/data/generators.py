@@ -14,6 +14,8 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.utils.data import DataLoader
 
+from cotune.torch.tensors.memory import to_bytes
+
 # By generator: a global one's name, or the path of attributes that leads to it.
 States: TypeAlias = dict[str, bytes]
 
@@ -125,7 +127,7 @@ def held_by(part: object) -> list[tuple[object, object]]:
 
 def _state(generator: Any) -> bytes:
     if isinstance(generator, torch.Generator):
-        return generator.get_state().numpy().tobytes()
+        return to_bytes(generator.get_state())
     if isinstance(generator, np.random.Generator):  # JSON, for integers of 128 bits.
         return msgspec.json.encode(generator.bit_generator.state, enc_hook=np.ndarray.tolist)
     if hasattr(generator, "getstate"):

@@ -15,8 +15,8 @@ import msgspec
 import torch
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
-from cotune.torch.contents import raw
 from cotune.torch.data.generators import Generators, States, parts_of
+from cotune.torch.tensors.memory import raw
 
 # Among a process's states, this holds the counts of its own copy of the dataset.
 _COUNTS = "counts"

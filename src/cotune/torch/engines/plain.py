@@ -19,6 +19,7 @@ from cotune.core.configuration import Setting
 from cotune.torch.checkpoint.trees import as_tensor
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
+from cotune.torch.tensors.memory import to_array, to_bytes
 from cotune.torch.update.updater import StepResult
 from cotune.worker.trainer import Commit, Contribution
 
@@ -163,7 +164,7 @@ class OnDDP(Alone):
         offer = b""
         if offering and offering[0] in not_empty:
             offer = self._broadcast(contribution.offer, offering[0])
-        return Commit(tally.numpy(), tuple(non_finite), offer)
+        return Commit(to_array(tally), tuple(non_finite), offer)
 
     def _broadcast(self, data: bytes | None, source: int) -> bytes:
         size = torch.tensor(len(data or b""))
@@ -173,7 +174,7 @@ class OnDDP(Alone):
             content = as_tensor(data or b"")
         if size:
             dist.broadcast(content, source, self._group)
-        return content.numpy().tobytes()
+        return to_bytes(content)
 
 
 def _is_reentrant(loss: Tensor) -> bool:

@@ -7,6 +7,7 @@ import numpy as np
 from torch import Tensor
 
 from cotune.codecs.streaming import Piece
+from cotune.torch.tensors.memory import to_array
 
 # A piece begins with the length of what rides with it: second moments, or else a mark.
 _METADATA = struct.Struct("<I")
@@ -32,11 +33,11 @@ def apart(pieces: Sequence[Piece]) -> tuple[list[Piece], list[memoryview]]:
 
 
 def uncoded(whole: Tensor, pod: int, shards: Iterable[int], count: int) -> list[Piece]:
-    parts = np.array_split(whole.numpy(), count)
+    parts = np.array_split(to_array(whole), count)
     return [with_metadata(Piece(pod, n, False, parts[n].tobytes()), UNCODED) for n in shards]
 
 
 def take_uncoded(pieces: Sequence[Piece], whole: Tensor) -> None:
     """Those of the first pod. They are as `apart` gives them."""
     first = (piece for piece in pieces if piece.pod == pieces[0].pod)
-    np.concatenate([np.frombuffer(it.payload, np.float32) for it in first], out=whole.numpy())
+    np.concatenate([np.frombuffer(it.payload, np.float32) for it in first], out=to_array(whole))

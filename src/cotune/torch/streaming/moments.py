@@ -15,6 +15,7 @@ import torch
 from torch import Tensor
 
 from cotune.core.gradients import Floats
+from cotune.torch.tensors.memory import to_array
 
 # Two pods do as well without single values.
 LEAST_PODS = 3
@@ -91,7 +92,7 @@ class Moments:
                 continue
             rows = rows[run.start :][: len(run.codes)]
             # In numpy, which fuses nothing: a pod's workers must get the same bits.
-            values, ours = rows.float().numpy(), _means(rows)
+            values, ours = to_array(rows.float()), _means(rows)
             rise = np.float32(share) * (_nearest(ours, run) - ours)
             # What the other pod has seen is spread over the row, and no value falls below zero.
             kept = np.divide(ours + rise, ours, out=np.ones_like(ours), where=rise < 0)
@@ -128,7 +129,7 @@ def _in_turn(sizes: Mapping[int, int], turn: int, turns: int) -> Iterator[tuple[
 
 def _means(rows: Tensor) -> Floats:
     """A running sum has one order on every processor."""
-    values = rows.float().numpy()
+    values = to_array(rows.float())
     return np.asarray(values.cumsum(axis=1)[:, -1] / np.float32(values.shape[1]))
 
 

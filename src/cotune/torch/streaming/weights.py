@@ -8,12 +8,12 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from itertools import accumulate, pairwise
 
-import numpy as np
 import torch
 from torch import Tensor
 
 from cotune.collective import cores
 from cotune.core.gradients import Floats
+from cotune.torch.tensors.memory import address, raw, to_array
 
 # Each tensor starts a cache line, as PyTorch's own do.
 _ALIGNMENT = 16
@@ -29,7 +29,7 @@ class Copy:
         starts = [0, *accumulate(size + -size % _ALIGNMENT for size in sizes)]
         self.whole = torch.zeros(starts[-1])
         flat = [self.whole[at:][:size] for at, size in zip(starts, sizes, strict=False)]
-        self.flat: list[Floats] = [each.numpy() for each in flat]
+        self.flat: list[Floats] = [to_array(each) for each in flat]
         self.shaped = [each.view(like.shape) for each, like in zip(flat, parameters, strict=True)]
 
 
@@ -50,7 +50,7 @@ class PodWeights:
         self.holds_own = self._may_be_written = self.is_updated = False
 
     def own_digest(self) -> int:
-        return cores.digest([self.own.whole.numpy().view(np.uint8).data])
+        return cores.digest([raw(self.own.whole)])
 
     def held_whole(self) -> Tensor:
         """What the model holds, laid out as a `Copy`."""
@@ -122,7 +122,7 @@ class PodWeights:
 
 def share_memory(parameters: Sequence[Tensor]) -> bool:
     """Such parameters would come untied in the pod's own weights."""
-    spans = sorted((each.data_ptr(), each.nbytes) for each in parameters if each.numel())
+    spans = sorted((address(each), each.nbytes) for each in parameters if each.numel())
     return any(start + size > following for (start, size), (following, _) in pairwise(spans))
 
 

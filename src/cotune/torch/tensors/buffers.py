@@ -14,7 +14,7 @@ from torch.utils.hooks import RemovableHandle
 
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint.trees import as_tensor
-from cotune.torch.contents import is_flat, raw
+from cotune.torch.tensors.memory import address, is_flat, raw
 
 # What fits in a round's verdict, beside its tally.
 ROOM_BYTES = 768 * 1024
@@ -351,7 +351,7 @@ def _version(tensor: Tensor) -> object:
 
 
 def _place(tensor: Tensor) -> object:
-    return tensor.data_ptr(), tensor.shape, tensor.dtype, tensor.is_contiguous()
+    return address(tensor), tensor.shape, tensor.dtype, tensor.is_contiguous()
 
 
 def _is_plain(tensor: Tensor) -> bool:

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from itertools import chain
+from math import prod
 
 import numpy as np
 import torch
@@ -18,6 +19,7 @@ from cotune.collective.memory import Scratch
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.gradients import Floats, Shapes
 from cotune.torch.tensors.bf16_buffers import Bf16Buffers
+from cotune.torch.tensors.memory import address, is_flat, local, shaped_like
 
 
 class Gradients:
@@ -36,7 +38,7 @@ class Gradients:
         self._names = [name for name, _ in named]
         self.parameters = [parameter for _, parameter in named]
         self.frozen = [each for each in model.parameters() if each not in self._trained]
-        self.shapes: Shapes = tuple(tuple(p.shape) for p in self.parameters)
+        self.shapes: Shapes = tuple(tuple(local(p).shape) for p in self.parameters)
         self.bf16, self.is_halved = Bf16Buffers(self.shapes), False
         self._total_memory = Scratch(len(self.bf16.whole))
         self.local, self.total = self.bf16.whole, self._total_memory.values
@@ -174,18 +176,18 @@ class Gradients:
         ):
             if not used:
                 continue
-            alike = parameter.dtype == view.dtype and parameter.is_contiguous()
+            alike = parameter.dtype == view.dtype and is_flat(parameter)
             # Another object, as `model.to` and `grad.data = ...` give that one other memory.
-            parameter.grad = view.data if alike else torch.empty_like(parameter).copy_(view)
+            parameter.grad = view.data if alike else shaped_like(parameter, view)
 
     def take_back(self) -> None:
         """An optimizer may keep a gradient uncopied, as a plain loop never writes to it again."""
         start = self.total.ctypes.data
         lent = range(start, start + self.total.nbytes)
         states = self._optimizer.state.values()
-        with suppress(TypeError, RuntimeError):  # Unless all that it holds is dense tensors.
+        with suppress(AttributeError, TypeError, RuntimeError):  # Unless all are dense tensors.
             held = chain.from_iterable(map(dict.values, states))
-            if not any(map(lent.__contains__, map(Tensor.data_ptr, held))):
+            if not any(map(lent.__contains__, map(address, held))):
                 return
         for state in states:
             _copy_lent(state, lent)
@@ -193,12 +195,12 @@ class Gradients:
     @torch.no_grad()
     def offer_weights(self) -> None:
         for parameter, view in zip(self.parameters, self._local_views, strict=True):
-            view.copy_(parameter)
+            view.copy_(local(parameter))
 
     @torch.no_grad()
     def adopt_weights(self) -> None:
         for parameter, view in zip(self.parameters, self._summed_views, strict=True):
-            parameter.copy_(view)
+            local(parameter).copy_(view)
 
     def _on_gradient(self, parameter: Tensor) -> None:
         self._waiting.append(parameter)
@@ -249,7 +251,7 @@ class Gradients:
             if (gradient := parameter.grad) is None:
                 continue
             parameter.grad = None
-            gradient = gradient.detach() if gradient.requires_grad else gradient
+            gradient = local(gradient.detach() if gradient.requires_grad else gradient)
             if self.weight != 1:
                 gradient = gradient.float() * self.weight
             if self.used[index]:
@@ -274,7 +276,7 @@ class Gradients:
         return self._lent[address][1]
 
     def _views(self, flat: Tensor) -> list[Tensor]:
-        parts = torch.split(flat, [each.numel() for each in self.parameters])
+        parts = torch.split(flat, list(map(prod, self.shapes)))
         return [part.view(shape) for part, shape in zip(parts, self.shapes, strict=True)]
 
 
@@ -284,5 +286,5 @@ def _copy_lent(held: object, lent: range) -> None:
     for key, value in list(held.items() if isinstance(held, dict) else enumerate(held)):
         if not isinstance(value, Tensor):
             _copy_lent(value, lent)
-        elif value.layout == torch.strided and value.data_ptr() in lent:
+        elif value.layout == torch.strided and address(value) in lent:
             held[key] = value.clone()

@@ -6,7 +6,7 @@ from torch import Tensor
 from xxhash import xxh3_64
 
 from cotune.collective import cores
-from cotune.torch.contents import is_flat, raw
+from cotune.torch.tensors.memory import address, is_flat, local, raw
 
 _GLIMPSED_TENSORS, _GLIMPSED_BYTES = 8, 4096
 
@@ -14,7 +14,9 @@ _GLIMPSED_TENSORS, _GLIMPSED_BYTES = 8, 4096
 def glimpse(tensors: Sequence[Tensor]) -> int:
     """A hash of a little of a few, which shows a swap or a perturbation of the whole."""
     seen = xxh3_64()
-    for tensor in filter(is_flat, tensors[:: max(1, len(tensors) // _GLIMPSED_TENSORS)]):
+    for tensor in filter(
+        is_flat, map(local, tensors[:: max(1, len(tensors) // _GLIMPSED_TENSORS)])
+    ):
         seen.update(raw(tensor)[:_GLIMPSED_BYTES])
     return seen.intdigest()
 
@@ -28,10 +30,11 @@ class Hashed:
         self._places: list[tuple[int, int, bool]] | None = None
 
     def digest(self) -> int:
-        places = [(it.data_ptr(), it.nbytes, it.is_contiguous()) for it in self._tensors]
+        tensors = list(map(local, self._tensors))
+        places = [(address(it), it.nbytes, it.is_contiguous()) for it in tensors]
         if places == self._places:
             return cores.digest_batches(self._batches)
-        batches = cores.in_batches(map(raw, self._tensors))
-        are_views = all(map(is_flat, self._tensors))
+        batches = cores.in_batches(map(raw, tensors))
+        are_views = all(map(is_flat, tensors))
         self._batches, self._places = (batches, places) if are_views else ([], None)
         return cores.digest_batches(batches)

@@ -11,6 +11,7 @@ from cotune.codecs.probe import probe
 from cotune.collective.core.statistics import NoiseScale, NoiseSketch
 from cotune.core.gradients import Floats
 from cotune.torch.tensors.gradients import Gradients
+from cotune.torch.tensors.memory import local, to_array
 
 REWEIGH_EVERY = 16
 PROBE_EVERY = 16
@@ -53,14 +54,14 @@ class Statistics:
         """Squares weighted by 1/sqrt(v) predict Adam's critical batch; plain ones fall short."""
         parameters, coordinates = self._gradients.parameters, self._sketch.coordinates
         moments = np.zeros(len(coordinates), np.float32)
-        starts = np.cumsum([0, *(parameter.numel() for parameter in parameters)])
+        starts = np.cumsum([0, *(local(parameter).numel() for parameter in parameters)])
         edges = np.searchsorted(coordinates, starts)
         places = torch.from_numpy(coordinates - np.repeat(starts[:-1], np.diff(edges)))
         for parameter, (first, last) in zip(parameters, pairwise(edges.tolist()), strict=True):
             state = self._optimizer.state.get(parameter)
             moment = state.get("exp_avg_sq") if isinstance(state, Mapping) else None
             if first < last and moment is not None and moment.shape == parameter.shape:
-                moments[first:last] = moment.take(places[first:last]).float().numpy()
+                moments[first:last] = to_array(local(moment).take(places[first:last]).float())
         roots = np.sqrt(moments)
         mean = float(roots.mean())
         if not mean > 0:

@@ -12,9 +12,8 @@ import torch
 from torch import Tensor
 from torch.multiprocessing.reductions import StorageWeakRef
 from torch.utils._python_dispatch import TorchDispatchMode
-from xxhash import xxh3_64_intdigest
 
-from cotune.torch.contents import raw
+from cotune.torch.tensors.memory import digest, storage
 
 # As ATen names them, without the marks of being in place or for a list.
 _MOVES = {"add", "sub", "addcdiv", "addcmul", "addmm", "index_add"}
@@ -45,7 +44,7 @@ class Watch(TorchDispatchMode):
         # By memory and weight, as of the last write that was seen.
         self._digests: dict[int, dict[Tensor, int]] = {}
         for weight in weights:
-            self._digests.setdefault(_memory(weight), {})[weight] = _digest(weight)
+            self._digests.setdefault(_memory(weight), {})[weight] = digest(weight)
 
     @contextmanager
     def over_step(self) -> Iterator[None]:
@@ -88,7 +87,7 @@ class Watch(TorchDispatchMode):
             sizes = {each.numel() for each in inputs if each.numel() > 1}
             for each in _tensors((result, written)):
                 if each.numel() in sizes and _memory(each) not in self._memory:
-                    self._derived[_memory(each)] = StorageWeakRef(each.untyped_storage())  # type: ignore[no-untyped-call]
+                    self._derived[_memory(each)] = StorageWeakRef(storage(each))  # type: ignore[no-untyped-call]
         return result
 
     def _kind(self, name: str, args: Any, is_written: bool) -> str:
@@ -107,7 +106,7 @@ class Watch(TorchDispatchMode):
         for tensor in tensors:
             digests = self._digests.get(_memory(tensor), {})
             for weight in (tensor,) if tensor in digests else digests:
-                before, digests[weight] = digests[weight], _digest(weight)
+                before, digests[weight] = digests[weight], digest(weight)
                 if before != digests[weight] and not expects_change:
                     self._seen.add("write")
 
@@ -124,12 +123,8 @@ def _tensors(values: Iterable[object]) -> Iterable[Tensor]:
 
 
 def _memory(tensor: Tensor) -> int:
-    return int(tensor.untyped_storage()._cdata)
+    return int(storage(tensor)._cdata)
 
 
 def _memory_of(values: Iterable[object]) -> set[int]:
     return set(map(_memory, _tensors(values)))
-
-
-def _digest(weight: Tensor) -> int:
-    return xxh3_64_intdigest(raw(weight))

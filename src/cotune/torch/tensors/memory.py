@@ -1,0 +1,79 @@
+"""The only way to a tensor's memory. tests/pytorch/test_tensor_memory.py holds all code to that.
+
+A tensor may be sharded, or on a device. These functions take this worker's shard, and copy it to
+the host unless it lies there as plain values.
+"""
+
+import ctypes
+from typing import Any
+
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+from torch.nn import Parameter
+from xxhash import xxh3_64_intdigest
+
+PLAIN_TYPES = frozenset((Tensor, Parameter))
+
+
+def local(tensor: Tensor) -> Tensor:
+    """A DTensor's shard on this worker, which shares its memory. Any other tensor as it is."""
+    return tensor if type(tensor) in PLAIN_TYPES else getattr(tensor, "_local_tensor", tensor)
+
+
+def is_flat(tensor: Tensor) -> bool:
+    """Its memory is just its values in order, so `raw` gives that and no copy."""
+    is_plain = type(tensor) in PLAIN_TYPES and tensor.is_cpu and tensor.is_contiguous()
+    return is_plain and not (tensor.is_conj() or tensor.is_neg())
+
+
+def on_host(tensor: Tensor) -> Tensor:
+    """This worker's values, as a flat tensor. It may be a copy, so only read it."""
+    if is_flat(tensor := local(tensor)):
+        return tensor
+    host = torch.empty(tensor.shape, dtype=tensor.dtype, device="cpu")
+    host.copy_(tensor.detach())
+    return host
+
+
+def raw(tensor: Tensor) -> memoryview:
+    """To be read at once. `numpy()` would forbid for good that the tensor is resized."""
+    tensor = on_host(tensor)
+    memory = (ctypes.c_ubyte * tensor.nbytes).from_address(tensor.data_ptr())
+    vars(memory)["owner"] = tensor
+    return memoryview(memory).cast("B")
+
+
+def to_bytes(tensor: Tensor) -> bytes:
+    return bytes(raw(tensor))
+
+
+def to_array(tensor: Tensor) -> NDArray[Any]:
+    """It shares the memory of a tensor that `is_flat`, which can then never be resized."""
+    return on_host(tensor).detach().numpy()
+
+
+def digest(tensor: Tensor) -> int:
+    """A 64-bit hash of this worker's values."""
+    return xxh3_64_intdigest(raw(tensor))
+
+
+def address(tensor: Tensor) -> int:
+    """Of its first value, on whatever device. It only serves to compare."""
+    if type(tensor) in PLAIN_TYPES:
+        return tensor.data_ptr()
+    with torch._C.DisableTorchFunctionSubclass():
+        return local(tensor).data_ptr()
+
+
+def storage(tensor: Tensor) -> torch.UntypedStorage:
+    """It only serves to tell which tensors are views of one another."""
+    with torch._C.DisableTorchFunctionSubclass():
+        return local(tensor).untyped_storage()
+
+
+def shaped_like(parameter: Tensor, values: Tensor) -> Tensor:
+    """This worker's `values`, in a new tensor of the parameter's type, layout and sharding."""
+    made = torch.empty_like(parameter, requires_grad=False)
+    local(made).copy_(values)
+    return made
