@@ -125,6 +125,7 @@ class Launch:
             quorum=quorum,
             grace=self.grace_s,
             stash=self.path("COTUNE_STASH") or self._state_home / "cotune",
+            machine=self.environment.get("COTUNE_MACHINE", ""),
         )
 
     @property

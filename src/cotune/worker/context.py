@@ -2,6 +2,7 @@
 
 import math
 import random
+from collections.abc import Callable
 from typing import NamedTuple
 
 from cotune.collective import OpenExchange
@@ -23,6 +24,8 @@ class Context(NamedTuple):
     open_exchange: OpenExchange
     spec: JobSpec
     holdings: Holdings
+    # As `machine` in `Ports`.
+    find_machine: Callable[[], int] = lambda: 0
 
     @property
     def has_rank_state(self) -> bool:

@@ -32,6 +32,8 @@ class Placement(Struct, frozen=True, kw_only=True):
     # How long a signal waits for a save, and where this machine keeps one that comes too late.
     grace: float = GRACE_S
     stash: Path | None = None
+    # Only workers of one pod with the same name share memory, and only if they can. None: never.
+    machine: str | None = None
 
     @property
     def lead_addresses(self) -> list[Address]:

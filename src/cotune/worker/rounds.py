@@ -25,6 +25,7 @@ from cotune.worker.core.round_messages import (
     Committed,
     Cut,
     LinksDown,
+    Note,
     OwnPart,
     Ready,
     Start,
@@ -33,6 +34,7 @@ from cotune.worker.core.round_messages import (
 )
 from cotune.worker.core.round_pair import RoundPair
 from cotune.worker.core.send_rate import control_allowance, paced_grant
+from cotune.worker.machine import Machine
 from cotune.worker.parcels import Parcels
 from cotune.worker.trainer import Commit, Contribution
 from cotune.worker.trip import Trip
@@ -127,6 +129,7 @@ class Rounds:
         self._round = self._pair.whole
         self._parts = OwnParts(rank, parent, children)
         self.parcels = Parcels(self.exchange, plan, rank, self.stamp.step)
+        self.machine = Machine(plan, rank, self._send)
         self._neighbours = children if parent is None else (parent, *children)
         self._reach = reach = Reach(plan, rank)
         self._overdue = self._loop.call_later(
@@ -201,6 +204,7 @@ class Rounds:
             self._overdue.cancel()
             self._overdue = None
             self.parcels.close()
+            self.machine.abandon()
         self.exchange.close()
 
     def on_message(self, peer: int, message: bytes) -> None:
@@ -208,6 +212,8 @@ class Rounds:
             match decoded := _decode(message):
                 case OwnPart():
                     self.hand_up(decoded, peer)
+                case Note():
+                    self.machine.hear(peer, decoded)
                 case Worry():
                     self.worry()
                 case LinksDown():
@@ -230,6 +236,7 @@ class Rounds:
     def on_link(self, peer: int) -> None:
         self._broken.discard(peer)
         self.parcels.relink(peer)
+        self.machine.relink(peer)
         self._perform([*self._reach.link(peer), *self._parts.relink(peer)])
         self._perform(self._pair.relink(peer))
 

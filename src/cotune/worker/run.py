@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+from collections.abc import Callable, Iterator
 
 import msgspec
 import xxhash
@@ -10,6 +11,7 @@ from cotune.collective import OpenExchange, TreeExchange
 from cotune.core.errors import InputError
 from cotune.core.jobs import JobSpec
 from cotune.transport.control_traffic import CONTROL_TRAFFIC, ControlTraffic
+from cotune.transport.machines import MachineFinder
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Hello
 from cotune.worker.membership.member import Member
@@ -40,9 +42,11 @@ async def run_worker(
     agreed = (spec.name, spec.gradient_bytes, trainer.shapes, trainer.shards, trainer.elastic)
     fingerprint = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(agreed))
     hello = Hello(placement.rank, randomness.getrandbits(63), placement.workers, fingerprint)
-    with contextlib.closing(Recorder(placement)) as recorder:
+    with contextlib.closing(Recorder(placement)) as recorder, _machine(placement, spec) as find:
         holdings = Holdings(Stash(placement, trainer if isinstance(trainer, ChecksState) else None))
-        context = Context(placement, trainer, recorder, tasks, randomness, exchange, spec, holdings)
+        context = Context(
+            placement, trainer, recorder, tasks, randomness, exchange, spec, holdings, find
+        )
         member = Member(context, hello, notice or Notice())
         async with member.serving():
             try:
@@ -53,6 +57,16 @@ async def run_worker(
             finally:
                 await tasks.stop()
                 member.close()
+
+
+@contextlib.contextmanager
+def _machine(placement: Placement, spec: JobSpec) -> Iterator[Callable[[], int]]:
+    if placement.machine is None or placement.workers == 1:
+        yield lambda: 0
+        return
+    place = placement.ticket.key, placement.pod, placement.machine
+    with contextlib.closing(MachineFinder(*place, spec.gradient_bytes)) as finder:
+        yield finder.find
 
 
 def _check(placement: Placement, spec: JobSpec) -> None:

@@ -30,6 +30,7 @@ from cotune.worker.core.round_messages import (
     Start,
 )
 from cotune.worker.core.snapshots import is_in_doubt
+from cotune.worker.machine import SharesMachine
 from cotune.worker.membership.job_lead import JobLead
 from cotune.worker.recovery.landing import land
 from cotune.worker.recovery.opening import Opening
@@ -109,13 +110,15 @@ class Generation:
 
     def listen(self, door: Address) -> Ports:
         in_pod = self._streaming.in_pod.exchange.address if self._streaming else None
-        return Ports(self._rounds.exchange.address, self._opening.relay.listen(), door, in_pod)
+        relay, machine = self._opening.relay.listen(), self._context.find_machine()
+        return Ports(self._rounds.exchange.address, relay, door, in_pod, machine)
 
     def start(
         self, start: Start, lead: JobLead | None, uploader: Uploader, parts: SavedParts
     ) -> None:
         """`lead` is given on the worker that leads."""
-        plan = self._plan = Plan(start.pods, self._context.spec.gradient_bytes, start.participants)
+        size = self._context.spec.gradient_bytes
+        plan = self._plan = Plan(start.pods, size, start.participants, start.machines)
         self._lead, rank = lead, self._placement.rank
         self._holdings.neighbours = (plan.vote_parent(rank), *plan.vote_children(rank))
         self._rounds.join(start, plan, lead.decide if lead else None)
@@ -124,6 +127,8 @@ class Generation:
         self._shards = Shards(
             self._context, plan, start, self._rounds.exchange.pacer, uploader, parts
         )
+        if isinstance(self._trainer, SharesMachine):
+            self._trainer.join_machine(self._rounds.machine)
         if isinstance(self._trainer, SendsAside):
             self._trainer.follow(plan.pod_of, self._rounds.exchange.pacer)
         if lead:
@@ -140,6 +145,7 @@ class Generation:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(wait_s):
                 await self._finish_step(committed)
+        self._rounds.machine.abandon()
         async with self._applying:
             self._opening.interrupted()
             self.training.cancel()

@@ -142,7 +142,7 @@ class Streaming:
         rounds, in_pod, is_alone = self._rounds, self.in_pod, len(self._ranks) == 1
         if not (is_alone or self._connected):
             self._connected, start = True, replace(self._start, addresses=self._start.in_pod)
-            plan = Plan(self._plan.pod_of, self._plan.gradient_bytes, self._ranks)
+            plan = Plan(self._plan.pod_of, self._plan.gradient_bytes, self._ranks, start.machines)
             in_pod.join(start, plan, self._decide_in_pod if self.heads else None)
         if not is_alone:
             in_pod.begin(self._in_pod_bits)

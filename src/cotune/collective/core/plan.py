@@ -1,11 +1,13 @@
-"""Who sends what to whom. Every worker computes the same plan from the same two inputs.
+"""Who sends what to whom. Every worker computes the same plan from the same inputs.
 
-A pod's workers form groups of at most 16. Each chunk of the gradient has its own tree in each pod:
-one member of every group sums the chunk for its group, and one of those, the chunk's owner, sums
-for the pod and runs the codec. Trees rotate from chunk to chunk, which spreads bytes and codec
-work evenly. Only gateways cross the spine; they relay for the owners.
+A pod's workers form groups of at most 16: those of one machine, which share memory, or else some
+that are each alone on theirs. Each chunk of the gradient has its own tree in each pod: one member
+of every group sums the chunk for its group, and one of those, the chunk's owner, sums for the pod
+and runs the codec. Trees rotate from chunk to chunk, which spreads bytes and codec work evenly.
+Only gateways cross the spine; they relay for the owners.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
 from math import ceil
 
@@ -22,60 +24,92 @@ MOST_KEPT_BYTES, MOST_KEPT_SHARE = 32_000_000, 1 / 16
 
 
 class Pod:
-    def __init__(self, ranks: Sequence[int]) -> None:
+    """`machine_of` is by rank. Without it, each worker is alone on its machine."""
+
+    def __init__(self, ranks: Sequence[int], machine_of: Sequence[int] = ()) -> None:
         self.ranks = tuple(ranks)
-        count = ceil(len(ranks) / MAX_GROUP)
-        edges = [len(ranks) * index // count for index in range(count + 1)]
-        self.groups = [self.ranks[edges[index] : edges[index + 1]] for index in range(count)]
-        # Groups differ in size by one at most; a larger group's last member sums nothing.
-        self.lanes = len(ranks) // count
+        machines = defaultdict(list)
+        for rank in ranks:
+            machines[machine_of[rank] if machine_of else rank].append(rank)
+        shared = [group for it in machines.values() if len(it) > 1 for group in _in_groups(it)]
+        lone = _in_groups([it[0] for it in machines.values() if len(it) == 1])
+        self.groups = sorted(shared + lone, key=lambda group: self.ranks.index(group[0]))
+        # Groups of lone workers differ in size by one at most, and a larger one's last member sums
+        # nothing. On a machine with fewer workers than lanes, they take turns at the other lanes.
+        self.lanes = max([*map(len, shared), min(map(len, lone), default=1)])
+        self._machines = {rank: group for group in shared for rank in group}
+        self._groups = {rank: group for group in self.groups for rank in group}
 
     @property
     def head(self) -> int:
         return self.ranks[0]
 
+    def machine(self, rank: int) -> tuple[int, ...]:
+        """The workers that share memory with `rank`, itself included."""
+        return self._machines.get(rank, (rank,))
+
+    def holder(self, rank: int, chunk: int) -> int:
+        """The worker on the machine of `rank` whose shard has the chunk."""
+        return self._summer(self.machine(rank), chunk)
+
     def owner(self, chunk: int) -> int:
-        turn, lane = divmod(chunk, self.lanes)
-        return self.groups[turn % len(self.groups)][lane]
+        return self._summer(self.groups[chunk // self.lanes % len(self.groups)], chunk)
 
     def parent(self, rank: int, chunk: int) -> int | None:
-        if rank == self.owner(chunk):
+        if rank == (owner := self.owner(chunk)):
             return None
-        summer = self._group_of(rank)[chunk % self.lanes]
-        return self.owner(chunk) if rank == summer else summer
+        summer = self._summer(self._groups[rank], chunk)
+        return owner if rank == summer else summer
 
     def children(self, rank: int, chunk: int) -> tuple[int, ...]:
-        group, lane = self._group_of(rank), chunk % self.lanes
-        if rank != group[lane]:
+        group = self._groups[rank]
+        if rank != self._summer(group, chunk):
             return ()
-        others = [other[lane] for other in self.groups] if rank == self.owner(chunk) else []
+        others = [self._summer(it, chunk) for it in self.groups] * (rank == self.owner(chunk))
         return tuple(member for member in (*group, *others) if member != rank)
 
     def neighbours(self, rank: int) -> set[int]:
         """Every worker next to `rank` in some chunk's tree."""
-        group = self._group_of(rank)
-        lane = group.index(rank)
-        column = [other[lane] for other in self.groups] if lane < self.lanes else []
-        return {*group, *column} - {rank}
+        group = self._groups[rank]
+        found = set(group)
+        for lane in (group.index(rank), *range(len(group), self.lanes)):
+            for other in self.groups if lane < self.lanes else ():
+                found.update(other[lane : lane + 1] or other)
+        return found - {rank}
 
-    def _group_of(self, rank: int) -> tuple[int, ...]:
-        return next(group for group in self.groups if rank in group)
+    def _summer(self, group: tuple[int, ...], chunk: int) -> int:
+        turn, lane = divmod(chunk, self.lanes)
+        return group[lane if lane < len(group) else (turn + lane) % len(group)]
+
+
+def _in_groups(ranks: Sequence[int]) -> list[tuple[int, ...]]:
+    count = ceil(len(ranks) / MAX_GROUP)
+    return [
+        tuple(ranks[len(ranks) * index // count : len(ranks) * (index + 1) // count])
+        for index in range(count)
+    ]
 
 
 class Plan:
     """`pod_of` gives each rank's pod. `gradient_bytes` is the size in fp32.
 
-    `ranks` are those that take part, by default all. The first is the lead.
+    `ranks` are those that take part, by default all. The first is the lead. Workers of one pod
+    share memory if they are equal in `machine_of`; by default none do.
     """
 
     def __init__(
-        self, pod_of: Sequence[int], gradient_bytes: int, ranks: Sequence[int] = ()
+        self,
+        pod_of: Sequence[int],
+        gradient_bytes: int,
+        ranks: Sequence[int] = (),
+        machine_of: Sequence[int] = (),
     ) -> None:
         self.pod_of, self.gradient_bytes = tuple(pod_of), gradient_bytes
         self.ranks = tuple(ranks or range(len(pod_of)))
+        self.machine_of = tuple(machine_of)
         self.lead = self.ranks[0]
         self.pods = {
-            pod: Pod([rank for rank in self.ranks if pod_of[rank] == pod])
+            pod: Pod([rank for rank in self.ranks if pod_of[rank] == pod], machine_of)
             for pod in sorted({pod_of[rank] for rank in self.ranks})
         }
         smallest = min(len(pod.ranks) for pod in self.pods.values())

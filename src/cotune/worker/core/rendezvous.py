@@ -63,7 +63,8 @@ class Rendezvous:
         self.absent = tuple(rank for rank in range(len(pods)) if rank not in answers)
         # With the absent ranks, so that the tuner sees the same job through a fault.
         self.spec = spec.placed(dict(Counter(pod for pod in self.pods if pod != UNKNOWN_POD)))
-        self.plan = Plan(self.pods, self.spec.gradient_bytes, self.participants)
+        machines = _machines(answers, len(pods))
+        self.plan = Plan(self.pods, self.spec.gradient_bytes, self.participants, machines)
 
     @property
     def held(self) -> tuple[Position | None, Position | None]:
@@ -166,6 +167,7 @@ class Rendezvous:
                 begin.upload,
                 self._source(self._above(rank), rank),
                 _has_stashed_part(answers[rank], begin, carried[self.pods[rank]]),
+                plan.machine_of,
             )
 
         return {rank: start(rank) for rank in self.participants}
@@ -179,6 +181,15 @@ class Rendezvous:
         if giver is None:
             return None
         return Source(self.answers[giver].ports.relay, self.pods[giver] != self.pods[rank])
+
+
+def _machines(answers: Mapping[int, Present], workers: int) -> tuple[int, ...]:
+    """By rank, one rank of its machine. It is empty if no two share one."""
+    found = {rank: its.ports.machine for rank, its in answers.items() if its.ports.machine}
+    named = {machine: rank for rank, machine in found.items()}
+    if len(named) == len(found):
+        return ()
+    return tuple(named[found[rank]] if rank in found else rank for rank in range(workers))
 
 
 def _has_stashed_part(answer: Present, begin: Begin, carried: Held | None) -> bool:

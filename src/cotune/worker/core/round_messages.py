@@ -142,7 +142,16 @@ class OwnPart(Message, frozen=True):
     backup: bool = False
 
 
-TreeMessage = Ready | Objection | Committed | Aborted | InPod | Cut | Worry | LinksDown | OwnPart
+class Note(Message, frozen=True):
+    """To the other workers of a machine: the sender's part of their `call`-th all-gather."""
+
+    call: int
+    content: bytes
+
+
+TreeMessage = (
+    Ready | Objection | Committed | Aborted | InPod | Cut | Worry | LinksDown | OwnPart | Note
+)
 
 
 # At a worker's door.
@@ -197,6 +206,8 @@ class Ports(Struct, frozen=True, array_like=True):
     door: Address
     # For a streaming pod's own sums; None if the trainer cannot stream.
     in_pod: Address | None = None
+    # Equal on workers that share memory; 0 if this one shares none.
+    machine: int = 0
 
 
 class Spread(Struct, frozen=True, array_like=True):
@@ -472,6 +483,8 @@ class Start(Message, frozen=True):
     saved_parts: Source | None = None
     # The receiver's stash has its own part of the state that is taken up.
     has_stashed_part: bool = False
+    # As `machine_of` in `Plan`.
+    machines: tuple[int, ...] = ()
 
     @property
     def is_apart(self) -> bool:

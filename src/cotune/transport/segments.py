@@ -1,0 +1,134 @@
+"""Memory that processes of one machine share.
+
+A segment is an anonymous file (see memfd_create(2)), so it has no name in any folder, is not
+limited by the size of /dev/shm, and is freed when the last process that maps it ends, however it
+ends. Others open it through /proc/PID/fd, which the kernel allows only to the same user.
+journal/shared-memory.md weighs the alternatives.
+"""
+
+import contextlib
+import ctypes
+import errno
+import mmap
+import os
+import secrets
+import weakref
+from typing import Any, NamedTuple, Self
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+_MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
+_READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
+
+# Python's `mmap` can neither replace a mapping in place, nor give up its copy of the descriptor.
+_libc = ctypes.CDLL(None, use_errno=True)
+_libc.mmap.restype = ctypes.c_ssize_t
+_libc.mmap.argtypes = ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long
+_libc.munmap.argtypes = ctypes.c_void_p, ctypes.c_size_t
+
+
+class Handle(NamedTuple):
+    """What another process needs to open a segment, for as long as `pid` keeps it open."""
+
+    pid: int
+    descriptor: int
+    # It is random, so that a reused pid or descriptor is never taken for the segment.
+    name: str
+
+
+class _Mapping(NamedTuple):
+    handle: Handle
+    size: int
+    writable: bool
+
+
+# By address.
+_mappings: dict[int, _Mapping] = {}
+
+
+class Segment:
+    """It stays mapped while this object, or any view of its `bytes`, exists.
+
+    A forked child, such as a data loader, never writes to it. The child gets a copy-on-write
+    mapping of a writable segment, which is no snapshot, and zeros in place of a read-only one.
+    """
+
+    def __init__(self, descriptor: int, name: str, writable: bool) -> None:
+        size = os.fstat(descriptor).st_size
+        access = _READ_WRITE if writable else mmap.PROT_READ
+        address = _map(None, size, access, mmap.MAP_SHARED, descriptor)
+        self.handle = Handle(os.getpid(), os.dup(descriptor), name)
+        _mappings[address] = _Mapping(self.handle, size, writable)
+        pages = (ctypes.c_ubyte * size).from_address(address)
+        weakref.finalize(pages, _unmap, address, size).atexit = False
+        view = memoryview(pages)
+        self.bytes = np.frombuffer(view if writable else view.toreadonly(), np.uint8)
+
+    @classmethod
+    def create(cls, size: int, prefix: str = "") -> Self:
+        """Zeros, which take memory only once they are touched. Raises `OSError` if it cannot."""
+        name = f"cotune-{prefix}{secrets.token_hex(12)}"
+        if not hasattr(_libc, "memfd_create"):
+            raise OSError(errno.ENOSYS, "this system has no memfd_create")
+        with open(_checked(_libc.memfd_create(name.encode(), 1)), "r+b", 0) as file:
+            os.fchmod(file.fileno(), 0o600)
+            file.truncate(max(1, size))
+            return cls(file.fileno(), name, writable=True)
+
+    @classmethod
+    def open(cls, handle: Handle, writable: bool = False) -> Self:
+        """Raises `OSError` if its holder has ended, or is another user's."""
+        path, target = f"/proc/{handle.pid}/fd/{handle.descriptor}", f"/memfd:{handle.name} "
+        if os.readlink(path).startswith(target):
+            with open(path, "r+b" if writable else "rb", 0) as file:
+                if os.readlink(f"/proc/self/fd/{file.fileno()}").startswith(target):
+                    return cls(file.fileno(), handle.name, writable)
+        raise FileNotFoundError(errno.ENOENT, "the segment has been closed", path)
+
+
+def shared_zeros(count: int, dtype: DTypeLike = np.float32) -> NDArray[Any]:
+    """In a new segment, or in private memory where there can be none."""
+    size = count * np.dtype(dtype).itemsize
+    try:
+        return Segment.create(size).bytes[:size].view(dtype)
+    except OSError:
+        return np.zeros(count, dtype)
+
+
+def locate(array: NDArray[Any]) -> tuple[Handle, int] | None:
+    """The segment in which an array lies, and its offset there."""
+    address = array.ctypes.data
+    for start, mapping in list(_mappings.items()):
+        if start <= address < start + mapping.size:
+            return mapping.handle, address - start
+    return None
+
+
+def _checked(returned: int) -> int:
+    if returned == -1:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return returned
+
+
+def _map(address: int | None, size: int, access: int, flags: int, descriptor: int) -> int:
+    return _checked(_libc.mmap(address, size, access, flags, descriptor, 0))
+
+
+def _unmap(address: int, size: int) -> None:
+    if mapping := _mappings.pop(address, None):
+        os.close(mapping.handle.descriptor)
+    _libc.munmap(address, size)
+
+
+def _detach() -> None:
+    private = mmap.MAP_PRIVATE | _MAP_FIXED | _MAP_NORESERVE
+    while _mappings:
+        address, (handle, size, writable) = _mappings.popitem()
+        source = (private, handle.descriptor) if writable else (private | mmap.MAP_ANONYMOUS, -1)
+        with contextlib.suppress(OSError):
+            _map(address, size, _READ_WRITE, *source)
+        os.close(handle.descriptor)
+
+
+os.register_at_fork(after_in_child=_detach)
