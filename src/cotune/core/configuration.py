@@ -8,8 +8,9 @@ from math import sqrt
 from typing import Literal, TypeAlias
 
 from msgspec import Struct
+from msgspec.structs import force_setattr
 
-FULL_BITS = 32.0
+FULL_BITS, HALF_BITS = 32.0, 16.0
 # The rung of a streaming pod's own sum. A large model's moves in half as many bits.
 IN_POD_BITS = 16.0
 
@@ -33,6 +34,22 @@ _ON_TIME_OF_ONE_BIT = 0.09
 # the second share at least, and only one step in so many waits. journal/streaming-step.md has data.
 _CALM_RATE, _LEAST_CALM_BITS, _CALM_ON_TIME_EVERY = 0.5, 0.3, 4
 
+# How the bounded coder rounds a sum of under 16 bits. It is empty for floats, and for streaming.
+#   cautious: each value's error is independent noise, and nothing arrives late
+#   bold: small values wait until they have added up, which takes fewer bits and can harm
+Form = Literal["", "cautious", "bold"]
+# The widest bound that a job gets without its owner's word. It is of the cautious form.
+SAFE_BOUND = 0.25
+# The rungs that fix the bound, and so the harm. Each is named by the bits that it usually takes.
+BOUNDED_RUNGS: dict[float, tuple[Form, float]] = {
+    5.3: ("cautious", SAFE_BOUND / 4),
+    3.3: ("cautious", SAFE_BOUND),
+    2.3: ("cautious", SAFE_BOUND * 2),
+    1.4: ("bold", 0.8),
+}
+# Any other rung fixes the bits, and the bound follows. The form is cautious from so many on.
+_LEAST_CAUTIOUS_BITS = 3.0
+
 
 class Setting(
     Struct, frozen=True, order=True, array_like=True, cache_hash=True, omit_defaults=True
@@ -44,6 +61,17 @@ class Setting(
     # Only 0.2.0 stored more than 1. It runs as its bits over so many steps, landing late.
     local_steps: int = 1
     landing: Landing = ""
+    # The rung gives these two. They are saved, so that no later ladder changes a version's meaning.
+    form: Form = ""
+    # A value's largest error, as a share of its scale. At 0, it is whatever gives the bits.
+    bound: float = 0.0
+
+    def __post_init__(self) -> None:
+        if self.bits < HALF_BITS and not (self.form or self.streams):
+            by_rate = "cautious" if self.bits >= _LEAST_CAUTIOUS_BITS else "bold"
+            form, bound = BOUNDED_RUNGS.get(self.bits, (by_rate, 0.0))
+            force_setattr(self, "form", form)
+            force_setattr(self, "bound", bound)
 
     @classmethod
     def of(cls, bits: float, accumulation: int, way: int | Landing = 1) -> "Setting":
@@ -55,6 +83,10 @@ class Setting(
     @property
     def streams(self) -> bool:
         return bool(self.landing) or self.local_steps > 1
+
+    @property
+    def has_safe_bound(self) -> bool:
+        return self.form == "cautious" and 0 < self.bound <= SAFE_BOUND
 
     @property
     def step_bits(self) -> float:
@@ -93,7 +125,8 @@ class Setting(
     def __str__(self) -> str:
         local = f", {self.local_steps} local steps" if self.local_steps > 1 else ""
         streaming = f", streaming {self.landing.replace('-', ' ')}" if self.landing else ""
-        return f"{self.bits:g} bits x{self.accumulation}{local}{streaming}"
+        bounded = f", {self.form} bound {self.bound:g}" if self.bound else ""
+        return f"{self.bits:g} bits x{self.accumulation}{local}{streaming}{bounded}"
 
 
 class Grant(Struct, frozen=True):

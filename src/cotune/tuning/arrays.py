@@ -3,7 +3,6 @@
 from collections.abc import Iterable
 
 import numpy as np
-from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from cotune.core.configuration import FULL_BITS, LANDINGS, Setting
@@ -30,7 +29,8 @@ BITS, ACCUMULATION, STREAMING = range(3)
 
 def code(setting: Setting) -> float:
     """Equal for equal settings, in every process, which a string's hash is not."""
-    return hash((*astuple(setting)[:-1], ("", *LANDINGS).index(setting.landing)))
+    landing = ("", *LANDINGS).index(setting.landing)
+    return hash((setting.bits, setting.accumulation, setting.local_steps, landing))
 
 
 class Grid:

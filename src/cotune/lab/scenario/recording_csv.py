@@ -84,7 +84,7 @@ def as_table(runs: Iterable[Run]) -> str:
     table = []
     for run in runs:
         last = [Row(run.diverges_at, math.inf)] if run.diverges_at < math.inf else []
-        bits, accumulation, local_steps, landing = astuple(run.setting)
+        bits, accumulation, local_steps, landing, *_ = astuple(run.setting)
         for step, *values in run.rows + last:
             cells = [_cell(value) for value in values]
             table.append([f"{bits:g}", accumulation, int(step), *cells, local_steps, landing])
