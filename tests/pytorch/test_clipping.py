@@ -3,6 +3,7 @@ import pytest
 
 from cotune.codecs.ladder import RUNGS
 from cotune.collective.core.norms import survey
+from cotune.core.configuration import Setting
 from cotune.lab.workloads.emulation import EmulatedSpine
 from cotune.torch.update.clipping import Clipping
 
@@ -26,7 +27,7 @@ def steps(bits, clipping, all_sums):
     spine = EmulatedSpine((SHAPE,))
     for step, sums in enumerate(all_sums):
         total = np.empty_like(sums[0])
-        spine.add(sums, bits, step, total)
+        spine.add(sums, Setting(bits, 1), step, total)
         sketch = sum(survey(each, bits, step)[1] for each in sums)
         norm = clipping.apply(total, 2, sketch, survey(total, bits, step))
         spine.scale_residuals(clipping.take_residual_share())

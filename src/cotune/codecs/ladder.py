@@ -5,11 +5,19 @@ from math import prod
 from cotune.codecs.chunks import split
 from cotune.codecs.interface import Coder
 from cotune.codecs.parts import parts
-from cotune.codecs.spec import CodecSpec
+from cotune.codecs.spec import CodecSpec, Form
 from cotune.codecs.summing import SummingCoder
+from cotune.core.configuration import Setting
 from cotune.core.gradients import Shapes
 
 RUNGS = (32.0, 16.0, 8.0, 4.0, 2.0, 1.0, 0.5, 0.25, 0.125, 0.0625, 0.03125)
+
+
+def spec_of(setting: Setting) -> CodecSpec:
+    """The codec of a setting's sum."""
+    if setting.bound:
+        return CodecSpec(Form(setting.form), bound=setting.bound)
+    return CodecSpec.of_rung(setting.gradient_bits)
 
 
 def coder(

@@ -16,8 +16,8 @@ from torch import Tensor
 
 from cotune.codecs import ladder
 from cotune.codecs.chunks import split
+from cotune.codecs.interface import Coder
 from cotune.codecs.spec import CodecSpec
-from cotune.codecs.stages import Stages
 from cotune.codecs.streaming import Piece, shard_count
 from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats, Shapes
@@ -47,39 +47,59 @@ class EmulatedSpine:
 
     def __init__(self, shapes: Shapes, pods: int = PODS) -> None:
         self._chunks, self._pods = split(shapes), pods
-        self._bits: float | None = None
+        self._spec: CodecSpec | None = None
         # By chunk, then by pod.
-        self._stages: list[list[Stages]] = [[] for _ in self._chunks]
+        self._coders: list[list[Coder]] = [[] for _ in self._chunks]
+        self._sent_bytes = self._sent_values = 0
 
     def add(
-        self, pod_sums: Sequence[Floats], bits: float, step: int, out: Floats, finite: bool = True
+        self,
+        pod_sums: Sequence[Floats],
+        setting: Setting,
+        step: int,
+        out: Floats,
+        finite: bool = True,
     ) -> None:
         """Unless the pods' parts and their sum are `finite`, the residuals stay as they were."""
-        if bits != self._bits:
-            self._change_rung(bits)
-        for chunk, stages in zip(self._chunks, self._stages, strict=True):
-            span, coders = slice(chunk.start, chunk.stop), [each.across for each in stages]
+        if (spec := ladder.spec_of(setting)) != self._spec:
+            self._change_codec(spec)
+        for chunk, coders in zip(self._chunks, self._coders, strict=True):
+            span = slice(chunk.start, chunk.stop)
             payloads = [coder.encode(pod_sums[pod][span], step) for pod, coder in enumerate(coders)]
+            crossing = payloads
             if self._pods > 2:
                 payloads = [coders[0].merge(payloads)]
+                crossing = crossing[1:] + payloads * (self._pods - 1)
+            self._sent_bytes += sum(memoryview(each).nbytes for each in crossing)
+            self._sent_values += len(crossing) * (chunk.stop - chunk.start)
             for coder in coders:
                 coder.finish(payloads, out[span])
         if finite and np.isfinite(out).all():
-            for each in chain.from_iterable(self._stages):
-                each.commit()
+            for coder in chain.from_iterable(self._coders):
+                coder.commit()
+
+    def take_sent_bits(self) -> float | None:
+        """The mean for each value of the payloads that have crossed since the last call."""
+        size, values = self._sent_bytes, self._sent_values
+        self._sent_bytes = self._sent_values = 0
+        return 8 * size / values if values else None
 
     def scale_residuals(self, share: float) -> None:
         if share < 1:
-            for each in chain.from_iterable(self._stages):
-                each.across.scale_residuals(share)
+            for coder in chain.from_iterable(self._coders):
+                coder.scale_residuals(share)
 
-    def _change_rung(self, bits: float) -> None:
-        self._bits = bits
-        for chunk, stages in zip(self._chunks, self._stages, strict=True):
-            before: Sequence[Stages | None] = stages or [None] * self._pods
-            stages[:] = [
-                Stages(CodecSpec.of_rung(bits), chunk, pod, pod, each)
-                for pod, each in enumerate(before)
+    def restart(self) -> None:
+        """Drops the coders' state, as a new generation does."""
+        self._spec, self._coders = None, [[] for _ in self._chunks]
+
+    def _change_codec(self, spec: CodecSpec) -> None:
+        self._spec = spec
+        for chunk, coders in zip(self._chunks, self._coders, strict=True):
+            before: Sequence[Coder | None] = coders or [None] * self._pods
+            coders[:] = [
+                ladder.coder(spec, chunk.shapes, pod, chunk.start, old, chunk.typical)
+                for pod, old in enumerate(before)
             ]
 
 
@@ -201,7 +221,7 @@ class EmulatedJob:
         first, *others = gradients = [pod.learner.gradients for pod in self.pods]
         commit = _verdict(contributions)
         pod_sums, finite = [each.local for each in gradients], not commit.non_finite_ranks
-        self.spine.add(pod_sums, self.setting.bits, self.steps, first.total, finite)
+        self.spine.add(pod_sums, self.setting, self.steps, first.total, finite)
         for other in others:
             np.copyto(other.total, first.total)
         return [apply_sum(pod.learner, commit, self.setting) for pod in self.pods]
