@@ -36,7 +36,7 @@ class Credentials(NamedTuple):
 
 
 class StoreAccess(Struct, frozen=True, kw_only=True):
-    """An S3 bucket, reachable at any of `endpoints`."""
+    """A job's bucket, reachable at any of `endpoints`."""
 
     endpoints: tuple[str, ...]
     bucket: str
@@ -51,6 +51,14 @@ class StoreAccess(Struct, frozen=True, kw_only=True):
     # The operator's word: the pod that has the store, or that all reach it without the spine.
     pod: int | None = None
     own_network: bool = False
+    # Of the cluster's own store: each endpoint's pod. Releases up to 0.4.0 did not say.
+    pods: tuple[int | None, ...] = ()
+
+    @property
+    def endpoint_pods(self) -> tuple[int | None, ...]:
+        stated = None if self.own_network else ELSEWHERE if self.pod is None else self.pod
+        is_told = len(self.pods) == len(self.endpoints)
+        return self.pods if is_told else (stated,) * len(self.endpoints)
 
     @property
     def is_garage(self) -> bool:

@@ -156,6 +156,8 @@ class Server:
         dscp: int,
     ) -> None:
         self._handle = handle
+        # Takes the callers that want no channel, and says whether it has taken this one.
+        self.divert: Callable[[Session], bool] = lambda _: False
         self._tasks: dict[asyncio.Task[None], str] = {}
         self._listener = Listener(address, key, self._start, ports, dscp, admits)
         self.address = self._listener.address
@@ -177,6 +179,8 @@ class Server:
                 task.cancel()
 
     def _start(self, session: Session) -> None:
+        if self.divert(session):
+            return
         task = asyncio.create_task(self._run(session))
         self._tasks[task] = session.identity
         task.add_done_callback(self._tasks.pop)

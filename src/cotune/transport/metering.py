@@ -18,6 +18,10 @@ class Pacer(Protocol):
     def quantum(self) -> int:
         """The most bytes that may cross at once."""
 
+    @property
+    def floor(self) -> float:
+        """The rate below which it need not yield to tenants."""
+
     async def spend(self, nbytes: int, /) -> None:
         """Wait until this many bytes may cross the spine."""
 
@@ -33,6 +37,10 @@ class Meter:
         self._pacer = pacer
         # Of each socket, how much of what it has sent again is paid for.
         self._resent: dict[socket.socket, int] = {}
+
+    def begin(self, sock: socket.socket) -> None:
+        """For a socket that has been used before, and paid for."""
+        self._resent[sock] = tcp.info(sock).resent_bytes
 
     async def await_room(self, sock: socket.socket) -> None:
         """Until one more quantum may be paid for and written, or the socket has failed."""

@@ -33,6 +33,10 @@ class Weighted(NamedTuple):
     def quantum(self) -> int:
         return int(self.pacer.quantum / self.weight)
 
+    @property
+    def floor(self) -> float:
+        return self.pacer.floor / self.weight
+
     async def spend(self, nbytes: int, /) -> None:
         await self.pacer.spend(ceil(nbytes * self.weight))
 
@@ -56,6 +60,10 @@ class Allowance:
     @property
     def quantum(self) -> int:
         return self._pacer.quantum
+
+    @property
+    def floor(self) -> float:
+        return self._pacer.floor
 
     async def spend(self, nbytes: int, /) -> None:
         while nbytes > 0:  # In pieces, as a generation ends at a trickle.
