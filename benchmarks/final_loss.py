@@ -1,0 +1,137 @@
+"""How far above exact training does a cheaper way end? Real training, with the pods emulated.
+
+    python benchmarks/final_loss.py train runs/ends.jsonl resnet ratings --pods 2 --pods 4
+    python benchmarks/final_loss.py score runs/ends.jsonl
+
+Each run is the owner's whole recipe, and is paired with an exact run of the same seed and pods.
+`train` adds the runs that the file lacks. `score` exits with 1 if the limit on harm is passed.
+A way holds from the first step, and is one of:
+
+    default         the fewest bits that a job with no option may get
+    streamed        the fewest streamed bits that tolerance=0.02 allows
+    2, 0.5:split    bits, and a landing if it streams
+    cautious@0.5    a form of the bounded coder, and its bound
+"""
+
+import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
+
+import json
+import math
+import multiprocessing
+import os
+import time
+from collections import defaultdict
+from itertools import product
+from pathlib import Path
+from statistics import fmean, stdev
+from typing import Annotated, NamedTuple
+
+import torch
+import typer
+
+from cotune.core.configuration import FULL_BITS, Setting
+from cotune.lab.workloads.catalogue import find
+from cotune.lab.workloads.emulation import EmulatedJob
+from cotune.lab.workloads.script import Script
+
+# Of the final loss; or of the loss's whole fall, if that is more.
+LIMIT, LIMIT_OF_FALL = 0.02, 0.005
+# The models' mean share of their limits.
+LIMIT_OF_MEAN = 0.25
+EXACT = "exact"
+
+app = typer.Typer(add_completion=False, help=__doc__)
+
+
+class Run(NamedTuple):
+    seed: int
+    pods: int
+    model: str
+    way: str
+
+
+def setting_of(run: Run) -> Setting | None:
+    """None if the job is offered no such setting."""
+    if run.way in ("default", "streamed"):
+        options = {"tolerance": LIMIT} if run.way == "streamed" else {}
+        job = Script(find(run.model), seed=0, **options).job
+        offered = job._spec.placed(dict.fromkeys(range(run.pods), 1)).harmless
+        return min((each for each in offered if each.streams == bool(options)), default=None)
+    if "@" in run.way:
+        form, bound = run.way.split("@")
+        return Setting(2, 1, form=form, bound=float(bound))
+    bits, _, landing = run.way.partition(":")
+    return Setting(FULL_BITS if bits == EXACT else float(bits), 1, landing=landing)
+
+
+def ends(run: Run) -> dict[str, object] | None:
+    if not (setting := setting_of(run)):
+        return None
+    workload, began = find(run.model), time.process_time()
+    job = EmulatedJob(workload, setting, run.seed, run.pods)
+    first = workload.held_out_loss(job.model)
+    while job.steps < workload.budget:
+        job.step()
+    job.finish()
+    return run._asdict() | {
+        "first": first,
+        "last": workload.held_out_loss(job.model),
+        "bits": job.spine.take_sent_bits() or setting.bits,
+        "processor_s": round(time.process_time() - began),
+    }
+
+
+def read(file: Path) -> dict[Run, dict]:
+    rows = map(json.loads, file.read_text().splitlines())
+    return {Run(*(row[field] for field in Run._fields)): row for row in rows}
+
+
+@app.command()
+def train(
+    file: Path,
+    models: list[str],
+    pods: Annotated[list[int], typer.Option(min=2, help="Repeat it.")] = [2],  # noqa: B006
+    way: Annotated[list[str], typer.Option(help="Repeat it.")] = ["default"],  # noqa: B006
+    seeds: Annotated[int, typer.Option(min=1)] = 8,
+    first_seed: int = 100,
+    processes: int = os.cpu_count() or 1,
+) -> None:
+    file.touch()
+    wanted = product(range(first_seed, first_seed + seeds), pods, models, sorted({EXACT, *way}))
+    done = read(file)
+    runs = [Run(*each) for each in wanted if each not in done]
+    pool = multiprocessing.get_context("spawn").Pool(processes, torch.set_num_threads, (1,))
+    with pool, file.open("a") as out:
+        for row in filter(None, pool.imap_unordered(ends, runs)):
+            print(json.dumps(row), file=out, flush=True)
+
+
+def share_of_limit(label: str, pairs: list[tuple[dict, dict]]) -> float:
+    first, last = (fmean(exact[key] for exact, _ in pairs) for key in ("first", "last"))
+    excess = [(row["last"] - exact["last"]) / last for exact, row in pairs]
+    limit = max(LIMIT, LIMIT_OF_FALL * (first - last) / last)
+    is_spread = len(excess) > 1 and all(map(math.isfinite, excess))
+    error = stdev(excess) / math.sqrt(len(excess)) if is_spread else math.nan
+    bits, share = fmean(row["bits"] for _, row in pairs), fmean(excess) / limit
+    figures = f"{fmean(excess):+7.1%} ± {error:5.1%} of {limit:5.1%}, {len(pairs):2} seeds"
+    print(f"{label:<44}{bits:6.2f} bits {figures}{'' if share <= 1 else ' OVER'}")
+    return share
+
+
+@app.command()
+def score(files: list[Path]) -> None:
+    rows = {run: row for file in files for run, row in read(file).items()}
+    cells = defaultdict(lambda: defaultdict(list))
+    for run, row in rows.items():
+        if run.way != EXACT and (exact := rows.get(run._replace(way=EXACT))):
+            cells[f"{run.way}, {run.pods} pods"][run.model].append((exact, row))
+    holds = bool(cells)
+    for cell, models in sorted(cells.items()):
+        shares = [share_of_limit(f"{cell}: {name}", models[name]) for name in sorted(models)]
+        print(f"{cell}: on average {fmean(shares):.2f} of the limit, over {len(shares)} models")
+        holds &= all(share <= 1 for share in shares) and fmean(shares) <= LIMIT_OF_MEAN
+    raise typer.Exit(not holds)
+
+
+if __name__ == "__main__":
+    app()
