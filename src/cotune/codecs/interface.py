@@ -1,11 +1,27 @@
 """What the exchange asks of a codec."""
 
-from collections.abc import Sequence
-from typing import Protocol
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple, Protocol
 
 from cotune.core.gradients import Floats
 
 Payload = bytes | bytearray | memoryview
+
+
+class Usage(NamedTuple):
+    """What one pod's coding of a round took, and what it added."""
+
+    values: int = 0
+    # In the pod's own payload, and in that of the pods' sum, if this pod merged them.
+    sent_bytes: int = 0
+    merged_bytes: int = 0
+    # Over a sample of the values, the sum of each one's squared error over its running square.
+    noise: float = 0.0
+    sampled: int = 0
+
+    @classmethod
+    def total(cls, usages: Iterable["Usage"]) -> "Usage":
+        return cls(*map(sum, zip(*usages, strict=True)))
 
 
 class Coder(Protocol):
@@ -22,6 +38,10 @@ class Coder(Protocol):
 
     # Bytes expected in a payload. One may have any length up to its spec's `largest_bytes`.
     size: int
+
+    @property
+    def usage(self) -> Usage:
+        """Of the latest round, from its `encode` until the next, or until it is abandoned."""
 
     def encode(self, pod_sum: Floats, step: int) -> Payload:
         """`pod_sum` is only read, and must stay as it is until the payload has been used."""

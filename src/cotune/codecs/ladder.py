@@ -2,6 +2,7 @@
 
 from math import prod
 
+from cotune.codecs.bounded.coder import BoundedCoder
 from cotune.codecs.chunks import split
 from cotune.codecs.interface import Coder
 from cotune.codecs.parts import parts
@@ -34,6 +35,11 @@ def coder(
     At the same rung, or a neighbouring low-rank one, it takes over the residual of the coder that
     it replaces, which holds several steps' gradient. A much finer rung would send that at once.
     """
+    if spec.is_bounded:
+        bounded = BoundedCoder(spec, shapes, pod_index, seed, typical)
+        if isinstance(replacing, BoundedCoder):
+            bounded.take_over(replacing)
+        return bounded
     bits = spec.expected_bits
     new = SummingCoder(bits, shapes, pod_index, seed)
     if isinstance(replacing, SummingCoder):

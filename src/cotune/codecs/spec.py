@@ -26,6 +26,9 @@ class CodecSpec(Struct, frozen=True):
     # The largest error of a value, as a share of its scale.
     bound: float | None = None
     bits: float | None = None
+    # For an optimizer that magnifies a matrix's weak directions, as Muon does. The bound is then a
+    # share of what is left after the strong directions, which takes more bits.
+    whitened: bool = False
 
     def __post_init__(self) -> None:
         given = [number for number in (self.bound, self.bits) if number is not None]

@@ -7,7 +7,7 @@ import numpy as np
 from xxhash import xxh32_intdigest
 
 from cotune.codecs.codec import Bytes
-from cotune.codecs.interface import Payload
+from cotune.codecs.interface import Payload, Usage
 from cotune.codecs.payloads import Bodies, Format
 from cotune.core.gradients import Floats, Shapes
 
@@ -56,7 +56,7 @@ class SummingCoder:
         self.bits, self.size = bits, self._format.size
         self.own = Sender(self._format, seed, pod_index, 0)
         self.merged = Sender(self._format, seed, pod_index, 1)
-        self._step = 0
+        self._step, self.usage = 0, Usage()
 
     def take_residuals(self, other: "SummingCoder") -> None:
         self.own.residual, self.merged.residual = other.own.residual, other.merged.residual
@@ -64,9 +64,12 @@ class SummingCoder:
     def encode(self, pod_sum: Floats, step: int) -> Payload:
         self._step = step
         self.abandon()
-        return self.own.encode(pod_sum, step).data
+        payload = self.own.encode(pod_sum, step)
+        self.usage = Usage(len(pod_sum), len(payload))
+        return payload.data
 
     def abandon(self) -> None:
+        self.usage = Usage()
         self._format.abandon()
         self.own.abandon()
         self.merged.abandon()
@@ -80,7 +83,9 @@ class SummingCoder:
     def merge(self, payloads: Sequence[Payload]) -> Payload:
         total = np.empty(self._format.count, np.float32)
         self._format.add_up(list(map(self._format.read, payloads)), total)
-        return self.merged.encode(total, self._step).data
+        payload = self.merged.encode(total, self._step)
+        self.usage = self.usage._replace(merged_bytes=len(payload))
+        return payload.data
 
     def finish(self, payloads: Sequence[Payload], out: Floats) -> None:
         read = list(map(self._format.read, payloads))

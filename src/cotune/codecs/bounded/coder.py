@@ -1,0 +1,196 @@
+"""Sums a chunk across pods with a bound on each value's error.
+
+Only a sender keeps state. A payload says all that is needed to decode it, so no abort, switch or
+lost worker can leave two pods decoding differently.
+"""
+
+import struct
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from xxhash import xxh3_64_intdigest, xxh32_intdigest
+
+from cotune.codecs.bounded import format, kernels, payload, records, rule
+from cotune.codecs.bounded.encoding import residuals
+from cotune.codecs.bounded.format import Ints
+from cotune.codecs.bounded.payload import Tag
+from cotune.codecs.bounded.records import Records, State
+from cotune.codecs.chunks import typical_size
+from cotune.codecs.interface import Payload, Usage
+from cotune.codecs.spec import CodecSpec, Form
+from cotune.core.gradients import Floats, Shapes
+
+
+class _Layout:
+    def __init__(self, spec: CodecSpec, shapes: Shapes, typical: int) -> None:
+        self.sides = format.matrices(shapes)
+        self.sizes = self.sides.prod(axis=1)
+        self.count = int(self.sizes.sum())
+        self.fineness = rule.fineness(self.sides, typical or typical_size(shapes))
+        self.key = xxh3_64_intdigest(self.sides.tobytes())
+        self.largest_bytes = spec.largest_bytes(shapes)
+        # A value has at most a mark, a level, an escape, and three symbols of factors and scales.
+        self.most_symbols = 9 * self.count + 32 * len(self.sides) + 64
+
+
+class _Memory(NamedTuple):
+    """What a sender carries from one step to the next. Only `state` is ever written again."""
+
+    state: State
+    steps: int
+    # The share of the residuals in `state` that is still to be sent.
+    share: float
+    # The spec that the bound was last fitted to, if that has a rate.
+    fitted: tuple[CodecSpec, float] | None
+    # By tensor.
+    ranks: Ints
+    tightness: Floats
+    outcomes: Records
+
+
+class Sender:
+    """One stream of payloads. What a step's payload leaves out is added to the next step's.
+
+    Where a step's value is zero nothing is sent, and the residual waits for a step where it is not.
+    """
+
+    def __init__(self, spec: CodecSpec, layout: _Layout, identity: tuple[int, int, int]) -> None:
+        self._spec, self._layout, self._identity = spec, layout, identity
+        self._memory: _Memory | None = None
+        # The round in progress works in a second buffer, so that an abort loses nothing.
+        self._spare: State | None = None
+        self._next: _Memory | None = None
+        # Of the last payload, unless its round was abandoned.
+        self.usage = Usage()
+
+    @property
+    def residual(self) -> Floats | None:
+        memory = self._memory
+        return residuals(memory.state) * np.float32(memory.share) if memory else None
+
+    def take_over(self, other: "Sender") -> None:
+        self._memory, self._spare = other._memory, other._spare
+
+    def encode(self, values: Floats, step: int) -> bytes:
+        self.abandon()
+        sealed = payload.seal(*self._code(values, step), self._layout.key)
+        self.usage = self.usage._replace(values=len(values), sent_bytes=len(sealed))
+        return sealed
+
+    def abandon(self) -> None:
+        self._next, self.usage = None, Usage()
+
+    def commit(self) -> None:
+        if self._next and self._memory:
+            self._memory, self._spare, self._next = self._next, self._memory.state, None
+
+    def scale_residuals(self, share: float) -> None:
+        if self._memory:
+            self._memory = self._memory._replace(share=self._memory.share * share)
+
+    def _code(self, values: Floats, step: int) -> tuple[Tag, Payload]:
+        spec, layout, tensors = self._spec, self._layout, len(self._layout.sides)
+        memory = self._memory = self._memory or self._first_memory()
+        if self._spare is None:
+            self._spare = np.empty_like(memory.state)
+        seed, bound = xxh32_intdigest(struct.pack("<4q", *self._identity, step)), self._bound()
+        survey = rule.survey(spec, bound, memory.steps, seed, memory.share)
+        measured, outcomes = np.empty(tensors, records.MEASURED), np.empty(tensors, records.OUTCOME)
+        states = memory.state, self._spare
+        work = kernels.measure(layout.sides, values, *states, survey, memory.ranks, measured)
+        if work == records.NOT_FINITE:
+            return Tag.NOT_FINITE, b""
+        if work == records.TOO_LARGE:
+            return Tag.EXACT, values.data
+        shares = layout.fineness * memory.tightness * rule.live_shares(spec, layout.sizes, measured)
+        choices = rule.choose(spec, bound, shares, measured, memory.outcomes)
+        packed = kernels.encode(work, choices, seed, spec.form is Form.CAUTIOUS, outcomes)
+        body = payload.compress(seed, *packed)
+        if len(body) >= values.nbytes:
+            return Tag.EXACT, values.data
+        fitted = None
+        if spec.bits:
+            sent_bits = 8 * (1 + len(body) + payload.CHECKSUM_BYTES) / layout.count
+            fitted = spec, rule.next_bound(spec.form, bound, sent_bits, spec.bits)
+        tightness = rule.tightened(memory.tightness, bound, outcomes)
+        ranks = rule.ranks_to_try(choices["rank"])
+        self._next = _Memory(self._spare, memory.steps + 1, 1.0, fitted, ranks, tightness, outcomes)
+        self.usage = Usage(0, 0, 0, float(outcomes["noise"].sum()), int(outcomes["sampled"].sum()))
+        return Tag.CODED, body
+
+    def _bound(self) -> float:
+        if self._memory and self._memory.fitted and self._memory.fitted[0] == self._spec:
+            return self._memory.fitted[1]
+        return self._spec.bound or rule.first_bound(self._spec.form, self._spec.expected_bits)
+
+    def _first_memory(self) -> _Memory:
+        state, ones = np.zeros(self._layout.count, np.uint32), np.ones_like(self._layout.fineness)
+        outcomes = np.zeros(len(ones), records.OUTCOME)
+        return _Memory(state, 0, 1.0, None, rule.ranks_to_try(12 * ones), ones, outcomes)
+
+
+class BoundedCoder:
+    """The `Coder` of the cautious and bold forms."""
+
+    def __init__(
+        self, spec: CodecSpec, shapes: Shapes, pod_index: int, seed: int, typical: int
+    ) -> None:
+        self._layout = layout = _Layout(spec, shapes, typical)
+        self.spec, self.size = spec, spec.expected_bytes(shapes)
+        self.own = Sender(spec, layout, (seed, pod_index, 0))
+        self.merged = Sender(rule.merged_spec(spec), layout, (seed, pod_index, 1))
+        self._step = 0
+
+    def take_over(self, other: "BoundedCoder") -> None:
+        self.own.take_over(other.own)
+        self.merged.take_over(other.merged)
+        if (other.spec.form, self.spec.form) == (Form.BOLD, Form.CAUTIOUS):
+            # Many steps' gradient may wait there, and would arrive all at once.
+            self.scale_residuals(0)
+
+    @property
+    def usage(self) -> Usage:
+        return self.own.usage._replace(merged_bytes=self.merged.usage.sent_bytes)
+
+    def encode(self, pod_sum: Floats, step: int) -> Payload:
+        self._step = step
+        self.merged.abandon()
+        return self.own.encode(pod_sum, step)
+
+    def merge(self, payloads: Sequence[Payload]) -> Payload:
+        total = np.empty(self._layout.count, np.float32)
+        self.finish(payloads, total)
+        return self.merged.encode(total, self._step)
+
+    def finish(self, payloads: Sequence[Payload], out: Floats) -> None:
+        try:
+            self._add_up(payloads, out)
+        except ValueError as error:
+            raise ValueError(f"a payload is refused: {error}") from error
+
+    def commit(self) -> None:
+        self.own.commit()
+        self.merged.commit()
+
+    def abandon(self) -> None:
+        self.own.abandon()
+        self.merged.abandon()
+
+    def scale_residuals(self, share: float) -> None:
+        self.own.scale_residuals(share)
+        self.merged.scale_residuals(share)
+
+    def _add_up(self, payloads: Sequence[Payload], out: Floats) -> None:
+        layout, most = self._layout, self._layout.most_symbols
+        opened = [payload.unseal(each, layout.key, layout.largest_bytes) for each in payloads]
+        coded = [payload.expand(body, 2 * most) for tag, body in opened if tag is Tag.CODED]
+        kernels.decode(layout.sides, coded, most, out)
+        for tag, body in opened:
+            if tag is Tag.NOT_FINITE:
+                out.fill(np.nan)
+            elif tag is Tag.EXACT:
+                if len(body) != out.nbytes:
+                    raise ValueError(f"it has {len(body)} bytes of values, not {out.nbytes}")
+                with np.errstate(invalid="ignore", over="ignore"):
+                    out += np.frombuffer(body, np.float32)

@@ -1,0 +1,165 @@
+"""All that a sender chooses, and every constant that trades bits against harm.
+
+The choices are written in the payload, so a receiver needs none of this, and pods may differ in it.
+journal/bounded-coder.md has the measurements.
+"""
+
+import numpy as np
+from msgspec.structs import replace
+
+from cotune.codecs.bounded.format import Ints
+from cotune.codecs.bounded.records import CHOICE, Records, Survey
+from cotune.codecs.spec import CodecSpec, Form
+from cotune.core.gradients import Floats
+
+# A running size is the root of a value's mean square over about so many steps.
+RUNNING_STEPS = 100
+# How many times its running size the scale may be: of a row or a column, and of one value.
+SCALE_CAP, VALUE_CAP = 1.0, 2.0
+# The bold form's scale includes what waits, which is many steps' gradient at a wide bound. Its
+# caps are wider by this factor for each unit of the bound's square.
+BOLD_CAP_GROWTH = 3.0
+
+# A tensor smaller than the model's typical one, or than this, gets a finer grid: bits are cheap
+# there. The share of the grid is at least `FINEST_SHARE`, which is also that of a vector.
+LARGE, FINEST_SHARE = 1 << 18, 1 / 8
+# On a finer grid than this, too many values would lie beyond the largest level.
+FINEST_GRID = 1 / 32
+WIDEST_BOUND = {Form.CAUTIOUS: 1.0, Form.BOLD: 5.0}
+# With more than two pods their sum is coded again: at this share of the bound, or, at a rate, in
+# so many more bits, up to twice as many.
+MERGED_BOUND_SHARE, MERGED_EXTRA_BITS = 0.5, 1.0
+
+# The share of the least-squares shrinkage that is applied. It offsets what the noise adds to
+# Adam's denominator.
+SHRINK = 0.5
+# The bold form's zero reaches this share of its grid.
+BOLD_ZERO = 0.8
+
+MOST_RANK = 64
+# Each step tries so many more directions than the last one sent.
+MORE_RANK = 4
+# What a direction must save to be worth its processor time, in bits for each value of the matrix.
+RANK_PRICE = 0.001
+# The factors' grid, as a share of the one whose error would equal the rest.
+FACTOR_GRID = 0.8
+# Where the grid follows the rest, the factors get at least about this many bits a value.
+LEAST_FACTOR_BITS = 0.1
+
+# A tensor's grid is tightened while its noise is over this many times what the bound should give.
+NOISE_SLACK, TIGHTEST, LOOSENING = 2.0, 1 / 4, 1.05
+
+
+def survey(spec: CodecSpec, bound: float, steps: int, seed: int, residual_share: float) -> Survey:
+    step_share = 1 / min(steps + 1, RUNNING_STEPS)
+    scale_step = 1 if bound < 2 else 2
+    return Survey(seed, residual_share, step_share, SCALE_CAP * _leeway(spec, bound), scale_step)
+
+
+def merged_spec(spec: CodecSpec) -> CodecSpec:
+    if spec.bound:
+        return replace(spec, bound=spec.bound * MERGED_BOUND_SHARE)
+    return replace(spec, bits=spec.expected_bits + min(spec.expected_bits, MERGED_EXTRA_BITS))
+
+
+def fineness(sides: Ints, typical: int) -> Floats:
+    """Each tensor's share of the bound."""
+    shares = np.sqrt(sides.prod(axis=1) / min(typical, LARGE)).clip(FINEST_SHARE, 1)
+    return np.where(sides[:, 0] > 1, shares, FINEST_SHARE).astype(np.float32)
+
+
+def ranks_to_try(sent: Floats) -> Ints:
+    """A rank that is cut short by what was tried grows by about half in each step."""
+    return np.minimum(sent.astype(np.int64) * 9 // 8 // 4 * 4 + MORE_RANK, MOST_RANK)
+
+
+@np.errstate(all="ignore")
+def choose(
+    spec: CodecSpec, bound: float, shares: Floats, measured: Records, last: Records
+) -> Records:
+    """Each tensor's grid and rank, given its share of the bound and its `last` outcome."""
+    choices = np.zeros(len(measured), CHOICE)
+    choices["value_cap"] = VALUE_CAP * _leeway(spec, bound)
+    if spec.form is Form.CAUTIOUS:
+        _choose_cautious(choices, bound * shares, measured, spec.whitened)
+    else:
+        _choose_bold(choices, bound * shares, measured, last)
+    return choices
+
+
+def _choose_cautious(choices: Records, bounds: Floats, measured: Records, whitened: bool) -> None:
+    """The grid follows a value's whole size, so factors save bits. The rank saves the most."""
+    rows, columns = (np.maximum(measured[side], 1)[:, None] for side in ("rows", "columns"))
+    strengths = _strengths(measured)
+    ranks = np.arange(strengths.shape[1], dtype=np.float32)
+    entries = ranks * (1 / rows + 1 / columns)
+    grids = np.maximum(2 * bounds, FINEST_GRID)[:, None]
+    # For each rank: the rest's variance, with what rounding the factors adds to it.
+    taken = strengths.cumsum(axis=1) - strengths
+    rest = np.maximum(measured["energy"][:, None] - taken, 0) / (rows * columns)
+    floor = grids**2 / 17
+    variance = (rest + floor) / np.maximum(1 - FACTOR_GRID**2 * entries, 0.1)
+    sizes = np.log2(1.42 * strengths * (2 / (rows + columns)) / FACTOR_GRID**2 + variance)
+    factor_bits = (sizes.cumsum(axis=1) - sizes) * (1 / rows + 1 / columns)
+    bits = (factor_bits + (1 - entries) * np.log2(variance)) / 2 + RANK_PRICE * ranks
+    tried = np.count_nonzero(strengths, axis=1)
+    rank = np.minimum(bits.argmin(axis=1), tried)
+    if whitened:
+        least = np.ceil(LEAST_FACTOR_BITS / 4 / (1 / rows + 1 / columns))[:, 0].astype(np.int64)
+        rank = np.minimum(np.maximum(rank, least), tried)
+    chosen = variance[np.arange(len(rank)), rank]
+    left, grid = np.maximum(chosen - floor[:, 0], 0), grids[:, 0]
+    if whitened:
+        grid = np.maximum(grid * np.sqrt(np.minimum(left, 1)), FINEST_GRID**2)
+    choices["grid"], choices["rank"] = grid, rank
+    choices["factor_grid"] = FACTOR_GRID * np.sqrt(12 * (left + grid**2 / 17))
+    choices["shrink"] = SHRINK * grid**2 / (grid**2 + 12 * left)
+
+
+def _choose_bold(choices: Records, bounds: Floats, measured: Records, last: Records) -> None:
+    """A wide zero, with levels at the mean of their values, which keeps the gradient's variance."""
+    bounds = np.maximum(bounds, FINEST_GRID / 2)
+    choices["grid"] = grid = np.maximum(np.minimum(2 * bounds, 1), bounds / BOLD_ZERO)
+    choices["widening"] = bounds / grid - 0.5
+    choices["shrink"] = (last["excess"] / (last["raised"] + 16)).clip(-0.5, 0.5)
+    cautious = np.zeros_like(choices)
+    _choose_cautious(cautious, bounds, measured, False)
+    # Factors would make each zero cost a mark.
+    is_dense = 2 * measured["touched"] > measured["rows"] * measured["columns"]
+    choices["rank"] = is_dense * cautious["rank"]
+    choices["factor_grid"] = cautious["factor_grid"]
+
+
+def live_shares(spec: CodecSpec, sizes: Ints, measured: Records) -> Floats | float:
+    """In the bold form a row that is seldom touched keeps its error for long, and costs little."""
+    if spec.form is Form.CAUTIOUS:
+        return 1.0
+    return np.asarray(np.maximum(measured["touched"] / sizes, 1 / 16) ** 0.75, np.float32)
+
+
+def tightened(tightness: Floats, bound: float, outcomes: Records) -> Floats:
+    """An even error within the bound has a third of its square, and feedback doubles that."""
+    allowed = NOISE_SLACK * 2 / 3 * max(bound, FINEST_GRID) ** 2 * outcomes["sampled"]
+    change = np.sqrt((allowed + 1e-9) / (outcomes["noise"] + 1e-9))
+    return np.asarray((tightness * change.clip(0.5, LOOSENING)).clip(TIGHTEST, 1), np.float32)
+
+
+def first_bound(form: Form, bits: float) -> float:
+    """About the bound at which Gaussian values take `bits`."""
+    return min(max(2.07 / (4**bits - 1) ** 0.5, FINEST_GRID / 2), WIDEST_BOUND[form], 3.0)
+
+
+def next_bound(form: Form, bound: float, sent_bits: float, bits: float) -> float:
+    """Half of the way to the bound that would have sent `bits`."""
+    excess = np.clip((sent_bits - bits) / min(1, 3 * max(sent_bits, bits)), -1, 1)
+    return float(np.clip(bound * 2 ** (excess / 2), FINEST_GRID / 2, WIDEST_BOUND[form]))
+
+
+def _strengths(measured: Records) -> Floats:
+    """Up to the first that no tensor has."""
+    strengths = measured["strengths"]
+    return np.asarray(strengths[:, : np.count_nonzero(strengths.any(axis=0)) + 1])
+
+
+def _leeway(spec: CodecSpec, bound: float) -> float:
+    return 1.0 if spec.form is Form.CAUTIOUS else 1 + BOLD_CAP_GROWTH * bound**2
