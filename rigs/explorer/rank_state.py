@@ -57,12 +57,6 @@ class StatefulModel(StreamingModel):
     def bundle_all(self, parts: Mapping[int, bytes]) -> bytes:
         return self.bundle(0, parts)
 
-    def carry_on(self, last_shard: bytes, earlier: bytes, ranks: Collection[int]) -> bytes:
-        return last_shard
-
-    def wants_saved_part(self, is_of_same_step: bool) -> bool:
-        return is_of_same_step
-
     def part_in(self, last_shard: bytes, rank: int) -> bytes:
         part = parts_in(last_shard).get(rank)
         return self.bundle(0, {rank: part}) if part else b""

@@ -1,4 +1,4 @@
-"""Rank 2 of three pods is killed in the last settling: early, or once rank 0 alone has settled."""
+"""Rank 2 is killed as three pods settle at the end: early, or once pod 0 alone has settled."""
 
 import asyncio
 import os
@@ -8,6 +8,8 @@ from functools import partial
 import pytest
 import torch
 
+from cotune.history.events import GenerationEntered
+from cotune.history.files import read_history
 from cotune.torch import Job
 from cotune.worker.streaming import Streaming
 from tests.pytorch.launching import Launcher
@@ -18,10 +20,11 @@ from tests.pytorch.toys import classifier, points, train, weights
 STEPS = 8
 
 
-def script(folder, is_late, quorum):
+def script(folder, is_late, quorum, option):
     """The steps that its object counted; and whether the last commit gave the final weights, and
     the optimizer still holds what it did before the settling."""
     rank, settle, seen = int(os.environ["RANK"]), Streaming.settle, {}
+    workers, os.environ["COTUNE_POD"] = int(os.environ["WORLD_SIZE"]), str(min(rank, 2))
     model, held = classifier(), Holder(1)
     optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.9)
 
@@ -29,10 +32,10 @@ def script(folder, is_late, quorum):
         return optimizer.state[model[0].bias]["momentum_buffer"].tolist()
 
     async def with_a_fault(streaming, spread):
+        seen["momentum"] = momentum()
         if once(folder, f"settling {rank}"):
-            seen["momentum"] = momentum()
             if rank == 2 and not is_late:
-                await die_after(folder / "settling 0", folder / "settling 1")
+                await die_after(*(folder / f"settling {n}" for n in range(workers)))
             if rank and is_late:
                 streaming._pieces = partial(never_come, folder, rank)
         return await settle(streaming, spread)
@@ -44,7 +47,7 @@ def script(folder, is_late, quorum):
             (folder / "settled").touch()
 
     Streaming.settle = with_a_fault
-    options = {"pin": (2, 1, "split"), "state": {"held": held}, "quorum": quorum}
+    options = {"pin": (2, 1, "split"), option: {"held": held}, "quorum": quorum}
     train(Job(model, optimizer, points(200), max_steps=STEPS, **options), model, after_step)
     is_final = seen.get("weights") == weights(model).tolist()
     return int(held.values[0]), is_final, seen.get("momentum") == momentum()
@@ -60,26 +63,37 @@ async def die_after(*marks):
     signal.raise_signal(signal.SIGKILL)
 
 
-def survivors(folder, is_late, is_replaced=False):
-    launch, arguments = Launcher(folder, "cotune", 3), (folder, is_late, 1 if is_replaced else 0.5)
-    workers = [launch.start(rank, script, *arguments) for rank in range(3)]
+def survivors(folder, is_late, count, option="shared", is_replaced=False, ranks=(0, 1)):
+    """Of four workers, the last keeps the third pod's state."""
+    launch = Launcher(folder, "cotune", count)
+    arguments = folder, is_late, 1 if is_replaced else 0.5, option
+    workers = [launch.start(rank, script, *arguments) for rank in range(count)]
     try:
         if is_replaced:
             workers[2].process.join(120)
             workers[2] = launch.start(2, script, *arguments)
-        return [worker.result() for worker in workers[:2]]
+        return [workers[rank].result() for rank in ranks]
     finally:
         for worker in workers:
             worker.kill()
 
 
+@pytest.mark.parametrize("count", [3, 4])
 @pytest.mark.parametrize("is_late", [False, True])
 def test_the_last_commit_gives_the_final_weights_and_each_pod_keeps_its_optimizer(
-    tmp_path, is_late
+    tmp_path, is_late, count
 ):
-    assert survivors(tmp_path, is_late) == [(STEPS, True, True)] * 2
+    assert survivors(tmp_path, is_late, count) == [(STEPS, True, True)] * 2
+    events = read_history(tmp_path / "history")
+    entered = {it.after_step for it in events if isinstance(it, GenerationEntered)}
+    assert entered == ({0, STEPS} if count == 4 else {0})
 
 
-@pytest.mark.xfail(strict=True, reason="the script must count the step before its objects are lent")
-def test_so_it_does_on_a_rank_that_gives_a_replacement_its_state(tmp_path):
-    assert survivors(tmp_path, False, is_replaced=True) == [(STEPS, True, True)] * 2
+@pytest.mark.parametrize("count", [3, 4])
+def test_so_it_does_if_the_job_goes_back_for_a_ranks_state(tmp_path, count):
+    assert survivors(tmp_path, False, count, "state", is_replaced=True) == [(STEPS, True, True)] * 2
+
+
+def test_it_raises_if_a_replacement_needs_the_scripts_objects_before_the_pods_can_settle(tmp_path):
+    with pytest.raises(RuntimeError, match="does not hold the final weights"):
+        survivors(tmp_path, False, 4, is_replaced=True, ranks=[3])

@@ -399,6 +399,8 @@ def test_what_cannot_work_is_refused_by_name(tmp_path, name, options):
 def crash_before_a_validation(hook, folder):
     def crash(module, *_):
         if module.global_step == 4:
+            if hook == "on_train_batch_end":  # Only the script knows that it is done with the step.
+                module.trainer.job.step_done()
             raise hosting.Crash
 
     stock, job = fit(folder / "stock", stock=True), f"pl-{hook}"

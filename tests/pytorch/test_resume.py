@@ -137,10 +137,10 @@ class Holder:
         self.values = state["values"]
 
 
-def hold(size, by_rank, epochs, export=None, exporters=(), resume=None, steps=None):
+def hold(size, by_rank, epochs, export=None, exporters=(), resume=None, steps=None, kind="state"):
     model, held = classifier(), Holder(size)
     optimizer = optim.SGD(model.parameters())
-    options = {"epochs": epochs, "max_steps": steps, "state": {"held": held}, "resume": resume}
+    options = {"epochs": epochs, "max_steps": steps, kind: {"held": held}, "resume": resume}
     job = Job(model, optimizer, points(100 if steps else 8), **options)
     train(job, model, lambda _: held.values.add_(1 + by_rank * job.rank))
     if job.rank in exporters:
@@ -154,10 +154,12 @@ def test_each_rank_gets_its_own_state_back_and_a_new_rank_the_lowest(tmp_path):
     assert Launcher(tmp_path, "ddp", 3).run(hold, 3, True, 2, None, (), folder) == [2, 4, 4]
 
 
-def test_an_export_by_rank_0_alone_resumes_on_every_rank(tmp_path):
+def test_an_export_by_rank_0_alone_serves_other_ranks_only_as_shared(tmp_path):
     folder, launcher = tmp_path / "export", Launcher(tmp_path, "ddp")
     assert launcher.run(hold, 3, False, 1, folder, (0,)) == [1, 1]
-    assert launcher.run(hold, 3, False, 2, None, (), folder) == [2, 2]
+    with pytest.raises(RuntimeError, match="lacks rank 1's own held"):
+        launcher.start(1, hold, 3, False, 2, None, (), folder).result()
+    assert launcher.run(hold, 3, False, 2, None, (), folder, None, "shared") == [2, 2]
 
 
 def test_large_state_is_saved_once(issue_ticket, tmp_path):

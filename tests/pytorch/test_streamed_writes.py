@@ -23,7 +23,8 @@ STEPS = 12
 
 def fit(model, optimizer=None, forward=None, before=bool, after=bool, pin=(0.35, 1, "split")):
     optimizer = optimizer or torch.optim.AdamW(model.parameters(), 0.01)
-    job = Job(model, optimizer, points(200), pin=pin, max_steps=STEPS, tolerance=0.02)
+    terms = {"tolerance": 0.02, "iid_data": True}
+    job = Job(model, optimizer, points(200), pin=pin, max_steps=STEPS, **terms)
     results = []
     for step in job.steps():
         before()

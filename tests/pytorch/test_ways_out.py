@@ -374,9 +374,9 @@ def kill_rank_1(job, model, step):
         signal.raise_signal(signal.SIGKILL)
 
 
-def replace_rank_1(launch, leave):
+def replace_rank_1(launch, leave, sharded):
     """The replacement's first step, and what each rank's objects hold at the end."""
-    options = {"sharded": True}
+    options = {"sharded": sharded}
     workers = [launch.start(rank, script, leave, options) for rank in (0, 1)]
     try:
         workers[1].process.join(60)
@@ -388,33 +388,24 @@ def replace_rank_1(launch, leave):
     return began, first, second
 
 
-@pytest.mark.xfail(strict=True, reason="only a checkpoint holds a copy of a rank's own state")
-def test_a_killed_rank_has_its_own_state_of_the_last_step(launch):
-    assert replace_rank_1(launch, kill_rank_1)[2][0] == 2 * STEPS
+@pytest.mark.parametrize("sharded", [False, True])
+@pytest.mark.parametrize(("leave", "first"), [(signal_rank_1, (6, 7)), (kill_rank_1, (1,))])
+def test_a_replaced_rank_has_its_own_state_of_every_step(launch, leave, first, sharded):
+    began, *held = replace_rank_1(launch, leave, sharded)
+    assert held == [[STEPS] * 3, [2 * STEPS, STEPS, STEPS]]
+    assert began in first
 
 
-@pytest.mark.parametrize("leave", [signal_rank_1, kill_rank_1])
-def test_a_rank_with_its_own_data_is_replaced_and_has_its_own_state_if_that_was_saved(
-    launch, leave
-):
-    began, first, second = replace_rank_1(launch, leave)
-    own = 2 * STEPS if leave is signal_rank_1 else 2 * STEPS - (began - 1)
-    assert (first, second) == ([STEPS] * 3, [own, STEPS, STEPS])
-
-
-def lose_the_lead(job, model, step):
-    """It is saved for a signal. The other rank saves a later step, and ends the launch."""
-    if (step, job.rank) == (5, 0):
-        signal.raise_signal(signal.SIGTERM)
-    if job.rank == 1 and job._learner.assignment.participants == (1,):
-        job.stop()
-
-
-def test_a_rank_that_is_away_keeps_its_state_through_a_new_leads_checkpoint(launch, tmp_path):
-    run_out(launch, script, lose_the_lead, {"max_steps": 1000})
-    left_at, last = saved_steps(tmp_path)
-    ends = launch.run(script, None, {"max_steps": last + 1})
-    assert [held[0] for _, _, held in ends] == [left_at + 1, 2 * (last + 1)]
+def test_a_signal_on_one_rank_saves_every_ranks_state_for_a_relaunch(launch, tmp_path):
+    workers = [launch.start(rank, script, signal_rank_1) for rank in (0, 1)]
+    workers[1].process.join(60)
+    for worker in workers:
+        worker.kill()
+    launch.environment["COTUNE_STASH"] = tmp_path / "another machine"
+    (saved,) = saved_steps(tmp_path)
+    assert launch.run(script) == [
+        ([saved + 1], "finished", [own, STEPS, STEPS]) for own in (STEPS, 2 * STEPS)
+    ]
 
 
 def signal_with_the_store_away(job, model, step):

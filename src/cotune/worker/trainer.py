@@ -1,6 +1,6 @@
 """What the step loop asks of whatever trains."""
 
-from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Protocol, runtime_checkable
 
 from msgspec import Struct
@@ -301,12 +301,6 @@ class HasOwnPart(Protocol):
 
     def bundle_all(self, parts: Mapping[int, bytes]) -> bytes:
         """The same for a checkpoint, from all the parts that there are. It refuses any misfit."""
-
-    def carry_on(self, last_shard: bytes, earlier: bytes, ranks: Collection[int]) -> bytes:
-        """Adds what an earlier checkpoint's last shard has of ranks that are away."""
-
-    def wants_saved_part(self, is_of_same_step: bool) -> bool:
-        """Whether a rank's part of the checkpoint is of use, where it has none of the state."""
 
     def part_in(self, last_shard: bytes, rank: int) -> bytes:
         """A bundle of what that has of a rank's own, to `restore` beside the rest; or empty."""

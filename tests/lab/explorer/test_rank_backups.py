@@ -40,8 +40,6 @@ class Splitting(StreamingModel):
     def part_in(self, last_shard, rank):
         return b""
 
-    carry_on = wants_saved_part = lambda *_: False
-
     async def restore(self, fetch, shards):
         owners = [rank for index in range(2, shards) for rank in parts_in(await fetch(index))]
         assert self.rank in owners or not fetch

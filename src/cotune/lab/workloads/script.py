@@ -53,7 +53,7 @@ class Script:
             lr_scaling=workload.rate_scaling,
             max_grad_norm=workload.max_grad_norm,
             seed=seed,
-            state={"warm_up": self.rate},
+            shared={"warm_up": self.rate},
             **options,
         )
 

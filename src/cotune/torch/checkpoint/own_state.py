@@ -1,4 +1,7 @@
-"""The script's `state`, which may differ by rank: what a rank saves of it, and gets back."""
+"""The script's `state`, which may differ by rank: what a rank saves of it, and gets back.
+
+No other rank's copy stands in for it. journal/rank-state.md has the reasons.
+"""
 
 import logging
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -6,14 +9,11 @@ from typing import Any, Protocol
 
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint import snapshots
-from cotune.torch.checkpoint.likeness import Likeness, Trail
 from cotune.torch.checkpoint.trees import fingerprint
 from cotune.worker.trainer import ANY_STEP, Blob
 
 # Every rank sends its own part to the lead, in one message.
 OWN_EXTRA_BYTES = 256 * 1024
-# An object with more than this outside its tensors takes too long to hash at every step.
-_FOLLOWED_TEXT_BYTES = 16 * 1024
 
 # Ranks' own parts, by step and rank.
 Parts = Mapping[tuple[int, int], bytes]
@@ -30,27 +30,8 @@ class Stateful(Protocol):
 class OwnState:
     """Objects that do not fit a rank's own part are saved once, with the shared state."""
 
-    def __init__(self, objects: Mapping[str, Stateful], rank: int) -> None:
-        self.objects, self._rank = objects, rank
-        self._likeness, self._trail = Likeness(), Trail()
-        self._followed = set(objects)
-
-    def follow(self, step: int) -> None:
-        """After each step, once the script has updated its objects."""
-        digests = {}
-        for name in sorted(self._followed):
-            digests[name], size, text_size = fingerprint(self.objects[name].state_dict(), name)
-            if size > OWN_EXTRA_BYTES or text_size > _FOLLOWED_TEXT_BYTES:
-                self._followed.remove(name)
-        self._trail.step(step, digests)
-
-    def end_generation(self) -> None:
-        self._trail.end_generation()
-
-    def sample(self, step: int) -> None:
-        """All ranks must call it after the same steps."""
-        if self.objects:
-            self._likeness.add({step: {self._rank: self.digests()}})
+    def __init__(self, objects: Mapping[str, Stateful], rank: int, workers: int) -> None:
+        self.objects, self._rank, self._workers = objects, rank, workers
 
     def digests(self) -> dict[str, int]:
         return self._survey(0)[0]
@@ -64,9 +45,7 @@ class OwnState:
         """All objects by their hash, and as many as fit in full."""
         digests, fitting = self._survey(room)
         copies = {name: snapshots.pack({"copy": state}) for name, state in fitting.items()}
-        self._trail.keep({name: digests[name] for name in fitting})
-        past = {"samples": self._likeness.samples, "trail": self._trail.kept}
-        return {"digests": digests, "copies": copies, **past}
+        return {"digests": digests, "copies": copies, "workers": self._workers}
 
     def _survey(self, room: float) -> tuple[dict[str, int], dict[str, Any]]:
         digests, fitting = {}, {}
@@ -77,68 +56,60 @@ class OwnState:
                 fitting[name], room = state, room - size
         return digests, fitting
 
-    def choose(self, tree: Any, parts: Parts, left_at: int) -> tuple[dict[str, Any], Any]:
-        """The states to load, without those that stay as they are; and the rest of the own part.
-
-        `tree` is the shared state. `left_at` is the step that this process had come to, or 0.
-        """
+    def choose(self, tree: Any, parts: Parts) -> tuple[dict[str, Any], Any]:
+        """The objects' states, and the rest of this rank's part. `tree` is the shared state."""
         step, rank = tree["progress"]["step"], self._rank
         shared = {name: tree["parts"][name] for name in self.objects}
         mine = _tree_of(parts.get((step, rank)) or parts.get((ANY_STEP, rank)))
         if "digests" in mine:
             if misfits := _misfits(tree, mine) & self.objects.keys():
                 raise refuse_differing_state(misfits)
-            self._likeness.forget_after(0)
-            self._likeness.add(mine.get("samples", {}))
-            self._trail.kept = mine.get("trail", {})
-            states = shared | self._copies(mine)
-            if mine.get("interrupted") and not (donor := _donor(parts, step)).get("interrupted"):
-                self._likeness.add(donor.get("samples", {}))
-                later = self._copies(donor).items()
-                states |= {n: it for n, it in later if self._is_outdone(n, mine["digests"], donor)}
-            return states, mine
+            if "trail" in mine and mine.get("interrupted"):
+                return shared | self._caught_up(mine, _first_part(parts, step)), mine
+            return shared | self._copies(mine), mine
         # A backup holds a rank's data alone, so the rest comes from another.
-        donor = _donor(parts, step)
-        earlier = max((at for at, its in parts if its == rank and 0 <= at < step), default=None)
-        older = _tree_of(parts[earlier, rank]) if earlier is not None else {}
-        is_in_memory = left_at > 0 and (left_at <= step or "digests" not in older)
-        # The hashes in a part of an earlier release cannot be compared.
-        older = older if "trail" in older else {}
-        kept = dict.fromkeys(self.objects) if is_in_memory else self._copies(older)
-        digests = self.digests() if is_in_memory else older.get("digests", {})
-        self._likeness.forget_after(step)
-        for part in older, donor:
-            self._likeness.add(part.get("samples", {}))
-        small = shared.keys() - (_left_out(donor).keys() if donor else set())
-        own = {name for name in kept.keys() & small if not self._is_outdone(name, digests, donor)}
-        trail = self._trail.kept if is_in_memory else older.get("trail", {})
-        self._trail.kept = donor.get("trail", {}) | {n: trail[n] for n in own & trail.keys()}
-        # An object that was alike when last seen may have begun to differ since.
-        if not is_in_memory and (taken := sorted(small - own)):
-            words = "rank %d takes another's %s: any change of its own after step %d is lost"
-            _log.warning(words, rank, ", ".join(taken), earlier if older else 0)
-        if own:
-            words = "rank %d goes on after step %d with its own %s of step %d"
-            age = left_at if is_in_memory else earlier
-            _log.warning(words, rank, step, ", ".join(sorted(own)), age)
-        states = {
-            name: its for name, its in (shared | self._copies(donor)).items() if name not in own
-        }
-        states |= {} if is_in_memory else {name: kept[name] for name in own}
-        rest = donor.get("own", {})
+        other = _first_part(parts, step)
+        rest = other.get("own", {})
         if backup := mine.get("own"):
             rest = rest | {"data": backup["data"] | {"later": rest.get("data"), "step": step}}
-        return states, donor | {"own": rest}
+        return shared | self._without_own_part(step, parts, other), other | {"own": rest}
+
+    def _without_own_part(self, step: int, parts: Parts, other: Any) -> dict[str, Any]:
+        """For a rank that is new to the job, or was away when an earlier release saved it."""
+        rank, copies = self._rank, self._copies(other)
+        if not (names := ", ".join(sorted(copies))):
+            return {}
+        if rank < other.get("workers", 0):
+            raise InputError(
+                f"the state of step {step} lacks rank {rank}'s own {names}. If it is an export, "
+                f"copy rank-{rank}-step-{step}.shard from that rank's machine. If another rank's "
+                "copy will do, pass those objects in `shared`"
+            )
+        earlier = max((at for at, its in parts if its == rank and 0 <= at < step), default=None)
+        if earlier is not None and "trail" in (older := _tree_of(parts[earlier, rank])):
+            words = "rank %d was away when step %d was saved, so its own `state` is of step %d"
+            _log.warning(words, rank, step, earlier)
+            return self._caught_up(older, other)
+        _log.warning("rank %d is not in the checkpoint, and begins with another's %s", rank, names)
+        return copies
+
+    def _caught_up(self, behind: Any, ahead: Any) -> dict[str, Any]:
+        """0.4.0 saved parts that lagged, with hashes that show which objects were alike."""
+        samples = [*behind["samples"].items(), *ahead.get("samples", {}).items()]
+
+        def was_alike(name: str) -> bool:
+            seen = {(at, its.get(name)) for at, by_rank in samples for its in by_rank.values()}
+            has_held_it = behind["digests"].get(name) in ahead.get("trail", {}).get(name, ())
+            return has_held_it and len(seen) == len(dict(seen))
+
+        later = (
+            {} if ahead.get("interrupted") and behind.get("interrupted") else self._copies(ahead)
+        )
+        return self._copies(behind) | {name: its for name, its in later.items() if was_alike(name)}
 
     def _copies(self, part: Any) -> dict[str, Any]:
         copies = part.get("copies", {}).items()
         return {name: _tree_of(packed)["copy"] for name, packed in copies if name in self.objects}
-
-    def _is_outdone(self, name: str, own: Mapping[str, int], donor: Any) -> bool:
-        """Whether the donor has gone on from this rank's copy, and no two ranks' have differed."""
-        forms = {own.get(name), *self._trail.earlier_ends(name)}
-        has_held_it = not forms.isdisjoint(donor.get("trail", {}).get(name, ()))
-        return has_held_it and not self._likeness.has_differed(name)
 
 
 def _misfits(tree: Any, part: Any) -> set[str]:
@@ -146,8 +117,8 @@ def _misfits(tree: Any, part: Any) -> set[str]:
     may_lag = tree.get("interrupted") or part.get("interrupted") or part.get("unsettled")
     if may_lag or tree["progress"].get("parted"):
         return set()
-    # Earlier releases noted no hashes there, and made those in own parts differently.
-    if "digests" not in tree or "samples" not in part:
+    # Releases up to 0.3.0 noted no hashes there, and made those in own parts differently.
+    if "digests" not in tree or part.keys().isdisjoint(("workers", "samples")):
         return set()
     return {name for name, its in _left_out(part).items() if tree["digests"].get(name) != its}
 
@@ -184,7 +155,7 @@ def _tree_of(part: bytes | None) -> Any:
     return snapshots.unpack([part])[0] if part else {}
 
 
-def _donor(parts: Parts, step: int) -> Any:
+def _first_part(parts: Parts, step: int) -> Any:
     """The lowest rank's part, unless its script was interrupted and another's was not."""
 
     def whole() -> Iterator[Any]:

@@ -33,7 +33,7 @@ class Recipe:
         data_id: str | None = None,
     ) -> None:
         self.schedule = schedule
-        self._place = rank, workers
+        self._place, self.workers = (rank, workers), workers
         self._data = DataIdentity(loader, self._place, sharded, data_id)
         self._functions = dict(_functions("the scheduler", schedule.scheduler))
         # No state dict holds a function.

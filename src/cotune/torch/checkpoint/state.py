@@ -118,7 +118,7 @@ class TrainingState:
         # What each rank saves for itself. If that is absent they get the lowest rank's, or None.
         self.own: dict[str, Stateful] = {}
         self._parts, self._weights, self._rank = parts, Hashed(weights), rank
-        self.extra = OwnState(extra, rank)
+        self.extra = OwnState(extra, rank, recipe.workers)
         # The script may have objects to update between a commit and the next step.
         self.has_scripts_objects = bool(self.scripts_objects())
         # It has been stopped there.
@@ -224,7 +224,7 @@ class TrainingState:
         self._require_parts(tree["parts"])
         schedule = self._recipe.schedule
         other_batch = self._is_other_batch(progress.schedule_batch)
-        extra, own_part = self.extra.choose(tree, own_parts, self.progress.step)
+        extra, own_part = self.extra.choose(tree, own_parts)
         own, saved = own_part["own"], tree["parts"] | extra
         progress.stopping = progress.stopping or own_part.get("word", "")
         if tree.get("interrupted") or own_part.get("interrupted"):

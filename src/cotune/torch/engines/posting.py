@@ -2,7 +2,7 @@
 
 import asyncio
 from asyncio import Future
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from copy import deepcopy
 from dataclasses import dataclass
 from functools import partial
@@ -97,6 +97,7 @@ class PostingTrainer:
         self._shared_shards = shard_count(learner.workers, self.gradient.nbytes)
         self.shards = self._shared_shards + 1
         self.elastic, self._assignment = learner.batches.elastic, learner.assignment
+        self.has_rank_state = bool(learner.state.extra.objects)
         self._backup: bytes | None = None
         self._order_kept: object = None
         # For a restart before the first checkpoint.
@@ -241,15 +242,9 @@ class PostingTrainer:
             own_state.check_alike(parts.values())
         return snapshots.bundle(self._part_step, parts)
 
-    def carry_on(self, last_shard: bytes, earlier: bytes, ranks: Collection[int]) -> bytes:
-        parts = snapshots.own_parts_in(last_shard) | _whole_parts(earlier, ranks)
-        return snapshots.bundle_of_steps(parts)
-
-    def wants_saved_part(self, is_of_same_step: bool) -> bool:
-        return is_of_same_step or bool(self._learner.state.extra.objects)
-
     def part_in(self, last_shard: bytes, rank: int) -> bytes:
-        its = _whole_parts(last_shard, [rank])
+        parts = snapshots.own_parts_in(last_shard).items()
+        its = {at: part for at, part in parts if at[1] == rank and own_state.is_whole(part)}
         return snapshots.bundle_of_steps(its) if its else b""
 
     async def vouch(self, has_first_shard: bool) -> None:
@@ -283,7 +278,6 @@ class PostingTrainer:
     def stand_by(self) -> None:
         self.streamed.drop_step()
         self._learner.resume()
-        self._learner.state.extra.end_generation()
         self.opened_at = self._learner.state.progress.step
 
     def _load(self, shards: Sequence[Blob]) -> None:
@@ -314,7 +308,10 @@ class PostingTrainer:
                 packed = await asyncio.gather(*map(fetch, sorted(needed)))
             finally:
                 self._is_fetching = False
-        await self._call(lambda: self._load(packed))
+        # A commit that still waits must return first, or the script counts its step twice.
+        step = snapshots.header_of(packed[0], "progress")[1]["step"]
+        is_other_step = step != self._learner.state.progress.step
+        await self._call(lambda: self._load(packed), follows_script=is_other_step)
         return await self._call(self._learner.state.digest)
 
     async def offer_weights(self) -> None:
@@ -343,8 +340,3 @@ class PostingTrainer:
         answer: Future[T] = Future()
         self.requests.put(Call(work, self._assignment, answer, packs, follows_script))
         return await answer
-
-
-def _whole_parts(last_shard: bytes, ranks: Collection[int]) -> dict[tuple[int, int], bytes]:
-    parts = snapshots.own_parts_in(last_shard).items()
-    return {at: part for at, part in parts if at[1] in ranks and own_state.is_whole(part)}

@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 from torch import Tensor
 
 from cotune.core.configuration import Setting
-from cotune.core.errors import Unsound
+from cotune.core.errors import CotuneError, Unsound
 from cotune.core.jobs import JobSpec
 from cotune.torch.checkpoint.boundary import StepBoundary
 from cotune.torch.engines.exiting import at_exit
@@ -145,13 +145,9 @@ class Tuned:
         was_between_steps, committed = self._boundary.is_open, self._digest
         state = self._learner.state
         steps = state.progress.step - self._trainer.opened_at
-        if was_between_steps and self._learner.workers > 1:
-            state.extra.follow(state.progress.step)
         if was_between_steps and steps.bit_count() == 1:  # Ever more seldom.
             if self._keeps_checkpoints:
                 state.check_storable()
-            if self._learner.workers > 1:
-                state.extra.sample(state.progress.step)
             self._trainer.soundness.note()
         if was_between_steps or self._preemption.pending:
             self.note_weights()
@@ -206,15 +202,23 @@ class Tuned:
             if self._streamed.owes_settling and isinstance(self._unserved, Ended):
                 self._end(self._unserved)
             if result:
+                self._require_final_weights()
                 self._boundary.open()
             self._learner.state.saw_unsettled = self._streamed.owes_settling
-            if self._learner.has_ended and self._streamed.is_unsettled and result:
-                words = "rank %d holds the final weights only once its loop has ended"
-                _log.warning(words, self._learner.rank)
             if result and result.applied:
                 self._applied_steps += 1
                 self._trainer.soundness.confirm(result.lr, result.grad_norm)
             return result
+
+    def _require_final_weights(self) -> None:
+        """Of a last commit, unless the job is about to give that step up."""
+        goes_back = isinstance(self._unserved, Call) and self._unserved.follows_script
+        if self._learner.has_ended and self._streamed.is_unsettled and not goes_back:
+            self._over = True
+            raise CotuneError(
+                "a fault kept the pods from settling after the last step, so the model does not "
+                "hold the final weights. Launch the job again"
+            )
 
     def _hands_on(self, call: Call) -> bool:
         """A new generation may pass on the script's objects, which must first count the step."""

@@ -1,6 +1,5 @@
 """Which shards one worker reads from the store, or makes for it, in one generation."""
 
-import asyncio
 import zlib
 from collections.abc import Sequence
 from functools import cached_property
@@ -8,7 +7,7 @@ from functools import cached_property
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
 from cotune.core.entries import Shard
-from cotune.storage.checkpoints import Pacer, Store, StoreError
+from cotune.storage.checkpoints import Pacer, Store
 from cotune.worker.context import Context
 from cotune.worker.core.handover import uploaders
 from cotune.worker.core.round_messages import OwnPart, Start, Uploaded
@@ -35,9 +34,8 @@ class Shards:
         self._participants, self._checkpoint = plan.ranks, start.checkpoint
         self._saved_parts: bytes | None = None
         self._placement, self._trainer = context.placement, context.trainer
-        self._tasks, self._pacer, self.uploader = context.tasks, pacer, uploader
+        self._pacer, self.uploader = pacer, uploader
         uploader.enter(plan, pacer, start.upload)
-        self._bundling: asyncio.Task[None] | None = None
         # On the lead: the ranks' own parts, by the generation and step of their snapshot.
         self._gathered: dict[tuple[int, int], dict[int, bytes]] = {}
         self._plan, self._store_pod = plan, self._placement.store_pod
@@ -76,7 +74,6 @@ class Shards:
 
     async def snapshot(self, position: Position, apart: bool, chosen: Sequence[int]) -> None:
         """Take this rank's shards now, and upload them behind the steps that follow."""
-        self._stop_bundling()
         trainer, rank, ranks = self._trainer, self._placement.rank, self._uploaders(apart, chosen)
         count, make = trainer.shards - isinstance(trainer, HasOwnPart), trainer.snapshot
         mine = [index for index in range(count) if ranks[index * len(ranks) // count] == rank]
@@ -107,25 +104,8 @@ class Shards:
         is_news, parts[part.rank] = part.rank not in parts, zlib.decompress(part.content)
         if is_news and len(parts) == len(self._participants):
             last, own_step = self._trainer.bundle_all(parts | of_absent), self._trainer.own_step
-            self._bundling = self._tasks.start(self._upload_own(newest, last, own_step))
-
-    async def _upload_own(self, position: Position, last: bytes, own_step: int) -> None:
-        """A rank that is away keeps the part that it had in the checkpoint before."""
-        trainer, away = self._trainer, set(range(self._placement.workers)) - set(self._participants)
-        assert isinstance(trainer, HasOwnPart)
-        index = trainer.shards - 1
-        try:
-            if away and trainer.wants_saved_part(False) and (earlier := await self.saved_parts()):
-                last = trainer.carry_on(last, earlier, away)
-        except StoreError as error:
-            return self.uploader.report(Uploaded(*position, index, None, str(error)))
-        self.uploader.add(position, {index: last}, own_step)
-
-    def _stop_bundling(self) -> None:
-        if self._bundling:
-            self._bundling.cancel()
+            self.uploader.add(newest, {self._trainer.shards - 1: last}, own_step)
 
     def close(self) -> None:
-        self._stop_bundling()
         self.uploader.leave()
         self._parts.allowance.follow(None)
