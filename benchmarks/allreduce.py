@@ -24,6 +24,7 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from cotune.codecs.ladder import wire_bits
+from cotune.codecs.spec import CodecSpec
 from cotune.collective import TreeExchange
 from cotune.collective.core.plan import Plan, spine_bytes
 from cotune.core.configuration import Grant, Stamp
@@ -83,7 +84,7 @@ async def run_cotune(worker, case):
     for step in range(1, case.rounds + 1):
         await asyncio.to_thread(case.barrier.wait)
         began = time.monotonic()
-        attempt = exchange.begin(Stamp(1, step, 0, 1), case.bits)
+        attempt = exchange.begin(Stamp(1, step, 0, 1), CodecSpec.of_rung(case.bits))
         attempt.ready(len(worker.shapes))
         report = await attempt.finished()
         ended = time.monotonic()

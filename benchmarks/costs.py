@@ -29,6 +29,7 @@ from xxhash import xxh3_64_intdigest
 
 from cotune.codecs.ladder import RUNGS
 from cotune.codecs.rotated import MOST_BITS_WITH_FEEDBACK
+from cotune.codecs.spec import CodecSpec
 from cotune.codecs.streaming import Piece, Stream
 from cotune.collective import TreeExchange, cores
 from cotune.collective.core.plan import Plan
@@ -135,7 +136,7 @@ class Worker(Quiet):
         async with self.joined() as exchange:
             for step in range(1, 1 + warm_ups + self.trial.rounds):
                 began = await self.meet()
-                attempt = exchange.begin(Stamp(1, step, 0, 1), *way)
+                attempt = exchange.begin(Stamp(1, step, 0, 1), CodecSpec.of_rung(way.bits))
                 attempt.ready(len(self.shapes))
                 await attempt.finished()
                 seconds.append(await self.meet() - began)

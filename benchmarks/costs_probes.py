@@ -18,6 +18,7 @@ from cotune.codecs.chunks import split
 from cotune.codecs.codec import Into
 from cotune.codecs.factored import Factored, Layout
 from cotune.codecs.rotated import Rotated
+from cotune.codecs.spec import BF16
 from cotune.collective import TreeExchange, cores
 from cotune.collective.core.plan import Plan
 from cotune.collective.interface import Arrays
@@ -133,12 +134,12 @@ class Crumbs(TreeExchange):
         super().__init__(ticket, rank % 2, "127.0.0.1", buffers, Quiet())
         self.steps = itertools.count(1)
 
-    def _chunks(self):
-        return split(self._buffers.shapes, 1024)
+    def _cuts(self, plan):
+        return [split(self._buffers.shapes, 1024)]
 
     async def round(self):
         with mock.patch("cotune.collective.work._LEAST_CODED", 0):
-            attempt = self.begin(Stamp(1, next(self.steps), 0, 1), 8.0)
+            attempt = self.begin(Stamp(1, next(self.steps), 0, 1), BF16)
             attempt.ready(2 * CRUMBS)
             await attempt.finished()
 

@@ -19,6 +19,7 @@ import time
 import numpy as np
 from sharing import connect_pair
 
+from cotune.codecs.spec import FP32
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.tickets import Ticket
 from cotune.history.check.rates import BINDING_SHARE, BURST_INTERVALS
@@ -65,7 +66,7 @@ class Run:
     async def send(self):
         for step in itertools.count(1):
             self.trouble.clear()
-            attempts = [exchange.begin(Stamp(1, step, 0, 1), 32.0) for exchange in self.exchanges]
+            attempts = [exchange.begin(Stamp(1, step, 0, 1), FP32) for exchange in self.exchanges]
             for attempt in attempts:
                 attempt.ready(1)
             finished = asyncio.create_task(all_finished(attempts))

@@ -21,6 +21,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from cotune.codecs.spec import FP32
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.tickets import Ticket
@@ -91,7 +92,7 @@ async def run_job(job, hosts, options, ends_at):
     await asyncio.sleep(1.0 + chance.random() * job.compute_s)
     for step in itertools.count(1):
         began = time.monotonic()
-        attempts = [exchange.begin(Stamp(1, step, 0, 1), 32.0) for exchange in exchanges]
+        attempts = [exchange.begin(Stamp(1, step, 0, 1), FP32) for exchange in exchanges]
         for attempt in attempts:
             attempt.ready(1)
         try:

@@ -13,6 +13,7 @@ from typing import Any
 
 import numpy as np
 
+from cotune.codecs.spec import CodecSpec
 from cotune.collective.core.inbox import Inbox, Ruling
 from cotune.collective.core.plan import Plan
 from cotune.collective.interface import Buffers, Courier, Events, Report
@@ -159,15 +160,13 @@ class Exchange:
     async def drained(self) -> None:
         pass
 
-    def can_keep(self, bits: float) -> bool:
+    def can_keep(self, spec: CodecSpec) -> bool:
         assert self.plan
-        return self.plan.can_keep(bits)
+        return self.plan.can_keep(spec.expected_bits)
 
-    def begin(
-        self, stamp: Stamp, bits: float, plain: bool = False, courier: Courier | None = None
-    ) -> Attempt:
+    def begin(self, stamp: Stamp, spec: CodecSpec, courier: Courier | None = None) -> Attempt:
         self.abort()
-        self._attempt = Attempt(self, stamp, bits, courier)
+        self._attempt = Attempt(self, stamp, spec.expected_bits, courier)
         if self.plan and len(self.plan.pods) > 1:
             self.seen[f"attempts: in {'one trip' if courier else 'two trips'}"] += 1
             self.seen["attempts: redone by one pod"] += bool(courier and stamp.attempt)

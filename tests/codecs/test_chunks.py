@@ -11,10 +11,10 @@ tensors = st.lists(sides, max_size=2).map(tuple) | st.sampled_from([(64, 32, 3, 
 
 
 @settings(derandomize=True, max_examples=100, deadline=None)
-@given(st.lists(tensors, max_size=10).map(tuple), st.sampled_from([0, 1, 3, 16]))
-def test_chunks_cover_the_gradient_and_wait_for_the_right_tensors(shapes, lanes):
+@given(st.lists(tensors, max_size=10).map(tuple), st.booleans())
+def test_chunks_cover_the_gradient_and_wait_for_the_right_tensors(shapes, evenly):
     ends, position = [0, *accumulate(map(prod, shapes))], 0
-    for chunk in split_evenly(shapes, lanes) if lanes else split(shapes):
+    for chunk in split_evenly(shapes) if evenly else split(shapes):
         assert chunk.start == position < chunk.stop
         assert (
             chunk.stop - chunk.start == sum(map(prod, chunk.shapes)) < 1.1 * LARGEST_MATRIX_VALUES
@@ -24,10 +24,10 @@ def test_chunks_cover_the_gradient_and_wait_for_the_right_tensors(shapes, lanes)
     assert position == ends[-1]
 
 
-def test_plain_floats_are_cut_so_that_every_lane_sums_as_much():
-    chunks = split_evenly(((30_000, 700), (700,), (64, 700)), lanes=12)
+def test_plain_floats_are_cut_evenly():
+    chunks = split_evenly(((30_000, 700), (700,), (64, 700)))
     sizes = [chunk.stop - chunk.start for chunk in chunks]
-    assert len(chunks) == 24 and max(sizes) - min(sizes) <= 2 * 700 and max(sizes) < MOST_FLOATS
+    assert len(chunks) == 21 and max(sizes) - min(sizes) <= 2 * 700 and max(sizes) < MOST_FLOATS
 
 
 def test_matrices_stay_whole_and_small_vectors_ride_along():

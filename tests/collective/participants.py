@@ -7,32 +7,30 @@ from math import inf, prod
 
 import numpy as np
 
+from cotune.codecs.spec import CodecSpec
 from cotune.collective import TreeExchange
 from cotune.collective.core.plan import Plan
-from cotune.collective.interface import Paired
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.tickets import Ticket
 from cotune.lab.replay.exchange import StandInExchange
+from cotune.transport.segments import shared_zeros
 
 TICKET = Ticket(job="job", key=b"k" * 32)
 OPEN = Grant(ceiling=inf, floor=0.0)
 
 
 class Member:
-    def __init__(self, rank, shapes, stand_in=None, ticket=TICKET, host="127.0.0.1", paired=None):
+    def __init__(self, rank, shapes, stand_in=None, ticket=TICKET, host="127.0.0.1", **options):
+        vars(self).update(options)
         self.shapes = shapes
         size = sum(map(prod, shapes))
         # Whole numbers, so that every order of summing gives the same fp32 result.
-        self.gradient = np.random.default_rng(rank).integers(-99, 99, size).astype(np.float32)
+        self.gradient = shared_zeros(size)
+        self.gradient[:] = np.random.default_rng(rank).integers(-99, 99, size)
         self.result = np.zeros(size, np.float32)
         self.messages, self.links, self.troubles = [], [], []
         exchange = partial(StandInExchange, stand_in) if stand_in else TreeExchange
-        buffers = (
-            self
-            if paired is None
-            else Paired(shapes, self.gradient, self.result, paired == "exact")
-        )
-        self.exchange = exchange(ticket, rank, host, buffers, self)
+        self.exchange = exchange(ticket, rank, host, self, self)
 
     def on_message(self, peer, message):
         self.messages.append((peer, message))
@@ -49,7 +47,7 @@ class Member:
 
 class Participants(list):
     def begin(self, stamp, bits, **way):
-        attempts = [member.exchange.begin(stamp, bits, **way) for member in self]
+        attempts = [member.exchange.begin(stamp, CodecSpec.of_rung(bits), **way) for member in self]
         for member, attempt in zip(self, attempts, strict=True):
             attempt.ready(len(member.shapes))
         return attempts
@@ -76,13 +74,13 @@ async def until(condition):
 
 
 @contextlib.asynccontextmanager
-async def participants(pod_of, shapes, stand_in=None, grant=OPEN, detour=None, paired=None):
+async def participants(
+    pod_of, shapes, stand_in=None, grant=OPEN, detour=None, machines=(), **options
+):
     """`detour(address)` may give another address by which to reach rank 0."""
-    members = Participants(
-        Member(rank, shapes, stand_in, paired=paired) for rank in range(len(pod_of))
-    )
+    members = Participants(Member(rank, shapes, stand_in, **options) for rank in range(len(pod_of)))
     size = stand_in.gradient_bytes if stand_in else members[0].gradient.nbytes
-    members.plan = plan = Plan(pod_of, size)
+    members.plan = plan = Plan(pod_of, size, machine_of=machines)
     addresses = {rank: member.exchange.address for rank, member in enumerate(members)}
     if detour:
         addresses[0] = await detour(addresses[0])

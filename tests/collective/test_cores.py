@@ -41,5 +41,5 @@ def test_norms_and_digests_are_the_same_on_any_number_of_cores(monkeypatch):
 
 def test_every_rung_gets_a_cost_whatever_the_shapes():
     costs = rung_costs(((), (0,), (300, 200), (5, 4, 3), (7,)), (32.0, 4.0, 0.25))
-    assert [(cost.bits, cost.partial_bits) for cost in costs] == [(32, 32), (4, 8), (0.25, 4)]
+    assert [(cost.bits, cost.partial_bits) for cost in costs] == [(32, 32), (4, 16), (0.25, 16)]
     assert all(cost.each_s > 0 and cost.shared_s >= 0 for cost in costs)

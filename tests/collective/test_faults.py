@@ -5,6 +5,7 @@ import time
 import numpy as np
 import pytest
 
+from cotune.codecs.spec import FP32, CodecSpec
 from cotune.collective.core.inbox import Inbox, Ruling
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.labels import Kind, Label
@@ -66,7 +67,7 @@ def impatient(monkeypatch):
 async def mixed_versions(members):
     """Rank 1 is a version behind, and its payloads have the same size as rank 0's."""
     attempts = [
-        member.exchange.begin(Stamp(1, 1, 0, version), 32.0)
+        member.exchange.begin(Stamp(1, 1, 0, version), FP32)
         for member, version in zip(members, (2, 1), strict=True)
     ]
     for attempt in attempts:
@@ -101,7 +102,7 @@ def test_data_waits_for_a_worker_that_has_not_begun():
         async with participants([0, 0, 1, 1], SHAPES) as members:
             attempts = []
             for member in reversed(members):
-                attempts.append(member.exchange.begin(Stamp(1, 1, 0, 1), 32.0))
+                attempts.append(member.exchange.begin(Stamp(1, 1, 0, 1), FP32))
                 attempts[-1].ready(len(SHAPES))
                 await asyncio.sleep(0.03)
             await asyncio.gather(*(attempt.finished() for attempt in attempts))
@@ -180,7 +181,7 @@ def test_neither_a_long_computation_nor_a_low_grant_nor_a_pause_is_silence(impat
 
     async def run():
         async with participants([0, 0, 1], SHAPES, grant=Grant(100_000, 0)) as members:
-            attempts = [member.exchange.begin(Stamp(1, 1, 0, 1), 32.0) for member in members]
+            attempts = [member.exchange.begin(Stamp(1, 1, 0, 1), FP32) for member in members]
             await asyncio.sleep(1.5 * patience)
             time.sleep(1.5 * patience)
             for attempt in attempts:
@@ -267,7 +268,7 @@ def test_strangers_and_floods_do_not_stop_a_job(monkeypatch):
 def test_a_frame_that_fits_no_plan_is_refused_before_its_payload_is_read(label, size, why):
     async def run():
         async with participants([0, 1], SHAPES) as members:
-            attempts = [member.exchange.begin(Stamp(1, 1, 0, 1), 32.0) for member in members]
+            attempts = [member.exchange.begin(Stamp(1, 1, 0, 1), FP32) for member in members]
             attempts[1].post.broadcast(label, bytes(size), [0])
             await until(lambda: members[0].troubles)
             assert why in members[0].troubles[0][2]
@@ -279,7 +280,10 @@ def test_a_frame_that_fits_no_plan_is_refused_before_its_payload_is_read(label, 
 def test_a_result_of_the_wrong_size_fails_its_round_and_is_not_written(bits):
     async def run():
         async with participants([0, 0], SHAPES) as members:
-            owner, other = (member.exchange.begin(Stamp(1, 1, 0, 1), bits) for member in members)
+            owner, other = (
+                member.exchange.begin(Stamp(1, 1, 0, 1), CodecSpec.of_rung(bits))
+                for member in members
+            )
             owner.post.broadcast(Label(Kind.RESULT, 0, 0), b"8 bytes!", [1])
             other.ready(len(SHAPES))
             with pytest.raises(ValueError, match="has 8 bytes"):

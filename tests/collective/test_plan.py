@@ -1,3 +1,5 @@
+import random
+
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -7,15 +9,23 @@ LARGE = 1_500_000_000
 layouts = st.lists(st.integers(1, 70), min_size=1, max_size=5).flatmap(
     lambda sizes: st.permutations([pod for pod, size in enumerate(sizes) for _ in range(size)])
 )
+machine_counts = st.sampled_from([0, 1, 3, 10, 50])
+
+
+def placed(pod_of, size, machines):
+    draw = random.Random(len(pod_of))
+    return Plan(pod_of, size, machine_of=[draw.randrange(machines) for _ in pod_of if machines])
 
 
 def below(children, rank):
     return [rank, *(each for child in children(rank) for each in below(children, child))]
 
 
-@given(layouts, st.integers(0, 999))
-def test_a_chunks_trees_hold_every_worker_once_and_use_only_links_that_exist(pod_of, chunk):
-    plan = Plan(pod_of, LARGE)
+@given(layouts, st.integers(0, 999), machine_counts)
+def test_a_chunks_trees_hold_every_worker_once_and_use_only_links_that_exist(
+    pod_of, chunk, machines
+):
+    plan = placed(pod_of, LARGE, machines)
     for pod in plan.pods.values():
         assert max(map(len, pod.groups)) <= MAX_GROUP
         reached = below(lambda rank, pod=pod: pod.children(rank, chunk), pod.owner(chunk))
@@ -23,18 +33,19 @@ def test_a_chunks_trees_hold_every_worker_once_and_use_only_links_that_exist(pod
         for rank in pod.ranks:
             for child in pod.children(rank, chunk):
                 assert pod.parent(child, chunk) == rank and child in plan.peers(rank)
+    merger = plan.owners(chunk)[chunk % len(plan.pods)]
     for rank in plan.owners(chunk):
-        while len(plan.pods) > 1 and rank != plan.merger(chunk):
-            hop = plan.next_hop(rank, plan.merger(chunk), chunk)
+        while len(plan.pods) > 1 and rank != merger:
+            hop = plan.next_hop(rank, merger, chunk)
             assert hop in plan.peers(rank)
             rank = hop
 
 
-@given(layouts, st.booleans(), st.sampled_from([1000, LARGE]))
+@given(layouts, st.booleans(), st.sampled_from([1000, LARGE]), machine_counts)
 def test_links_are_mutual_carry_the_votes_and_cross_the_spine_only_at_gateways(
-    pod_of, stand_in, size
+    pod_of, stand_in, size, machines
 ):
-    plan, ranks = Plan(pod_of, size), range(len(pod_of))
+    plan, ranks = placed(pod_of, size, machines), range(len(pod_of))
     peers = [(plan.tree_peers if stand_in else plan.peers)(rank) for rank in ranks]
     assert sorted(below(plan.vote_children, 0)) == list(ranks)
     for rank in ranks:

@@ -5,7 +5,8 @@ import pytest
 import torch
 
 from cotune.codecs.chunks import MOST_FLOATS
-from cotune.collective.core import plan
+from cotune.codecs.spec import FP32
+from cotune.collective.core import layout, plan
 from cotune.core.configuration import Stamp
 from cotune.core.labels import Kind
 from cotune.lab.costs import StandIn, round_cost
@@ -22,21 +23,31 @@ LAYOUTS = {
     "interleaved pods": [2, 0, 1] * 4,
     "uneven groups": [0] * 35 + [1] * 4,
 }
+# Each rank's pod, and its machine.
+MACHINES = {
+    "one machine": ([0] * 3, [0] * 3),
+    "a machine a pod": ([0, 0, 0, 1, 1, 1], [0] * 6),
+    "uneven machines": ([0] * 10 + [1] * 5, [0, 0, 0, 0, 1, 1, 1, 2, 3, 4, 5, 5, 6, 6, 6]),
+    "interleaved machines": ([2, 0, 1] * 4, [0, 1] * 6),
+    "a crowded machine": ([0] * 19 + [1], [0] * 20),
+}
+ALL = {name: (pod_of, ()) for name, pod_of in LAYOUTS.items()} | MACHINES
 
 
 @pytest.fixture(autouse=True)
 def many_chunks_and_gateways(monkeypatch):
     from cotune.codecs.chunks import split
 
-    monkeypatch.setattr("cotune.collective.exchange.split", lambda shapes: split(shapes, 1000))
+    monkeypatch.setattr(layout, "split", lambda shapes: split(shapes, 1000))
+    monkeypatch.setattr("cotune.collective.exchange.layout_of", layout.ShardLayout)
     monkeypatch.setattr("cotune.collective.exchange.MOST_FLOATS", 1000)
     monkeypatch.setattr(plan, "BYTES_PER_GATEWAY", 50_000)
 
 
-@pytest.mark.parametrize("pod_of", LAYOUTS.values(), ids=LAYOUTS)
-def test_the_result_is_the_sum_and_the_same_on_every_worker(pod_of):
+@pytest.mark.parametrize(("pod_of", "machines"), ALL.values(), ids=ALL)
+def test_the_result_is_the_sum_and_the_same_on_every_worker(pod_of, machines):
     async def run():
-        async with participants(pod_of, SHAPES) as members:
+        async with participants(pod_of, SHAPES, machines=machines) as members:
             exact = members.plain_sum()
             tolerances = {32.0: 0, 16.0: 0.01, 8.0: 0.03, 1.0: 1.5, 0.25: 1.5, 0.125: 1.5}
             for step, (bits, tolerance) in enumerate(tolerances.items(), 1):
@@ -86,7 +97,7 @@ def test_finished_tensors_are_exchanged_while_later_ones_are_computed():
             first, exact = slice(275 * 40), members.plain_sum()  # Its last rows share a chunk.
             late = members[2].gradient[-1]
             members[2].gradient[-1] = np.nan
-            attempts = [member.exchange.begin(Stamp(1, 1, 0, 1), 32.0) for member in members]
+            attempts = [member.exchange.begin(Stamp(1, 1, 0, 1), FP32) for member in members]
             for attempt in attempts:
                 await asyncio.to_thread(attempt.ready, 2)
             while not all((member.result[first] == exact[first]).all() for member in members):
@@ -135,9 +146,8 @@ def pod_bytes(monkeypatch):
 @pytest.mark.parametrize(
     ("pod_of", "bits", "touched", "saving"),
     [
-        ([0, 0, 0, 1, 1, 1], 0.125, 1, 14),
-        ([0, 0, 0, 1, 1, 1], 4.0, 1, 3.9),
-        ([0, 0, 0], 2.0, 1, 10),
+        ([0, 0, 0, 1, 1, 1], 0.125, 1, 1.99),
+        ([0, 0, 0], 16.0, 1, 1.99),
         ([0, 0, 0, 1, 1, 1], 32.0, 0.01, 25),
     ],
 )
@@ -166,7 +176,7 @@ def test_workers_that_hold_the_same_gradient_send_none_of_it_up_their_pod():
             for member, like in zip(members, (0, 0, 0, 3, 3), strict=True):
                 member.gradient = members[like].gradient.copy()
             exact = members.plain_sum()
-            attempts = [each.exchange.begin(Stamp(1, 1, 0, 1), 32.0, True) for each in members]
+            attempts = [each.exchange.begin(Stamp(1, 1, 0, 1), FP32) for each in members]
             for attempt in attempts:
                 attempt.ready(len(SHAPES))
             await asyncio.gather(*(attempt.finished() for attempt in attempts))
@@ -198,23 +208,23 @@ def test_a_skipped_round_with_other_zeros_leaves_no_trace_on_any_worker(bits):
 
 @pytest.mark.parametrize("pod_of", [[0, 0, 1, 1, 1], [2, 0, 1] * 2], ids=["two", "three"])
 @pytest.mark.parametrize("bits", [2.0, 0.25])
-def test_pods_can_go_plain_and_back_and_keep_their_residuals(pod_of, bits):
+def test_only_owners_hold_residuals_and_those_are_all_that_is_unsent(pod_of, bits):
     async def run():
         async with participants(pod_of, SHAPES) as members:
             sent = 0
-            for step, plain in enumerate([False, True, True, False, True, False], 1):
-                await members.round(step, bits, plain=plain)
+            for step in range(1, 7):
+                await members.round(step, bits)
                 assert len({member.result.tobytes() for member in members}) == 1
                 sent += members[0].result
             for member in members:
                 spine = member.exchange._spine
-                for chunk, number, *_ in member.exchange._seat.duties:
-                    coder = spine.stages[number].across
+                owned = layout.ShardLayout(SHAPES).owned(members.plan, members.index(member))
+                for chunk, coder in zip(owned, spine.coders.values(), strict=True):
                     for sender in coder.own, coder.merged:
                         if sender.residual is not None:
                             sent[chunk.start : chunk.stop] += sender.residual
             owed = 6 * members.plain_sum()
-            # Only the rounding of the coded rounds' partial sums is missing.
+            # Only the rounding of partial sums and results is missing.
             assert np.linalg.norm(sent - owed) < 0.03 * np.linalg.norm(owed)
 
     asyncio.run(run())
@@ -223,16 +233,17 @@ def test_pods_can_go_plain_and_back_and_keep_their_residuals(pod_of, bits):
 @pytest.mark.parametrize("workers", [2, 5, 18])
 @pytest.mark.parametrize("live", [1, 0.002])
 @pytest.mark.parametrize("way", ["exact", "squeezed"])
-def test_a_pod_sums_pairs_of_halves_though_subnormals_read_as_zero(workers, live, way):
+def test_a_pod_sums_halves_though_subnormals_read_as_zero(workers, live, way):
     async def run():
-        async with participants([0] * workers, SHAPES, paired=way) as members:
+        async with participants([0] * workers, SHAPES, coarse=way == "squeezed") as members:
             for step in 1, 2:
                 draw = np.random.default_rng(step)
-                size = workers, 2 * members[0].gradient.size
+                size = workers, members[0].gradient.size
                 values = draw.integers(-9, 9, size) * (draw.random(size) < live)
                 for member, own in zip(members, torch.tensor(values).bfloat16(), strict=True):
-                    member.gradient[:] = own.view(torch.float32).numpy()
-                await members.round(step)
+                    member.gradient = own.view(torch.uint16).numpy()
+                    member.result = np.zeros_like(member.gradient)
+                await members.round(step, 16.0)
                 assert len({member.result.tobytes() for member in members}) == 1
                 summed = torch.from_numpy(members[0].result).view(torch.bfloat16).float().numpy()
                 error = np.linalg.norm(summed - values.sum(axis=0)) / np.linalg.norm(summed)
@@ -258,5 +269,49 @@ def test_a_pod_of_several_groups_sums_sparse_gradients_step_after_step(bits, tol
                 assert not result[exact == 0].any()
                 assert np.linalg.norm(result - exact) <= tolerance * np.linalg.norm(exact)
                 assert result == pytest.approx(exact, abs=0.25)
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize(("pod_of", "machines"), MACHINES.values(), ids=MACHINES)
+def test_without_gathering_each_machine_holds_the_sum_once_in_shards(pod_of, machines):
+    async def run():
+        async with participants(pod_of, SHAPES, machines=machines, gathers=False) as members:
+            for member in members:
+                member.result[:] = np.nan
+            await members.round(1)
+            held = np.array([~np.isnan(member.result) for member in members])
+            for rank, member in enumerate(members):
+                assert (held[list(members.plan.pod(rank).machine(rank))].sum(axis=0) == 1).all()
+                for tile in layout.ShardLayout(SHAPES).shard(members.plan, rank):
+                    place = slice(tile.start, tile.stop)
+                    assert (member.result[place] == members.plain_sum()[place]).all()
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("is_shared", [True, False], ids=["in place", "private"])
+def test_a_machine_sends_one_copy_and_its_workers_send_each_other_none(monkeypatch, is_shared):
+    async def run():
+        async with participants([0] * 8, ((500, 200),) * 8, machines=[0, 1] * 4) as members:
+            for member in () if is_shared else members:
+                member.gradient = member.gradient.copy()
+            sizes = pod_bytes(monkeypatch)
+            await members.round(1)
+            assert all((member.result == members.plain_sum()).all() for member in members)
+            assert sum(sizes) == pytest.approx(2 * members[0].gradient.nbytes, rel=0.01)
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("machines", [(), [0] * 15])
+@pytest.mark.parametrize("pods", [1, 2, 3])
+def test_pods_that_have_scattered_their_sum_exchange_each_shard_with_its_like(pods, machines):
+    async def run():
+        pod_of = [rank // 5 for rank in range(5 * pods)]
+        async with participants(pod_of, SHAPES, machines=machines, pod_shards=5) as members:
+            await members.round(1)
+            for rank, member in enumerate(members):
+                assert (member.result == sum(it.gradient for it in members[rank % 5 :: 5])).all()
 
     asyncio.run(run())

@@ -16,8 +16,8 @@ def train_in_one_pod():
     return {result.setting.bits for result in train(job, model)}, weights(model), before
 
 
-def test_a_rung_holds_in_one_pod_too_and_its_workers_agree(tmp_path):
+def test_one_pod_sums_a_low_rung_in_bfloat16_and_its_workers_agree(tmp_path):
     (bits, ours, before), (_, others, _) = Launcher(tmp_path, "cotune").run(train_in_one_pod)
     (_, stock, _), _ = Launcher(tmp_path, "ddp").run(train_in_one_pod)
     assert bits == {4} and (ours == others).all()
-    assert 0.01 < norm(ours - stock) / norm(stock - before) < 0.15
+    assert 1e-5 < norm(ours - stock) / norm(stock - before) < 2**-8

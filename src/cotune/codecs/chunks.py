@@ -10,6 +10,8 @@ from msgspec import Struct
 from cotune.core.gradients import Shapes
 
 TARGET_VALUES = 1 << 18
+# A larger model gets larger chunks, as each costs every worker about 0.2 ms of Python and sockets.
+ENOUGH_CHUNKS = 128
 # Plain floats may be cut anywhere. A smaller chunk of them costs more in Python than in bytes.
 MOST_FLOATS = 1 << 20
 # Low rank gets more from its bytes the larger a matrix is, so one is cut only above this size.
@@ -34,8 +36,10 @@ def typical_size(shapes: Shapes) -> int:
     return sizes[bisect_left(list(accumulate(sizes)), sum(sizes) / 2)] if sizes else 0
 
 
-def split(shapes: Shapes, target_values: int = TARGET_VALUES) -> tuple[Chunk, ...]:
+def split(shapes: Shapes, target_values: int = 0) -> tuple[Chunk, ...]:
     """Chunks of about `target_values` that cover the gradient in order, the same for every rung."""
+    share = sum(map(prod, shapes)) // ENOUGH_CHUNKS
+    target_values = target_values or min(max(TARGET_VALUES, share), LARGEST_MATRIX_VALUES)
     chunks: list[Chunk] = []
     start = stop = tensors = largest = 0
     typical = typical_size(shapes)
@@ -56,10 +60,10 @@ def split(shapes: Shapes, target_values: int = TARGET_VALUES) -> tuple[Chunk, ..
     return tuple(chunks)
 
 
-def split_evenly(shapes: Shapes, lanes: int = 1, most: int = MOST_FLOATS) -> tuple[Chunk, ...]:
-    """For plain floats: as many chunks for each lane, all equal to within a row."""
+def split_evenly(shapes: Shapes, most: int = MOST_FLOATS) -> tuple[Chunk, ...]:
+    """For plain floats: chunks that are all equal to within a row."""
     total = sum(map(prod, shapes))
-    count = min(lanes * ceil(total / lanes / most), ceil(32 * total / most))
+    count = ceil(total / most)
     chunks: list[Chunk] = []
     start = stop = 0
     gathered: list[tuple[int, ...]] = []

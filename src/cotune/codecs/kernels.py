@@ -3,10 +3,13 @@
 from cotune.codecs import reference
 
 try:
-    from cotune.codecs._native import add_pairs, decode, encode, fold, squeeze
+    from cotune.codecs._native import decode, encode, fold
 except ImportError:
-    from cotune.codecs.pairs import add_pairs, squeeze
     from cotune.codecs.reference import decode, encode, fold
+try:
+    from cotune.codecs._sums import add_up, pack
+except ImportError:
+    from cotune.codecs.sums import add_up, pack
 try:
     from cotune.codecs._thin import coarsen, energies, unpack
 except ImportError:
@@ -14,13 +17,13 @@ except ImportError:
 
 __all__ = [
     "NATIVE",
-    "add_pairs",
+    "add_up",
     "coarsen",
     "decode",
     "encode",
     "energies",
     "fold",
-    "squeeze",
+    "pack",
     "unpack",
 ]
 

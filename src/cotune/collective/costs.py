@@ -8,8 +8,10 @@ import numpy as np
 
 from cotune.codecs import ladder
 from cotune.codecs.chunks import Chunk, split
+from cotune.codecs.interface import Coder
+from cotune.codecs.kernels import add_up
 from cotune.codecs.spec import CodecSpec
-from cotune.codecs.stages import Stages
+from cotune.core.configuration import IN_POD_BITS
 from cotune.core.gradients import Floats, Shapes
 from cotune.core.jobs import RungCost
 
@@ -29,26 +31,21 @@ def rung_costs(shapes: Shapes, rungs: Iterable[float]) -> tuple[RungCost, ...]:
     tries = range(min(_MOST_TRIES, 1 + _SAMPLED_VALUES // len(values)))
     costs = []
     for bits in rungs:
-        stages, out = Stages(CodecSpec.of_rung(bits), chunk, 0, 0), np.ones_like(values)
-        seconds = np.min([_time_round(stages, values, out) for _ in tries], axis=0)
+        coder = ladder.coder(CodecSpec.of_rung(bits), chunk.shapes, 0, typical=chunk.typical)
+        seconds = np.min([_time_round(coder, values, np.ones_like(values)) for _ in tries], axis=0)
         each_s, shared_s = (seconds * ends[-1] / len(values)).tolist()
-        costs.append(RungCost(bits, ladder.partial_bits(bits), each_s, shared_s))
+        costs.append(RungCost(bits, max(bits, IN_POD_BITS), each_s, shared_s))
     return tuple(costs)
 
 
-def _time_round(stages: Stages, values: Floats, out: Floats) -> tuple[float, float]:
+def _time_round(coder: Coder, values: Floats, out: Floats) -> tuple[float, float]:
     """By this thread's own clock, so that whatever else is starting up does not count."""
     began = time.thread_time()
-    stages.add(values, [stages.partial(values, 0)], out)
+    for _ in "summing its shard", "gathering the result":
+        add_up([values.data], out)
     summed = time.thread_time()
-    payloads = [stages.across.encode(values, 0)] * 2
-    stages.across.finish(payloads, out)
-    owned = time.thread_time()
-    stages.begin()
-    if not stages.is_plain:
-        stages.finish(payloads, out)
-    decoding_s = time.thread_time() - owned
-    return summed - began + decoding_s, max(0.0, owned - summed - decoding_s)
+    coder.finish([coder.encode(values, 0)] * 2, out)
+    return summed - began, time.thread_time() - summed
 
 
 def _size(chunk: Chunk) -> int:

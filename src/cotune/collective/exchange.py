@@ -3,15 +3,17 @@
 import sys
 from collections.abc import Mapping
 
-from cotune.codecs.chunks import MOST_FLOATS, Chunk, split, split_evenly
-from cotune.codecs.floating import FLOAT_BITS
+from cotune.codecs.chunks import MOST_FLOATS, Chunk, split_evenly
+from cotune.codecs.spec import CodecSpec
 from cotune.collective import cores
 from cotune.collective.arrivals import Arrivals
 from cotune.collective.attempt import TreeAttempt
-from cotune.collective.core.duties import assign
+from cotune.collective.core.duties import assign, assign_own_shard, departures
+from cotune.collective.core.layout import layout_of
 from cotune.collective.core.plan import Plan
 from cotune.collective.interface import Buffers, Courier, Events
 from cotune.collective.post import Endpoint
+from cotune.collective.slots import Slots
 from cotune.collective.spine import Spine
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.errors import CotuneError
@@ -36,13 +38,14 @@ class TreeExchange:
     ) -> None:
         self._ticket, self._rank, self._buffers = ticket, rank, buffers
         self._arrivals = Arrivals(events)
-        helped = cores.help_with(buffers.gradient.nbytes)
-        self._mesh = Mesh(ticket, rank, host, self._arrivals, helped)
+        self._is_helped = cores.help_with(4 * len(buffers.gradient))
+        self._mesh = Mesh(ticket, rank, host, self._arrivals, self._is_helped)
         self.address = self._mesh.address
         # Set by `join` on gateways; no other worker may send over the spine.
         self.pacer: Pacer | None = None
         self._spine: Spine | None = None
-        self._plain = False
+        self._slots: Slots | None = None
+        self._pod_shards = getattr(buffers, "pod_shards", 1)
         self._courier: Courier | None = None
         self._expected = RoundBytes(0)
 
@@ -53,9 +56,9 @@ class TreeExchange:
         if (share := plan.share(rank)) is not None:
             buffer_s = ticket.spine_buffer * (_PROTECTED_BUFFERS if ticket.tenants_protected else 1)
             self.pacer = Pacer(share, ticket.control_interval, buffer_s)
-        cuts = self._chunks(), self._float_chunks(min(pod.lanes for pod in plan.pods.values()))
-        rest = buffers, self._mesh, self.pacer, self._arrivals.memory
-        self._seats = [Endpoint(rank, plan, assign(plan, rank, it), *rest) for it in cuts]
+        if near := set(plan.pod(rank).machine(rank)) - {rank}:
+            self._slots = Slots(near, buffers.gradient.nbytes)
+        self._seats = [self._endpoint(plan, chunks) for chunks in self._cuts(plan)]
         self._seat = self._seats[0]
         self._arrivals.expect(self._seats)
         pacers = {
@@ -91,16 +94,16 @@ class TreeExchange:
         for link in self._mesh.links.values():
             await link.drained.wait()
 
-    def can_keep(self, bits: float) -> bool:
-        return self._seat.plan.can_keep(bits)
+    def can_keep(self, spec: CodecSpec) -> bool:
+        return self._seat.plan.can_keep(spec.expected_bits)
 
-    def begin(
-        self, stamp: Stamp, bits: float, plain: bool = False, courier: Courier | None = None
-    ) -> TreeAttempt:
+    def begin(self, stamp: Stamp, spec: CodecSpec, courier: Courier | None = None) -> TreeAttempt:
         self.abort()
-        if self._spine is None or (bits, plain) != (self._spine.bits, self._plain):
-            self._plain, self._seat = plain, self._seats[bits >= FLOAT_BITS]
-            self._spine = self._spine_at(bits)
+        if self._spine is None or spec != self._spine.spec:
+            if not self._has_all_shards(self._seat.plan):
+                raise CotuneError(f"each pod needs all {self._pod_shards} of its shards' workers")
+            self._seat = self._seats[-1 if spec.is_floating else 0]
+            self._spine = self._spine_for(spec)
             self._arrivals.memory.clear()
             share = self.pacer.share if self.pacer else 0
             self._expected = RoundBytes(int(self._spine.payload_bytes * share))
@@ -113,8 +116,8 @@ class TreeExchange:
 
     def commit(self) -> None:
         if self._arrivals.attempt and self._spine:
-            for stages in self._spine.stages.values():
-                stages.commit()
+            for coder in self._spine.coders.values():
+                coder.commit()
             if self.pacer:
                 self._expected = self.pacer.usage.progress.again()
         self.abort()
@@ -136,17 +139,46 @@ class TreeExchange:
         # It is part of a cycle, which Python may not collect for many generations.
         self._arrivals.memory.clear()
         if self._spine:
-            self._spine.stages.clear()
             self._spine.coders.clear()
+        if self._slots:
+            self._slots.close()
 
-    def _chunks(self) -> tuple[Chunk, ...]:
-        return split(self._buffers.shapes)
+    def _cuts(self, plan: Plan) -> list[tuple[Chunk, ...]]:
+        """The tiles; and for floats that no pod shares out, fewer and larger chunks."""
+        shapes, is_shared_out = self._buffers.shapes, len(plan.ranks) > len(plan.pods)
+        tiles = layout_of(shapes).tiles
+        return [tiles] if is_shared_out else [tiles, split_evenly(shapes, MOST_FLOATS)]
 
-    def _float_chunks(self, lanes: int) -> tuple[Chunk, ...]:
-        return split_evenly(self._buffers.shapes, lanes, MOST_FLOATS)
+    def _has_all_shards(self, plan: Plan) -> bool:
+        sizes = {len(pod.ranks) for pod in plan.pods.values()}
+        return self._pod_shards == 1 or sizes == {self._pod_shards}
+
+    def _endpoint(self, plan: Plan, chunks: tuple[Chunk, ...]) -> Endpoint:
+        rank, slots = self._rank, self._slots
+        if self._pod_shards > 1 and self._has_all_shards(plan):
+            duties, ranks = assign_own_shard(plan, rank, chunks), plan.pod(rank).ranks
+            in_pod = [duty for each in ranks for duty in assign_own_shard(plan, each, chunks)]
+        else:
+            duties = in_pod = assign(plan, rank, chunks)
+        return Endpoint(
+            rank,
+            plan,
+            duties,
+            frozenset(duty.number for duty in in_pod),
+            departures(rank, in_pod),
+            self._buffers,
+            self._pod_shards,
+            self._mesh,
+            self.pacer,
+            self._arrivals.memory,
+            slots.peers if slots else frozenset(),
+            slots,
+            self._is_helped,
+            self._arrivals.object_to,
+        )
 
     def _peers(self, plan: Plan) -> set[int]:
         return plan.peers(self._rank)
 
-    def _spine_at(self, bits: float) -> Spine:
-        return Spine(self._seat, bits, self._spine, self._plain)
+    def _spine_for(self, spec: CodecSpec) -> Spine:
+        return Spine(self._seat, spec, self._spine)

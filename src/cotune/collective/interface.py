@@ -5,10 +5,11 @@ from typing import Protocol, TypeAlias
 
 from msgspec import Struct
 
-from cotune.codecs.interface import Payload
+from cotune.codecs.interface import Payload, Usage
+from cotune.codecs.spec import CodecSpec
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Grant, Stamp
-from cotune.core.gradients import Floats, Shapes
+from cotune.core.gradients import Shapes, Values
 from cotune.core.labels import Label
 from cotune.core.measurements import Transfer
 from cotune.core.tickets import Address, Ticket
@@ -18,32 +19,38 @@ from cotune.transport.pacer import Pacer
 class Buffers(Protocol):
     """The exchange only reads `gradient`, and writes the sum over all workers into `result`.
 
-    It looks both up at each `begin`.
+    It looks both up at each `begin`. The workers of a machine read a gradient from `shared_zeros`
+    in place, and a copy of any other. These attributes are optional:
+
+    - `gathers`: if false, on all workers of a machine, each gets only its shard of the result.
+    - `coarse`: values may be rounded to a byte each between the machines of a job's only pod.
+    - `alternates`: the two change places after each summed step. Only the next result then
+      overwrites a gradient, which so lasts until all have committed and can be sent again uncopied.
+    - `pod_shards`: each pod has so many workers, and has reduce-scattered by itself. The arrays are
+      then one shard's, which is summed only with the same shard of the other pods.
     """
 
     @property
     def shapes(self) -> Shapes: ...
 
     @property
-    def gradient(self) -> Floats: ...
+    def gradient(self) -> Values: ...
 
     @property
-    def result(self) -> Floats: ...
+    def result(self) -> Values: ...
 
 
-class Arrays(Struct, frozen=True):
+class Arrays(Struct):
     """The plainest `Buffers`."""
 
     shapes: Shapes
-    gradient: Floats
-    result: Floats
+    gradient: Values
+    result: Values
+    coarse: bool = False
+    gathers: bool = True
 
 
-class Paired(Arrays, frozen=True):
-    """Each float is really two values in bfloat16. It needs the rung of 32 bits."""
-
-    # Or else they are rounded to a byte each as they move.
-    exact: bool = True
+Paired: TypeAlias = Arrays
 
 
 class Report(Struct, frozen=True):
@@ -57,6 +64,8 @@ class Report(Struct, frozen=True):
     finite: bool
     # As `codec_s`, the time in which this worker coded nothing and waited for other pods.
     spine_s: float = 0.0
+    # Of the chunks that this worker owns, unless the codec is a floating one.
+    usage: Usage = Usage()
 
 
 class Events(Protocol):
@@ -130,15 +139,12 @@ class Exchange(Protocol):
     async def drained(self) -> None:
         """Returns once all that was posted has left."""
 
-    def can_keep(self, bits: float) -> bool:
-        """Whether a step at this rung can have a courier. All workers say the same."""
+    def can_keep(self, spec: CodecSpec) -> bool:
+        """Whether a step with this codec can have a courier. All workers say the same."""
 
-    def begin(
-        self, stamp: Stamp, bits: float, plain: bool = False, courier: Courier | None = None
-    ) -> Attempt:
+    def begin(self, stamp: Stamp, spec: CodecSpec, courier: Courier | None = None) -> Attempt:
         """Call it before the gradient is ready, as this worker may have to relay.
 
-        `plain`, which all workers must say together, has pods move fp32 whatever the rung.
         With a `courier`, the attempt is this pod's alone.
         """
 

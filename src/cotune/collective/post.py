@@ -1,9 +1,7 @@
 """Sends and receives the frames of one attempt."""
 
 import asyncio
-from collections import defaultdict
-from collections.abc import Iterable, Sequence
-from typing import Protocol, runtime_checkable
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 import numpy as np
 from msgspec import Struct
@@ -13,6 +11,7 @@ from cotune.collective.core.duties import Duty
 from cotune.collective.core.plan import Plan
 from cotune.collective.interface import Buffers, Courier
 from cotune.collective.memory import Pool
+from cotune.collective.slots import Slots
 from cotune.collective.work import Work
 from cotune.core.configuration import Stamp
 from cotune.core.labels import Kind, Label
@@ -22,27 +21,27 @@ from cotune.transport.mesh import Mesh
 from cotune.transport.pacer import Pacer
 
 
-@runtime_checkable
-class Alternating(Protocol):
-    """`Buffers` whose `gradient` and `result` may change places after each summed step.
-
-    Only the next result then overwrites a gradient, and that takes every pod's next payload. So the
-    gradient lasts until all have committed, and need not be copied to be sent again.
-    """
-
-    alternates: bool
-
-
 class Endpoint(Struct, frozen=True):
     """What stays the same for one worker through a generation."""
 
     rank: int
     plan: Plan
     duties: Sequence[Duty]
+    # Of all the pod's chunks: their numbers, and this worker's `departures`.
+    numbers: frozenset[int]
+    departures: Sequence[Label]
     buffers: Buffers
+    pod_shards: int
     mesh: Mesh
     pacer: Pacer | None
     memory: Pool
+    # The other workers of its machine, and the memory that it shares with them if there are any.
+    near: frozenset[int]
+    slots: Slots | None
+    # As in `Work`.
+    is_helped: bool
+    # Has the attempt aborted, naming a peer and why.
+    object_to: Callable[[int, str], None]
 
     def transfer(self) -> Transfer | None:
         """What this worker has sent over the spine since its pacer last began to count."""
@@ -54,28 +53,44 @@ class Endpoint(Struct, frozen=True):
 
 
 class Post:
-    def __init__(self, seat: Endpoint, stamp: Stamp, work: Work, courier: Courier | None) -> None:
-        self.seat, self.stamp, self.work, self.courier = seat, stamp, work, courier
+    """Every call that sends raises `Stale` rather than pass on what may have been misread."""
+
+    def __init__(self, seat: Endpoint, stamp: Stamp, courier: Courier | None) -> None:
+        self.seat, self.stamp, self.work, self.courier = seat, stamp, Work(seat.is_helped), courier
         # The stamps, other than the attempt's, on any data that was merged.
         self.foreign_stamps: set[Stamp] = set()
-        self._arrivals: dict[Label, asyncio.Future[memoryview]] = defaultdict(asyncio.Future)
+        self._arrived: dict[Label, memoryview] = {}
+        self._awaited: dict[Label, asyncio.Future[memoryview]] = {}
 
     def clear(self) -> None:
-        self._arrivals.clear()
+        self._arrived.clear()
+        self._awaited.clear()
 
-    def accept(self, stamp: Stamp, label: Label, payload: memoryview) -> None:
+    def take(self, size: int, is_lent: bool) -> memoryview:
+        """Memory for a payload, which `is_lent` if a worker of this machine is to read it."""
+        return (self.seat.slots if is_lent and self.seat.slots else self.seat.memory).take(size)
+
+    def accept(self, peer: int, stamp: Stamp, label: Label, payload: memoryview) -> None:
+        seat = self.seat
         if stamp != self.stamp:
             self.foreign_stamps.add(stamp)
-        if label.target == self.seat.rank or label.kind is Kind.RESULT:
-            if not (arrival := self._arrivals[label]).cancelled():
-                arrival.set_result(payload)
-        else:
-            self._route(Frame(stamp, label, payload, self.seat.mesh.seed))
+        if seat.slots and peer in seat.near:
+            payload = seat.slots.borrow(peer, payload)
+            if label.kind is Kind.ENCODED:  # Neither a socket nor a decoder may see it change.
+                payload = self._copy(payload)
+                seat.slots.check()
+        if label.target != seat.rank and label.kind is not Kind.RESULT:
+            self.send(label, payload, stamp)
+        elif not (waiter := self._awaited.pop(label, None)):
+            self._arrived[label] = payload
+        elif not waiter.cancelled():
+            waiter.set_result(payload)
 
     async def receive(self, label: Label) -> memoryview:
-        payload = await self._arrivals[label]
-        del self._arrivals[label]
-        return payload
+        if label in self._arrived:
+            return self._arrived.pop(label)
+        waiter = self._awaited[label] = asyncio.Future()
+        return await waiter
 
     async def receive_across(self, origin: int, chunk: int) -> Payload:
         if self.courier:
@@ -85,30 +100,37 @@ class Post:
     def send_across(self, targets: Iterable[int], chunk: int, payload: Payload) -> Payload:
         """To the chunk's owners in other pods. Returns what they get."""
         rank, courier, buffers = self.seat.rank, self.courier, self.seat.buffers
-        lasts = isinstance(buffers, Alternating) and buffers.alternates
-        changing = (buffers.result,) if lasts else (buffers.result, buffers.gradient)
-        if courier and any(np.may_share_memory(memoryview(payload), each) for each in changing):
-            source = memoryview(payload).cast("B")
-            payload = self.seat.memory.take(len(source))
-            payload[:] = source
-        for target in targets:
-            if courier:
-                payload = courier.send(Label(Kind.POD_SUM, rank, target, chunk), payload)
-            else:
+        if not courier:
+            for target in targets:
                 self.send(Label(Kind.ENCODED, rank, target, chunk), payload)
+            return payload
+        if self.seat.slots:
+            self.seat.slots.check()
+        lasts = getattr(buffers, "alternates", False)
+        if not lasts and np.may_share_memory(memoryview(payload), buffers.gradient):
+            payload = self._copy(payload)
+        for target in targets:
+            payload = courier.send(Label(Kind.POD_SUM, rank, target, chunk), payload)
         return payload
 
-    def _frame(self, label: Label, payload: Payload) -> Frame:
-        return Frame(self.stamp, label, memoryview(payload).cast("B"), self.seat.mesh.seed)
+    def send(self, label: Label, payload: Payload, stamp: Stamp | None = None) -> None:
+        hop = self.seat.plan.next_hop(self.seat.rank, label.target, label.chunk)
+        self.broadcast(label, payload, [hop], stamp)
 
-    def send(self, label: Label, payload: Payload) -> None:
-        self._route(self._frame(label, payload))
-
-    def _route(self, frame: Frame) -> None:
-        hop = self.seat.plan.next_hop(self.seat.rank, frame.label.target, frame.label.chunk)
-        self.seat.mesh.links[hop].send_frame(frame)
-
-    def broadcast(self, label: Label, payload: Payload, peers: Iterable[int]) -> None:
-        frame = self._frame(label, payload)
+    def broadcast(
+        self, label: Label, payload: Payload, peers: Collection[int], stamp: Stamp | None = None
+    ) -> None:
+        seat, frames = self.seat, {}
+        if peers and seat.slots:
+            seat.slots.check()
         for peer in peers:
-            self.seat.mesh.links[peer].send_frame(frame)
+            if (is_near := peer in seat.near) not in frames:
+                body = memoryview(seat.slots.lend(payload) if is_near and seat.slots else payload)
+                frames[is_near] = Frame(stamp or self.stamp, label, body.cast("B"), seat.mesh.seed)
+            seat.mesh.links[peer].send_frame(frames[is_near])
+
+    def _copy(self, payload: Payload) -> memoryview:
+        source = np.frombuffer(payload, np.uint8)
+        copy = self.seat.memory.take(len(source))
+        np.copyto(np.frombuffer(copy, np.uint8), source)  # numpy releases the interpreter.
+        return copy

@@ -1,87 +1,101 @@
-"""Turns each pod's sum of a chunk into the payloads that every worker decodes."""
+"""Sums a chunk across pods. Only its owner in each pod codes it, and holds its codec's state."""
 
-from collections.abc import Callable, Sequence
+import numpy as np
 
-from cotune.codecs.floating import FLOAT_BITS
-from cotune.codecs.interface import Coder, Payload
-from cotune.codecs.spec import CodecSpec
-from cotune.codecs.stages import PairedStages, Stages
+from cotune.codecs import ladder
+from cotune.codecs.chunks import Chunk
+from cotune.codecs.interface import Coder, Payload, Usage
+from cotune.codecs.kernels import add_up
+from cotune.codecs.spec import FP32, CodecSpec
 from cotune.collective.core.duties import Duty
 from cotune.collective.core.plan import spine_bytes
-from cotune.collective.interface import Paired
 from cotune.collective.post import Endpoint, Post
-from cotune.core.configuration import FULL_BITS
-from cotune.core.gradients import Floats
+from cotune.collective.reducer import is_dense
+from cotune.core.gradients import Floats, Values
 
 
 class Spine:
-    """Lasts for as long as the rung does, and holds its codecs' state."""
+    """Lasts for as long as its codec does. Its coders take over the state of those `before`."""
 
-    def __init__(
-        self, seat: Endpoint, bits: float, before: "Spine | None", plain: bool = False
-    ) -> None:
-        self.bits = bits
-        plan, rank = seat.plan, seat.rank
-        # Over this pod's link, in one round.
-        self.payload_bytes = spine_bytes(seat.buffers.gradient.nbytes, bits, len(plan.pods))
-        if len(plan.pod_of) == 1:
-            bits = FULL_BITS
-        self.is_exact, self.is_floating = bits >= FULL_BITS, bits >= FLOAT_BITS
-        # Inside a pod, partial sums and the result move in fp32.
-        self.is_plain = self.is_exact or (plain and len(plan.pods) > 1)
-        # How many payloads make a chunk's result.
-        self.payloads = 2 if len(plan.pods) == 2 and not self.is_plain else 1
-        pod_index = list(plan.pods).index(plan.pod_of[rank])
-        replaced = before.stages if before else {}
-        self.stages: dict[int, Stages] = {
-            number: PairedStages(chunk, seat.buffers.exact, seat.memory.take)
-            if isinstance(seat.buffers, Paired)
-            else Stages(
-                CodecSpec.of_rung(bits), chunk, pod_index, rank, replaced.get(number), self.is_plain
-            )
-            for chunk, number, *_ in seat.duties
-        }
-        # Of the chunks that this worker owns. They hold its residuals.
+    def __init__(self, seat: Endpoint, spec: CodecSpec, before: "Spine | None") -> None:
+        self.spec, self._is_floating = spec, spec.is_floating
+        plan, pods = seat.plan, len(seat.plan.pods)
+        size = 4 * len(seat.buffers.gradient) * seat.pod_shards
+        # Over this pod's link, in one round, until one has shown how many there really are.
+        self.payload_bytes = spine_bytes(size, spec.expected_bits, pods)
+        # Or else the result is rounded to bfloat16, on every worker alike.
+        self.is_exact = spec == FP32 or len(plan.ranks) == pods * seat.pod_shards
+        self._type = np.dtype(np.float32 if spec == FP32 else np.uint16)
+        pod_index = list(plan.pods).index(plan.pod_of[seat.rank])
+        owned = [duty.chunk for duty in seat.duties if duty.parent is None and pods > 1]
+        replaced = {before.chunks[at]: it for at, it in before.coders.items()} if before else {}
+        # Both are by the chunk's start.
+        self.chunks: dict[int, Chunk] = {chunk.start: chunk for chunk in owned}
         self.coders: dict[int, Coder] = {
-            duty.number: self.stages[duty.number].across
-            for duty in seat.duties
-            if duty.owner == rank
+            it.start: ladder.coder(
+                spec, it.shapes, pod_index, it.start, replaced.get(it), it.typical
+            )
+            for it in owned
         }
 
-    async def sum(
-        self, post: Post, duty: Duty, add_up: Callable[[], Floats], out: Floats
-    ) -> Sequence[Payload]:
-        """On the chunk's owner in each pod, whose sum `add_up` makes. It may write to `out`."""
-        stages, step, code = self.stages[duty.number], post.stamp.step, post.work.code
-        if len(post.seat.plan.pods) == 1:
-            return [await code(duty.chunk, lambda: stages.result(add_up(), step))]
-        payload = await code(duty.chunk, lambda: stages.across.encode(add_up(), step))
-        with post.work.waiting("spine"):
+    async def sum(self, post: Post, duty: Duty, own: Values, terms: list[Payload]) -> list[Payload]:
+        """On the chunk's owner: from the terms of its pod's sum, those of the job's.
+
+        It empties `terms`, so that their memory is free while the chunk waits for the spine.
+        """
+        if len(duty.owners) == 1:
+            return terms
+        chunk, work, coder = duty.chunk, post.work, self.coders[duty.chunk.start]
+        run = work.add if self._is_floating else work.code
+        payload = await run(chunk, self._encode, post, duty, own, terms)
+        terms.clear()
+        with work.spine:
             payloads = await self._swap(post, duty, payload)
-        if self.is_plain and not duty.children:
-            await code(duty.chunk, stages.across.finish, payloads, out)
-            return [out.data]
-        if self.is_plain:
-            return [await code(duty.chunk, stages.summed, payloads, out, step)]
-        return payloads
+        if self._are_terms(coder, payloads):
+            return payloads
+        return [await run(chunk, _decode, post, coder, payloads, len(own))]
+
+    def usage(self) -> Usage:
+        return Usage.total(() if self._is_floating else [it.usage for it in self.coders.values()])
 
     async def assist(self, post: Post, duty: Duty) -> None:
         """On the pod's other workers. Gateways relay frames by themselves, so none has to."""
 
-    async def _swap(self, post: Post, duty: Duty, payload: Payload) -> Sequence[Payload]:
+    def _are_terms(self, coder: Coder, payloads: list[Payload]) -> bool:
+        """A floating codec sends values with few zeros as they are."""
+        return self._is_floating and {memoryview(it).nbytes for it in payloads} == {coder.size}
+
+    def _encode(self, post: Post, duty: Duty, own: Values, terms: list[Payload]) -> Payload:
+        is_plain = self._is_floating and is_dense(own)
+        wanted = self._type if is_plain else np.dtype(np.float32)
+        if len(terms) > 1 or own.dtype != wanted:
+            is_lent = is_plain and duty.gateway in post.seat.near and not post.courier
+            own = np.frombuffer(post.take(len(own) * wanted.itemsize, is_lent), wanted)
+            add_up(terms, own)
+        coder = self.coders[duty.chunk.start]
+        coder.abandon()
+        return own.data if is_plain else coder.encode(own, post.stamp.step)
+
+    async def _swap(self, post: Post, duty: Duty, payload: Payload) -> list[Payload]:
         """The payloads whose sum is the result: the same ones, in the same order, in every pod."""
         rank, chunk = post.seat.rank, duty.number
-        owners = post.seat.plan.owners(chunk)
-
-        async def gather(own: Payload) -> list[Payload]:
-            return [own if it == rank else await post.receive_across(it, chunk) for it in owners]
-
-        others = [owner for owner in owners if owner != rank]
+        others = [owner for owner in duty.owners if owner != rank]
         if len(others) == 1:
-            return await gather(post.send_across(others, chunk, payload))
-        merger = post.seat.plan.merger(chunk)
-        if rank != merger:
-            post.send_across([merger], chunk, payload)
-            return [await post.receive_across(merger, chunk)]
-        merged = await post.work.code(duty.chunk, self.coders[chunk].merge, await gather(payload))
+            payload = post.send_across(others, chunk, payload)
+        elif rank != duty.merger:
+            post.send_across([duty.merger], chunk, payload)
+            return [await post.receive_across(duty.merger, chunk)]
+        payloads = []
+        for owner in duty.owners:
+            payloads.append(payload if owner == rank else await post.receive_across(owner, chunk))
+        if len(others) == 1:
+            return payloads
+        run = post.work.add if self._is_floating else post.work.code
+        merged = await run(duty.chunk, self.coders[duty.chunk.start].merge, payloads)
         return [post.send_across(others, chunk, merged)]
+
+
+def _decode(post: Post, coder: Coder, payloads: list[Payload], count: int) -> Payload:
+    total: Floats = np.frombuffer(post.take(4 * count, is_lent=False), np.float32)
+    coder.finish(payloads, total)
+    return total.data

@@ -3,70 +3,86 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import Future, wait
-from contextlib import contextmanager
-from typing import Any, Literal, TypeVar, TypeVarTuple
+from typing import Any, TypeVar, TypeVarTuple
 
 from cotune.codecs.chunks import Chunk
 from cotune.collective import cores
-from cotune.collective.interface import Buffers, Paired
 
 Arguments = TypeVarTuple("Arguments")
 Returned = TypeVar("Returned")
-Cause = Literal["coding", "spine"]
 
 # Work on fewer values takes less time than handing it to another thread.
 _LEAST_CODED, _LEAST_ADDED = 1 << 16, 1 << 19
 
 
+class Stopwatch:
+    """Runs while anything is inside it, and nothing is inside the one that it yields to."""
+
+    def __init__(self, yields_to: "Stopwatch | None" = None) -> None:
+        self._yields_to, self._inside, self._since, self._seconds = yields_to, 0, 0.0, 0.0
+
+    def __enter__(self) -> None:
+        if not self._inside:
+            self._since = self._now()
+        self._inside += 1
+
+    def __exit__(self, *_: object) -> None:
+        self._inside -= 1
+        if not self._inside:
+            self._seconds += self._now() - self._since
+
+    def read(self) -> float:
+        return max(0.0, self._seconds + (self._now() - self._since if self._inside else 0.0))
+
+    def reset(self, seconds: float = 0.0) -> None:
+        self._seconds, self._since = seconds, self._now() if self._inside else 0.0
+
+    def _now(self) -> float:
+        return time.perf_counter() - (self._yields_to.read() if self._yields_to else 0.0)
+
+
 class Work:
-    def __init__(self, floating: bool, buffers: Buffers) -> None:
-        # A pod's pairs need so few jobs that a burst would come only after the backward pass.
-        is_helped = cores.help_with(buffers.gradient.nbytes) and not isinstance(buffers, Paired)
-        least_added = _LEAST_ADDED if is_helped else math.inf
-        self._least_handed_over = least_added if floating else _LEAST_CODED
-        # A moment counts for the first of these that some chunk is waiting for.
-        self.waited_s: dict[Cause, float] = {"coding": 0.0, "spine": 0.0}
-        self._waiting = dict.fromkeys(self.waited_s, 0)
-        self._since = time.perf_counter()
+    """`is_helped`: other threads add and copy, as well as code."""
+
+    def __init__(self, is_helped: bool) -> None:
+        self._least_added = _LEAST_ADDED if is_helped else math.inf
+        # The time in which some chunk was being worked on; and else waited for other pods.
+        self.coding = Stopwatch()
+        self.spine = Stopwatch(self.coding)
         self._jobs: set[Future[Any]] = set()
 
     async def code(
         self, chunk: Chunk, call: Callable[[*Arguments], Returned], *arguments: *Arguments
     ) -> Returned:
-        with self.waiting("coding"):
-            if (size := chunk.stop - chunk.start) < self._least_handed_over:
+        with self.coding:
+            if (size := chunk.stop - chunk.start) < _LEAST_CODED:
                 return call(*arguments)
-            self._jobs.add(job := cores.submit(lambda: call(*arguments), size))
-            returned = await asyncio.wrap_future(job)
-            self._jobs.remove(job)
-            return returned
+            return await self._hand_over(lambda: call(*arguments), size)
 
-    @contextmanager
-    def waiting(self, cause: Cause) -> Iterator[None]:
-        self._count_time()
-        self._waiting[cause] += 1
-        try:
-            yield
-        finally:
-            self._count_time()
-            self._waiting[cause] -= 1
+    async def add(
+        self, chunk: Chunk, call: Callable[[*Arguments], Returned], *arguments: *Arguments
+    ) -> Returned:
+        """For a call that makes only a pass or two over the chunk."""
+        with self.coding:
+            if (size := chunk.stop - chunk.start) < self._least_added:
+                return call(*arguments)
+            return await self._hand_over(lambda: call(*arguments), size)
 
     def forget_waits(self) -> None:
         """So far they were hidden behind the backward pass."""
-        self._count_time()
-        self.waited_s = dict.fromkeys(self.waited_s, 0.0)
+        self.coding.reset()
+        self.spine.reset()
 
     def stop(self) -> None:
         """Blocks for the calls under way, as the next attempt uses the same coders and memory."""
-        if running := [job for job in self._jobs if not job.cancel()]:
-            wait(running)
-        self._jobs.clear()
+        if self._jobs:
+            wait([job for job in self._jobs if not job.cancel()])
+            self._jobs.clear()
 
-    def _count_time(self) -> None:
-        since, self._since = self._since, time.perf_counter()
-        for cause in self.waited_s:
-            if self._waiting[cause]:
-                self.waited_s[cause] += self._since - since
-                break
+    async def _hand_over(self, call: Callable[[], Returned], size: int) -> Returned:
+        self._jobs.add(job := cores.submit(call, size))
+        returned = await asyncio.wrap_future(job)
+        self._jobs.remove(job)
+        return returned

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from cotune.codecs.spec import CodecSpec
 from cotune.collective import Report
 from cotune.collective.core.plan import Plan
 from cotune.collective.interface import Buffers
@@ -106,8 +107,8 @@ class Rounds:
         self._closed = self._holds_back = False
         # The share of each grant that is this launch's.
         self.ration = 1.0
-        # Of the round under way. `_bits` is None between rounds, and in one that moves no data.
-        self._bits: float | None = None
+        # Of the round under way. `_spec` is None between rounds, and in one that moves no data.
+        self._spec: CodecSpec | None = None
         self._final_tensors = 0
         self._ballot: tuple[Contribution, int] | None = None
         self._voter: asyncio.Task[None] | None = None
@@ -159,12 +160,12 @@ class Rounds:
         self._perform(self._pair.ready(vote))
         return await self._verdict
 
-    def begin(self, bits: float, plain: bool = False, in_one_trip: bool = False) -> None:
+    def begin(self, spec: CodecSpec, in_one_trip: bool = False) -> None:
         """Only a step can go `in_one_trip`, as the lead then decides on its own pod's vote."""
-        self._bits, self._plain, self._final_tensors = bits, plain, 0
-        if in_one_trip and self.exchange.can_keep(bits):
+        self._spec, self._final_tensors = spec, 0
+        if in_one_trip and self.exchange.can_keep(spec):
             self.trip = Trip(self.parcels, self._plan, self._placement.rank, self.stamp)
-        self._begin_attempt(bits)
+        self._begin_attempt(spec)
 
     def ready(self, tensors: int) -> None:
         """From any thread. `_redo` writes and reads in the other order, so no count is missed."""
@@ -255,9 +256,9 @@ class Rounds:
             self._send(self._neighbours, Worry())
             self._on_worry()
 
-    def _begin_attempt(self, bits: float) -> None:
+    def _begin_attempt(self, spec: CodecSpec) -> None:
         stamp = self._pair.stamp(in_pod=bool(self.trip))
-        self._attempt = self.exchange.begin(stamp, bits, self._plain, self.trip)
+        self._attempt = self.exchange.begin(stamp, spec, self.trip)
 
     def _start_voter(self) -> None:
         assert self._ballot
@@ -330,7 +331,7 @@ class Rounds:
             self.exchange.commit()
         else:  # A skipped step must leave the codecs' residuals as they were.
             self.exchange.abort()
-        self._bits = self._ballot = self.trip = None
+        self._spec = self._ballot = self.trip = None
         self.troubled = False
         self.parcels.move_to(commit.stamp.step + 1)
         if self._broken and self.parcels.in_use:
@@ -339,7 +340,7 @@ class Rounds:
 
     def _redo(self, abort: Aborted) -> None:
         self._recorder.record(RoundAborted, self._placement.rank, abort.stamp, abort.why)
-        if self._bits is None:
+        if self._spec is None:
             self._announce(None)
             return
         self.worry()
@@ -347,7 +348,7 @@ class Rounds:
             _log.warning("redoing step %d: %s", abort.stamp.step, abort.why)
         self._stop_voter()
         self.exchange.abort()
-        self._begin_attempt(self._bits)
+        self._begin_attempt(self._spec)
         self._attempt.ready(self._final_tensors)
         if self._ballot:
             self._start_voter()

@@ -9,8 +9,9 @@ from collections.abc import Awaitable, Callable
 import numpy as np
 from msgspec.structs import replace
 
+from cotune.codecs.spec import FP32
 from cotune.collective.core.plan import Plan
-from cotune.core.configuration import FULL_BITS, Configuration, Position, Stamp
+from cotune.core.configuration import Configuration, Position, Stamp
 from cotune.core.errors import WeightsDiffer
 from cotune.core.labels import Kind
 from cotune.core.messages import ORIGIN
@@ -356,7 +357,7 @@ class Generation:
     async def _share_weights(self, trainer: SharesWeights, offer: bytes | None) -> Committed:
         """Like DDP, begin from the weights of one rank."""
         await trainer.offer_weights()
-        self._rounds.begin(FULL_BITS)
+        self._rounds.begin(FP32)
         contribution = Contribution(np.empty(0, TALLY_TYPE), True, 0.0, offer)
         verdict, *_ = await self._rounds.settle(contribution, digest=0)
         await trainer.adopt_weights()

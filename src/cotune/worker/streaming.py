@@ -14,9 +14,10 @@ import numpy as np
 import xxhash
 from msgspec.structs import replace
 
+from cotune.codecs.spec import BF16
 from cotune.codecs.streaming import Piece
 from cotune.collective.core.plan import Plan
-from cotune.core.configuration import FULL_BITS, IN_POD_BITS, Stamp
+from cotune.core.configuration import Stamp
 from cotune.core.errors import WeightsDiffer
 from cotune.core.labels import Kind
 from cotune.worker.broadcast import broadcast_buffers
@@ -59,7 +60,6 @@ class Streaming:
         unrecorded = Recorder(replace(context.placement, history=None))
         paired = trainer.paired if isinstance(trainer, HasBf16Gradient) else None
         self.in_pod = Rounds(context._replace(recorder=unrecorded), rounds.worry, buffers=paired)
-        self._in_pod_bits = FULL_BITS if paired else IN_POD_BITS
         self._connected = False
         # The step before, if its late pieces are still to land.
         self._late: Stamp | None = None
@@ -145,7 +145,7 @@ class Streaming:
             plan = Plan(self._plan.pod_of, self._plan.gradient_bytes, self._ranks, start.machines)
             in_pod.join(start, plan, self._decide_in_pod if self.heads else None)
         if not is_alone:
-            in_pod.begin(self._in_pod_bits)
+            in_pod.begin(BF16)
         ready = (lambda _: None) if is_alone else in_pod.ready
         own = await contribute(
             self._context, rounds, assignment, orders, ready, rounds.exchange.take_transfer

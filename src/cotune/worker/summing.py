@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from cotune.codecs.ladder import spec_of
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Stamp
 from cotune.core.measurements import Transfer
@@ -64,7 +65,7 @@ async def summed_step(
     digest: int,
 ) -> Decided:
     await broadcast_buffers(context, rounds, plan)
-    rounds.begin(rounds.configuration.setting.bits, orders.plain, in_one_trip=True)
+    rounds.begin(spec_of(rounds.configuration.setting), in_one_trip=True)
     own = await contribute(context, rounds, assignment, orders, rounds.ready)
     contributed = rounds.clock()
     verdict, foreign_stamps, vote = await rounds.settle(own, digest)

@@ -1,10 +1,11 @@
-"""What one worker does for each chunk of a gradient."""
+"""What one worker does for each chunk of a gradient. It is planned once a generation."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from cotune.codecs.chunks import Chunk
 from cotune.collective.core.plan import Plan
+from cotune.core.labels import Kind, Label
 
 
 class Duty(NamedTuple):
@@ -15,6 +16,11 @@ class Duty(NamedTuple):
     # None for the owner.
     parent: int | None
     children: tuple[int, ...]
+    # Its owner in each pod, and the one that adds up all payloads if there are more than two.
+    owners: tuple[int, ...]
+    merger: int
+    # The worker of this pod that carries it over the spine.
+    gateway: int
 
 
 def assign(plan: Plan, rank: int, chunks: Sequence[Chunk]) -> list[Duty]:
@@ -29,5 +35,35 @@ def assign(plan: Plan, rank: int, chunks: Sequence[Chunk]) -> list[Duty]:
         values[lane] += chunk.stop - chunk.start
         numbers[lane] += lanes
         tree = pod.owner(number), pod.parent(rank, number), pod.children(rank, number)
-        duties.append(Duty(chunk, number, *tree))
+        duties.append(Duty(chunk, number, *tree, *_across(plan, rank, number, plan.owners(number))))
     return duties
+
+
+def assign_own_shard(plan: Plan, rank: int, chunks: Sequence[Chunk]) -> list[Duty]:
+    """For pods of equal size that have reduce-scattered by themselves: `chunks` are one shard's."""
+    ranks = plan.pod(rank).ranks
+    place = ranks.index(rank)
+    owners = tuple(pod.ranks[place] for pod in plan.pods.values())
+    numbers = range(place, len(chunks) * len(ranks), len(ranks))
+    return [
+        Duty(chunk, number, rank, None, (), *_across(plan, rank, number, owners))
+        for chunk, number in zip(chunks, numbers, strict=True)
+    ]
+
+
+def departures(rank: int, duties: Sequence[Duty]) -> list[Label]:
+    """What `rank` sends over the spine in a step of one trip, given all of its pod's duties."""
+    return [
+        Label(Kind.POD_SUM, duty.owner, target, duty.number)
+        for duty in duties
+        if duty.gateway == rank
+        for target in duty.owners
+        if target != duty.owner and (len(duty.owners) == 2 or duty.merger in (duty.owner, target))
+    ]
+
+
+def _across(
+    plan: Plan, rank: int, number: int, owners: tuple[int, ...]
+) -> tuple[tuple[int, ...], int, int]:
+    turn, gateway = divmod(number, plan.gateways_per_pod)
+    return owners, owners[turn % len(owners)], plan.pod(rank).ranks[gateway]

@@ -142,23 +142,10 @@ class Plan:
         """The chunk's owner in each pod, in the order of the pods."""
         return tuple(pod.owner(chunk) for pod in self.pods.values())
 
-    def merger(self, chunk: int) -> int:
-        """The owner that adds up all pods' payloads, where there are more than two."""
-        return self.owners(chunk)[chunk // self.gateways_per_pod % len(self.pods)]
-
     def can_keep(self, bits: float) -> bool:
         """Whether gateways have room to keep a step's payloads until all pods have committed it."""
         each = spine_bytes(self.gradient_bytes, bits, len(self.pods)) / self.gateways_per_pod
         return 0 < each <= max(MOST_KEPT_BYTES, MOST_KEPT_SHARE * self.gradient_bytes)
-
-    def crossings(self, rank: int, chunk: int) -> list[tuple[int, int]]:
-        """The origin and target of each of a chunk's payloads that `rank` sends over the spine."""
-        pod, merger = self.pod(rank), self.merger(chunk)
-        if rank != pod.ranks[chunk % self.gateways_per_pod]:
-            return []
-        owner = pod.owner(chunk)
-        targets = self.owners(chunk) if len(self.pods) == 2 or owner == merger else (merger,)
-        return [(owner, target) for target in targets if target != owner]
 
     def next_hop(self, rank: int, target: int, chunk: int) -> int:
         if self.pod_of[rank] == self.pod_of[target]:

@@ -3,13 +3,13 @@
 import asyncio
 import struct
 import time
-from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from itertools import product
 from math import ceil
 
 from cotune.codecs.chunks import Chunk
 from cotune.codecs.interface import Payload
+from cotune.codecs.spec import FP32, CodecSpec
 from cotune.collective import TreeExchange
 from cotune.collective.arrivals import SPARE_FRAME_BYTES
 from cotune.collective.attempt import TreeAttempt
@@ -18,8 +18,8 @@ from cotune.collective.core.plan import Plan
 from cotune.collective.interface import Buffers, Courier, Events
 from cotune.collective.post import Endpoint, Post
 from cotune.collective.spine import Spine
-from cotune.core.configuration import FULL_BITS, Stamp
-from cotune.core.gradients import Floats
+from cotune.core.configuration import Stamp
+from cotune.core.gradients import Values
 from cotune.core.labels import Kind, Label
 from cotune.core.tickets import Ticket
 from cotune.lab.costs import StandIn, round_cost
@@ -59,25 +59,19 @@ class StandInExchange(TreeExchange):
             payload = acted(acted_text(payload), size).ljust(size * crosses)
         super().post(peer, stamp, label, payload)
 
-    def can_keep(self, bits: float) -> bool:
+    def can_keep(self, spec: CodecSpec) -> bool:
         """The filler is of an attempt, so a summed step makes two trips."""
         return False
 
-    def begin(
-        self, stamp: Stamp, bits: float, plain: bool = False, courier: Courier | None = None
-    ) -> TreeAttempt:
-        """The model knows if a plain pod is faster."""
-        attempt = super().begin(stamp, bits)
+    def begin(self, stamp: Stamp, spec: CodecSpec, courier: Courier | None = None) -> TreeAttempt:
+        attempt = super().begin(stamp, spec)
         assert isinstance(self._spine, _ActedSpine)
         self._spine.begin(attempt.post)
         return attempt
 
-    def _chunks(self) -> tuple[Chunk, ...]:
+    def _cuts(self, plan: Plan) -> list[tuple[Chunk, ...]]:
         size = len(self._buffers.gradient)
-        return (Chunk(0, size, ((size,),), len(self._buffers.shapes)),)
-
-    def _float_chunks(self, lanes: int) -> tuple[Chunk, ...]:
-        return self._chunks()
+        return [(Chunk(0, size, ((size,),), len(self._buffers.shapes)),)]
 
     def _peers(self, plan: Plan) -> set[int]:
         """Only those that votes and streamed pieces pass between."""
@@ -89,8 +83,8 @@ class StandInExchange(TreeExchange):
         others = plan.peers(rank) if plan.shards > 1 else ()
         return plan.tree_peers(rank) | {it for it in others if passes(rank, it) or passes(it, rank)}
 
-    def _spine_at(self, bits: float) -> Spine:
-        return _ActedSpine(self._seat, bits, self._stand_in)
+    def _spine_for(self, spec: CodecSpec) -> Spine:
+        return _ActedSpine(self._seat, spec, self._stand_in)
 
 
 class _ActedSpine(Spine):
@@ -98,37 +92,36 @@ class _ActedSpine(Spine):
     inside the pod, while its gateways swap as many bytes as the gradient would have taken.
     """
 
-    def __init__(self, seat: Endpoint, bits: float, stand_in: StandIn) -> None:
-        super().__init__(seat, FULL_BITS, None)
+    def __init__(self, seat: Endpoint, spec: CodecSpec, stand_in: StandIn) -> None:
+        super().__init__(seat, FP32, None)
         plan, self._rank = seat.plan, seat.rank
         sizes = [len(pod.ranks) for pod in plan.pods.values()]
-        self._cost, self._overlap_s = round_cost(stand_in, bits, sizes), stand_in.overlap_s
-        self.bits, self.payload_bytes = bits, self._cost.spine_bytes
+        self._cost = round_cost(stand_in, spec.expected_bits, sizes)
+        self._overlap_s = stand_in.overlap_s
+        self.spec, self.payload_bytes = spec, self._cost.spine_bytes
         self._gateways = plan.gateways(plan.pod_of[seat.rank])
 
     def begin(self, post: Post) -> None:
         """The head speaks for its pod, so it times all from its own gradient to the crossing."""
         self._until_crossed = ExitStack()
         if self._rank == self._gateways[0] and self._cost.spine_bytes:
-            self._until_crossed.enter_context(post.work.waiting("spine"))
+            self._until_crossed.enter_context(post.work.spine)
 
-    async def sum(
-        self, post: Post, duty: Duty, add_up: Callable[[], Floats], out: Floats
-    ) -> Sequence[Payload]:
-        rank, cost, waited_s = self._rank, self._cost, post.work.waited_s
+    async def sum(self, post: Post, duty: Duty, own: Values, terms: list[Payload]) -> list[Payload]:
+        rank, cost, work = self._rank, self._cost, post.work
         earliest_end = time.monotonic() + cost.least_s
         await asyncio.sleep(cost.before_s)
         for gateway in self._gateways[1:]:
             post.send(Label(Kind.SIGNAL, rank, gateway), b"")
         # The check vector goes first, or its second hop would wait behind all of the filler.
-        payloads = await super().sum(post, duty, add_up, out)
+        payloads = await super().sum(post, duty, own, terms)
         await self._cross(post)
         for gateway in self._gateways[1:]:
             await post.receive(Label(Kind.SIGNAL, gateway, rank))
         self._until_crossed.close()
         unhindered_s = max(cost.least_s, self._overlap_s)
-        waited_s["spine"] = max(waited_s["spine"] + cost.after_s - unhindered_s, 0.0)
-        waited_s["coding"] = min(cost.codec_s, unhindered_s - self._overlap_s)
+        work.spine.reset(max(work.spine.read() + cost.after_s - unhindered_s, 0.0))
+        work.coding.reset(min(cost.codec_s, unhindered_s - self._overlap_s))
         await asyncio.sleep(max(cost.after_s, earliest_end - time.monotonic()))
         return payloads
 

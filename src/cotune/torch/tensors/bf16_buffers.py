@@ -3,15 +3,15 @@
 journal/large-step.md says what that gains.
 """
 
-from itertools import accumulate, pairwise
 from math import prod
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from cotune.collective.interface import Paired
+from cotune.collective.interface import Arrays
 from cotune.core.gradients import Floats, Shapes
+from cotune.transport.segments import shared_zeros
 
 # With fewer values, moving a byte less for each gains no time.
 LEAST_SQUEEZED = 1 << 23
@@ -20,19 +20,14 @@ _WIDENED_AT_ONCE = 1 << 16
 
 class Bf16Buffers:
     def __init__(self, shapes: Shapes) -> None:
-        *ends, size = accumulate(map(prod, shapes), initial=0)
-        pairs = -(-size // 2)
-        memory = np.zeros(2 * pairs, np.float32)
-        self.whole: Floats = memory[:size]
-        # A pair that two tensors share counts for the later one.
-        edges = pairwise([*(end // 2 for end in ends), pairs])
-        lengths = tuple((stop - start,) for start, stop in edges)
-        self.paired = Paired(lengths, memory[:pairs], memory[pairs:], size < LEAST_SQUEEZED)
-        halves = torch.from_numpy(memory).view(torch.bfloat16).view(2, -1)
-        self.own, self._summed, self._padding = halves[0, :size], halves[1, :size], halves[0, size:]
+        size = sum(map(prod, shapes))
+        self.whole: Floats = shared_zeros(size)
+        own, summed = self.whole.view(np.uint16).reshape(2, size)
+        self.paired = Arrays(shapes, own, summed, coarse=size >= LEAST_SQUEEZED)
+        self.own, self._summed = torch.from_numpy(self.whole).view(torch.bfloat16).chunk(2)
 
     def begin(self) -> None:
-        self._padding.zero_()
+        pass
 
     def take(self, indices: NDArray[np.int64], /) -> Floats:
         """These values of `own`."""

@@ -60,8 +60,6 @@ class Orders(Struct, frozen=True, array_like=True, omit_defaults=True):
     # For the next step: micro-batches by rank, unless all do the same; and whether it is timed.
     quotas: tuple[int, ...] = ()
     timed: bool = False
-    # Pods move fp32 in it, whatever its rung.
-    plain: bool = False
     # First give all streaming pods the mean of their weights.
     settle: bool = False
     # Of the next step, in place of the setting's: some pod has updated with this one already.

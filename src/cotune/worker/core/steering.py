@@ -9,7 +9,6 @@ from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement, Signals
 from cotune.worker.core.measuring import measure
 from cotune.worker.core.parts import parts_of
-from cotune.worker.core.pod_choice import PodChoice
 from cotune.worker.core.quotas import Quotas, pod_shares
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_messages import Held, Ready
@@ -49,7 +48,6 @@ class Steering:
         self._quotas = Quotas(
             self._workers, participants, self.spec.keeps_batch, pods, self.spec.even_shares
         )
-        self._pod_choice = PodChoice(self.spec, self._active_pods)
 
     def unites(self, following: Setting) -> bool:
         """Whether the pods must go back to one model first."""
@@ -62,8 +60,8 @@ class Steering:
     ) -> Sequel:
         """`resizable`: the samples in a micro-batch, if workers can be given other numbers."""
         setting = sequel.configuration.setting
-        plain, settle = self._pod_choice.order(setting), self.unites(setting)
-        orders = replace(sequel.orders, last=last, plain=plain)
+        settle = self.unites(setting)
+        orders = replace(sequel.orders, last=last)
         self.streams = setting.streams
         if opening and self._redone:
             quotas = self._quotas.of_redone(self._redone) if self._elastic else ()
@@ -94,6 +92,5 @@ class Steering:
         parts = parts_of(vote, len(self._active_pods), step_s, update_s)
         measurement = measure(self.spec.name, vote, setting, step_s, parts, signals)
         self.step_s = step_s
-        self._pod_choice.observe(setting, parts)
         self._quotas.observe(now, vote.paces, step_s / setting.accumulation / 10)
         return measurement
