@@ -11,7 +11,7 @@ from cotune.core.gradients import Shapes
 
 TARGET_VALUES = 1 << 18
 # A larger model gets larger chunks, as each costs every worker about 0.2 ms of Python and sockets.
-ENOUGH_CHUNKS = 128
+ENOUGH_CHUNKS = 256
 # Plain floats may be cut anywhere. A smaller chunk of them costs more in Python than in bytes.
 MOST_FLOATS = 1 << 20
 # Low rank gets more from its bytes the larger a matrix is, so one is cut only above this size.
@@ -36,10 +36,15 @@ def typical_size(shapes: Shapes) -> int:
     return sizes[bisect_left(list(accumulate(sizes)), sum(sizes) / 2)] if sizes else 0
 
 
+def chunk_target(values: int) -> int:
+    """A power of two, as most tensors' sizes are, so that they fill chunks evenly."""
+    share = max(TARGET_VALUES, values // ENOUGH_CHUNKS)
+    return min(1 << share.bit_length() - 1, LARGEST_MATRIX_VALUES)
+
+
 def split(shapes: Shapes, target_values: int = 0) -> tuple[Chunk, ...]:
     """Chunks of about `target_values` that cover the gradient in order, the same for every rung."""
-    share = sum(map(prod, shapes)) // ENOUGH_CHUNKS
-    target_values = target_values or min(max(TARGET_VALUES, share), LARGEST_MATRIX_VALUES)
+    target_values = target_values or chunk_target(sum(map(prod, shapes)))
     chunks: list[Chunk] = []
     start = stop = tensors = largest = 0
     typical = typical_size(shapes)

@@ -87,7 +87,7 @@ def _widened(halves: Values) -> Floats:
 def _filled(heads: NDArray[np.integer]) -> NDArray[np.bool_]:
     """Which of each run's `4 * RUN` bytes are in the payload."""
     widths = np.select([heads == ZEROS, heads == FLOATS, heads == HALVES], [0, 4, 2], 1)
-    return np.greater.outer(RUN * widths, np.arange(4 * RUN))
+    return np.asarray(np.arange(4 * RUN) < RUN * widths[:, None])
 
 
 def _runs(count: int) -> int:

@@ -147,7 +147,7 @@ def cost_in(way: Way, stand_in: StandIn, sizes: tuple[int, ...]) -> RoundCost:
 def load(way: Way, stand_in: StandIn, size: int, sizes: Collection[int]) -> Load:
     """For a pod of `size` workers, in a job whose pods have `sizes`."""
     values, pods, pod = stand_in.values, len(sizes), Pod(range(size))
-    chunks = max(1, round(values / chunk_values(stand_in.shapes)))
+    chunks = max(1, round(values / chunk_values(stand_in.shapes, values)))
     groups, members = len(pod.groups), max(map(len, pod.groups))
     # The shares of the chunks that it sums for its group, and of those that it owns.
     summed, owned = (ceil(chunks / among) / chunks for among in (pod.lanes, pod.lanes * groups))

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from cotune.codecs.chunks import TARGET_VALUES, split
+from cotune.codecs.chunks import chunk_target, split
 from cotune.codecs.parts import flat_codec, layout_for
 from cotune.core.configuration import FULL_BITS
 from cotune.core.gradients import Shapes
@@ -68,11 +68,12 @@ def passes(hardware: Hardware, matrices: Shapes, bits: float) -> Passes:
 
 
 @cache
-def chunk_values(matrices: Shapes) -> float:
+def chunk_values(matrices: Shapes, values: float) -> float:
     """The mean size of a chunk of such a gradient."""
-    copies = 1 + 16 * TARGET_VALUES // sum(map(prod, matrices))
-    chunks = split(matrices * copies)
-    return chunks[-1].stop / len(chunks)
+    target = chunk_target(int(values))
+    copies = 1 + 16 * target // sum(map(prod, matrices))
+    chunks = split(matrices * copies, target)
+    return chunks[-1].start / (len(chunks) - 1)
 
 
 def transformer(gradient_bytes: float) -> Shapes:
