@@ -8,6 +8,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from cotune.codecs.spec import FP32, CodecSpec
 from cotune.collective.core.inbox import Inbox, Ruling
 from cotune.collective.post import Endpoint
 from cotune.collective.spine import Spine
@@ -15,7 +16,7 @@ from cotune.controller.core import origins
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.job import Job
 from cotune.controller.core.work import Send, Work
-from cotune.core.configuration import FULL_BITS, Configuration, Stamp
+from cotune.core.configuration import Configuration, Stamp
 from cotune.core.entries import Manifest
 from cotune.core.labels import Kind, Label
 from cotune.worker.core import ballots, handover
@@ -153,8 +154,8 @@ def mixed_rounds() -> Iterator[None]:
     def blind(rule: Callable[..., Ruling], inbox: Inbox[Any], stamp: Stamp, label: Label) -> Ruling:
         return rule(inbox, replace(stamp, version=(inbox.stamp or stamp).version), label)
 
-    def exact(seat: Endpoint, _: float, before: Spine | None, plain: bool) -> Spine:
-        return Spine(seat, FULL_BITS, before, plain)
+    def exact(seat: Endpoint, _: CodecSpec, before: Spine | None) -> Spine:
+        return Spine(seat, FP32, before)
 
     with (
         mock.patch("cotune.worker.core.round_pair.Round", BlindLateSwitch),
