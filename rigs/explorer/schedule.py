@@ -363,4 +363,4 @@ def _seen(world: World) -> Counter[str]:
     )
     seen += sum((each.seen for each in world.exchanges.values()), Counter())
     seen["aborts"] = sum(event.rank == 0 for event in world.of(RoundAborted))
-    return seen + world.cluster.seen
+    return seen + world.cluster.seen + world.transitions

@@ -26,6 +26,7 @@ from cotune.history.events import (
     StepMeasured,
 )
 from cotune.worker import run_worker
+from cotune.worker.core.life import Machine
 from cotune.worker.membership.notice import Notice
 from cotune.worker.placement import GRACE_S, Placement
 from cotune.worker.recovery.stash import Label
@@ -217,6 +218,7 @@ class World:
         self.shares: dict[int, list[dict[int, float]]] = defaultdict(list)
         # By step, the pods that last took it, if they streamed.
         self.streamed_by: dict[int, tuple[int, ...]] = {}
+        self.transitions: Counter[str] = Counter()
         self._sent = dict.fromkeys(pods, 0.0)
 
     def at(self, seconds: float, callback: Callable[..., object], *args: Any) -> None:
@@ -343,6 +345,12 @@ class World:
         writer = SimpleNamespace(write=self.events.append, close=lambda: None)
         generator = lambda: random.Random(self.random.getrandbits(64))  # noqa: E731
         uplinks = SimpleNamespace(of_job=partial(Uplink, self.cluster))
+        step = Machine.on
+
+        def count(machine: Machine[Any, Any], event: str) -> None:
+            self.transitions[f"{type(machine).__name__}: {machine.state}: {event}"] += 1
+            step(machine, event)
+
         stack = contextlib.ExitStack()
         for name, stand_in in {
             "membership.discovery.connect": self.network.connect,
@@ -352,6 +360,8 @@ class World:
             "membership.controller_link.Uplink": uplinks,
             "recovery.uploader.Store": partial(Store, self.cluster),
             "recorder.HistoryWriter": lambda *_: writer,
+            "core.life.Machine.on": count,
+            "membership.job_lead.time": SimpleNamespace(process_time=float),
             "recorder.time": self.loop,
             # It would look the made-up hosts up for real.
             "membership.vacancy._numeric": lambda host, _: host,

@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from cotune.worker.core.life import Course, Exit, Launch, Signal, Standing
 from rigs.explorer import broken
 from rigs.explorer.exhaustive import Counterexample, visit
 from rigs.explorer.round_model import RoundModel
@@ -22,6 +23,10 @@ def test_no_schedule_breaks_a_promise_or_hangs():
     assert all(seen[f"attempts: {way}"] >= 10 for way in ways)
     causes = "lost-worker", "rejoined", "pre-empted", "undone", "short of workers", "from a copy"
     assert all(seen[f"generations: {cause}"] >= 10 for cause in (*causes, "united"))
+    for kind in Standing, Signal, Exit, Course, Launch:
+        for state, events in kind().table.items():
+            is_left = any(seen[f"{kind.__name__}: {state}: {event}"] for event in events)
+            assert is_left or state in ("parting", "unsound", "finished", "stopped"), state
 
 
 @pytest.mark.parametrize("seed", [400596, 400701, 400836, 400975, 501145, 501227, 501526, 501782])

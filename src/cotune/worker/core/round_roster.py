@@ -6,11 +6,11 @@ cut-off worker is then never slower than starting again with it.
 """
 
 from collections.abc import Collection, Mapping
-from math import inf
 
 from cotune.core.configuration import Position
 from cotune.core.jobs import StartCause
 from cotune.core.messages import ORIGIN
+from cotune.worker.core.life import Course, CourseEvent, Launch
 from cotune.worker.core.own_parts import Recovery
 from cotune.worker.core.round_messages import (
     Finished,
@@ -59,9 +59,9 @@ class Roster:
         self._workers, self.least, self._restart_s = workers, least, restart_s
         self._fingerprint = fingerprint
         # The newest step that is known to have committed.
-        self.committed = committed
+        self._committed = committed
         self._call = RollCall(first_call, "the job's lead has started", committed)
-        self.cause: StartCause = "first"
+        self._cause: StartCause = "first"
         self._processes: dict[int, int] = {}
         # By rank, processes that lost it to one that has not yet shown itself to be alive.
         self._displaced: dict[int, set[int]] = {}
@@ -78,12 +78,16 @@ class Roster:
         self._awaited: dict[int, float] = {}
         self._ration = Ration(1.0)
         # By rank that is about to be ended, since when it waits for the job's state to be saved.
-        self.leaving: dict[int, float] = {}
-        # Since when the lead itself wants that.
-        self.must_save_since = inf
-        # Training is over and its state is stored, so a lost worker no longer matters.
-        self.closed = False
-        self.ending: Finished | Stop | None = None
+        self._leaving: dict[int, float] = {}
+        self.course, self.launch = Course(), Launch()
+
+    @property
+    def cause(self) -> StartCause:
+        return self._cause
+
+    @property
+    def leaving(self) -> Collection[int]:
+        return self._leaving.keys()
 
     @property
     def call(self) -> int:
@@ -95,7 +99,7 @@ class Roster:
 
     @property
     def running(self) -> bool:
-        return bool(self._starts) and not self.ending
+        return bool(self._starts) and not self.launch.ending
 
     @property
     def answers(self) -> Mapping[int, Present]:
@@ -125,7 +129,7 @@ class Roster:
 
     @property
     def is_asked_to_save(self) -> bool:
-        return bool(self.leaving) or self.must_save_since < inf
+        return bool(self._leaving) or self.launch.must_save
 
     def missing(self, now: float) -> list[int]:
         """The ranks that are away, and without which the job cannot go on."""
@@ -135,7 +139,7 @@ class Roster:
     def gathered(self, now: float) -> dict[int, Present] | None:
         """The next group's answers, once there is one and while no generation runs."""
         absent = self._workers - len(self._present)
-        if self._starts or self.ending or len(self._lost(now)) < absent:
+        if self._starts or self.launch.ending or len(self._lost(now)) < absent:
             return None
         if self._is_waiting(now):
             return None
@@ -159,7 +163,7 @@ class Roster:
         return is_due and self._awaited.keys() <= self.unheard - self._present.keys()
 
     def leaving_for(self, now: float) -> float:
-        return now - min(now, self.must_save_since, *self.leaving.values())
+        return now - min(now, self.launch.must_save_since, *self._leaving.values())
 
     def is_unopposed(self, participants: Collection[int]) -> bool:
         """Whether the other ranks are too few to be training by themselves."""
@@ -176,20 +180,20 @@ class Roster:
             return Stop(f"rank {hello.rank} has another model or other settings than the lead")
         if hello.process in self._retired:
             return Stop(f"another process has taken over rank {hello.rank}")
-        if (self.closed or isinstance(self.ending, Finished)) and not self._participates(hello):
+        if self.launch.is_closed and not self._participates(hello):
             return TOO_LATE
         return None
 
     def hello(self, hello: Hello) -> Mail:
         """A process has connected, or connected again: tell it where the job stands."""
         rank = hello.rank
-        if self.ending:
-            return [(rank, self.ending)]
+        if self.launch.ending:
+            return [(rank, self.launch.ending)]
         stays = self._participates(hello)
         self._senders |= {rank} if stays else set()
         self._lost_at.pop(rank, None)
         self._present.pop(rank, None)
-        self.leaving.pop(rank, None)
+        self._leaving.pop(rank, None)
         before = self._processes.setdefault(rank, hello.process)
         if before != hello.process:
             self._processes[rank] = hello.process
@@ -208,12 +212,24 @@ class Roster:
         # A dead process's hello may arrive late, but only a live one answers.
         self._retired |= self._displaced.pop(rank, set()) - {self._processes[rank]}
         if present.last_generation and self.cause == "first":
-            self.cause = "lost-worker"
+            self._cause = "lost-worker"
+
+    def note_commit(self, position: Position) -> None:
+        self._committed = position
+
+    def note_cause(self, cause: StartCause) -> None:
+        """The answers show why the next generation is needed."""
+        self._cause = cause
+
+    def note_leaving(self, now: float, rank: int, is_so: bool) -> None:
+        since = self._leaving.pop(rank, now)
+        if is_so:
+            self._leaving[rank] = since
 
     def disconnected(self, now: float, rank: int, silent: bool = False) -> None:
         """It may be dead, so it must answer again before a generation starts."""
         self._present.pop(rank, None)
-        self.leaving.pop(rank, None)
+        self._leaving.pop(rank, None)
         self._lost_at[rank] = now + LOST_AFTER_S * (not silent)
         if not silent:
             self._senders.discard(rank)
@@ -221,12 +237,13 @@ class Roster:
     def review(self, now: float) -> Mail:
         """Ends a generation that has lost a worker, if the others can go on."""
         lost = sorted(self._lost(now) & self._starts.keys())
-        if lost and self.running and not self.closed and self._suffice(now, self.connected):
+        if lost and not self.launch.is_ending and self._suffice(now, self.connected):
             return self.end_generation("lost-worker", f"ranks {lost} were lost")
         return []
 
-    def start(self, starts: Mapping[int, Start]) -> Mail:
-        assert starts.keys() <= self._present.keys(), "a generation needs its crew's answers"
+    def start(self, starts: Mapping[int, Start], purpose: CourseEvent = "train") -> Mail:
+        assert starts.keys() <= self._present.keys(), "a generation needs its workers' answers"
+        self.course.on(purpose)
         self._starts, self._senders, self.recovery = starts, set(starts), Recovery()
         self._awaited = {}
         return [*(self.share(self._ration) if self._ration.share < 1 else ()), *starts.items()]
@@ -236,22 +253,24 @@ class Roster:
         return self.share(self._ration) if self._ration != before else []
 
     def end_generation(self, cause: StartCause, why: str) -> Mail:
-        self.cause = cause
-        self._call = RollCall(self.call + 1, why, self.committed)
+        self.course.end()
+        self._cause = cause
+        self._call = RollCall(self.call + 1, why, self._committed)
         self._present = {}
         self._starts = {}
         return self._to_all(self._call)
 
     def release(self, saved_step: int | None, unused: int = 0) -> Mail:
         """Nothing more can be done for those that are leaving."""
-        self.leaving, self.must_save_since = {}, inf
+        self._leaving = {}
+        self.launch.on("release")
         mail = self._to_all(Released(saved_step, unused))
         return mail + self.end_generation("rejoined", "the job was saved for a pre-emption")
 
     def end_job(self, ending: Finished | Stop) -> Mail:
-        if self.ending:
+        if self.launch.ending:
             return []
-        self.ending = ending
+        self.launch.end(ending)
         late = self.joiners if isinstance(ending, Finished) else set()
         return [(rank, TOO_LATE if rank in late else ending) for rank in self._processes]
 
@@ -260,7 +279,7 @@ class Roster:
 
     def _participates(self, hello: Hello) -> bool:
         is_known = hello.rank in self._starts and self._processes[hello.rank] == hello.process
-        return is_known and (hello.call == self.call or self.closed)
+        return is_known and (hello.call == self.call or self.launch.is_closed)
 
     def _lost(self, now: float) -> set[int]:
         return {rank for rank, at in self._lost_at.items() if at <= now}

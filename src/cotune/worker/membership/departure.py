@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 
 from cotune.core.measurements import Measurement
 from cotune.worker.context import Context
+from cotune.worker.core.life import Exit
 from cotune.worker.core.round_messages import Held
 from cotune.worker.recovery.opening import Opening
 from cotune.worker.trainer import Unsavable
@@ -28,30 +29,28 @@ class Departure:
     def __init__(
         self,
         context: Context,
+        exit: Exit,
         steady: Callable[[], Held | None],
         setbacks: Callable[[], Sequence[Measurement]],
         on_done: Callable[[], None],
     ) -> None:
-        self._context, self._holdings = context, context.holdings
+        self._context, self._holdings, self._exit = context, context.holdings, exit
         self._steady, self._setbacks, self._on_done = steady, setbacks, on_done
         self._saved_step, self._released = 0, asyncio.Event()
-        self._has_asked_again = self._is_whole = self.is_overdue = False
+        self._is_whole = self.is_overdue = False
         # The state that has been stashed, or could not be.
         self._tried: Held | None = None
         self._task = context.tasks.start(self._run())
-
-    @property
-    def is_released(self) -> bool:
-        return self._released.is_set()
 
     def release(self, saved_step: int | None, is_whole: bool) -> bool:
         """False, once, if an earlier step was saved: this worker may have come too late."""
         self._saved_step, live = saved_step or 0, self._holdings.live
         self._is_whole = is_whole
         is_ahead = saved_step is not None and live and live.position[1] > saved_step
-        if is_ahead and not (self._has_asked_again or self.is_released):
-            self._has_asked_again = True
+        if is_ahead and self._exit.allows("ask again"):
+            self._exit.on("ask again")
             return False
+        self._exit.on("release")
         self._released.set()
         return True
 

@@ -142,7 +142,7 @@ class Gathering:
                 self._drop(rank, why)
 
     def _drop(self, rank: int, why: str, silent: bool = False) -> Channel:
-        if not self._roster.ending:
+        if not self._roster.launch.ending:
             _log.warning("lost touch with rank %d: %s", rank, why)
         self._roster.disconnected(self._clock(), rank, silent)
         self._settle_ping(rank)
@@ -174,8 +174,7 @@ class Gathering:
                 self._roster.recovery.hear(rank, message)
                 self._on_change()
             case Leaving(is_so):
-                since = self._roster.leaving.pop(rank, self._clock())
-                self._roster.leaving |= {rank: since} if is_so else {}
+                self._roster.note_leaving(self._clock(), rank, is_so)
                 self._on_change()
             case Uploaded():
                 self._on_uploaded(message)

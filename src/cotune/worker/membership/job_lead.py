@@ -21,6 +21,7 @@ from cotune.worker.core.digests import differing_step
 from cotune.worker.core.handover import Inventory, uploaders
 from cotune.worker.core.heartbeat import TICK_S, Doubt
 from cotune.worker.core.lead import Lead
+from cotune.worker.core.life import CourseEvent
 from cotune.worker.core.pauses import PauseDetector
 from cotune.worker.core.pod_state import wait_s
 from cotune.worker.core.rendezvous import UNKNOWN_POD, Rendezvous, newest_of
@@ -82,7 +83,7 @@ class JobLead:
         self._lead = kind(ticket.control_interval, place.keeps_checkpoints)
         self._controller = ControllerLink(context, self._lead, self._perform)
         self._pods = last.pods if last else (UNKNOWN_POD,) * workers
-        self._launch = last.launch if last else 1 + self._randomness.getrandbits(30)
+        self._launch_id = last.launch if last else 1 + self._randomness.getrandbits(30)
         self._roster = Roster(
             self._clock(),
             workers,
@@ -93,6 +94,7 @@ class JobLead:
             committed=live.position if live else ORIGIN,
             restart_s=min(RESTART_S, place.patience / 2),
         )
+        self._course, self._launch = self._roster.course, self._roster.launch
         self._gathering = Gathering(
             self._roster, place.rank, self._review, self._on_uploaded, self._on_failed, hears
         )
@@ -111,34 +113,19 @@ class JobLead:
         # The generation that any cause for going back is about.
         self._blamed = 0
         self._closed_at, self._whole_at = math.inf, self._clock()
-        self._enter(generation=0, restored_step=0, participants=())
+        self._enter(generation=0, restored_step=0)
         self._timers = [self._tasks.start(work) for work in (self._keep_time(), self._watch())]
 
-    def _enter(
-        self,
-        generation: int,
-        restored_step: int,
-        participants: tuple[int, ...],
-        saving: bool = False,
-    ) -> None:
-        self._generation, self._restored_step, self._participants = (
-            generation,
-            restored_step,
-            participants,
-        )
+    def _enter(self, generation: int, restored_step: int) -> None:
+        self._generation, self._restored_step = generation, restored_step
         self._vote: Ready | None = None
         self._pauses = PauseDetector(self._clock(), time.process_time())
         self._setback = Setback(())
         self._cut: Cut | None = None
         self._relay_cut: Callable[[Cut], None] | None = None
-        # Why the generation is to end at a commit, and whether that commit has gone out.
-        self._regroup: tuple[StartCause, str] | None = None
-        self._stopping, self._saving = False, saving
         # All have taken up one state. At the very start, each has its own weights.
         self._has_one_start = restored_step > 0
-        # The lead has applied the last step; and so has every rank.
-        self._trained = self._all_trained = self._reached = False
-        self._last_step = 0
+        self._reached, self._last_step = False, 0
         self._wants_proof = self._is_empty = False
         # The ranks that keep a generation which only saves from opening.
         self._fetching = self._rendezvous.awaited if self._rendezvous else set[int]()
@@ -158,13 +145,17 @@ class JobLead:
 
     @property
     def is_ending(self) -> bool:
-        return bool(self._roster.closed or self._roster.ending or self._shutdown.standby)
+        return self._launch.is_ending
 
     @property
     def holds_up_save(self) -> bool:
         """Its own worker is still fetching the state, so one that has it should lead."""
         is_fetching = self.running and self._placement.rank in self._fetching
         return bool(is_fetching) and not self._save_can_wait
+
+    @property
+    def _saving(self) -> bool:
+        return self._course.state == "saving"
 
     @property
     def _save_can_wait(self) -> bool:
@@ -182,7 +173,7 @@ class JobLead:
         try:
             await self._shutdown.see_off()
         finally:
-            self._roster.ending = self._roster.ending or Stop("its lead has given way")
+            self._roster.end_job(Stop("its lead has given way"))  # Nobody is told so.
             self._gathering.close()
             await self._controller.close()
 
@@ -196,7 +187,7 @@ class JobLead:
 
     def decide(self, vote: Ready) -> Sequel | Objection | None:
         """Every worker is ready. Nothing here waits, least of all for the controller."""
-        step, now = vote.stamp.step, self._clock()
+        step, now, course = vote.stamp.step, self._clock(), self._course
         opening = step == self._restored_step
         if vote.stamp.generation != self.running:
             return None
@@ -205,28 +196,29 @@ class JobLead:
             if not opening or self._has_one_start:
                 self._shutdown.end_job(Stop(why, is_unsound=True))
             return Objection(vote.stamp, why)
-        if opening and (self._saving or self._trained):
+        if opening and (self._saving or course.is_trained):
             self._fetching = set()
             unsaved = self._placement.keeps_checkpoints and step > self._lead.checkpoint_step
             following = self._lead.announce(step + 1)
             orders = Orders(last=self._saving, settle=True)
             sequel = Sequel(following, unsaved, orders)
-        elif self._regroup and self._stopping:  # Every worker has applied the last step.
-            self._end_generation(*self._regroup)
+        elif course.reason and course.is_stopping:  # Every worker has applied the last step.
+            self._end_generation(*course.reason)
             return None
-        elif self._trained:
-            self._all_trained = True
+        elif course.is_trained:
+            course.on("confirm")
             self._review_uploads()
             return Sequel(self._lead.announce(step), snapshot=False)
         elif self._is_empty:
             return Sequel(self._lead.announce(self._restored_step + 1), snapshot=False)
         else:
-            self._vote, self._roster.committed = vote, (self._generation, step)
+            self._vote = vote
+            self._roster.note_commit((self._generation, step))
             # No other generation could begin, so this one goes on.
             stays = self._controller.lacks_leader and not opening
             if stays and self._steering.streams:
                 self._lead.stream_on(step + 1)
-            saves = self._placement.keeps_checkpoints and not (opening or self._regroup)
+            saves = self._placement.keeps_checkpoints and not (opening or course.reason)
             sequel = self._lead.decide(
                 now, step, self._placement.checkpoint_every if saves else None
             )
@@ -238,11 +230,13 @@ class JobLead:
         return sequel
 
     def _order(self, now: float, sequel: Sequel, opening: bool, stays: bool) -> Sequel:
+        course = self._course
         if unites := self._steering.unites(sequel.configuration.setting):
-            self._regroup = self._regroup or ("rejoined", "the pods go back to one model")
-        self._stopping = (unites or (bool(self._regroup) and not opening)) and not stays
+            course.regroup("rejoined", "the pods go back to one model")
+        if course.allows("stop") and (unites or not opening) and not stays:
+            course.on("stop")
         resizable = self._resizes.resizable if self._resizes else 0
-        return self._steering.order(now, sequel, opening, self._stopping, resizable)
+        return self._steering.order(now, sequel, opening, course.is_stopping, resizable)
 
     def applied(
         self,
@@ -258,9 +252,12 @@ class JobLead:
         now, steering = self._clock(), self._steering
         if applied.needs_one_model and steering.spec.may_stream:
             steering.spec = steering.spec.as_one_model()
-            if not setting.streams and len(set(self._pods)) > 1:  # So that the tuner hears of it.
-                self._regroup = self._regroup or ("rejoined", "the optimizer needs one model")
-        self._trained, self._reached = applied.finished, applied.reached
+            if self.running and not setting.streams and len(set(self._pods)) > 1:
+                # So that the tuner hears of it.
+                self._course.regroup("rejoined", "the optimizer needs one model")
+        if self.running and applied.finished:
+            self._course.on("finish")
+        self._reached = applied.reached
         self._wants_proof = applied.signals.unproven and not applied.finished
         self._shutdown.has_veterans = True
         measurement = steering.measure(now, self._vote, setting, step_s, update_s, applied.signals)
@@ -274,11 +271,12 @@ class JobLead:
         if not self._roster.running:
             return
         self._share_setback(measurement)
+        is_saved = applied.finished and self._placement.keeps_checkpoints
         if why := self._health.diverged(measurement):
             self._on_divergence(why)
-        elif applied.finished and self._placement.keeps_checkpoints and self._lead.weights_in_doubt:
+        elif is_saved and self._lead.weights_in_doubt:
             self._shutdown.end_job(Stop(self._unsaved(measurement.step, "its loss was not finite")))
-        elif applied.finished and self._placement.keeps_checkpoints and not self._stopping:
+        elif is_saved and not self._course.is_stopping:
             self._last_step = measurement.step
             self._uploads.expect(measurement.step)
 
@@ -305,7 +303,7 @@ class JobLead:
 
     def _review(self) -> None:
         """Call whenever a rank may have come, gone or answered."""
-        roster = self._roster
+        roster, course = self._roster, self._course
         if not roster.running and (step := differing_step(roster.answers.values())):
             why = f"the workers' weights differ after step {step}"
             return self._shutdown.end_job(Stop(why, is_unsound=True))
@@ -317,27 +315,29 @@ class JobLead:
             return self._request_generation()
         if self._fetching and not (self._save_can_wait or self.holds_up_save):
             return self._end_generation("pre-empted", "the save cannot wait for ranks that lag")
-        if self._trained and not (roster.leaving or roster.joiners or self.lacks_ranks):
+        if course.is_trained and not (roster.leaving or roster.joiners or self.lacks_ranks):
             return  # Its last step is being saved already.
-        if roster.is_asked_to_save and not (self._saving or roster.closed):
+        if self._saving or self._launch.is_closed:
+            return
+        if roster.is_asked_to_save:
             if self._wants_proof and self._save_can_wait and not self.lacks_ranks:
                 return
             # After a step without a finite loss, the next few show whether the weights are sound.
             why = f"ranks {sorted(roster.leaving)} are being ended"
             if not roster.leaving:
-                parting = self._shutdown.parting
+                parting = self._launch.parting
                 why = parting.why if parting else "other workers wait for its steps"
             left_s = LAST_STEPS_S - roster.leaving_for(now := self._clock())
-            can_step = not (self._trained or roster.missing(now) or self._lead.weights_in_doubt)
-            needed_s = self._steering.step_s * (2 - self._stopping)
+            can_step = not (course.is_trained or roster.missing(now) or self._lead.weights_in_doubt)
+            needed_s = self._steering.step_s * (2 - course.is_stopping)
             if self._steering.streams and can_step and left_s > needed_s:
-                self._regroup = self._regroup or ("pre-empted", why)
+                course.regroup("pre-empted", why)
             elif not self._lead.weights_in_doubt:
                 self._end_generation("pre-empted", why)
-        elif (joiners := sorted(roster.joiners)) and not (self._saving or roster.closed):
-            self._regroup = self._regroup or ("rejoined", f"ranks {joiners} have joined")
-            if self._trained:
-                self._end_generation(*self._regroup)
+        elif joiners := sorted(roster.joiners):
+            course.regroup("rejoined", f"ranks {joiners} have joined")
+            if course.reason and course.is_trained:
+                self._end_generation(*course.reason)
 
     def _is_gathered(self) -> bool:
         rendezvous, answers = self._rendezvous, self._roster.gathered(self._clock())
@@ -365,7 +365,7 @@ class JobLead:
     def _request_generation(self) -> None:
         now, place = self._clock(), self._placement
         self._shutdown.turn_away_strangers()
-        if self._shutdown.standby:
+        if self._launch.state == "standing by":
             return self._shutdown.give_way() if self._roster.leaving else None
         answers = self._roster.gathered(now)
         if not answers or place.rank not in answers or self._is_gathered():
@@ -382,8 +382,8 @@ class JobLead:
             return _log.warning(words, sorted(held.lost_pods))
         spec, saving = self._steering.spec, self._roster.is_asked_to_save
         save = saving, self._roster.least, self._save_can_wait
-        rendezvous = Rendezvous(place.rank, answers, held, self._pods, spec, self._launch, *save)
-        self._rendezvous, self._launch = rendezvous, rendezvous.launch
+        rendezvous = Rendezvous(place.rank, answers, held, self._pods, spec, self._launch_id, *save)
+        self._rendezvous, self._launch_id = rendezvous, rendezvous.launch
         self._lead.inherit(rendezvous.setbacks)
         newest = max((its.live.position[1] for its in answers.values() if its.live), default=0)
         if held.without_state and newest > self._lead.checkpoint_step:
@@ -394,7 +394,7 @@ class JobLead:
             cause, self._blamed = "diverged", rendezvous.after
         elif rendezvous.saving and cause != "diverged":
             cause = "pre-empted"
-        self._roster.cause = cause
+        self._roster.note_cause(cause)
         if rendezvous.saving and not (
             any(rendezvous.held) or rendezvous.stashed or cause == "diverged"
         ):
@@ -434,7 +434,7 @@ class JobLead:
             return self._shutdown.release(step, unused=generation)
         self._pods, carried = rendezvous.pods, rendezvous.carried(begin, self._placement.rank)
         since = carried.made_in if carried and rendezvous.saving else 0
-        self._enter(generation, step, rendezvous.participants, rendezvous.saving)
+        self._enter(generation, step)
         self._is_empty = bool(begin.configuration.why_empty)
         new = {rank for rank, its in rendezvous.answers.items() if its.is_new}
         self._uploads.enter(generation, since, bool(begin.upload), rendezvous.participants, new)
@@ -444,6 +444,7 @@ class JobLead:
         self._steering.enter(
             rendezvous.participants, rendezvous.pods, rendezvous.redone(begin), carried
         )
+        purpose: CourseEvent = "save" if rendezvous.saving else "train"
         if rendezvous.saving:
             self._lead.hurry()
         elif (
@@ -451,7 +452,7 @@ class JobLead:
         ):
             return self._shutdown.end_job(Stop(self._unsaved(step, "its loss was not finite")))
         elif carried and carried.finished:
-            self._trained, self._reached = True, carried.reached
+            purpose, self._reached = "finish", carried.reached
             self._last_step = step * self._placement.keeps_checkpoints
         elif carried and carried.in_doubt:
             self._lead.doubt()
@@ -468,7 +469,7 @@ class JobLead:
         if begin.given_up:
             _log.warning("%s", begin.given_up.told(step + 1))
         roster.ration(self._controller.share())
-        self._gathering.post(roster.start(rendezvous.starts(roster.call, begin)))
+        self._gathering.post(roster.start(rendezvous.starts(roster.call, begin), purpose))
         self._review_uploads()
 
     def _on_uploaded(self, report: Uploaded) -> None:
@@ -490,8 +491,10 @@ class JobLead:
                 self._perform(self._lead.uploaded(self._clock(), None))
                 if self._saving:
                     return self._shutdown.release(None)
-        if self._all_trained and not self._uploads.is_awaited and not self._roster.closed:
-            self._roster.closed, self._closed_at = True, self._clock()
+        is_stored = self._course.state == "storing" and not self._uploads.is_awaited
+        if is_stored and self._launch.allows("close"):
+            self._launch.on("close")
+            self._closed_at = self._clock()
             ending = Ending(outcome_of(self._steering.spec.target_loss, self._reached))
             self._perform(self._lead.finish(self._clock(), ending))
 
@@ -533,7 +536,7 @@ class JobLead:
                 self._shutdown.end_unsaved(Stop(f"its end may not be saved: {why}"))
             elif self._shutdown.is_past_saving(self._controller.lacks_leader):
                 self._shutdown.release(None)
-            elif not roster.closed and now - self._whole_at > patience:
+            elif not self._launch.is_closed and now - self._whole_at > patience:
                 why = f"ranks {missing} have been out of reach for {patience:g} s"
                 self._shutdown.wind_up(Stop(why))
             elif not roster.running:
@@ -543,11 +546,11 @@ class JobLead:
                 self._say_what_is_awaited(missing if now - self._whole_at > REMINDER_S / 2 else [])
 
     def _say_what_is_awaited(self, ranks: list[int]) -> None:
-        if self._roster.closed:
+        if self._launch.is_closed:
             _log.warning("waiting for a controller to record the job's end")
         elif ranks:
             _log.warning("waiting for ranks %s", ranks)
-        elif self._roster.gathered(self._clock()) and not self._shutdown.standby:
+        elif self._roster.gathered(self._clock()) and not self._launch.is_ending:
             _log.warning("waiting for a controller to let the job start; see `cotune status`")
 
     def _perform(self, work: Iterable[ledger_side.Work]) -> None:
@@ -557,8 +560,8 @@ class JobLead:
                     self._controller.send(item)
                 case ledger_side.Begin():
                     self._begin(item)
-                case ledger_side.Regroup("undone", why) if not self._saving:
-                    self._regroup = "undone", why
+                case ledger_side.Regroup("undone", why) if self.running and not self._saving:
+                    self._course.regroup("undone", why)
                 case ledger_side.Regroup(cause, why) if self._roster.running:
                     self._end_generation(cause, why)
                 case ledger_side.Cut(version, grant):
@@ -568,7 +571,7 @@ class JobLead:
                 case ledger_side.Knock():
                     self._controller.knock(item)
                 case ledger_side.Evicted(launch):
-                    self._shutdown.on_evicted(by_own_launch=launch == self._launch)
+                    self._shutdown.on_evicted(by_own_launch=launch == self._launch_id)
                 case ledger_side.Refused(reason):
                     rendezvous, self._rendezvous = self._rendezvous, None
                     self._shutdown.on_refused(reason, rendezvous.suspects if rendezvous else [])

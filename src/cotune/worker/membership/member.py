@@ -13,6 +13,7 @@ from cotune.storage.checkpoints import StoreError
 from cotune.transport import Channel, ChannelClosed, Refused
 from cotune.worker.context import Context
 from cotune.worker.core.heartbeat import TICK_S, Doubt, Naps, Pulse
+from cotune.worker.core.life import Exit, Standing
 from cotune.worker.core.own_parts import batch_of
 from cotune.worker.core.round_messages import (
     Finished,
@@ -57,12 +58,9 @@ class Member:
         self._hello, self._notice = hello, notice
         self._uploader = Uploader(context, self._send)
         self._saved_parts = SavedParts(context, self._uploader)
+        self._standing, self._exit = Standing(), Exit()
         self._succession = Succession(
-            context,
-            hello.fingerprint,
-            self._doubt,
-            self._hears,
-            self._on_resigned,
+            context, hello.fingerprint, self._exit, self._doubt, self._hears, self._on_resigned
         )
         self._channel: Channel | None = None
         self._pulse, self._doubting = Pulse(self._succession.hears_lead), asyncio.Event()
@@ -81,12 +79,8 @@ class Member:
         # Its naps, and how many it had taken when its generation was last known to stand.
         self._naps, self._naps_cleared, self._cleared = Naps(self._clock()), 0, asyncio.Event()
         self._is_unsure = self._lacks_ranks = False
-        # The lead that it follows has it in a generation. Another's may be using the grant.
-        self._is_led = False
-        # That generation is the lead's newest.
-        self._participates = False
         self._departure: Departure | None = None
-        self._has_trained = self._is_unsound = False
+        self._has_trained = False
         # A lead's own failure, for which this worker ends once another lead has saved its steps.
         self._inherited: Stop | None = None
         notice.on_change = self._on_notice
@@ -121,7 +115,7 @@ class Member:
         """Neither this worker nor a launch on its machine will go on from its last step."""
         if self._departure:
             self._departure.cancel()
-        self._succession.is_parting = self._is_unsound = True
+        self._exit.on("disown")
         if held := self._holdings.live or (self._start and self._start.carried):
             await self._holdings.stash.condemn(held.progress)
 
@@ -152,7 +146,9 @@ class Member:
     async def _follow_leads(self) -> Finished | Stop:
         ending: Finished | Stop | None = None
         while ending is None:
-            self._channel, self._is_led, self._participates = None, False, False
+            self._channel = None
+            if self._standing.allows("lose lead"):
+                self._standing.on("lose lead")
             self._doubting.set()
             self._channel = await self._succession.reach()
             ending = await self._follow(self._channel) if self._channel else self._give_up()
@@ -192,19 +188,23 @@ class Member:
 
     async def _part(self, saved_step: int | None) -> None:
         """The one way out for a worker that may hold later steps than `saved_step`."""
-        self._succession.is_parting = True
-        if saved_step is not None and self._placement.keeps_checkpoints and self._start:
+        self._exit.on("part")
+        may_stash = self._exit.state == "parting" and self._placement.keeps_checkpoints
+        if saved_step is not None and may_stash and self._start:
             self._on_resigned()
             await self._depart().conclude(saved_step, self._is_whole)
 
     def _depart(self) -> Departure:
-        self._departure = self._departure or Departure(
-            self._context, self._steady, lambda: self._setback.steps, self._notice.release
-        )
+        if not self._departure:
+            if not self._exit.is_final:
+                self._exit.on("leave")
+            hooks = self._steady, lambda: self._setback.steps, self._notice.release
+            self._departure = Departure(self._context, self._exit, *hooks)
         return self._departure
 
     async def _follow(self, channel: Channel) -> Finished | Stop | None:
         """Returns how the job ended, or None if only the channel did."""
+        self._standing.on("find lead")
         call = self._call.call if self._call else 0
         last, launch = self._last_generation, self._start.launch if self._start else 0
         self._send(replace(self._hello, last_generation=last, launch=launch, call=call))
@@ -221,7 +221,8 @@ class Member:
                 return None
             match order:
                 case RollCall():
-                    self._call, self._participates = order, False
+                    self._standing.on("roll call")
+                    self._call = order
                     self._called.set()
                 case Wanted(ranks, since):
                     self._send(Given(batch_of(self._holdings.backups, ranks, since)))
@@ -265,10 +266,8 @@ class Member:
 
     @property
     def _is_whole(self) -> bool:
-        start = self._start
-        return bool(
-            start and self._participates and len(start.participants) == self._placement.workers
-        )
+        start = self._start if self._standing.state == "participating" else None
+        return bool(start and len(start.participants) == self._placement.workers)
 
     @property
     def _is_new(self) -> bool:
@@ -298,7 +297,7 @@ class Member:
             if not (call and self._present and self._present.call == call.call):
                 await self._leave_generation(call)
                 self._doubting.set()
-            if call and call is self._call and not (self._is_let_go or self._is_unsound):
+            if call and call is self._call and not self._is_let_go:
                 self._present = self._present or self._answer(call)
                 self._send(self._present)
 
@@ -341,7 +340,7 @@ class Member:
         if not self._call:  # It has just walked out.
             return
         assert generation and self._present and self._present.call == start.call
-        self._is_led = self._participates = True
+        self._standing.on("start")
         if generation.training:  # It comes again after each reconnection.
             self._doubting.set()
         else:
@@ -364,9 +363,10 @@ class Member:
     def _on_notice(self) -> None:
         if self._notice.error:
             self._context.tasks.settle(self._notice.error)
-        if self._notice.error or self._succession.is_parting:
+        if self._notice.error or self._exit.is_final:
             return
         if self._departure and not (self._notice.given or self._inherited):
+            self._exit.on("stay")
             self._departure.cancel()
             self._departure = None
         if self._notice.waits:
@@ -392,7 +392,7 @@ class Member:
 
     @property
     def _is_let_go(self) -> bool:
-        return self._notice.released or bool(self._departure and self._departure.is_released)
+        return self._notice.released or self._exit.is_let_go
 
     async def _look_for_stash(self) -> None:
         """The process before this one may still be writing it."""
@@ -472,7 +472,7 @@ class Member:
             self._lacks_ranks &= doubt is Doubt.TROUBLE
             if self._generation:
                 is_stuck = self._lacks_ranks or self._pulse.is_faint
-                self._generation.hold_back(is_stuck or not self._is_led)
+                self._generation.hold_back(is_stuck or not self._standing.is_led)
             self._doubting.clear()
             await (asyncio.sleep(TICK_S) if doubt else self._doubting.wait())
 

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable
 
+from cotune.worker.core.life import Signal
+
 
 class Notice:
     """Used on the worker's event loop. The trainer must go on answering until it is released.
@@ -11,21 +13,29 @@ class Notice:
     """
 
     def __init__(self, on_released: Callable[[], None] = lambda: None) -> None:
-        self.given = self.released = False
+        self._signal = Signal()
         self.error: Exception | None = None
         self.on_change: Callable[[], None] = lambda: None
         self._on_released = on_released
 
     @property
     def waits(self) -> bool:
-        return self.given and not self.released
+        return self._signal.state == "waiting"
+
+    @property
+    def released(self) -> bool:
+        return self._signal.state == "released"
+
+    @property
+    def given(self) -> bool:
+        return self._signal.state != "none"
 
     def give(self) -> None:
-        self.given, self.released = True, False
+        self._signal.on("give")
         self.on_change()
 
     def withdraw(self) -> None:
-        self.given = self.released = False
+        self._signal.on("withdraw")
         self.on_change()
 
     def fail(self, error: Exception) -> None:
@@ -35,5 +45,5 @@ class Notice:
 
     def release(self) -> None:
         if self.waits:
-            self.released = True
+            self._signal.on("release")
             self._on_released()

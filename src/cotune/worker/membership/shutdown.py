@@ -47,26 +47,26 @@ class Shutdown:
         self._lead, self._roster, self._gathering = lead, roster, gathering
         self._perform, self._review = perform, review
         self._clock = asyncio.get_running_loop().time
-        # How this launch ends once it has saved; and the last step that it has failed to save.
-        self.parting: Stop | None = None
+        self._launch = roster.launch
+        # The last step that it has failed to save.
         self._tried: Held | None = None
         # Some worker has trained, so a new one's error is only its own.
         self.has_veterans = False
-        # Set while it has saved for another launch, and waits to see whether that one trains.
-        self.standby: asyncio.Task[None] | None = None
+        self._standby: asyncio.Task[None] | None = None
         self._recorded, self._led_at = asyncio.Event(), self._clock()
 
     def offer_newest(self) -> None:
         """Lets the controller know which step another group must wait for."""
         roster, live = self._roster, self._newest
         self.has_veterans |= any(not its.is_new for its in roster.answers.values())
-        if not roster.ending:
+        if not self._launch.ending:
             can_save = not (live and self._tried and live.progress <= self._tried.progress)
             self._perform(self._lead.hold(self._clock(), live.position if live else None, can_save))
 
     async def attend(self, channel: Channel, hello: Hello) -> None:
-        if (fence := self._fence) and not hello.last_generation:
-            if self.standby:  # The other launch looks for its lead here, so both cannot stay.
+        if (fence := self._launch.fence) and not hello.last_generation:
+            # The other launch looks for its lead here, so both cannot stay.
+            if self._launch.state == "standing by":
                 self.give_way()
             return channel.send(msgspec.msgpack.encode(fence))
         reason = self._lead.superseded(hello.last_generation, hello.launch)
@@ -74,25 +74,26 @@ class Shutdown:
 
     def turn_away_strangers(self) -> None:
         """A process that has never been in the job may belong to the launch that takes over."""
-        if fence := self._fence:
+        if fence := self._launch.fence:
             for rank, its in list(self._roster.answers.items()):
                 if not its.last_generation and rank != self._placement.rank:
                     self._gathering.turn_away(rank, fence)
 
     def fail(self, failure: Stop, others_can_save: bool) -> None:
         """Its own worker has failed, so it can lead no save."""
-        if self.parting and not (self._fence or failure.is_unsound):
-            failure = self.parting
+        launch = self._launch
+        if launch.parting and not (launch.fence or failure.is_unsound):
+            failure = launch.parting
         is_handed_on = others_can_save and self._placement.keeps_checkpoints
-        is_handed_on &= not (failure.is_unsound or self._roster.closed)
+        is_handed_on &= not (failure.is_unsound or launch.is_closed)
         self.end_unsaved(replace(failure, is_handed_on=is_handed_on))
 
     def on_failed(self, failure: Stop) -> None:
-        if self._roster.closed or failure.is_unsound:
+        if self._launch.is_closed or failure.is_unsound:
             self.end_unsaved(failure)
-        elif self._spares_the_job(failure) and not self._roster.ending:
+        elif self._spares_the_job(failure) and not self._launch.ending:
             _log.warning("the job goes on without a new worker: %s", failure.why)
-        elif self.standby:
+        elif self._launch.state == "standing by":
             self.give_way()
         else:
             self.wind_up(failure)
@@ -106,33 +107,36 @@ class Shutdown:
             self._gathering.turn_away(rank, refusal)
 
     def on_evicted(self, by_own_launch: bool) -> None:
-        if self._roster.closed:
+        if self._launch.is_closed:
             return
         if not by_own_launch:
             self.wind_up(Stop(REPLACED.text, is_fenced=True))
         elif self._roster.missing(self._clock()):  # Or else it goes on, and the others join it.
-            self._save()
+            if self._launch.allows("save"):
+                self._launch.save(self._clock())
+            self._review()
 
     def end_if_superseded(self) -> None:
         """A job that has failed may still be saved, as for a lead whose own error that was."""
         reason = self._lead.superseded(*newest_of(self._roster.answers))
         may_save = reason and reason.code == "failed" and self._roster.is_asked_to_save
-        if reason and not (may_save or self.standby):
+        if reason and not (may_save or self._launch.state == "standing by"):
             self.dismiss(reason)
 
     def dismiss(self, reason: Reason) -> None:
         self._recorded.set()
-        well = reason.code == "finished" and self._roster.closed
+        well = reason.code == "finished" and self._launch.is_closed
         self.end_job(Finished() if well else self._stop_for(reason))
 
     def wind_up(self, stop: Stop) -> None:
         """Ends this launch once its last step is saved, or cannot be."""
-        if self.parting or self._roster.ending:
+        if not self._launch.allows("fail"):
             return
-        self.parting, live = stop, self._newest
+        self._launch.save(self._clock(), then=stop)
+        live = self._newest
         is_ahead = live and (self._roster.running or live.position[1] > self._lead.checkpoint_step)
         if is_ahead and self._placement.keeps_checkpoints:
-            self._save()
+            self._review()
         else:
             self.release(None)
 
@@ -140,27 +144,27 @@ class Shutdown:
         """Call at each tick. A worker that is being ended has its own limit, the grace."""
         self._led_at = self._led_at if lacks_leader else self._clock()
         is_unled = self._clock() - self._led_at > FAILOVER_S and not self._roster.leaving
-        is_hopeless = self.parting and not self._fence and is_unled
-        is_overdue = self._clock() - self._roster.must_save_since > HANDOVER_S
-        return bool(is_hopeless or is_overdue) and not (self._roster.closed or self._roster.ending)
+        is_hopeless = self._launch.state == "failing" and is_unled
+        return is_hopeless or self._clock() - self._launch.must_save_since > HANDOVER_S
 
     def release(self, saved_step: int | None, unused: int = 0) -> None:
         """The job is saved as of that step, or could not be."""
-        if self._fence and self._could_go_on:
-            self.standby = self._tasks.start(self._stand_by())
+        launch = self._launch
+        if launch.state == "yielding" and self._could_go_on:
+            self._standby = self._tasks.start(self._stand_by())
             self._gathering.post(self._roster.release(self._lead.checkpoint_step, unused))
             self._perform(self._lead.end_generation(self._clock()))
-        elif self._fence:
+        elif launch.fence:
             self.give_way()
-        elif self.parting:
-            self.end_unsaved(self.parting)
+        elif launch.parting:
+            self.end_unsaved(launch.parting)
         else:
             self._tried = self._newest if saved_step is None else None
             self._gathering.post(self._roster.release(saved_step, unused))
             self._perform(self._lead.end_generation(self._clock()))
 
     def give_way(self) -> None:
-        if not self._roster.ending:
+        if not self._launch.ending:
             self._perform(self._lead.give_way(self._clock()))
 
     async def _stand_by(self) -> None:
@@ -171,7 +175,7 @@ class Shutdown:
             return self.give_way()
         _log.warning("the other launch has ended without a step, so this one goes on")
         lead.outlive(generation)
-        self.parting = self.standby = None
+        self._launch.outlive()
         self._review()
 
     @property
@@ -193,12 +197,12 @@ class Shutdown:
         self._perform(self._lead.hold(self._clock(), None))
 
     def close(self) -> None:
-        if self.standby:
-            self.standby.cancel()
+        if self._standby:
+            self._standby.cancel()
 
     async def see_off(self) -> None:
         """Waits for the ranks to hear of the end, and for the ledger to record a failure."""
-        if ending := self._roster.ending:
+        if ending := self._launch.ending:
             await self._gathering.see_off()
         is_failure = isinstance(ending, Stop) and not self._spares_the_job(ending)
         if isinstance(ending, Stop) and is_failure and self._lead.holds_generation:
@@ -209,17 +213,9 @@ class Shutdown:
                     await self._recorded.wait()
 
     @property
-    def _fence(self) -> Stop | None:
-        return self.parting if self.parting and self.parting.is_fenced else None
-
-    @property
     def _newest(self) -> Held | None:
         held = (self._holdings.live, *(its.live for its in self._roster.answers.values()))
         return max(filter(None, held), key=lambda it: (it.progress, it.position), default=None)
-
-    def _save(self) -> None:
-        self._roster.must_save_since = min(self._roster.must_save_since, self._clock())
-        self._review()
 
     def _spares_the_job(self, failure: Stop) -> bool:
         return failure.is_newcomers and self.has_veterans

@@ -13,6 +13,7 @@ from cotune.core.tickets import Address
 from cotune.transport import Channel
 from cotune.worker.context import Context
 from cotune.worker.core.heartbeat import Doubt
+from cotune.worker.core.life import Exit
 from cotune.worker.core.round_messages import Hello, Start, Whereabouts
 from cotune.worker.membership.discovery import Door
 from cotune.worker.membership.inquiry import Inquiry
@@ -40,13 +41,14 @@ class Succession:
         self,
         context: Context,
         fingerprint: int,
+        exit: Exit,
         doubt: Callable[[], Doubt],
         hears: Callable[[int], bool],
         on_resigned: Callable[[], None],
     ) -> None:
         self._context, self._placement = context, context.placement
         self._fingerprint, self._doubt, self._on_resigned = fingerprint, doubt, on_resigned
-        self._hears = hears
+        self._hears, self._exit = hears, exit
         recipe = context.trainer.recipe if isinstance(context.trainer, HasRecipe) else bytes
         self.door = Door(context.placement, self._whereabouts, self._attend, recipe)
         self.lead: JobLead | None = None
@@ -59,8 +61,6 @@ class Succession:
         self._clock = asyncio.get_running_loop().time
         # The door of a lead that has no room for this worker, and until when it keeps away.
         self._apart: tuple[Address | None, float] = None, -math.inf
-        # It has been told to end, so nobody is to wait for its steps.
-        self.is_parting = False
         # Until when it leaves the lead to others.
         self._abstains = -math.inf
         self._inquiry: asyncio.Task[None] | None = None
@@ -143,7 +143,7 @@ class Succession:
 
     def _whereabouts(self) -> Whereabouts:
         rank, door, live = self._placement.rank, self.door.address, self._context.holdings.live
-        holds = live.position if live and not self.is_parting else None
+        holds = live.position if live and not self._exit.is_final else None
         own = Whereabouts(rank, door, "waits", holds=holds, home=self._placement.lead)
         if self.lead:
             return replace(own, role="leads", lead=(rank, door), running=self.lead.running)
