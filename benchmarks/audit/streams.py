@@ -13,7 +13,6 @@ from benchmarks.audit.record import (
     CLOCKS_AGREE_S,
     JobRecord,
     Round,
-    process_of,
     unless,
 )
 from benchmarks.audit.samples import corner_in, mean_corner
@@ -24,8 +23,6 @@ EXACT = 1e-3
 SETTLED = 0.25
 # Of a setting's bits, the fewest that a job may send unless it is pinned.
 LEAST_SHARE = 0.25
-IN_PART = "settled in part, with a gateway lost"
-REPAID = "settled, with a pod that is back"
 
 
 def one_model_between_steps(job: JobRecord):
@@ -100,7 +97,7 @@ def pods_stay_close(job: JobRecord):
 
 
 def pods_keep_their_work(job: JobRecord):
-    """Only a lost gateway or pod drops what has not landed."""
+    """No fault drops what has not landed."""
     for verdict, text in _transitions(job):
         yield unless(verdict, text)
 
@@ -119,11 +116,10 @@ def _transitions(job: JobRecord) -> Iterator[tuple[str | None, str]]:
                 yield None, f"{each} began from weights that no step before it explains"
             continue
         last, how = origins[-1]
-        lost = "with a gateway" if _lost_a_gateway(job, last, each.got["at"]) else None
         if how == "agreed":
             pods = set(last.by_pod) & set(each.by_pod)
             if not each.streams or any(_holds_agreed(_attempts_in(job, each, p)[0]) for p in pods):
-                yield lost and f"dropped {lost}", f"{each} dropped what a pod had not landed"
+                yield None, f"{each} dropped what a pod had not landed"
         elif how != "summed":
             yield how, ""
 
@@ -134,13 +130,11 @@ def origins_of(
     """The rounds that may have left a model with these weights after this step, and how."""
     for each in job.rounds_at[step]:
         is_before = each.began <= at + CLOCKS_AGREE_S
-        if is_before and (how := _how_it_follows(job, each, digest, corner, at)):
+        if is_before and (how := _how_it_follows(job, each, digest, corner)):
             yield each, how
 
 
-def _how_it_follows(
-    job: JobRecord, each: Round, digest: str, corner: np.ndarray, at: float
-) -> str | None:
+def _how_it_follows(job: JobRecord, each: Round, digest: str, corner: np.ndarray) -> str | None:
     is_agreed = digest == each.got["after"]
     if not each.streams:
         return "summed" if is_agreed else None
@@ -150,30 +144,9 @@ def _how_it_follows(
     error = np.sqrt(np.square(corner - right_mean(job, each)).mean())
     if error <= SETTLED * left:
         return "settled"
-    if is_agreed:
-        return "agreed"
-    if error <= 2 * left and _lost_a_gateway(job, each, at):
-        return IN_PART
-    return REPAID if error <= SETTLED * left + _owed(job, each, at) else None
+    return "agreed" if is_agreed else None
 
 
 def _left(each: Round, pod: int) -> float:
     """What a pod has to settle: its distance before the step, and the step."""
     return np.sqrt(each.by_pod[pod][0]["distance"] + 1 / (each.shares[pod] * len(each.samples)))
-
-
-def _owed(job: JobRecord, each: Round, at: float) -> float:
-    """The most that the pods which were absent from a step, and are back by `at`, may land."""
-    signs = (*job.of("restore"), *job.of("sent"), *job.of("finish"))
-    back = {job.pod_of(it) for it in signs if each.began < it["at"] <= at + CLOCKS_AGREE_S}
-    back -= each.by_pod.keys()
-    earlier = (it for it in job.streamed_rounds if it.began < each.began)
-    lasts = {pod: it for it in earlier for pod in back.intersection(it.by_pod)}
-    return sum((1 + SETTLED) * it.shares[pod] * _left(it, pod) for pod, it in lasts.items())
-
-
-def _lost_a_gateway(job: JobRecord, last: Round, until: float) -> bool:
-    """A gradient this small has one in each pod: its lowest rank that is there."""
-    gateways = [min(sends, key=lambda sent: sent["rank"]) for sends in last.by_pod.values()]
-    failed = {process_of(error) for error in job.of("error") if error["at"] < until}
-    return any(job.was_lost(sent, until) or process_of(sent) in failed for sent in gateways)

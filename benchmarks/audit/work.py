@@ -102,6 +102,8 @@ def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | No
         return "all holders lost"
     if job.plan.has_state and len(left) < len(job.plan.pods):
         return "a rank's state lacks the step"
+    if last.streams and last.by_pod.keys() - {*map(job.pod_of, left)}:
+        return "a streaming pod was lost"
     cuts = (f for f in job.record.of("fault") if f["worker"] and f["action"] in ("cut", "split"))
     is_unheard = len(last.gots) < len(last.sends) and last.got["step"] == following.got["step"]
     if is_unheard and any(since < cut["at"] < until for cut in cuts):

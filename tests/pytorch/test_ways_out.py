@@ -345,7 +345,7 @@ def evaluate_on_rank_0(job, model, step):
         time.sleep(600 * (job.rank == 0))
 
 
-@pytest.mark.parametrize(("option", "first"), [("shared", 6)])
+@pytest.mark.parametrize(("option", "first"), [("shared", 6), ("state", 1)])
 def test_a_signal_in_one_ranks_evaluation_saves_only_objects_that_have_seen_the_step(
     launch, option, first
 ):

@@ -241,10 +241,10 @@ def test_a_worker_that_is_killed_more_often_than_checkpoints_come_costs_under_ha
     assert entered(world)[-1] * world.step_s >= 30 / 2
 
 
-@pytest.mark.parametrize(("victims", "faults"), [([0], 24), ([0, 1, 2, 3], 12)])
-def test_uploads_that_are_never_acknowledged_do_not_pile_up(victims, faults):
-    """Survivors see an upload through several faults, so six of them take more."""
-    world, held = calm(steps=1000, step_s=1.0, checkpoint_every=0.1), []
+@pytest.mark.parametrize("victims", [[0], [0, 1, 2, 3]])
+def test_uploads_that_are_never_acknowledged_do_not_pile_up(victims):
+    """Survivors see an upload through several faults, and a relaunch may wait out a few."""
+    world, held, faults = calm(steps=1000, step_s=1.0, checkpoint_every=0.1), [], 24
 
     def count():
         saved = {entry.checkpoint.position for entry in world.cluster.entries if entry.checkpoint}

@@ -26,8 +26,10 @@ def differing_step(answers: Collection[Present]) -> int | None:
 
 def differing_stashes(stashes: Iterable[Stashed]) -> set[Position]:
     """By their `progress`."""
-    twins = _ambiguous((replace(its, digest=0), its.digest) for its in stashes)
-    return {its.progress for its in twins}
+    by_state = [(replace(its, digest=0, pod_digest=0), its) for its in stashes]
+    of_all = _ambiguous((state, its.digest) for state, its in by_state)
+    of_pods = _ambiguous((state, its.pod_digest) for state, its in by_state)
+    return {its.progress for its in of_all | of_pods}
 
 
 def unsound_states(answers: Collection[Present]) -> set[Position]:

@@ -284,6 +284,8 @@ class Stashed(Struct, frozen=True, order=True):
     # As in `Held`, and in its `Spread`. Up to 0.4.0, one pod's stash stood for all.
     pods: tuple[int, ...] = ()
     shares: tuple[tuple[int, float], ...] = ()
+    # Of a streaming pod's own weights after that step, if this worker took it.
+    pod_digest: int = 0
 
     @property
     def is_tombstone(self) -> bool:

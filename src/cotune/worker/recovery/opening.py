@@ -171,6 +171,8 @@ class Opening:
         state = Stashed(live.position, live.progress, self._trainer.shards, *variant, has_backups)
         shares = tuple(live.spread.shares.items()) if live.spread and live.pods else ()
         state = replace(state, digest=digest, pods=live.pods, shares=shares)
+        if live.pods and (applied := self._holdings.digests):
+            state = replace(state, pod_digest=applied.of_pod)
         return live if await self._holdings.stash.keep(state, own_shard, make) else None
 
     async def record_pod_weights(self, position: Position) -> None:

@@ -33,7 +33,7 @@ SHARED = -1
 _POLL_S, _STALE_S = 0.1, 1.0
 # The labels of earlier releases lack these, and their files must keep their names.
 _NEW_DEFAULTS, _NO_DIGEST = b',"life":0,"has_keepsakes":false', b',"digest":0'
-_NO_PODS = b',"pods":[],"shares":[]'
+_NO_PODS = b',"pods":[],"shares":[],"pod_digest":0'
 
 _log = logging.getLogger(__name__)
 
