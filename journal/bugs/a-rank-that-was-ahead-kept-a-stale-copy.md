@@ -12,4 +12,6 @@ A rank now notes, with its step, what it holds when a generation ends. One that 
 The same run flagged a rank that was cut off, and took over from its own memory once the other side had been killed. That is right, since no generation may start behind a step that a reachable process holds. The audit's
 `one_side_goes_on` had assumed that such a rank loads a checkpoint. It now passes over rounds whose workers were all killed before that rank's next step.
 
-Test: `test_a_rank_that_applied_steps_which_the_job_dropped_catches_up_too`.
+Since then, [a rank's `state` is exact or the job goes back](../rank-state.md), so the job never trains without a rank that has one. That replaces this fix.
+
+Tests: `tests/lab/explorer/test_rank_state.py`.

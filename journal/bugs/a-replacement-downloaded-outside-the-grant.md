@@ -11,4 +11,4 @@ Now the pod's head reads it, once and within the grant, and hands it on inside t
 
 Cost: the read takes as long as the grant demands, and [the job waits for it](a-slow-store-cost-a-rank-its-saved-state.md).
 
-Test: `test_only_its_own_part_crosses_the_spine_for_a_replacement`.
+Test:.

@@ -15,4 +15,6 @@ That script then made 6 checkpoints and 43 steps, where it had made none and 5; 
 
 Cost: the lead holds up to two such shards, of up to 256 KiB a rank. If it is far from the store, what it reads crosses the spine twice.
 
-Tests, in tests/lab/explorer/test_rank_backups.py: `test_a_job_trains_on_while_its_replacement_waits_for_the_store`, and the four before and after it.
+Since then, [a rank's `state` is exact or the job goes back](../rank-state.md), so the job never trains without a rank that has one. That replaces this fix.
+
+Tests: `tests/lab/explorer/test_rank_state.py`.

@@ -14,4 +14,6 @@ The tester's script now passes with either trigger, in one run each.
 
 Cost: a job with `state` stood still while a replacement's part was read, which is [mended](a-replacement-stops-its-job-while-the-store-is-away.md).
 
-Tests: `test_a_new_lead_reads_the_saved_parts_once_however_many_generations_that_takes`, `test_no_checkpoint_leaves_out_the_saved_part_of_a_rank_that_is_away`.
+Since then, [a rank's `state` is exact or the job goes back](../rank-state.md), so the job never trains without a rank that has one. That replaces this fix.
+
+Tests: `tests/lab/explorer/test_rank_state.py`.

@@ -1,6 +1,6 @@
 # A stash was deleted while it was the only copy
 
-Ids: record2/1, record2/3, judge2/1. State: partly fixed.
+Ids: record2/1, record2/3, judge2/1. State: fixed.
 
 A model found these as a tester.
 
@@ -11,11 +11,9 @@ A model found these as a tester.
 
 Going back to a checkpoint, rather than a copy, still deletes a later stash, as the job has given up those steps.
 
-Open: a relaunch from that same step's checkpoint drops the stash as it opens. If it then ends before its own first checkpoint, without a save, that rank's `state` goes back: from step 92 to 46, in three runs of three (judge2/1), with a warning.
-Dropping only earlier steps' stashes passes the test below, but keeps those of paths that the job has left, and came too late to be tested further. Once, a rank that heard "saved" before its own signal also stashed nothing.
+A relaunch from that same step's checkpoint still dropped the stash as it opened. If it then ended unsaved, that rank's `state` went back from step 92 to 46, in three runs of three (judge2/1).
+Now [no checkpoint is acknowledged without every rank's part](../rank-state.md), so no checkpoint depends on a stash.
 
-Expected to fail: `test_so_it_does_after_a_relaunch_that_took_no_step`.
+Cost: if one rank is cut off from a save, all stash the step, and the store does not get it.
 
-Cost: after a save by part of the crew, stashes stay on disk until the next launch.
-
-Tests: `test_so_it_does_if_it_came_back_in_time_to_hear_of_that_save`, `test_a_stash_outlasts_going_back_to_a_copy_of_a_later_step`.
+Tests: `test_nor_if_a_rank_is_cut_off_from_the_save`, `test_nor_if_the_relaunch_then_dies_before_its_first_step`, `test_a_stash_outlasts_going_back_to_a_copy_of_a_later_step`.

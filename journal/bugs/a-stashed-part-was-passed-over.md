@@ -8,6 +8,6 @@ A stash was used only as a whole, and only if it was later than the checkpoint. 
 At first any earlier step would do, and a tester showed a stash of an abandoned path being taken (second/2). The leader now tells which state each of the last eight generations carried.
 The newest of that and the checkpoint's stands.
 
-Cost: none known. The stash is still deleted once the job has started, so that part is only in memory until the next checkpoint.
+Since then, [a rank's `state` is exact or the job goes back](../rank-state.md), so the job never trains without a rank that has one. That replaces this fix.
 
-Tests: `test_a_rank_that_was_cut_off_from_a_save_finds_its_own_part_in_its_stash`, and the one after it.
+Tests: `tests/lab/explorer/test_rank_state.py`.

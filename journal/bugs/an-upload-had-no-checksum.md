@@ -9,6 +9,7 @@ We had thought the cluster's own store safe, as its supervisors hash each block.
 block by its name, so an earlier object's copy passed for it, and an object under 3 KiB has no block.
 
 Every upload now has a `Content-MD5`. Another S3 service must also refuse a wrong one, or else the whole shard is read back.
-[The decision](../checked-uploads.md) has the options and the costs.
+
+Cost: an MD5 of each shard; and on a service that ignores it, twice the traffic.
 
 Tests: `test_a_flipped_bit_is_never_acknowledged` and the next, in tests/storage/test_checked_uploads.py. All 15 cases fail on 0.4.0.

@@ -16,4 +16,4 @@ settings that have failed: the controller falls back on none, and withdraws a pe
 The cost: on a slow link, that stretch runs at the owner's speed. A withdrawn version never runs.
 
 Tests: the last two that name a divergence in tests/tuning/test_learning.py, the two on `tries_until_hopeless` in
-tests/tuning/test_search.py, and `test_the_check_lets_a_version_be_withdrawn_only_if_workers_saw_it_diverge`.
+tests/tuning/test_search.py, and `test_the_check_wants_the_empty_round_and_wants_it_empty`.

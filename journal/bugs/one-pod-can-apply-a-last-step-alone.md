@@ -1,6 +1,6 @@
 # One pod can apply a last step alone
 
-Ids: K8, K20. State: open.
+Ids: K8, K20. State: partly fixed; what is left costs one step.
 
 A model found both in the audit. A partition or a kill falls between two pods' commits, so one has applied a step and the other has not. If the
 second goes on, it does that step again (K8). If the first does, the second's script has seen `aborted` for a step that the job keeps (K20).
@@ -14,4 +14,6 @@ It was not kept, as one of 1,500 schedules then saved a step whose loss had gone
 
 What changed: the step that is done again is now named, by the worker that had applied it and, if the leader had heard of it, in `explain`.
 
-Tests, expected to fail: the last two of `tests/lab/explorer/test_ways_out.py`.
+A script's objects no longer miss such a step. A job with `state` [keeps only steps that every rank has applied](../rank-state.md), and a rank that missed one gets `shared` objects from a rank that did not.
+
+Tests: `test_a_worker_with_state_applies_each_step_that_the_job_keeps` and `test_a_step_that_one_pod_applied_alone_is_not_kept`. `test_a_step_that_one_side_of_a_partition_applied_is_not_done_again` is expected to fail.

@@ -9,4 +9,6 @@ all ranks, and a lead in another pod than the store reads only under a generatio
 
 A newcomer is now let in as soon as all the others prove to be new too. Cost: none.
 
-Test: `test_replacements_do_not_wait_for_a_read_that_only_they_can_let_begin`.
+Since then, [a rank's `state` is exact or the job goes back](../rank-state.md), so the job never trains without a rank that has one. That replaces this fix.
+
+Tests: `tests/lab/explorer/test_rank_state.py`.

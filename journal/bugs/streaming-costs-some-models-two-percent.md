@@ -1,12 +1,12 @@
 # Streaming costs some models two percent, and each restart a little more
 
-Ids: K17. State: partly fixed.
+Ids: K17. State: the restarts are fixed; the harm of few bits stays.
 
 The models that measured streaming found it. `resnet` ended 1.8 ± 0.4% above exact training on two pods, `ctc-speech` 3.2% on four, and each restart added about 0.25%.
 
 A job with a budget [no longer streams unasked](lossy-settings-without-the-owners-word.md), and a checkpoint now [holds all pods' weights](streamed-samples-counted-twice-or-never.md). For a job that
-asks, the harm of few bits is unchanged, and these models were not measured again. A checkpoint still holds one pod's optimizer state. Keeping each pod's would make it several times larger, and would not serve a
-resume on other pods. Averaging them at each settling was tried, on two emulated pods in real training: a classifier of 22k weights, 300 steps at 0.35 bits, five restarts, six seeds.
+asks, the harm of few bits is unchanged, and these models were not measured again. In 0.4.0 a checkpoint held one pod's optimizer state.
+Averaging them at each settling was tried, on two emulated pods in real training: a classifier of 22k weights, 300 steps at 0.35 bits, five restarts, six seeds.
 
 | held-out loss, over that with each pod's own state | AdamW | SGD with momentum |
 | --- | --- | --- |
@@ -15,4 +15,6 @@ resume on other pods. Averaging them at each settling was tried, on two emulated
 
 So a restart costs about 0.05%, and the mean would mend that. But it takes Adam's settling from 4 bits a value to 36. A signal's save settles only if that fits a fifth of its grace, and otherwise loses whole pods' progress, so it was not kept.
 
-Test: `test_a_restart_keeps_what_every_pods_momentum_holds`, which is expected to fail.
+A checkpoint now [holds every pod's optimizer](../pod-state.md).
+
+Tests: `test_a_restart_keeps_what_every_pods_momentum_holds` and the one after it.

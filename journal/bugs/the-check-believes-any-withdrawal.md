@@ -10,4 +10,6 @@ A stall is the tuner's judgement, which no log can bear out. So a stall no longe
 
 The check was also lenient under a lowered ceiling, in simulations: their `GrantHeard` named no generation, so a version was held to the ceiling that it was first saved with. It now names one.
 
-Tests: `test_the_check_lets_a_version_be_withdrawn_only_if_workers_saw_it_diverge` and the two after it; `test_a_simulated_gateway_names_the_generation_whose_ceiling_it_obeys`.
+[No version is withdrawn any more](a-divergence-withdraws-a-saved-version.md), and the check excuses none.
+
+Tests: `test_the_check_names_a_withdrawal_in_an_old_history`; `test_a_simulated_gateway_names_the_generation_whose_ceiling_it_obeys`.
