@@ -1,0 +1,97 @@
+"""One worker of large_step.py. It prints a line of JSON after each step, and never ends."""
+
+import json
+import os
+import resource
+import sys
+import time
+
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import bf16_compress_hook
+
+LARGE, SLACK = (1024, 2048), 1 << 16
+
+
+class Made(torch.autograd.Function):
+    """Its gradient is dense and new at each step: a part that ranks share, and one of their own."""
+
+    @staticmethod
+    def forward(context, weight, loss, signal, noise):
+        context.parts, context.shape = (signal, noise), weight.shape
+        return loss.clone()
+
+    @staticmethod
+    def backward(context, onward):
+        return torch.add(*context.parts).view(context.shape), onward, None, None
+
+
+class Model(nn.Module):
+    def __init__(self, millions, tensors, rank):
+        super().__init__()
+        shape = (max(1, round(millions * 1e6 / tensors / 64)), 64) if tensors else LARGE
+        self.size = shape[0] * shape[1]
+        draws = (torch.Generator().manual_seed(seed) for seed in (0, 1 + rank))
+        self.signal, self.noise = (torch.randn(self.size + SLACK, generator=it) for it in draws)
+        first, count = self.signal[: self.size].view(shape), round(millions * 1e6 / self.size)
+        self.weights = nn.ParameterList(0.02 * first for _ in range(tensors or max(1, count)))
+        self._listed = list(self.weights)
+
+    def forward(self, batch):
+        loss, first = torch.ones(()), int(batch[0]) * 7919
+        for number, weight in enumerate(self._listed):
+            at = (first + number * 131) % (SLACK // 16) * 16
+            place = slice(at, at + self.size)
+            loss = Made.apply(weight, loss, self.signal[place], self.noise[place])
+        return loss
+
+
+def stock_steps(contender, model, optimizer, batches):
+    if contender != "alone":
+        dist.init_process_group("gloo")
+        model = nn.parallel.DistributedDataParallel(model)
+    if contender == "ddp16":
+        model.register_comm_hook(None, lambda state, bucket: bf16_compress_hook(state, bucket))
+    for number, batch in enumerate(batches, 1):
+        model(batch).backward()
+        nn.utils.clip_grad_norm_(model.parameters(), 1.0)
+        optimizer.step()
+        optimizer.zero_grad()
+        yield number
+
+
+def job_steps(contender, model, optimizer, batches):
+    from cotune.torch import Job
+
+    bits, *landing = contender.split(":")
+    pin = None if contender == "joint" else (float(bits), 1, *landing)
+    job = Job(model, optimizer, batches, epochs=1, max_grad_norm=1.0, pin=pin)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+        if (result := step.commit()).applied:
+            yield result.step
+
+
+def main(contender, millions, tensors, last_step):
+    torch.set_num_threads(1)
+    model = Model(millions, tensors, int(os.environ["RANK"]))
+    optimizer = torch.optim.AdamW(model.parameters(), 1e-4, fused=True)
+    batches = torch.utils.data.DataLoader(range(1_000_000), 1)
+    start = model.weights[0][0].detach().clone()
+    steps = stock_steps if contender in ("alone", "ddp", "ddp16") else job_steps
+    for number in steps(contender, model, optimizer, batches):
+        usage = resource.getrusage(resource.RUSAGE_SELF)
+        mark = {"step": number, "wall_s": time.monotonic(), "cpu_s": time.process_time()}
+        mark |= {"kernel_s": usage.ru_stime, "peak_mb": usage.ru_maxrss * 1.024e-3}
+        if number >= last_step:
+            sums = (float(weight.detach()[::97].double().sum()) for weight in model.weights)
+            mark |= {"sum": sum(sums), "moved": not torch.equal(start, model.weights[0][0])}
+        print(json.dumps(mark), flush=True)
+        if number >= last_step:
+            time.sleep(3600)  # So that no final checkpoint is saved.
+
+
+if __name__ == "__main__":
+    main(**json.loads(sys.argv[1]))
