@@ -18,7 +18,7 @@ from cotune.history.files import read_history
 from cotune.torch.data.batches import Batches
 from cotune.torch.engines.plain import Alone
 from cotune.torch.engines.tuned import Tuned
-from cotune.torch.stepper import Stepper
+from cotune.torch.session import Session
 from cotune.worker.core.lead import HEALTHY_STEPS
 from cotune.worker.core.quotas import Quotas
 from cotune.worker.core.snapshots import Snapshots
@@ -150,12 +150,12 @@ def aborting(saves_before, aborts):
             if self._learner.state.progress.step + 1 == aborts and not self.has_aborted:
                 self.goes_back = self.has_aborted = True
                 return None
-            return super().commit(contribution, setting)
+            return (yield from super().commit(contribution, setting))
 
     def engine(job, stack):
         job._learner.batches.keeps_marks = True
         stack.enter_context(job._learner.gradients.collected_during_backward())
         return Aborting(job._learner, job._spec.default)
 
-    with patch.object(Stepper, "_engine", engine):
+    with patch.object(Session, "_engine", engine):
         yield

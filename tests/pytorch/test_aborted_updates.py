@@ -54,7 +54,7 @@ def progress(pod):
 def abort(pod, setting, is_updated):
     own = pod.contribute(setting)
     if is_updated:
-        pod.streamed.update(Commit(own.tally), setting, pod.sending(*setting.parts()))
+        pod.drive(pod.streamed.update(Commit(own.tally), setting, pod.sending(*setting.parts())))
     pod.streamed.drop_step()
     pod.learner.resume()
 

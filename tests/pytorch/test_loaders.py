@@ -25,8 +25,8 @@ from torch.utils.data import (
 from cotune.core.errors import InputError
 from cotune.torch import Job
 from cotune.torch.data.batches import Batches
-from cotune.torch.data.generators import Generators
 from cotune.torch.data.lasting import LastingLoaders
+from cotune.torch.generators import Generators
 from tests.pytorch.launching import Launcher, agreed_port
 from tests.pytorch.toys import Line, line_updates
 

@@ -25,7 +25,6 @@ from tests.pytorch.toys import Line, classifier, line_job, points, train, weight
         (nn.Linear(2, 2).double(), torch.optim.SGD, "float64"),
         (nn.Linear(2, 2), torch.optim.LBFGS, "LBFGS"),
         (nn.Linear(2, 2), lambda _: torch.optim.SGD(Line().parameters()), "not in the model"),
-        (nn.Linear(2, 2), lambda all: [torch.optim.SGD([it]) for it in all], "several optimizers"),
     ],
 )
 def test_unsupported_set_ups(model, optimizer, words):

@@ -81,7 +81,8 @@ def sharded_step():
     gradients, hashed = Gradients(model, optimizer), Hashed(list(model))
     before = hashed.digest()
     gradients.begin()
-    gradients.backward((model[0] * model[0]).sum().full_tensor(), None, last=True)
+    with gradients.backward_pass(None, last=True):
+        (model[0] * model[0]).sum().full_tensor().backward()
     gradients.end()
     gradients.total[:] = gradients.local
     gradients.hand_to_optimizer(gradients.used)

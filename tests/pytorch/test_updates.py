@@ -340,9 +340,11 @@ def test_tensors_are_announced_while_the_last_backward_pass_runs():
     heard = []
     with gradients.collected_during_backward():
         gradients.begin()
-        gradients.backward(model(torch.ones(8)).sum(), None)
+        with gradients.backward_pass(None):
+            model(torch.ones(8)).sum().backward()
         loss = model(torch.ones(8)).sum()
-        gradients.backward(loss, lambda count: heard.append((count, gradients.local.copy())))
+        with gradients.backward_pass(lambda count: heard.append((count, gradients.local.copy()))):
+            loss.backward()
     count, early = heard[0]
     final = sum(math.prod(shape) for shape in gradients.shapes[:count])
     assert (early[:final] == gradients.local[:final]).all()
@@ -365,7 +367,8 @@ def test_a_halved_gradient_is_rounded_once_and_its_sum_is_widened_in_place(width
         gradients.begin(halved)
         for left in reversed(range(passes)):
             loss = model(torch.arange(8.0) / (3 + left)).square().sum()
-            gradients.backward(loss, None if left else hear, last=not left)
+            with gradients.backward_pass(None if left else hear, last=not left):
+                loss.backward()
         gradients.end(unscale=1.0 if passes else 0.5)
 
     with gradients.collected_during_backward():

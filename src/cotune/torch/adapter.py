@@ -1,4 +1,4 @@
-"""What the trainers of other libraries share, where they host a `Stepper`."""
+"""What the trainers of other libraries share, where they host a `Job`."""
 
 import math
 import os
@@ -7,13 +7,14 @@ from contextlib import AbstractContextManager, ExitStack, closing, contextmanage
 from importlib import metadata
 from itertools import chain, islice
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 import torch
 import torch.distributed as dist
 from packaging.requirements import Requirement
 from torch import Tensor
+from torch.random import fork_rng
 
 from cotune.core.environment import ticket_path
 from cotune.core.errors import InputError
@@ -21,15 +22,15 @@ from cotune.core.tickets import read_ticket
 from cotune.torch.checkpoint.boundary import StepBoundary
 from cotune.torch.checkpoint.state import Stateful
 from cotune.torch.contents import digest
+from cotune.torch.data.batches import Batches
 from cotune.torch.engines.plain import OnDDP
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.groups import seal_groups
 from cotune.torch.holding import Copies
+from cotune.torch.job import Job, Step
 from cotune.torch.launch import Launch
 from cotune.torch.meeting import Meeting
 from cotune.torch.peers import Peers, interruptible_collectives
-from cotune.torch.step import Step
-from cotune.torch.stepper import Stepper
 from cotune.torch.update.updater import StepResult
 
 WHOLE_MODEL = "every worker must hold the whole model"
@@ -41,8 +42,12 @@ _UNSHARED = "_ddp_params_and_buffers_to_ignore"
 Recast = Callable[[Iterator[Any]], Iterator[Any]]
 
 
-class TrainerAdapter(Stepper[Any]):
+class TrainerAdapter(Job[Any]):
     """A job inside a trainer's loop."""
+
+    shows_updates = False
+    data: Batches[Any]
+    _step: Step[Any] | None
 
     def __init__(self, *parts: Any, own: Mapping[str, Stateful], **options: Any) -> None:
         """Unlike a shared part, one in `own` is asked for its state on all ranks."""
@@ -57,8 +62,8 @@ class TrainerAdapter(Stepper[Any]):
         super().__init__(*parts, **options)
         unshared = self.workers > 1 and getattr(self._model, _UNSHARED, None)
         refuse(_UNSHARED, unshared, "all workers hold the same model")
-        self._learner.counts_skipped = self._learner.batches.compares_streams = True
-        self._learner.hooks_open_epochs, self.reader = True, self._learner.batches.reader
+        self._learner.counts_skipped = self.data.compares_streams = True
+        self._learner.hooks_open_epochs, self.reader = True, self.data.reader
         self._spec = msgspec.structs.replace(self._spec, even_shares=True)
         self._fixed: dict[str, tuple[Callable[[], object], object]] = {}
 
@@ -77,7 +82,7 @@ class TrainerAdapter(Stepper[Any]):
                 saving.close()
                 return ends()
 
-            return super().next_step(after_saves)
+            return cast("Step[Any] | None", super().next_step(after_saves))
 
     @contextmanager
     def opening_epoch(self, is_held: bool) -> Iterator[None]:
@@ -123,7 +128,7 @@ class TrainerAdapter(Stepper[Any]):
 
     def cut_epochs(self, reads_on: bool, recast: Recast = iter, most: float = math.inf) -> None:
         """At the loader's length, as stock does, and at `most` batches if that has grown."""
-        batches = self._learner.batches
+        batches = self.data
 
         def as_epoch(items: Iterator[Any]) -> Iterator[Any]:
             epoch = batches.cut(recast(items), reads_on)
@@ -200,10 +205,31 @@ class TrainerAdapter(Stepper[Any]):
         if isinstance(self._running, Tuned):
             self._running.join()  # It notes the weights that it would save.
 
+    @property
+    def batches_done(self) -> int:
+        """Of this epoch, in micro-batches a worker."""
+        return self.progress.position // self.data.span(1)
+
     def start_at(self, steps: int, epoch: int, batches_done: int) -> None:
-        with swapped(self._learner.batches, keeps_marks=False):  # No step is under way.
-            super().start_at(steps, epoch, batches_done)
-        self.progress.finished = self._learner.goal.met(self.progress)
+        """Before `running`, if model, optimizer and scheduler hold a trainer's own checkpoint."""
+        progress, batches = self.progress, self.data
+        if progress.step:
+            raise InputError("resume from COTUNE_RESUME or from the trainer's checkpoint, not both")
+        progress.batches_seen, progress.epoch = steps, epoch
+        progress.samples = steps * self._learner.updater.schedule.own_batch
+        self._learner.updater.reset()
+        if batches_done:
+            with fork_rng(devices=[]), swapped(batches, keeps_marks=False):  # No step is open.
+                batches.seek(epoch, 0)  # Draws the order in which to skip.
+            batches.load_state_dict(batches.state_dict())
+            progress.position = batches.span(batches_done)
+        progress.finished = self._learner.goal.met(progress)
+
+    def end_epoch(self) -> None:
+        """Drops the rest of the epoch. Call it between steps, on every rank."""
+        self._drop_copy()
+        self.progress.pass_data(0, epoch_ends=True)
+        self.progress.finished |= self._learner.goal.met(self.progress)
 
     @property
     def global_step(self) -> int:
@@ -242,7 +268,7 @@ class TrainerAdapter(Stepper[Any]):
 
     def drawing_on(self) -> AbstractContextManager[None]:
         """For what was still to do after the checkpoint's step. Other draws are taken back."""
-        return self._learner.batches.drawing_on(self.progress.epoch, self.progress.position)
+        return self.data.drawing_on(self.progress.epoch, self.progress.position)
 
     def stop_in_step(self) -> None:
         """Ends the job, and drops what the step under way has done so far."""

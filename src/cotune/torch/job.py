@@ -1,14 +1,104 @@
-"""A training job: the one class that a script with its own loop builds."""
+"""A session that also reads the loader, and makes the backward passes and the updates."""
 
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, cast
 
-from cotune.torch.data.batches import Batch
-from cotune.torch.step import Step
-from cotune.torch.stepper import Stepper
+from torch import Tensor, nn
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from cotune.torch.data import dry_run
+from cotune.torch.data.batches import Batches
+from cotune.torch.data.contract import DataOrder
+from cotune.torch.data.resizing import Resizer, Trial
+from cotune.torch.data.resumable import Resumable
+from cotune.torch.groups import seal_groups
+from cotune.torch.session import Session
+from cotune.torch.source import Batch
+from cotune.torch.step import SessionStep
+from cotune.torch.update.rates import Rates
+from cotune.torch.update.schedule import Schedule
+from cotune.torch.update.updater import StepResult
 
 
-class Job(Stepper[Batch]):
-    """Trains `model` on every worker of a launch. docs/pytorch.md describes each option.
+class Step(SessionStep[Batch]):
+    """Iterate over it for micro-batches, call `backward` on each one's loss, and then `commit`."""
+
+    def __init__(self, *parts: Any) -> None:
+        super().__init__(*parts)
+        self._batches = cast("Batches[Batch]", self._learner.batches)
+        self._resizer = cast("Resizer[Batch]", self._learner.resizer)
+        # Each with the weight of its loss and count.
+        self._loaded: deque[tuple[Batch, float]] = deque()
+        self._weight = 1.0
+        # Set in a copy of the process, which ends with it.
+        self.trial: Trial | None = None
+        self._spent = self._batches.spent(self._learner.state.progress, self._learner.micro_batches)
+
+    def __iter__(self) -> Iterator[Batch]:
+        while self.has_more:
+            yield self.next_batch()
+
+    def peek(self, most: int) -> list[Batch]:
+        """The next micro-batches of this step, which the loop over it will still give."""
+        learner, resizer = self._learner, self._resizer
+        if not self._taken and self._can_load:
+            self.trial = resizer.fork(learner.gradients.parameters, learner.buffers.offer_changes)
+            if self.trial:
+                self._loaded, self.micro_batches = deque((it, 1.0) for it in self.trial.batches), 0
+        while len(self._loaded) < most and self._can_load:
+            weight = resizer.weight(self._batches.next_share)
+            self._loaded.append((self._load(), weight))
+        return [batch for batch, _ in self._loaded][:most]
+
+    def backward(self, loss: Tensor, *, count: float | Tensor) -> None:
+        """`loss` is the sum, not the mean, over the micro-batch's `count` samples or tokens."""
+        if self._weight != 1:
+            loss, count = loss * self._weight, count * self._weight
+        counts = self.record(loss, count=count)
+        if self.trial:
+            return self.trial.backward(loss, float(count))
+        if not counts or self._taken - len(self._loaded) - 1 in self._spent:
+            return
+        loss_scale = self._learner.loss_scale
+        if (divisor := loss_scale.divisor(float(count) * self.setting.accumulation)) == 1:
+            return self._engine.backward(loss_scale.scale(loss), self.is_last)
+        with self._learner.gradients.weighing(divisor):
+            self._engine.backward(loss_scale.scale(loss.float() / divisor), self.is_last)
+
+    def forget(self) -> None:
+        """Before the last micro-batch's `backward`: this worker then adds nothing to the step."""
+        self._loaded.clear()
+        self._taken = self._samples = 0
+        self._count = self._loss = 0.0
+        self._learner.gradients.begin(self._learner.gradients.is_halved)
+
+    def commit(self) -> StepResult:
+        """Exchange, divide by the global count, clip, and update the weights."""
+        if self.trial:  # The script has passed over one of its batches.
+            dry_run.leave(dry_run.FAILED)
+        with self.update() as has_gradients:
+            if has_gradients:
+                self._learner.updater.step()
+        return self.result
+
+    @property
+    def has_more(self) -> bool:
+        return bool(self._loaded) or self._can_load
+
+    @property
+    def is_last(self) -> bool:
+        return not self._loaded and super().is_last
+
+    def _next(self) -> Batch:
+        self.peek(1)
+        batch, self._weight = self._loaded.popleft()
+        return batch
+
+
+class Job(Session[Batch]):
+    """Trains `model` on every worker of a launch. It takes all of a `Session`'s `options`.
 
     for step in job.steps():
         for inputs, labels in step:
@@ -17,9 +107,35 @@ class Job(Stepper[Batch]):
         result = step.commit()
     """
 
-    _shows_updates = True
+    step_type = Step
+    script_steps = False
+
+    def __init__(
+        self,
+        model: nn.Module,
+        optimizer: Optimizer | Sequence[Optimizer],
+        loader: Iterable[Batch],
+        *,
+        lr: Callable[[int], float] | None = None,
+        scheduler: LRScheduler | Sequence[LRScheduler] | None = None,
+        sharded: bool | None = None,
+        data_order: DataOrder | None = None,
+        data_id: str | None = None,
+        # Speeds up a job that has a slow worker at accumulation 1. It is off as it runs the loop's
+        # body in a fork, whose one trial proves nothing for other batches. Turn it on if the loss
+        # is a sum over samples. See journal/slow-workers.md.
+        resize_batches: bool = False,
+        **options: Any,
+    ) -> None:
+        self._lr, self._scheduler = lr, scheduler
+        data = Resumable(loader, sharded=sharded, data_order=data_order, data_id=data_id)
+        data.resizes = resize_batches
+        super().__init__(model, optimizer, data, **options)
+        if self.ticket and self.workers > 1:
+            seal_groups(self.ticket)
+
+    def make_rates(self, *parts: Any) -> Rates:
+        return Schedule(*parts, lr=self._lr, scheduler=self._scheduler)
 
     def steps(self) -> Iterator[Step[Batch]]:
-        """Each step until the job ends. After a restart they go on from the last checkpoint."""
-        with self.running():
-            yield from iter(self.next_step, None)
+        return cast("Iterator[Step[Batch]]", super().steps())

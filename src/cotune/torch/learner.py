@@ -20,18 +20,16 @@ from cotune.torch.budget import StepBudget
 from cotune.torch.checkpoint.optimizer_part import OptimizerPart
 from cotune.torch.checkpoint.replicas import OWN_NAME, OptimizerReplica
 from cotune.torch.checkpoint.state import TrainingState, refuse_differing_state
-from cotune.torch.data.batches import Batch, Batches
-from cotune.torch.data.generators import States, mix
-from cotune.torch.data.places import Places
-from cotune.torch.data.resizing import Resizer
 from cotune.torch.gauges import Gauges
+from cotune.torch.generators import States, mix
+from cotune.torch.source import Batch, Sizes, Source
 from cotune.torch.tensors.buffers import Buffers, Offered, Value, refuse_differing
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.slowdown import SlowdownMeter
 from cotune.torch.update.statistics import Statistics
 from cotune.torch.update.tally import Tally, digits_agree, spread
-from cotune.torch.update.updater import Goal, StepResult, Updater, smooth_loss
+from cotune.torch.update.updater import Goal, StepResult, Updater, Updating, smooth_loss
 from cotune.worker.core.outliers import OutlierCheck
 from cotune.worker.core.quotas import share_out
 from cotune.worker.trainer import Assignment, Blob, Commit, Contribution
@@ -62,8 +60,8 @@ class Learner(Generic[Batch]):
     rank: int
     workers: int
     rungs: Sequence[float]
-    batches: Batches[Batch]
-    resizer: Resizer[Batch]
+    batches: Source[Batch]
+    resizer: Sizes
     gradients: Gradients
     buffers: Buffers
     loss_scale: LossScale
@@ -86,8 +84,8 @@ class Learner(Generic[Batch]):
     hooks_open_epochs: bool = False
     _statistics: Statistics = field(init=False)
     assignment: Assignment = field(init=False)
-    # Of the step that began last.
-    places: Places = field(init=False)
+    # Of all workers, in the step that began last.
+    micro_batches: int = 0
     _step_is_open: bool = False
     # Something was not finite in the step before.
     _was_spoiled: bool = False
@@ -187,8 +185,7 @@ class Learner(Generic[Batch]):
         self.updater.share = assignment.share(accumulation) / self.updater.counted
         self.resizer.begin(assignment.sizes, self.state.progress.step)
         self.seek(assignment)
-        whole = assignment.micro_batches(accumulation) + extra * self.workers
-        self.places = self.batches.places(self.state.progress.position, whole)
+        self.micro_batches = assignment.micro_batches(accumulation) + extra * self.workers
         self.gradients.begin(halved=setting.streams and self.assignment.has_company(self.rank))
         self.buffers.begin()
         # Every save checks this too, but the first may be minutes away.
@@ -196,12 +193,6 @@ class Learner(Generic[Batch]):
         self._large_state = self.state.too_large() if is_due else {}
         self._step_is_open = True
         return assignment.quota(self.rank, accumulation) + extra
-
-    def spent_micro_batches(self) -> set[int]:
-        """Of this worker's in the step under way, by number: those that must add no gradient."""
-        spent = self.state.progress.spent
-        own = enumerate(self.places.spans([self.rank]) if spent else ())
-        return {n for n, (at, _) in own if any(start <= at < stop for start, stop in spent)}
 
     def _extra_micro_batches(self, setting: Setting) -> int:
         """Spread evenly over the steps by their numbers, so that a restart changes nothing."""
@@ -249,7 +240,7 @@ class Learner(Generic[Batch]):
         offered = offer.pack() if micro_batches else None
         return Contribution(tally.pack(), finite, compute_s, offered, load=self.resizer.load)
 
-    def apply(self, commit: Commit, setting: Setting) -> tuple[StepResult, Signals]:
+    def apply(self, commit: Commit, setting: Setting) -> Updating[tuple[StepResult, Signals]]:
         """Moves the model by the sum of all workers' gradients, or skips the step."""
         tally, offer = Tally.unpack(commit.tally, setting.bits), Offer.unpack(commit.offer)
         self.check_agreement(tally, offer, len(self.assignment.participants))
@@ -258,7 +249,7 @@ class Learner(Generic[Batch]):
             self.estimate_noise(tally)
             self.updater.lookahead.watch(self.meter.compare(tally.sample, tally.count))
             with self.replica.over_update():
-                result = self.updater.update(self.state.progress, tally, result)
+                result = yield from self.updater.update(self.state.progress, tally, result)
         return self.conclude(result, tally, offer)
 
     def check_agreement(self, tally: Tally, offer: Offer, workers: int) -> None:

@@ -17,7 +17,7 @@ import msgspec
 from torch.utils.data import DataLoader, _DatasetKind, get_worker_info
 from torch.utils.data._utils.worker import _ResumeIteration
 
-from cotune.torch.data.generators import Generators, States, parts_of
+from cotune.torch.generators import Generators, States, parts_of
 
 # For one loader, which is about 12 processes. A rank's own part of a checkpoint is one message.
 _ROOM_BYTES = 128 * 1024

@@ -1,6 +1,6 @@
 """Refuses, by name and at start-up, what would otherwise train wrongly or fail much later."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 
 import torch
@@ -8,10 +8,9 @@ from torch import Tensor, nn
 from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
 
 from cotune.core.errors import InputError
+from cotune.torch.update.several import members
 
 DTYPES = (torch.float32, torch.bfloat16, torch.float16)
-
-_ONE_OPTIMIZER = "give one of them a parameter group for each, or write one that steps them all"
 
 # By class name, so that none of these need be imported.
 REFUSED = {
@@ -40,15 +39,17 @@ _REFUSED_FROM = {
 }
 
 
-def refuse_unsupported(model: nn.Module, optimizer: Optimizer, scheduler: object) -> None:
-    if isinstance(optimizer, list | tuple):
-        raise InputError(f"several optimizers are not supported: {_ONE_OPTIMIZER}")
-    for part in (*model.modules(), *model.parameters(), optimizer, scheduler):
+def refuse_kinds(parts: Iterable[object]) -> None:
+    for part in parts:
         for kind in type(part).__mro__:
             if why := REFUSED.get(kind.__name__):
                 raise InputError(f"{kind.__name__} is not supported: {why}")
             if refusal := _REFUSED_FROM.get(f"{kind.__module__}.{kind.__name__}"):
                 raise InputError(refusal)
+
+
+def refuse_unsupported(model: nn.Module, optimizer: Optimizer) -> None:
+    refuse_kinds((*model.modules(), *model.parameters(), *members(optimizer)))
     for name, parameter in model.named_parameters():
         if parameter.device.type != "cpu":
             device = parameter.device.type.upper()
@@ -70,7 +71,9 @@ def refusing_other_optimizers(unsummed: Sequence[Tensor]) -> Iterator[None]:
     def check(optimizer: Optimizer, *_: object) -> None:
         held = (each for group in optimizer.param_groups for each in group["params"])
         if learnable and any(each in learnable and each.grad is not None for each in held):
-            raise InputError(f"a second optimizer for the model is not supported: {_ONE_OPTIMIZER}")
+            raise InputError(
+                "the job was not given a second optimizer for the model: pass both, in a list"
+            )
 
     with register_optimizer_step_pre_hook(check):
         yield

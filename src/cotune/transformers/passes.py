@@ -21,8 +21,8 @@ from torch.autograd.function import BackwardCFunction
 from cotune.core.errors import InputError
 from cotune.torch import Step
 from cotune.torch.adapter import TrainerAdapter, refuse, swapped
-from cotune.torch.data.generators import Generators
 from cotune.torch.engines.plain import nodes_of
+from cotune.torch.generators import Generators
 from cotune.transformers.counts import Counts
 
 _UNKNOWN_COUNT = (

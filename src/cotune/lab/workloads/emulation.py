@@ -12,7 +12,6 @@ from unittest.mock import patch
 
 import numpy as np
 from msgspec.structs import replace
-from torch import Tensor
 
 from cotune.codecs import ladder
 from cotune.codecs.chunks import split
@@ -24,11 +23,12 @@ from cotune.core.gradients import Floats, Shapes
 from cotune.core.measurements import Signals
 from cotune.lab.workloads.script import Script
 from cotune.lab.workloads.workload import Workload
-from cotune.torch.data.generators import Generators
-from cotune.torch.step import Step
+from cotune.torch.engines.plain import Alone
+from cotune.torch.generators import Generators
+from cotune.torch.job import Step
 from cotune.torch.streaming.streamed import Streamed
 from cotune.torch.update.summed import apply_sum
-from cotune.torch.update.updater import StepResult
+from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker.core.steering import SETTLING_BITS
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
 
@@ -103,18 +103,18 @@ class EmulatedSpine:
             ]
 
 
-class EmulatedPod:
+class EmulatedPod(Alone):
     """A rank's script, and the `Engine` under it, which only keeps what the step contributes."""
 
     def __init__(self, workload: Workload, seed: int, rank: int, pods: int, **options: Any) -> None:
         launch = {"RANK": str(rank), "WORLD_SIZE": str(pods)}
         with patch.dict(os.environ, launch | {"COTUNE_TICKET": "", "COTUNE_RESUME": ""}):
             self.script = Script(workload, seed, **options)
-        self.learner = self.script.job._learner
+        self.learner = self._learner = self.script.job._learner
         # A job with no ticket would probe no rung.
         self.learner.rungs = ladder.RUNGS
         self.learner._forget_statistics()
-        self.streamed = Streamed(self.learner, rank)
+        self.streamed, self.drive = Streamed(self.learner, rank), self.learner.updater.drive
         self._hooks = ExitStack()
         self._hooks.enter_context(self.learner.gradients.collected_during_backward())
         self._generators = Generators({})
@@ -129,7 +129,7 @@ class EmulatedPod:
 
     def contribute(self, setting: Setting) -> Contribution:
         with self.turn():
-            step = Step(self.learner, self, setting, lambda _: None)
+            step = Step[Any](self.learner, self, setting, lambda _: None)
             self.script.feed(step)
             step.commit()
         return self._contribution
@@ -138,21 +138,13 @@ class EmulatedPod:
         rank, shards = self.learner.rank, shard_count(len(self.learner.gradients.local))
         return Sending(rank, (rank,), tuple(range(shards)), on_time_bits, late_bits)
 
-    def next_step(self) -> None:
-        pass
-
     def begin(self, setting: Setting) -> None:
         if setting.streams:
             self.streamed.begin()
 
-    def backward(self, loss: Tensor, last: bool) -> None:
-        self.learner.gradients.backward(loss, ready=None)
-
-    def end_backward(self) -> None:
-        pass
-
-    def commit(self, contribution: Contribution, setting: Setting) -> None:
+    def commit(self, contribution: Contribution, setting: Setting) -> Updating[Any]:
         self._contribution = contribution
+        yield from ()
 
     def close(self) -> None:
         self._hooks.close()
@@ -224,14 +216,14 @@ class EmulatedJob:
         self.spine.add(pod_sums, self.setting, self.steps, first.total, finite)
         for other in others:
             np.copyto(other.total, first.total)
-        return [apply_sum(pod.learner, commit, self.setting) for pod in self.pods]
+        return [pod.drive(apply_sum(pod.learner, commit, self.setting)) for pod in self.pods]
 
     def _stream(self, contributions: Sequence[Contribution]) -> list[tuple[StepResult, Applied]]:
         setting, news, pieces = self.setting, [], []
         for rank, (pod, own) in enumerate(zip(self.pods, contributions, strict=True)):
             commit = Commit(own.tally, () if own.finite else (rank,), own.offer or b"")
             sending = pod.sending(*setting.parts(None, self.steps, self._rate_share))
-            told, sent = pod.streamed.update(commit, setting, sending)
+            told, sent = pod.drive(pod.streamed.update(commit, setting, sending))
             news.append(replace(told, finite=told.finite and own.finite))
             pieces += sent
         due = [*(self._late or ()), *(piece for piece in pieces if not piece.late)]

@@ -7,8 +7,8 @@ from torch.utils.data import DataLoader
 
 from cotune.lab.workloads.workload import Batch, Workload
 from cotune.torch import Job
+from cotune.torch.job import Step
 from cotune.torch.launch import Launch
-from cotune.torch.step import Step
 from cotune.torch.update.updater import StepResult
 
 

@@ -8,9 +8,10 @@ from torch.utils.data import DataLoader, IterableDataset
 
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint import datasets
+from cotune.torch.source import Identity
 
 
-class DataIdentity:
+class DataIdentity(Identity):
     """`place` is the rank and the number of workers."""
 
     def __init__(
@@ -41,6 +42,9 @@ class DataIdentity:
         }
 
     def differences(self, saved: Mapping[str, Any]) -> Iterator[str]:
+        if "data" not in saved:
+            yield "the script read its own data, and now that comes from a loader"
+            return
         if self._name and (was := saved.get("data_id")) not in (None, self._name):
             yield f"data_id was {was!r}, and is now {self._name!r}"
         if not (self.is_whole or saved["place"] == self._place):

@@ -9,8 +9,9 @@ import torch
 from torch import Tensor
 from torch.optim import Optimizer
 
-from cotune.torch.data.generators import parts_of
+from cotune.torch.generators import parts_of
 from cotune.torch.update.optimizers import tensors_in
+from cotune.torch.update.several import Optimizers
 
 # A checkpoint of 0.3.0 or before has neither.
 _IN_MODELS_ORDER, _INNER = "in the model's order", "inner optimizers"
@@ -109,6 +110,10 @@ def _is_stock(optimizer: Optimizer) -> bool:
 
 
 def _load(optimizer: Optimizer, saved: dict[str, Any]) -> None:
+    if isinstance(optimizer, Optimizers):
+        for member, its in optimizer.split(saved):
+            _load(member, its)
+        return
     optimizer.load_state_dict(saved)
     if type(optimizer).load_state_dict is not Optimizer.load_state_dict:
         return

@@ -2,8 +2,6 @@
 
 import zlib
 from collections.abc import Iterator, Mapping
-from functools import partial
-from types import FunctionType
 from typing import Any
 
 import msgspec
@@ -11,9 +9,10 @@ import xxhash
 from torch import nn
 
 from cotune.core.errors import InputError
-from cotune.torch.checkpoint.data_identity import DataIdentity
 from cotune.torch.checkpoint.functions import as_text, numbers_in, operations_in
-from cotune.torch.update.schedule import Schedule
+from cotune.torch.source import Identity
+from cotune.torch.update.rates import Rates
+from cotune.torch.update.several import members
 
 # These say which parameters, and by what code; not what becomes of them.
 _NOT_RECIPE = {"params", "param_names", "foreach", "fused", "capturable", "differentiable"}
@@ -23,19 +22,9 @@ Facts = dict[str, str]
 
 
 class Recipe:
-    def __init__(
-        self,
-        schedule: Schedule,
-        loader: object,
-        rank: int,
-        workers: int,
-        sharded: bool | None,
-        data_id: str | None = None,
-    ) -> None:
-        self.schedule = schedule
-        self._place, self.workers = (rank, workers), workers
-        self._data = DataIdentity(loader, self._place, sharded, data_id)
-        self._functions = dict(_functions("the scheduler", schedule.scheduler))
+    def __init__(self, schedule: Rates, data: Identity, rank: int, workers: int) -> None:
+        self.schedule, self._data, self._place = schedule, data, (rank, workers)
+        self.workers, self._functions = workers, dict(schedule.functions)
         # No state dict holds a function.
         self._numbers = {
             f"{name}'s numbers": as_text(numbers_in(each)) for name, each in self._functions.items()
@@ -122,7 +111,7 @@ class Recipe:
 
     def _facts(self) -> Facts:
         optimizer, scheduler = self.schedule.optimizer, self.schedule.scheduler
-        facts = {"the optimizer": type(optimizer).__name__}
+        facts = {"the optimizer": " and ".join(type(it).__name__ for it in members(optimizer))}
         facts["the scheduler"] = type(scheduler).__name__ if scheduler else "none"
         for number, group in enumerate(optimizer.param_groups):
             options = {name: value for name, value in group.items() if name not in _NOT_RECIPE}
@@ -153,11 +142,3 @@ def _leaves(name: str, value: object) -> Iterator[tuple[str, str]]:
             yield from _leaves(f"{name} {number}", item)
     else:
         yield name, as_text(value)
-
-
-def _functions(name: str, scheduler: object) -> Iterator[tuple[str, Any]]:
-    for number, inner in enumerate(getattr(scheduler, "_schedulers", ())):
-        yield from _functions(f"{name}'s part {number}", inner)
-    for number, function in enumerate(getattr(scheduler, "lr_lambdas", ())):
-        if isinstance(function, FunctionType | partial):
-            yield f"{name}'s function {number}", function

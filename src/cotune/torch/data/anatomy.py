@@ -19,13 +19,13 @@ from torch.utils.data import (
     SequentialSampler,
 )
 
-from cotune.torch.data.generators import LONGEST, parts_of
+from cotune.torch.generators import LONGEST, parts_of
 
 OF_SAMPLERS = "loader.generator", "loader.sampler", "loader.batch_sampler"
 _WHOLE = "SequentialSampler", "RandomSampler", "SubsetRandomSampler", "WeightedRandomSampler"
 _LIBRARIES = {"torch", "torchdata", "accelerate", "transformers", "datasets", "lightning", "cotune"}
 # A dataset may hold one of these, which is saved in its own right and leads to other loaders.
-_NO_DATA = {"Trainer", "LightningModule", "LightningDataModule", "Callback", "Stepper"}
+_NO_DATA = {"Trainer", "LightningModule", "LightningDataModule", "Callback", "Session"}
 
 
 def is_librarys(part: object, method: str) -> bool:

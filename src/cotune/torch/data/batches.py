@@ -6,27 +6,26 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Siz
 from contextlib import contextmanager
 from copy import deepcopy
 from itertools import chain, cycle, islice
-from typing import Any, Generic, NamedTuple, TypeVar, cast
+from typing import Any, NamedTuple, cast
 
 from torch.utils.data import BatchSampler
 
 from cotune.core.errors import InputError
 from cotune.torch import contents
+from cotune.torch.checkpoint.state import Progress
 from cotune.torch.data import anatomy, dealing
 from cotune.torch.data.anatomy import OF_SAMPLERS
 from cotune.torch.data.bookmark import Bookmark, Layout, format_1_draws
 from cotune.torch.data.contract import DataOrder
-from cotune.torch.data.generators import Generators, States, helpers_of, mix, parts_of
 from cotune.torch.data.loading import Processes, fetch
 from cotune.torch.data.order import SAMPLED_INDICES, Draws, Loaded
-from cotune.torch.data.places import Places
 from cotune.torch.data.reader import Reader
 from cotune.torch.data.refit import Refit, Split
 from cotune.torch.data.sameness import OTHER_DATA, UNSPLIT_DATA, digest_dataset, digest_whole
 from cotune.torch.data.stateful import PartStates
 from cotune.torch.data.tape import Tape
-
-Batch = TypeVar("Batch")
+from cotune.torch.generators import States, mix, parts_of
+from cotune.torch.source import Batch, Part, Source, Worker
 
 
 class _Opening(NamedTuple):
@@ -38,7 +37,7 @@ class _Opening(NamedTuple):
     states: PartStates
 
 
-class Batches(Generic[Batch]):
+class Batches(Source[Batch]):
     """This worker's micro-batches.
 
     A position is how much of the epoch's order is done, by all workers together: in samples, or in
@@ -60,15 +59,12 @@ class Batches(Generic[Batch]):
         if isinstance(loader, Iterator):
             raise InputError("the loader can be read only once; pass a DataLoader or a list")
         self._loader = cast(Any, loader)
-        self._rank, self._workers, self._seed = rank, workers, seed
-        self._layout = Layout(rank, workers, anatomy.batch_size(loader))
+        self._rank, self.workers, self._seed = rank, workers, seed
+        self.batch_size = anatomy.batch_size(loader)
+        self._layout = Layout(rank, workers, self.batch_size)
 
         parts = parts_of(loader, "loader")
-        self._generators = Generators(parts)
-        for number, other in enumerate(others):
-            self._generators.add(helpers_of(other, f"other {number}"))
-        if seed is not None:
-            self._generators.restore(Generators({}).from_seed(seed % 2**32))
+        self._generators = Worker(rank, workers, seed, [*others]).generators(parts)
         self._origins = {name: mix(state) for name, state in self._generators.capture().items()}
 
         self.reader = reader = Reader(loader, self._generators, data_order, named)
@@ -83,21 +79,17 @@ class Batches(Generic[Batch]):
         self._doubted = anatomy.whole_loaders_within(parts) if self._guessed and workers > 1 else []
         self._doubted_digest: int | None = None
         strided = self._indexed and dealing.is_strided(loader, rank, workers)
-        # Any worker can load any batch.
         self.elastic = self._dealt or strided or workers == 1
         self._even = self._dealing = dealing.Deal(dealing.rows_of((), workers))
         # The batch size, if any worker can also load any part of a batch; else 0.
         by_sample = self.elastic and self._indexed and sys.platform == "linux"
-        self.resizable = (self._layout.batch_size or 0) if by_sample else 0
-        # If set, `state_dict` gives the state before the step under way, until `step_done`.
-        self.keeps_marks = False
+        self.resizable = (self.batch_size or 0) if by_sample else 0
         self._mark: Callable[[], bytes | None] | None = None
         self._opening: _Opening | None = None
-        # Equal on all workers if they hold the same data, which dealing it out assumes.
-        self.fingerprint = 0
-        # If set, so must the first batches of a dealt stream be, however they were augmented.
+        # If set, the workers' first batches of a dealt stream must be equal, however augmented.
         self.compares_streams = False
         self._data_digest: int | None = None
+        self._backed_up: object = None
 
         self._epoch: int | None = None
         self._draws: Draws | None = None
@@ -120,17 +112,16 @@ class Batches(Generic[Batch]):
 
     @property
     def per_epoch(self) -> int | None:
-        """The micro-batches that a worker takes in an epoch, if the loader tells."""
         try:
             batches = len(self._loader)
         except (TypeError, NotImplementedError):
             return None
-        return -(-batches // self._workers) if self._dealt else batches
+        return -(-batches // self.workers) if self._dealt else batches
 
     def cut(self, items: Iterator[Any], reads_on: bool) -> Iterator[Any]:
         """Ends them at the loader's length. If it `reads_on`, a loader that ends there does end."""
         length = self.per_epoch
-        yield from islice(items, length and length * (self._workers if self._dealt else 1))
+        yield from islice(items, length and length * (self.workers if self._dealt else 1))
         if reads_on or self._indexed:
             next(items, None)
 
@@ -140,11 +131,9 @@ class Batches(Generic[Batch]):
 
     @property
     def may_have_more(self) -> bool:
-        """Unlike `more`, it loads no batch."""
         return not self._indexed or self.more
 
     def take(self) -> tuple[Batch, int]:
-        """The next micro-batch, and how many samples it holds. Call it only if there is `more`."""
         item = self._ahead.popleft()
         if self._indexed:
             is_batch = self._loader.batch_sampler is not None and isinstance(item, Sized)
@@ -153,7 +142,7 @@ class Batches(Generic[Batch]):
             item = make(len(item) if is_batch else None, next(self._batches))
         elif self._tape and self.keeps_marks and not isinstance(self._loader, Sequence):
             self._tape.protect(item)
-        most = self._layout.batch_size or sys.maxsize
+        most = self.batch_size or sys.maxsize
         return item.batch, item.samples or min(contents.rows(item.batch) or 1, most)
 
     @property
@@ -168,25 +157,30 @@ class Batches(Generic[Batch]):
         cuts = samples, samples[:part], samples[part:]
         return [self._loader.collate_fn(deepcopy(each)) for each in cuts]
 
-    def span(self, accumulation: float) -> int:
-        """How far a step moves the position."""
-        return round(accumulation * self._workers) * (self._layout.batch_size or 1)
-
     def assign(
         self, quotas: Sequence[int], pods: tuple[int, ...] = (), sizes: tuple[int, ...] = ()
     ) -> None:
-        """By rank, micro-batches a step or their sizes; empty if alike. Call it before `seek`."""
-        rows = dealing.rows_of(quotas, self._workers, pods)
+        rows = dealing.rows_of(quotas, self.workers, pods)
         deal = dealing.Deal(rows, sizes, pods if sizes else ())
         self._deal_is_stale |= deal != self._dealing
         self._dealing = deal
 
-    def places(self, position: int, micro_batches: int) -> Places:
-        """Of the step that begins there."""
-        return Places(self._dealing.rows, position, self._layout.batch_size or 1, micro_batches)
+    def spent(self, progress: Progress, micro_batches: int) -> set[int]:
+        """By number, this worker's in a step of so many that must add no gradient."""
+        if not progress.spent:
+            return set()
+        takers = islice(cycle(chain.from_iterable(self._dealing.rows)), micro_batches)
+        own = (n for n, rank in enumerate(takers) if rank == self._rank)
+        places = enumerate(progress.position + n * (self.batch_size or 1) for n in own)
+        return {n for n, at in places if any(start <= at < stop for start, stop in progress.spent)}
+
+    def unsaved(self, named: Mapping[str, Part]) -> dict[str, Part]:
+        return self.reader.without_loader(named)
+
+    def start(self, epochs: int | None) -> None:
+        self.reader.refuse_unchecked(epochs)
 
     def rewind(self) -> None:
-        """The next `seek` goes back to before the step under way."""
         if self._loaded is None:
             self._loaded, self._loaded_is_own = self.state_dict(), True
 
@@ -194,15 +188,17 @@ class Batches(Generic[Batch]):
         self._mark = self._opening = None
         self._earliest, self._has_stepped = self._earliest + 1, True
         if self.reader.stateful:
-            self.reader.stateful.keep_last(2 * self._workers if self._dealt else 1)
+            self.reader.stateful.keep_last(2 * self.workers if self._dealt else 1)
 
-    @property
-    def order_drawn(self) -> object:
-        """Changes whenever the epoch's order has drawn something that a replay would need."""
-        return self._epoch, self._draws and len(self._draws.jumps)
+    def backup(self, anew: bool) -> Mapping[str, Any] | None:
+        """One is due whenever the epoch's order has drawn something that a replay would need."""
+        drawn = self._epoch, self._draws and len(self._draws.jumps)
+        if self.elastic or (drawn == self._backed_up and not anew):
+            return None
+        self._backed_up = drawn
+        return {"bookmark": self.bookmark().freeze()()}
 
     def seek(self, epoch: int, position: int) -> int:
-        """Call it before each step. Returns the position, which format 1 kept in batches."""
         saved = None
         if self._loaded is not None and self._can_go_on(epoch, position):
             self._go_on(position)
@@ -255,7 +251,6 @@ class Batches(Generic[Batch]):
 
     @property
     def disagreement(self) -> str:
-        """What it means if the workers' fingerprints differ."""
         return UNSPLIT_DATA if self._doubted else OTHER_DATA
 
     def state_dict(self) -> Mapping[str, Any]:
@@ -347,7 +342,7 @@ class Batches(Generic[Batch]):
     def _begin_step(self, position: int, before: Bookmark | None) -> None:
         """`before` is given if nothing has been drawn since."""
         assert self._tape
-        self._tape.begin_step(self._done(position) // (self._layout.batch_size or 1))
+        self._tape.begin_step(self._done(position) // (self.batch_size or 1))
         self._earliest = position
         if self.keeps_marks:
             generators = before.generators if before else self._generators.capture()
@@ -394,7 +389,7 @@ class Batches(Generic[Batch]):
             self._next_opening = self._generators.branches(self._next_opening, label)
         if self._loading:
             self._loading.restart(Processes())
-        return position * (self._layout.batch_size or 1)
+        return position * (self.batch_size or 1)
 
     def _open(self, epoch: int, position: int, saved: Bookmark | None) -> None:
         self._epoch, self._batches, self._has_stepped = epoch, iter(()), False
@@ -403,7 +398,7 @@ class Batches(Generic[Batch]):
             assert mark.draws
             if self._dealt:
                 mark.draws.private = {*self._generators.capture(), *mark.draws.private}
-            done = self._done(position) // (self._layout.batch_size or 1)
+            done = self._done(position) // (self.batch_size or 1)
             self._draws, self._tape = self.reader.reopen(
                 epoch, done, mark, self._layout, self._has_order_of(mark), refit
             )
@@ -428,7 +423,7 @@ class Batches(Generic[Batch]):
 
     def _done(self, position: int) -> int:
         """Of the order that this worker reads."""
-        return -((self._rank - position) // self._workers) if self._sharded else position
+        return -((self._rank - position) // self.workers) if self._sharded else position
 
     def _deal_from(self, position: int) -> None:
         if self._loading and self._indexed and self._deal_is_stale:
@@ -450,7 +445,7 @@ class Batches(Generic[Batch]):
             self._read()
 
     def _skip(self, done: int) -> Iterator[Any]:
-        size, order = self._layout.batch_size or 1, self._tape
+        size, order = self.batch_size or 1, self._tape
         assert order
         order.wind(done // size)
         if not done % size:
@@ -477,8 +472,8 @@ class Batches(Generic[Batch]):
     def _is_out_of_step(self, position: int) -> bool:
         """After uneven steps, each rank's own sampler would drop other samples at the end."""
         drops = getattr(getattr(self._loader, "batch_sampler", None), "drop_last", False)
-        whole_rows = position % (self._workers * (self._layout.batch_size or 1)) == 0
-        return self.elastic and self._workers > 1 and not whole_rows and drops
+        whole_rows = position % (self.workers * (self.batch_size or 1)) == 0
+        return self.elastic and self.workers > 1 and not whole_rows and drops
 
     def _read(self) -> bool:
         found = list(islice(self._mine, 1))

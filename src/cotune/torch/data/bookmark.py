@@ -9,10 +9,10 @@ import msgspec
 
 from cotune.core.errors import InputError
 from cotune.torch.data.contract import Numbers
-from cotune.torch.data.generators import Generators, States, mix
 from cotune.torch.data.loading import Processes
 from cotune.torch.data.order import MOST_JUMPS, Draws
 from cotune.torch.data.stateful import Cursor, PartStates
+from cotune.torch.generators import Generators, States, mix
 
 
 class Layout(msgspec.Struct, frozen=True):

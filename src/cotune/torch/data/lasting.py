@@ -16,7 +16,7 @@ from torch.utils.data import DataLoader, IterableDataset
 from torch.utils.data.dataloader import _MultiProcessingDataLoaderIter
 
 from cotune.torch.data import anatomy
-from cotune.torch.data.generators import Generators
+from cotune.torch.generators import Generators
 from cotune.torch.loader_processes import open_idle, restore, states_of
 
 _PATIENCE_S = 2.0

@@ -15,7 +15,7 @@ import msgspec
 import torch
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
-from cotune.torch.data.generators import Generators, States, parts_of
+from cotune.torch.generators import Generators, States, parts_of
 from cotune.torch.tensors.memory import raw
 
 # Among a process's states, this holds the counts of its own copy of the dataset.

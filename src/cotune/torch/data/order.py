@@ -9,7 +9,7 @@ import msgspec
 
 from cotune.torch.contents import digest
 from cotune.torch.data.contract import OtherOrder
-from cotune.torch.data.generators import Generators, States, mix
+from cotune.torch.generators import Generators, States, mix
 
 T = TypeVar("T")
 

@@ -14,7 +14,6 @@ from cotune.torch.data import anatomy, contract, lasting
 from cotune.torch.data.bookmark import Bookmark, Layout, refuse_mid_epoch
 from cotune.torch.data.contract import DataOrder, OtherOrder
 from cotune.torch.data.copying import copy_batch, may_reuse_memory
-from cotune.torch.data.generators import Generators, States, mix, parts_of
 from cotune.torch.data.loading import Loading, Processes, counting
 from cotune.torch.data.order import Draws, Loaded, Order
 from cotune.torch.data.refit import Refit
@@ -26,6 +25,7 @@ from cotune.torch.data.stateful import (
     resumes_by_state,
 )
 from cotune.torch.data.tape import Tape
+from cotune.torch.generators import Generators, States, mix, parts_of
 
 
 class Reader:

@@ -11,8 +11,8 @@ from torch.utils.data import BatchSampler, DistributedSampler
 
 from cotune.core.errors import InputError
 from cotune.torch.data.bookmark import Layout, refuse_mid_epoch
-from cotune.torch.data.generators import Generators
 from cotune.torch.data.order import Draws
+from cotune.torch.generators import Generators
 
 
 @dataclass(frozen=True)

@@ -16,7 +16,8 @@ from torch import Tensor
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from cotune.torch.data import dry_run
-from cotune.torch.data.batches import Batch, Batches
+from cotune.torch.data.batches import Batches
+from cotune.torch.source import Batch, Sizes
 
 # A loss may gain a term as training goes on, so a trial holds for only so many steps.
 STEPS_VOUCHED_FOR = 256
@@ -42,7 +43,7 @@ class Verdict(IntEnum):
     AVERAGES = 71
 
 
-class Resizer(Generic[Batch]):
+class Resizer(Sizes, Generic[Batch]):
     """Its `sizes` follow from the lead's orders and the tallies, and so are alike on all ranks."""
 
     def __init__(self, batches: Batches[Batch], rank: int, is_allowed: bool) -> None:
@@ -50,14 +51,11 @@ class Resizer(Generic[Batch]):
         self._usual = batches.resizable if is_allowed else 0
         # Of this rank's trials, by size and period. A slow worker's sizes go back and forth.
         self._verdicts: dict[tuple[int, int] | None, int] = {}
-        self._averages, self.compute_s = False, 0.0
+        self._averages = False
         self.forget()
 
     def forget(self) -> None:
-        # The loader's batch size; or 0, if the lead is to order no other.
-        self.resizable = self._usual
-        # By rank, in the step under way. Empty if all have the loader's.
-        self.sizes: tuple[int, ...] = ()
+        self.resizable, self.sizes = self._usual, ()
         self._proven: _Order = (), 0
         self._ordered: _Order = (), 0
 

@@ -10,7 +10,7 @@ from torch.utils.data import DataLoader, WeightedRandomSampler, get_worker_info
 
 from cotune.core.errors import InputError
 from cotune.torch.contents import digest
-from cotune.torch.data.generators import Generators, mix, parts_of
+from cotune.torch.generators import Generators, mix, parts_of
 
 SAMPLES_COMPARED = 16
 SAY_IF_SHARDED = (

@@ -12,7 +12,7 @@ from cotune.core.errors import InputError
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.contents import digest
 from cotune.torch.data import anatomy
-from cotune.torch.data.generators import Generators, States
+from cotune.torch.generators import Generators, States
 
 # Packed, by the path to each part.
 PartStates: TypeAlias = dict[str, bytes]

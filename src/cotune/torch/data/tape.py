@@ -9,8 +9,8 @@ from typing import Any
 
 from torch import Tensor
 
-from cotune.torch.data.generators import Generators, States
 from cotune.torch.data.order import Loaded, Order
+from cotune.torch.generators import Generators, States
 
 
 class Tape(Iterator[Any]):

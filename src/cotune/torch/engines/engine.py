@@ -1,11 +1,12 @@
 """What carries a job's steps: the cluster, or plain PyTorch."""
 
+from contextlib import AbstractContextManager
 from typing import Protocol
 
 from torch import Tensor
 
 from cotune.core.configuration import Setting
-from cotune.torch.update.updater import StepResult
+from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker.trainer import Contribution
 
 
@@ -20,10 +21,13 @@ class Engine(Protocol):
 
     def backward(self, loss: Tensor, last: bool) -> None: ...
 
+    def backward_pass(self, last: bool) -> AbstractContextManager[None]:
+        """Around one that the script makes by itself."""
+
     def end_backward(self) -> None:
         """Called once a step, even on a worker that made no backward pass."""
 
-    def commit(self, contribution: Contribution, setting: Setting) -> StepResult | None:
+    def commit(self, contribution: Contribution, setting: Setting) -> Updating[StepResult | None]:
         """None if the step was aborted."""
 
     def close(self) -> None: ...

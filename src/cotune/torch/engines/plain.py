@@ -2,7 +2,7 @@
 
 import gc
 import math
-from contextlib import ExitStack, nullcontext
+from contextlib import AbstractContextManager, ExitStack, nullcontext
 from functools import cache
 from itertools import count
 from typing import Any
@@ -20,7 +20,7 @@ from cotune.torch.checkpoint.trees import as_tensor
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
 from cotune.torch.tensors.memory import to_array, to_bytes
-from cotune.torch.update.updater import StepResult
+from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker.trainer import Commit, Contribution
 
 _job_numbers = count()
@@ -44,16 +44,20 @@ class Alone:
         pass
 
     def backward(self, loss: Tensor, last: bool) -> None:
-        self._learner.gradients.backward(loss, ready=None)
+        with self.backward_pass(last):
+            loss.backward()  # type: ignore[no-untyped-call]
+
+    def backward_pass(self, last: bool) -> AbstractContextManager[None]:
+        return self._learner.gradients.backward_pass(ready=None)
 
     def end_backward(self) -> None:
         pass
 
-    def commit(self, contribution: Contribution, setting: Setting) -> StepResult:
+    def commit(self, contribution: Contribution, setting: Setting) -> Updating[StepResult]:
         # DDP leaves the mean over workers.
         gradients = self._learner.gradients
         np.multiply(gradients.local, self._learner.workers, out=gradients.total)
-        return self._learner.apply(self._verdict(contribution), setting)[0]
+        return (yield from self._learner.apply(self._verdict(contribution), setting))[0]
 
     def close(self) -> None:
         pass
@@ -94,6 +98,7 @@ class OnDDP(Alone):
         self._set_aside: dict[Tensor, Tensor | None] = {}
         # DDP would hold the sum of the gradients in fp16, where only their mean fits.
         self._sums_itself = any(it.dtype == torch.float16 for it in learner.gradients.parameters)
+        self._sums_itself |= learner.updater.script_steps  # Its loss never passes through DDP.
         self._hooks = ExitStack()
         if self._sums_itself:
             self._hooks.enter_context(learner.gradients.collected_during_backward())
@@ -131,7 +136,7 @@ class OnDDP(Alone):
         self._reduced = False
         self._put_back()
 
-    def commit(self, contribution: Contribution, setting: Setting) -> StepResult:
+    def commit(self, contribution: Contribution, setting: Setting) -> Updating[StepResult]:
         if self._sums_itself:
             own = torch.from_numpy(self._learner.gradients.local)
             dist.all_reduce(own.div_(self._learner.workers), group=self._group)

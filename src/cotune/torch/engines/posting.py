@@ -20,7 +20,7 @@ from cotune.torch.learner import Learner
 from cotune.torch.rate_limiter import RateLimiter
 from cotune.torch.streaming.streamed import Streamed
 from cotune.torch.update.summed import apply_sum
-from cotune.torch.update.updater import StepResult
+from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker.core.handover import shard_count
 from cotune.worker.trainer import (
     ANY_STEP,
@@ -53,7 +53,7 @@ class Compute:
 class Apply:
     """Part of the script's `commit`. The last part also gives the step's result."""
 
-    work: Callable[[Setting], tuple[StepResult | None, Any]]
+    work: Callable[[Setting], Updating[tuple[StepResult | None, Any]]]
     answer: Future[Any]
 
 
@@ -97,14 +97,15 @@ class PostingTrainer:
         self._shared_shards = shard_count(learner.workers, self.gradient.nbytes)
         self.shards = self._shared_shards + 1
         self.elastic, self._assignment = learner.batches.elastic, learner.assignment
-        self.has_rank_state = bool(learner.state.extra.objects)
+        self.has_rank_state = bool(learner.state.extra.objects) or learner.batches.is_irreplaceable
         self._backup: bytes | None = None
-        self._order_kept: object = None
         # For a restart before the first checkpoint.
         self._start: snapshots.Spilled | None = None
         self.soundness = Soundness(learner.gradients.parameters)
         # The step after which the generation began.
         self.opened_at = 0
+        # The script is computing its micro-batches. The step loop reads it.
+        self.is_in_step = False
         # During a save: the script was stopped between two steps; and why it may not be done.
         self.is_interrupted, self.doubt = False, ""
         self._is_fetching = self._keeps_optimizer = self._stays_apart = False
@@ -162,10 +163,18 @@ class PostingTrainer:
 
     async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
         self._learner.replica.pod = self._pod
-        return await self._in_commit(lambda at: (None, self.streamed.update(commit, at, sending)))
+
+        def update(at: Setting) -> Updating[tuple[None, tuple[Contribution, list[Piece]]]]:
+            return None, (yield from self.streamed.update(commit, at, sending))
+
+        return await self._in_commit(update)
 
     async def land(self, arrivals: Arrivals) -> Applied:
-        return self._unless_outlier(await self._in_commit(partial(self.streamed.land, arrivals)))
+        def land(at: Setting) -> Updating[tuple[StepResult, Applied]]:
+            yield from ()
+            return self.streamed.land(arrivals, at)
+
+        return self._unless_outlier(await self._in_commit(land))
 
     async def send_rest(self, sending: Sending) -> list[Piece]:
         return await self._call(lambda: self.streamed.send_rest(sending))
@@ -225,10 +234,7 @@ class PostingTrainer:
 
     def note_order(self, anew: bool = False) -> None:
         """On the user's thread, before the step loop asks for a backup."""
-        batches = self._learner.batches
-        if not self.elastic and (anew or batches.order_drawn != self._order_kept):
-            data = {"bookmark": batches.bookmark().freeze()()}
-            self._order_kept = batches.order_drawn
+        if data := self._learner.batches.backup(anew):
             self._backup = snapshots.pack({"own": {"data": data}})
 
     def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:
@@ -329,7 +335,9 @@ class PostingTrainer:
         await self._call(lambda: self.note_order(anew=True))
         return await self._call(self._learner.state.digest)
 
-    async def _in_commit(self, work: Callable[[Setting], tuple[StepResult | None, T]]) -> T:
+    async def _in_commit(
+        self, work: Callable[[Setting], Updating[tuple[StepResult | None, T]]]
+    ) -> T:
         answer: Future[T] = Future()
         self.requests.put(Apply(work, answer))
         return await answer

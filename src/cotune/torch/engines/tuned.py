@@ -33,7 +33,7 @@ from cotune.torch.learner import Learner
 from cotune.torch.peers import Peers
 from cotune.torch.rate_limiter import RateLimiter
 from cotune.torch.tensors.hashes import glimpse
-from cotune.torch.update.updater import StepResult
+from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker import run_worker
 from cotune.worker.membership.notice import Notice
 from cotune.worker.placement import Placement
@@ -85,7 +85,7 @@ class Tuned:
         # The script's thread is in here; and the job is over for it, or it has been let go.
         self.inside = self._over = self._closed = False
         self._left_at = time.monotonic()
-        # For a trainer: see `Hosted.sharing_signals`.
+        # For a trainer: see `TrainerAdapter.sharing_signals`.
         self.peers: Peers | None = None
         self.copies_agree: Callable[[], bool] = lambda: True
         # The job is saved, and the signal is taking its course in the middle of the script's work.
@@ -164,21 +164,28 @@ class Tuned:
         return bool(self._computing and self._computing.answer.cancelled())
 
     def begin(self, setting: Setting) -> None:
+        self._trainer.is_in_step = True
         if setting.streams:
             self._digest = None
             self._streamed.begin()
             self._glimpse = glimpse(self._learner.gradients.parameters)
 
     def backward(self, loss: Tensor, last: bool) -> None:
+        with self.backward_pass(last):
+            loss.backward()  # type: ignore[no-untyped-call]
+
+    def backward_pass(self, last: bool) -> contextlib.AbstractContextManager[None]:
         assert self._computing is not None
         # A scaled gradient is final only once it has been unscaled.
         streams = last and not self._learner.loss_scale.scaler
-        self._learner.gradients.backward(loss, self._computing.ready if streams else None, last)
+        return self._learner.gradients.backward_pass(
+            self._computing.ready if streams else None, last
+        )
 
     def end_backward(self) -> None:
-        pass
+        self._trainer.is_in_step = False
 
-    def commit(self, contribution: Contribution, setting: Setting) -> StepResult | None:
+    def commit(self, contribution: Contribution, setting: Setting) -> Updating[StepResult | None]:
         assert self._computing is not None
         with self._serving():
             self._trainer.note_order()
@@ -186,7 +193,7 @@ class Tuned:
             result = None
             while not result and isinstance(request := self._next_request(), Apply):
                 if not request.answer.cancelled():
-                    result = self._apply(request, setting)
+                    result = yield from self._apply(request, setting)
             if not result:
                 self._unserved = request
                 self._streamed.drop_step()
@@ -230,9 +237,9 @@ class Tuned:
         if ended.error is not None:
             raise ended.error
 
-    def _apply(self, request: Apply, setting: Setting) -> StepResult | None:
+    def _apply(self, request: Apply, setting: Setting) -> Updating[StepResult | None]:
         self._over, self._digest = True, None  # If it fails halfway, there is nothing to save.
-        result, answer = request.work(setting)
+        result, answer = yield from request.work(setting)
         self._over, self._digest = False, answer.digest or None if result else None
         self._answer(request.answer, answer)
         return result

@@ -28,7 +28,7 @@ from cotune.torch.streaming.weights import PodWeights
 from cotune.torch.tensors.hashes import Hashed
 from cotune.torch.update.optimizers import is_stock
 from cotune.torch.update.tally import Tally
-from cotune.torch.update.updater import StepResult
+from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker.core.ballots import NO_DIGEST
 from cotune.worker.core.quotas import pod_shares
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
@@ -86,14 +86,16 @@ class Streamed:
 
     def update(
         self, commit: Commit, setting: Setting, sending: Sending
-    ) -> tuple[Contribution, list[Piece]]:
+    ) -> Updating[tuple[Contribution, list[Piece]]]:
         learner, gradients = self._learner, self._learner.gradients
         tally, offer = Tally.unpack(commit.tally, FULL_BITS), Offer.unpack(commit.offer)
         learner.check_agreement(tally, offer, len(sending.ranks))
         self._is_alone, self._is_apart = len(sending.ranks) == 1, True
         gradients.take_pods_for_total()
         is_redone, step = self._update is not None, self._step + 1
-        self._update = update = self._update or self._step_optimizer(commit, tally, setting)
+        self._update = update = self._update or (
+            yield from self._step_optimizer(commit, tally, setting)
+        )
         self._started().keep_writes()
         if not update.applied:
             offer.buffers = {}
@@ -277,7 +279,7 @@ class Streamed:
     def _observe_counts(self, by_pod: Mapping[int, float], shares: Mapping[int, float]) -> None:
         counts = self._counters.counts
         were_uneven = counts.are_uneven
-        counts.observe(by_pod, shares, self._learner.places.micro_batches)
+        counts.observe(by_pod, shares, self._learner.micro_batches)
         if counts.are_uneven and not were_uneven and self._learner.leads:
             words = "the job stops streaming, as its pods' counts differ"
             _log.warning("%s: give each worker as much data, and mix it first", words)
@@ -307,13 +309,13 @@ class Streamed:
             self._digest = self._learner.state.digest()
         return self._weights
 
-    def _step_optimizer(self, commit: Commit, tally: Tally, setting: Setting) -> Update:
+    def _step_optimizer(self, commit: Commit, tally: Tally, setting: Setting) -> Updating[Update]:
         learner = self._learner
         result = learner.skipped_step(setting, commit.non_finite_ranks)
         if tally.count > 0:  # A job may end with an empty round.
             self._bounded = None
         if tally.count > 0 and not commit.non_finite_ranks:
-            result = self._apply(tally, result)
+            result = yield from self._apply(tally, result)
         self._is_written |= self._frozen.digest() != self._frozen_digest
         one_model = self._is_written or learner.updater.needs_one_model
         # Only the job's count can say what a loss weighs that has none of its own.
@@ -322,17 +324,19 @@ class Streamed:
         told = result.applied, result.grad_norm, one_model, self._has_dropped
         return Update(*told, result.lr, result.lr_factor)
 
-    def _apply(self, tally: Tally, skipped: StepResult) -> StepResult:
+    def _apply(self, tally: Tally, skipped: StepResult) -> Updating[StepResult]:
         learner, weights, count = self._learner, self._started(), tally.count
         if tally.more and self._share:
-            count = self._counters.counts.divisor(count, self._share, learner.places.micro_batches)
+            count = self._counters.counts.divisor(count, self._share, learner.micro_batches)
         sample = self._match.sample(learner.gradients.total, skipped.step) / count
         self._readings = Readings(tally.sketch, sample)
         # A longer step would overshoot a bound.
         match = 1.0 if self._will_unite else self._match.rate(self._pod)
         weights.begin_update()
         learner.optimizer_part.begin_update()
-        result = learner.updater.update(learner.state.progress, tally, skipped, match, count)
+        result = yield from learner.updater.update(
+            learner.state.progress, tally, skipped, match, count
+        )
         if result.applied and learner.updater.has_bounded:
             self._bounded = weights.held_whole()
         weights.take_update(match)

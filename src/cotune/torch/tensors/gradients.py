@@ -20,6 +20,7 @@ from cotune.core.errors import CotuneError, InputError
 from cotune.core.gradients import Floats, Shapes
 from cotune.torch.tensors.bf16_buffers import Bf16Buffers
 from cotune.torch.tensors.memory import address, is_flat, local, shaped_like
+from cotune.torch.tensors.tripwire import Tripwire
 
 
 class Gradients:
@@ -60,7 +61,7 @@ class Gradients:
         # Of the backward pass under way: the gradients that wait to be taken, and those that were.
         self._waiting: list[Tensor] = []
         self._arrived: set[int] = set()
-        self._final = 0
+        self._final, self._tripwire = 0, Tripwire(self.parameters)
         # Re-entrant checkpointing can deliver one parameter's gradient in several parts.
         self._arrives_whole: bool | None = None
 
@@ -108,9 +109,10 @@ class Gradients:
         self._waiting.clear()
         self._in_step = True
 
-    def backward(
-        self, loss: Tensor, ready: Callable[[int], None] | None, last: bool = False
-    ) -> None:
+    @contextmanager
+    def backward_pass(
+        self, ready: Callable[[int], None] | None, last: bool = False
+    ) -> Iterator[None]:
         """`ready` may be given for a step's `last` pass. It hears of each tensor that is final."""
         self._refuse_strays()
         comes_in_parts = not last or self._arrives_whole is False
@@ -122,7 +124,7 @@ class Gradients:
         self._in_backward = True
         try:
             with cores.in_bursts():
-                loss.backward()  # type: ignore[no-untyped-call]
+                yield
             self._take_waiting()
         finally:
             self._waiting.clear()
@@ -130,8 +132,24 @@ class Gradients:
         if self._arrives_whole is None:
             self._arrives_whole = True
 
+    def refuse_repeats(self) -> None:
+        """A script might take back one of two passes by `zero_grad`, which the job cannot see."""
+        if self._arrives_whole is False:
+            raise CotuneError(
+                "a parameter got two gradients in one micro-batch: add the losses and call "
+                "backward() once, use torch.autograd.grad for any other pass, and checkpoint "
+                "with use_reentrant=False"
+            )
+
+    def forbid_use(self) -> None:
+        """Until `end`, as a clip or a step would otherwise find no gradient, and do nothing."""
+        self._tripwire.set()
+
     def end(self, unscale: float = 1.0) -> None:
         """Complete this worker's sum, from whatever no hook has taken."""
+        self._tripwire.clear()
+        if self._in_backward:
+            raise CotuneError("end the step after the loop over its micro-batches, not inside")
         self._refuse_strays()
         self._in_step = False
         self._take(range(len(self.parameters)))
@@ -213,7 +231,10 @@ class Gradients:
         has_strays = self._in_step and bool(self._waiting)
         self._waiting.clear()
         if has_strays:
-            raise CotuneError("call step.backward(loss, count=...), not loss.backward()")
+            raise CotuneError(
+                "under a Job, call step.backward(loss, count=...), not loss.backward(); "
+                "in a Session, call that inside the loop over the step's micro-batches"
+            )
 
     def _take_waiting(self) -> None:
         indices = [self._indices[id(parameter)] for parameter in self._waiting]

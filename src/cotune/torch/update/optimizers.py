@@ -12,12 +12,16 @@ from torch.optim.optimizer import (
     _global_optimizer_pre_hooks,
 )
 
+from cotune.torch.update.several import Optimizers, members
+
 _NORMALISING = optim.Adam, optim.AdamW, optim.Adamax, optim.NAdam, optim.RMSprop, optim.Adagrad
 # Pooling serves a memory of 50 steps, and a longer one is slow to follow the gradient's size.
 _LONG_MEMORY = 0.98
 
 
 def is_stock(optimizer: Optimizer) -> bool:
+    if isinstance(optimizer, Optimizers):
+        return all(map(is_stock, optimizer.members))
     return any(
         kind is not Optimizer and kind.__module__.startswith("torch.optim.")
         for kind in type(optimizer).__mro__
@@ -26,10 +30,14 @@ def is_stock(optimizer: Optimizer) -> bool:
 
 def may_magnify_rounding(optimizer: Optimizer) -> bool:
     """One that whitens a matrix's gradient gives its rounding error the weight of a signal."""
+    if isinstance(optimizer, Optimizers):
+        return any(map(may_magnify_rounding, optimizer.members))
     return runs_unknown_code(optimizer) or _home_of_step(optimizer).endswith("muon")
 
 
 def runs_unknown_code(optimizer: Optimizer) -> bool:
+    if isinstance(optimizer, Optimizers):
+        return any(map(runs_unknown_code, optimizer.members))
     return not _home_of_step(optimizer).startswith("torch.optim.") or _has_own_code(optimizer)
 
 
@@ -38,6 +46,8 @@ def _home_of_step(optimizer: Optimizer) -> str:
 
 
 def may_stream(optimizer: Optimizer) -> bool:
+    if isinstance(optimizer, Optimizers):
+        return all(map(may_stream, optimizer.members))
     # Rprop shrinks its steps whenever a sign flips, which a pod's noise makes more frequent.
     return not (isinstance(optimizer, optim.Rprop) or _has_own_code(optimizer))
 
@@ -67,6 +77,8 @@ def names_its_decay(optimizer: Optimizer) -> bool:
 
 def ignores_scale(optimizer: Optimizer) -> bool:
     """Whether its step is the same for gradients, and an `eps`, that are all twice as large."""
+    if isinstance(optimizer, Optimizers):
+        return all(map(ignores_scale, optimizer.members))
     is_decoupled = isinstance(optimizer, optim.AdamW)
     sized = ["initial_accumulator_value"] + ["weight_decay"] * (not is_decoupled)
     has_size = any(group.get(key) for group in optimizer.param_groups for key in sized)
@@ -78,10 +90,10 @@ def matched(optimizer: Optimizer, match: float) -> Iterator[None]:
     """Sets the options for a pod's step, which is then made `match` times as long."""
     factors = {"weight_decay": 1 / match} | ({"eps": match} if ignores_scale(optimizer) else {})
     changes = []
-    for group in optimizer.param_groups:
+    for member, group in ((it, group) for it in members(optimizer) for group in it.param_groups):
         changed = {key: group[key] * by for key, by in factors.items() if group.get(key)}
         # The square allows for the usual coordinate, and rare rows need more.
-        changed |= _longer_memory(optimizer, group, match**4)
+        changed |= _longer_memory(member, group, match**4)
         changes += [(group, key, group[key], value) for key, value in changed.items()]
         group.update(changed)
     try:

@@ -1,17 +1,15 @@
-"""The learning rate: the owner's schedule, which counts data, times a factor for the batch size."""
+"""The owner's schedule, which a `Job` moves on by the data that has passed."""
 
 import math
 import warnings
 from bisect import bisect_right
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext
+from collections.abc import Callable, Iterator, Sequence
 from copy import deepcopy
-from dataclasses import dataclass
+from functools import partial
 from itertools import zip_longest
-from operator import lt
-from typing import Any, Literal, TypeAlias, get_args
+from types import FunctionType
+from typing import Any
 
-import torch
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import (
     ChainedScheduler,
@@ -27,33 +25,26 @@ from torch.optim.lr_scheduler import (
 
 from cotune.core.errors import CotuneError, InputError
 from cotune.torch.checkpoint.functions import ignores_argument
-from cotune.torch.update.optimizers import matched
-
-Rule = Literal["auto", "sqrt", "linear", "gain", "none"]
-# A rule's name, or a function of the batch over the owner's own batch.
-Scaling: TypeAlias = Rule | Callable[[float], float]
+from cotune.torch.support import refuse_kinds
+from cotune.torch.update.rates import Rates
 
 
-@dataclass
-class Schedule:
-    optimizer: Optimizer
-    lr: Callable[[int], float] | None
+class Schedule(Rates):
     scheduler: LRScheduler | None
-    scaling: Scaling
-    # A step at the owner's accumulation: in samples, or in micro-batches if their size is unknown.
-    own_batch: int
-    batch_is_in_samples: bool
-    # The last update had a lower rate than the one before, in some group.
-    has_fallen: bool = False
-    # In the last update, the optimizer's step itself changed a rate.
-    was_written_in_step: bool = False
-    _position: int | None = None
-    # Each group's rate in the last update; and as the job left it, with its value at the time.
-    _used: tuple[float, ...] = ()
-    _left: tuple[tuple[Any, float], ...] = ()
-    _peaks: tuple[float, ...] = ()
 
-    def __post_init__(self) -> None:
+    def __init__(
+        self,
+        *parts: Any,
+        lr: Callable[[int], float] | None = None,
+        scheduler: LRScheduler | Sequence[LRScheduler] | None = None,
+    ) -> None:
+        super().__init__(*parts)
+        refuse_kinds(scheduler if isinstance(scheduler, Sequence) else [scheduler])
+        if isinstance(scheduler, Sequence):
+            scheduler = Schedulers(scheduler, self.optimizer) if scheduler else None
+        self.lr, self.scheduler = lr, scheduler
+        self._position: int | None = None
+        self.functions = dict(_functions("the scheduler", scheduler))
         if self.lr is not None and self.scheduler is not None:
             raise InputError("pass lr or scheduler, not both")
         if self.lr is not None and not callable(self.lr):
@@ -67,10 +58,6 @@ class Schedule:
             raise InputError(
                 "lr would give all parameter groups one rate; pass a scheduler instead"
             )
-        if not callable(self.scaling) and self.scaling not in get_args(Rule):
-            raise InputError(f"lr_scaling must be a function or one of {', '.join(get_args(Rule))}")
-        if self.scaling == "auto":
-            self.scaling = "gain" if isinstance(self.optimizer, torch.optim.SGD) else "sqrt"
         if self.scheduler is not None:
             options = [{k: v for k, v in group.items() if k != "params"} for group in groups]
             self._as_written = deepcopy((self.scheduler.state_dict(), options))
@@ -83,8 +70,7 @@ class Schedule:
         """By a scheduler's kind. Of a function, or a rate set by hand, only its course can tell."""
         scheduler, kind = self.scheduler, type(self.scheduler)
         if scheduler is None:
-            # Any scheduler leaves this key, also one that the script steps by itself.
-            return self.lr is None and any("initial_lr" in group for group in self._groups)
+            return self.lr is None and super().decays
         if kind is LinearLR:
             return bool(vars(scheduler)["end_factor"] < vars(scheduler)["start_factor"])
         return kind not in (LambdaLR, ConstantLR)
@@ -108,65 +94,13 @@ class Schedule:
             for group, (left, value) in zip(self._groups, self._left, strict=False)
         )
 
-    @property
-    def share_of_peak(self) -> float:
-        """Of the group whose rate is nearest to the highest that it has had."""
-        rates = zip(self._used, self._peaks, strict=False)
-        return max((rate / peak for rate, peak in rates if peak > 0), default=1.0)
-
-    @property
-    def _groups(self) -> list[dict[str, Any]]:
-        """An optimizer that chooses its own rate has None."""
-        return [group for group in self.optimizer.param_groups if group.get("lr") is not None]
-
-    def factor(self, ratio: float, noise_scale: float | None) -> float:
-        """For a batch `ratio` times the owner's; `noise_scale` is in the owner's batches."""
-        if callable(self.scaling):
-            return self.scaling(ratio)
-        if self.scaling == "none":
-            return 1.0
-        if self.scaling == "linear":
-            return ratio
-        if self.scaling == "gain" and noise_scale is not None:
-            # Linear while the gradient is mostly noise, and flat once it is not.
-            return (1 + noise_scale) / (1 + noise_scale / ratio)
-        return math.sqrt(ratio)
-
-    @contextmanager
-    def applied(self, samples_seen: int, factor: float, match: float = 1.0) -> Iterator[float]:
-        """Scales the rates for one update, and gives the first group's base rate.
-
-        They are put back afterwards, as most schedulers compute each rate from the last. One that
-        the optimizer's step has written is kept. `match` is a streaming pod's.
-        """
+    def set_rates(self, samples_seen: int) -> None:
         if getattr(self.scheduler, "last_epoch", None) != self._position:
             raise CotuneError("remove scheduler.step(), as the job steps the scheduler itself")
-        groups = self._groups
         if self.lr is not None:
             rate = self.lr(samples_seen)
-            for group in groups:
+            for group in self._groups:
                 group["lr"] = rate
-        bases = [group["lr"] for group in groups]
-        before, self._used = self._used, tuple(map(float, bases))
-        self.has_fallen = any(map(lt, self._used, before))
-        self._peaks = tuple(map(max, zip_longest(self._used, self._peaks, fillvalue=0.0)))
-        if factor != 1:
-            for group in groups:
-                group["lr"] = group["lr"] * factor
-        given = [float(group["lr"]) for group in groups]
-        try:
-            with matched(self.optimizer, match) if match != 1 else nullcontext():
-                yield float(bases[0]) if bases else math.nan
-        finally:
-            self.was_written_in_step = False
-            for group, base, rate in zip(groups, bases, given, strict=True):
-                if group["lr"] is not None and float(group["lr"]) != rate:
-                    # Either it goes on from the scaled rate, or the next step writes it anew.
-                    self.was_written_in_step = True
-                    group["lr"] = group["lr"] / factor if factor not in (0, 1) else group["lr"]
-                elif factor != 1:
-                    group["lr"] = base
-            self._leave_rates()
 
     def advance(self, before: float, after: float, may_overrun: bool = False) -> int:
         """Steps the scheduler once for each of the owner's own batches that has passed: so many."""
@@ -224,15 +158,34 @@ class Schedule:
         return cuts
 
     def note_position(self) -> None:
-        """Call it once the schedule has been put elsewhere, as by a restore."""
-        self._position, self._used = getattr(self.scheduler, "last_epoch", None), ()
-        self._leave_rates()
+        self._position = getattr(self.scheduler, "last_epoch", None)
+        super().note_position()
 
-    def _leave_rates(self) -> None:
-        for group in self._groups:
-            if type(group["lr"]) is float:
-                group["lr"] *= 1.0  # A new object, so that writing the same value shows too.
-        self._left = tuple((group["lr"], float(group["lr"])) for group in self._groups)
+
+class Schedulers(ChainedScheduler):
+    """Those of several optimizers, which PyTorch would not chain."""
+
+    def __init__(self, schedulers: Sequence[LRScheduler], optimizer: Optimizer) -> None:
+        self._schedulers, self.optimizer = list(schedulers), optimizer
+        self._last_lr = [group["lr"] for group in optimizer.param_groups]
+
+    @property
+    def last_epoch(self) -> int:  # type: ignore[override]
+        return sum(getattr(each, "last_epoch", 0) for each in self._schedulers)
+
+    def step(self) -> None:  # type: ignore[override]
+        for each in self._schedulers:
+            if not (isinstance(each, OneCycleLR) and each.last_epoch >= each.total_steps):
+                each.step()
+        self._last_lr = [group["lr"] for group in self.optimizer.param_groups]
+
+
+def _functions(name: str, scheduler: object) -> Iterator[tuple[str, Any]]:
+    for number, inner in enumerate(getattr(scheduler, "_schedulers", ())):
+        yield from _functions(f"{name}'s part {number}", inner)
+    for number, function in enumerate(getattr(scheduler, "lr_lambdas", ())):
+        if isinstance(function, FunctionType | partial):
+            yield f"{name}'s function {number}", function
 
 
 def _floor(scheduler: object) -> float:

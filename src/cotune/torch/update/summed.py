@@ -4,15 +4,15 @@ from typing import Any
 
 from cotune.core.configuration import Setting
 from cotune.torch.learner import Learner
-from cotune.torch.update.updater import StepResult
+from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker.trainer import Applied, Commit
 
 
 def apply_sum(
     learner: Learner[Any], commit: Commit, setting: Setting
-) -> tuple[StepResult, Applied]:
+) -> Updating[tuple[StepResult, Applied]]:
     before = learner.state.digest()
-    result, signals = learner.apply(commit, setting)
+    result, signals = yield from learner.apply(commit, setting)
     share = learner.updater.clipping.take_residual_share()
     digest = learner.state.digest()
     ends = learner.has_ended, learner.reached_target

@@ -1,10 +1,10 @@
 """Turns a step's sums into an update: normalise, clip, scale the learning rate, and move on."""
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
-from typing import Literal
+from typing import Literal, TypeAlias, TypeVar
 
 import msgspec
 
@@ -20,7 +20,7 @@ from cotune.torch.update.optimizers import (
     may_stream,
     names_its_decay,
 )
-from cotune.torch.update.schedule import Schedule
+from cotune.torch.update.rates import Rates
 from cotune.torch.update.tally import Tally
 from cotune.torch.update.watch import Watch, is_watched
 
@@ -28,6 +28,10 @@ from cotune.torch.update.watch import Watch, is_watched
 LOSS_DECAY = 0.98
 # No target is reached on the luck of the first few batches.
 SETTLED_LOSS_WEIGHT = 0.25
+
+T = TypeVar("T")
+# Work that pauses at most once, when `.grad` is ready and the optimizers are to step.
+Updating: TypeAlias = Generator[None, None, T]
 
 
 @dataclass(frozen=True)
@@ -61,13 +65,17 @@ class StepResult:
 @dataclass
 class Updater:
     gradients: Gradients
-    schedule: Schedule
+    schedule: Rates
     max_grad_norm: float | None
     workers: int
     # The accumulation for which the owner chose the learning rate and the schedule.
     own_accumulation: int
     # The script can count updates, of which a larger batch leaves fewer in the job's budget.
     script_may_count: bool = False
+    # The script steps its optimizers by itself, so it needs all of `.grad`.
+    script_steps: bool = False
+    # A hash of the objects that it has registered.
+    scripts_state: Callable[[], object] = int
     # The step's batch over its setting's, which is less if workers are slow or absent.
     share: float = 1.0
     # Of that batch, the part that the schedule counts. The rest makes up for harm.
@@ -82,6 +90,7 @@ class Updater:
     clipping: Clipping = field(init=False)
     lookahead: Lookahead = field(init=False)
     _has_stepped: bool = False
+    _bits: float = 0.0
 
     def __post_init__(self) -> None:
         self.reset()
@@ -99,7 +108,7 @@ class Updater:
         skipped: StepResult,
         match: float = 1.0,
         count: float | None = None,
-    ) -> StepResult:
+    ) -> Updating[StepResult]:
         """Returns `skipped`, with its norm, if the sum of finite gradients was not finite.
 
         A streaming pod's gradient is `match` times as large as the mean, by its noise. It is scaled
@@ -117,7 +126,7 @@ class Updater:
         self.gradients.hand_to_optimizer(tally.used)
         self.before_update()
         with self.rates(progress, skipped.setting, match) as (lr, factor):
-            self._step(skipped.setting, skipped.step)
+            yield from self._step(skipped.setting, skipped.step)
         self.gradients.take_back()
         return replace(
             skipped,
@@ -144,17 +153,33 @@ class Updater:
         progress.rate_has_fallen |= schedule.has_fallen
         progress.writes_own_rate |= schedule.was_written_in_step
 
-    def _step(self, setting: Setting, step: int) -> None:
+    def step(self) -> None:
+        """In the pause of an `update`, unless the `script_steps`."""
+        self.lookahead.step(self._bits)
+
+    def drive(self, work: Updating[T]) -> T:
+        try:
+            while True:
+                next(work)
+                self.step()
+        except StopIteration as end:
+            return end.value  # type: ignore[no-any-return]
+
+    def _step(self, setting: Setting, step: int) -> Updating[None]:
         optimizer, weights = self.schedule.optimizer, self.gradients.parameters
-        bits, self.has_bounded = setting.gradient_bits, False
-        if self.could_stream and (is_watched(step) or setting.streams) and not is_stock(optimizer):
+        self._bits, self.has_bounded = setting.gradient_bits, False
+        is_checked = self.could_stream and (is_watched(step) or setting.streams)
+        # A streaming pod's update may be skipped or taken back, which no such object would follow.
+        read_state = self.scripts_state if self.script_steps and not self._has_stepped else int
+        if is_checked and (self.script_steps or not is_stock(optimizer)):
+            state = read_state()
             with (watch := Watch(weights)).over_step():
-                self.lookahead.step(bits)
+                yield
             self.has_bounded = not watch.saw_only_moves
             hides_decay = watch.saw_decay and not names_its_decay(optimizer)
-            self.needs_one_model |= self.has_bounded or hides_decay
+            self.needs_one_model |= self.has_bounded or hides_decay or state != read_state()
         else:
-            self.lookahead.step(bits)
+            yield
         if self.could_stream and not self._has_stepped:
             self._has_stepped = True
             self.needs_one_model |= holds_weights(optimizer, weights)

@@ -1,22 +1,23 @@
-"""A training job with no loop of its own. `Job` and the trainers each put one around it."""
+"""The core of the training library: it exchanges gradients, votes, and saves registered state.
+
+It knows no loader, scheduler or trainer. `Job` and the trainers are built on it.
+"""
 
 import logging
 import math
 import os
 import time
 import warnings
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import replace
 from pathlib import Path
-from typing import Generic
+from typing import Any, ClassVar, Generic
 
 import torch
 from torch import nn
 from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler
-from torch.random import fork_rng
 
 from cotune.codecs.ladder import wire_bits
 from cotune.collective import cores
@@ -34,21 +35,18 @@ from cotune.torch.checkpoint.optimizer_part import OptimizerPart
 from cotune.torch.checkpoint.parts import ModelPart, PassingBuffers
 from cotune.torch.checkpoint.recipe import Recipe
 from cotune.torch.checkpoint.state import Progress, Stateful, TrainingState
-from cotune.torch.data.anatomy import is_shuffled
-from cotune.torch.data.batches import Batch, Batches
-from cotune.torch.data.contract import DataOrder
-from cotune.torch.data.generators import Generator
-from cotune.torch.data.resizing import Resizer
+from cotune.torch.checkpoint.trees import fingerprint
 from cotune.torch.engines.engine import Engine
 from cotune.torch.engines.plain import Alone, OnDDP
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.gauges import ScalarWriter
-from cotune.torch.groups import seal_groups
+from cotune.torch.generators import Generator
 from cotune.torch.holding import Holding
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
 from cotune.torch.limits import Limits, Pin, require_mode, require_positive
-from cotune.torch.step import Step
+from cotune.torch.source import Batch, Data, Identity, Opened, OwnData, Sizes, Worker
+from cotune.torch.step import SessionStep
 from cotune.torch.streaming.weights import have_extremes, share_memory
 from cotune.torch.support import (
     refuse_unsupported,
@@ -59,7 +57,8 @@ from cotune.torch.tensors.buffers import Buffers
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.optimizers import is_stock, may_magnify_rounding, may_stream
-from cotune.torch.update.schedule import Scaling, Schedule
+from cotune.torch.update.rates import Rates, Scaling
+from cotune.torch.update.several import as_one, members
 from cotune.torch.update.updater import Goal, StepResult, Updater
 from cotune.worker.core.outliers import OUTLIER_FACTOR, OutlierCheck
 from cotune.worker.placement import QUORUM
@@ -67,17 +66,30 @@ from cotune.worker.placement import QUORUM
 _log = logging.getLogger(__name__)
 
 
-class Stepper(Generic[Batch]):
-    """Inside `running`, call `next_step` until it gives None. docs/pytorch.md has the options."""
+class Session(Generic[Batch]):
+    """Joins a script's own loop to a job. docs/session.md describes it, and each option.
 
+    for step in session.steps():
+        for inputs, labels in step:
+            loss = cross_entropy(model(inputs), labels)
+            loss.backward()
+            step.record(loss)
+        with step.update() as has_gradients:
+            if has_gradients:
+                optimizer.step()
+    """
+
+    # What is built on a session may have its own kind of step, which makes the passes and updates.
+    step_type: ClassVar[type[SessionStep[Any]]] = SessionStep
+    script_steps: ClassVar[bool] = True
     # A trainer shows its hooks the owner's own steps, however many of them an update takes.
-    _shows_updates = False
+    shows_updates: ClassVar[bool] = True
 
     def __init__(
         self,
         model: nn.Module,
-        optimizer: Optimizer,
-        loader: Iterable[Batch],
+        optimizer: Optimizer | Sequence[Optimizer],
+        data: Data[Batch] | Stateful | None = None,
         *,
         # When to end.
         target_loss: float | None = None,
@@ -88,8 +100,6 @@ class Stepper(Generic[Batch]):
         epochs: int | None = None,
         # The update.
         accumulation: int = 1,
-        lr: Callable[[int], float] | None = None,
-        scheduler: LRScheduler | None = None,
         lr_scaling: Scaling = "auto",
         max_grad_norm: float | None = None,
         scaler: GradScaler | None = None,
@@ -106,22 +116,16 @@ class Stepper(Generic[Batch]):
         max_local_steps: int | None = None,
         weight: float = 1.0,
         family: str | None = None,
-        # Data and checkpoints.
+        # Checkpoints.
         seed: int | None = None,
-        sharded: bool | None = None,
-        data_order: DataOrder | None = None,
-        data_id: str | None = None,
-        # Speeds up a job that has a slow worker at accumulation 1. It is off as it runs the loop's
-        # body in a fork, whose one trial proves nothing for other batches. Turn it on if the loss
-        # is a sum over samples. See journal/slow-workers.md.
-        resize_batches: bool = False,
         state: Mapping[str, Stateful | Generator] | None = None,
         shared: Mapping[str, Stateful] | None = None,
         checkpoint_every: float = 600.0,
         quorum: float = QUORUM,
         resume: str | Path | None = None,
     ) -> None:
-        refuse_unsupported(model, optimizer, scheduler)
+        optimizer = as_one(optimizer)
+        refuse_unsupported(model, optimizer)
         require_mode(mode)
         require_positive(int, max_samples=max_samples, epochs=epochs, accumulation=accumulation)
         require_positive(int, max_accumulation=max_accumulation, max_global_batch=max_global_batch)
@@ -146,11 +150,19 @@ class Stepper(Generic[Batch]):
         self.rank, self.workers = launch.rank, launch.workers
         self._model = model
         self._placement = launch.placement(checkpoint_every, quorum)
-        if self._placement and self.workers > 1:
-            seal_groups(self._placement.ticket)
-        batch_size = getattr(loader, "batch_size", None) or getattr(
-            getattr(loader, "batch_sampler", None), "batch_size", None
+        self.ticket = self._placement.ticket if self._placement else None
+        given = (state or {}).items()
+        extra = {name: part for name, part in given if not isinstance(part, Generator)}
+        generators = {name: part for name, part in given if name not in extra}
+        holders = generators, *members(optimizer), *model.modules()
+        worker = Worker(
+            self.rank, self.workers, seed, holders, [*extra.values(), *(shared or {}).values()]
         )
+        if not isinstance(data, Data) and (epochs or max_samples):
+            raise InputError(
+                "only Resumable(loader) has epochs and samples to count; use max_steps"
+            )
+        self.data, sizes, identity, batch_size, is_iid = _open(data, worker)
         global_micro_batch = batch_size and batch_size * self.workers
         batch_limits = max_accumulation, max_global_batch, global_micro_batch
         limits = Limits(
@@ -161,38 +173,42 @@ class Stepper(Generic[Batch]):
 
         gradients = Gradients(model, optimizer)
         own_batch = accumulation * (global_micro_batch or self.workers)
-        schedule = Schedule(optimizer, lr, scheduler, lr_scaling, own_batch, bool(batch_size))
+        schedule = self.make_rates(optimizer, lr_scaling, own_batch, bool(batch_size))
         has_budget = bool(epochs or max_samples or max_steps)
-        counts = has_budget and self._shows_updates
+        counts = self.script_steps or (has_budget and self.shows_updates)
         loss_scale = LossScale(scaler)
-        saved: dict[str, Stateful | None] = {"model": ModelPart(model), "scheduler": scheduler}
+        saved: dict[str, Stateful | None] = {
+            "model": ModelPart(model),
+            "scheduler": schedule.scheduler,
+        }
         optimizer_part = OptimizerPart(optimizer, model.parameters())
         saved |= {"optimizer": optimizer_part, "scaler": loss_scale.scaler}
         parts = {name: part for name, part in saved.items() if part is not None}
         parts |= {f"shared {name}": part for name, part in (shared or {}).items()}
-        given = (state or {}).items()
-        extra = {name: part for name, part in given if not isinstance(part, Generator)}
-        generators = {name: part for name, part in given if name not in extra}
-        holders = generators, optimizer, *model.modules()
-        recipe = Recipe(schedule, loader, self.rank, self.workers, sharded, data_id)
-        named = *extra.values(), *parts.values()
-        batches = Batches(
-            loader, self.rank, self.workers, seed, sharded, holders, data_order, named
-        )
-        parts, extra = map(batches.reader.without_loader, (parts, extra))
-        iid_data |= bool(pin) or min_bits is not None or (batches.elastic and is_shuffled(loader))
+        recipe = Recipe(schedule, identity, self.rank, self.workers)
+        parts, extra = map(self.data.unsaved, (parts, extra))
+        iid_data |= bool(pin) or min_bits is not None or is_iid
         self._learner = Learner(
             rank=self.rank,
             workers=self.workers,
             rungs=rungs if self._placement else (),
-            batches=batches,
-            resizer=Resizer(batches, self.rank, resize_batches),
+            batches=self.data,
+            resizer=sizes,
             gradients=gradients,
             buffers=(buffers := Buffers(model)),
             loss_scale=loss_scale,
             outliers=OutlierCheck(self.rank, outlier_factor),
             optimizer_part=optimizer_part,
-            updater=Updater(gradients, schedule, max_grad_norm, self.workers, accumulation, counts),
+            updater=Updater(
+                gradients,
+                schedule,
+                max_grad_norm,
+                self.workers,
+                accumulation,
+                counts,
+                self.script_steps,
+                self._scripts_state,
+            ),
             state=TrainingState(
                 parts,
                 extra,
@@ -214,7 +230,7 @@ class Stepper(Generic[Batch]):
             default=limits.default,
             # With no target, the script ends the job by a count of its own.
             finite=has_budget or schedule.decays or target_loss is None,
-            length=limits.length(max_samples, max_steps, epochs, self._learner.batches.per_epoch),
+            length=limits.length(max_samples, max_steps, epochs, self.data.per_epoch),
             gradient_bytes=gradients.local.nbytes,
             wire_bits=tuple((bits, wire_bits(bits, gradients.shapes)) for bits in rungs),
             costs=rung_costs(gradients.shapes, rungs) if codes else (),
@@ -232,7 +248,7 @@ class Stepper(Generic[Batch]):
         if extra_training:
             # The data then passes sooner than the schedule, so the budget is counted in steps.
             goal = self._learner.goal
-            if self._learner.batches.per_epoch:
+            if self.data.per_epoch:
                 goal = replace(goal, epochs=None)
             if global_micro_batch:
                 goal = replace(goal, max_samples=None)
@@ -246,12 +262,21 @@ class Stepper(Generic[Batch]):
         self._learner.updater.could_stream = bool(codes) and self._spec.may_stream
         self._started = False
         self._running: Engine | None = None
-        self._step: Step[Batch] | None = None
+        self._step: SessionStep[Batch] | None = None
         # None until the job has ended.
         self.outcome: JobOutcome | None = None
         self.holding = Holding(self._learner, model)
         self._boundary = StepBoundary(self._pending, self.holding.fingerprint)
         self._take_up(resume or launch.path("COTUNE_RESUME"))
+
+    def make_rates(self, *parts: Any) -> Rates:
+        """What is built on a session may keep the schedule too."""
+        return Rates(*parts)
+
+    def steps(self) -> Iterator[SessionStep[Batch]]:
+        """Each step until the job ends. After a restart they go on from the last checkpoint."""
+        with self.running():
+            yield from iter(self.next_step, None)
 
     def _take_up(self, export: str | Path | None) -> None:
         if export:
@@ -263,29 +288,10 @@ class Stepper(Generic[Batch]):
         return self._learner.state.progress
 
     @property
-    def batches_done(self) -> int:
-        """Of this epoch, in micro-batches a worker."""
-        return self.progress.position // self._learner.batches.span(1)
-
-    def start_at(self, steps: int, epoch: int, batches_done: int) -> None:
-        """Before `running`, if model, optimizer and scheduler hold a trainer's own checkpoint."""
-        progress, batches = self.progress, self._learner.batches
-        if progress.step:
-            raise InputError("resume from COTUNE_RESUME or from the trainer's checkpoint, not both")
-        progress.batches_seen, progress.epoch = steps, epoch
-        progress.samples = steps * self._learner.updater.schedule.own_batch
-        self._learner.updater.reset()
-        if batches_done:
-            with fork_rng(devices=[]):
-                batches.seek(epoch, 0)  # Draws the order in which to skip.
-            batches.load_state_dict(batches.state_dict())
-            progress.position = batches.span(batches_done)
-
-    def end_epoch(self) -> None:
-        """Drops the rest of the epoch. Call it between steps, on every rank."""
-        self._drop_copy()
-        self.progress.pass_data(0, epoch_ends=True)
-        self.progress.finished |= self._learner.goal.met(self.progress)
+    def own_steps(self) -> int:
+        """The updates that your own batch would have made so far. Set your rate by this."""
+        self._learner.updater.schedule.is_followed = True
+        return self.progress.own_steps
 
     @contextmanager
     def running(self) -> Iterator[None]:
@@ -295,8 +301,8 @@ class Stepper(Generic[Batch]):
         self._started = True
         try:
             with ExitStack() as stack:
-                stack.callback(self._learner.batches.close)
-                self._learner.batches.reader.refuse_unchecked(self._learner.goal.epochs)
+                stack.callback(self.data.close)
+                self.data.start(self._learner.goal.epochs)
                 stack.callback(self._learner.buffers.catch_up)
                 if self.workers > 1:
                     stack.enter_context(refusing_other_optimizers(self._learner.gradients.frozen))
@@ -314,14 +320,15 @@ class Stepper(Generic[Batch]):
             words = "the job missed its target of %g: its training loss is %.4g after %d steps"
             _log.warning(words, target, loss, progress.own_steps)
 
-    def next_step(self, ends: Callable[[], bool] = bool) -> Step[Batch] | None:
+    def next_step(self, ends: Callable[[], bool] = bool) -> SessionStep[Batch] | None:
         """None once the job has ended. Checkpoints are saved and restored during this call.
 
         `ends` is asked after that. If it holds on every rank, there is no further update.
         """
         assert self._running
         if self._step and not self._step.committed:
-            raise CotuneError("the last step was left without step.commit()")
+            end = "update" if self.script_steps else "commit"
+            raise CotuneError(f"the last step was left without step.{end}()")
         self._drop_copy()
         learner = self._learner
         learner.buffers.catch_up()
@@ -329,10 +336,11 @@ class Stepper(Generic[Batch]):
             if ends():
                 self.progress.finished = learner.stop_requested = True
             setting = learner.updater.within(learner.goal, self.progress, setting)
-            self._step = Step(learner, self._running, setting, self._on_commit)
+            self._step = self.step_type(learner, self._running, setting, self._on_commit)
             if not self.progress.finished:
                 return self._step
-            self._step.commit()  # An empty round ends it.
+            with self._step.update():  # An empty round ends it.
+                pass
         if learner.state.refusal:
             raise learner.state.refusal
         return None
@@ -361,6 +369,10 @@ class Stepper(Generic[Batch]):
         if self._boundary.is_done:
             self._boundary.is_done = False
             self.holding.release()
+
+    def _scripts_state(self) -> object:
+        objects = self._learner.state.scripts_objects().items()
+        return fingerprint({name: it.state_dict() for name, it in objects}, "state").digest
 
     def _pending(self) -> str:
         learner = self._learner
@@ -429,3 +441,9 @@ class Stepper(Generic[Batch]):
             name = self._spec.name
             with closing(HistoryWriter(self._placement.history, f"target-{name}")) as history:
                 history.write(TargetReached(time.time(), name, self.progress.step))
+
+
+def _open(data: Data[Any] | Stateful | None, worker: Worker) -> Opened[Any]:
+    if isinstance(data, Data):
+        return data.open_for(worker)
+    return Opened(OwnData(data, worker), Sizes(), Identity())

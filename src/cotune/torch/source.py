@@ -1,0 +1,253 @@
+"""What a session asks of its data, and the plainest kind: data that the script reads by itself."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Mapping, Sequence
+from copy import deepcopy
+from typing import Any, Generic, NamedTuple, Protocol, TypeVar, runtime_checkable
+
+from cotune.core.errors import InputError
+from cotune.torch.checkpoint.own_state import Stateful
+from cotune.torch.generators import Generators, States, helpers_of, mix, parts_of
+
+Batch = TypeVar("Batch")
+Part = TypeVar("Part")
+
+
+class Worker(NamedTuple):
+    """The one for which data is opened."""
+
+    rank: int
+    workers: int
+    seed: int | None = None
+    # Objects that may hold generators to save; and those that the script has asked to be saved.
+    holders: Sequence[object] = ()
+    named: Sequence[object] = ()
+
+    def generators(self, parts: Mapping[str, object]) -> Generators:
+        """Seeds them, if the script has asked for that."""
+        generators = Generators(parts)
+        for number, holder in enumerate(self.holders):
+            generators.add(helpers_of(holder, f"other {number}"))
+        if self.seed is not None:
+            generators.restore(Generators({}).from_seed(self.seed % 2**32))
+        return generators
+
+
+class Source(ABC, Generic[Batch]):
+    """One worker's micro-batches and random numbers. A step is `seek`, `take` and `step_done`.
+
+    The defaults are those of data that has no epochs, and that no other worker could read.
+    """
+
+    # Any worker can load any batch.
+    elastic = False
+    # Nothing can stand in for a rank's own state of the last step, as it has no `backup`.
+    is_irreplaceable = False
+    # If set, `state_dict` gives the state before the step under way, until `step_done`.
+    keeps_marks = False
+    # Equal on all workers if they hold the data that they should.
+    fingerprint = 0
+    batch_size: int | None = None
+    workers: int
+
+    @abstractmethod
+    def seek(self, epoch: int, position: int) -> int:
+        """Call it before each step. Returns the position, which format 1 kept in batches."""
+
+    @abstractmethod
+    def take(self) -> tuple[Batch, int]:
+        """The next micro-batch, and how many samples it holds. Call it only if there is `more`."""
+
+    @abstractmethod
+    def step_done(self) -> None: ...
+
+    @abstractmethod
+    def rewind(self) -> None:
+        """The next `seek` goes back to before the step under way."""
+
+    @abstractmethod
+    def state_dict(self) -> Mapping[str, Any]: ...
+
+    @abstractmethod
+    def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None: ...
+
+    @property
+    def per_epoch(self) -> int | None:
+        """The micro-batches that a worker takes in an epoch, if that is known."""
+        return None
+
+    @property
+    def more(self) -> bool:
+        return True
+
+    @property
+    def may_have_more(self) -> bool:
+        """Unlike `more`, it loads no batch."""
+        return True
+
+    @property
+    def disagreement(self) -> str:
+        """What it means if the workers' fingerprints differ."""
+        return "the workers hold different data"
+
+    def span(self, accumulation: float) -> int:
+        """How far a step moves the position."""
+        return round(accumulation * self.workers) * (self.batch_size or 1)
+
+    def unsaved(self, named: Mapping[str, Part]) -> dict[str, Part]:
+        """The script's objects, without any that this saves itself."""
+        return dict(named)
+
+    def backup(self, anew: bool) -> Mapping[str, Any] | None:
+        """With it a replacement could go on with this rank's data. None if the last still does."""
+        return None
+
+    def offer(self) -> States:
+        """What all workers need to open the next epoch alike."""
+        return {}
+
+    def offer_doubted(self) -> int | None:
+        """A digest of data that the script may have left unsplit."""
+        return None
+
+    def adopt(self, opening: States) -> None:
+        return
+
+    def compare_doubted(self, leads: int | None) -> None:
+        return
+
+    def assign(
+        self, quotas: Sequence[int], pods: tuple[int, ...] = (), sizes: tuple[int, ...] = ()
+    ) -> None:
+        """By rank, micro-batches a step or their sizes; empty if alike. Call it before `seek`."""
+        return
+
+    def start(self, epochs: int | None) -> None:
+        """Refuses data that could not be resumed in a job of so many epochs."""
+        return
+
+    def close(self) -> None:
+        return
+
+
+class Sizes:
+    """Of the workers' micro-batches. These never change."""
+
+    # The usual size, if the lead may order others; else 0.
+    resizable = 0
+    # By rank, in the step under way. Empty if all have the usual one.
+    sizes: tuple[int, ...] = ()
+    compute_s = 0.0
+
+    @property
+    def objects(self) -> bool:
+        """This worker cannot vouch for the sizes that the lead has ordered."""
+        return False
+
+    @property
+    def load(self) -> float:
+        return 1.0
+
+    def begin(self, ordered: tuple[int, ...], step: int) -> None:
+        pass
+
+    def conclude(self, objections: float, epoch_ends: bool) -> None:
+        pass
+
+    def forget(self) -> None:
+        pass
+
+
+class Identity:
+    """Tells whether a launch has the checkpoint's data. Of the script's own, nothing is known."""
+
+    size, is_whole = "", False
+
+    def state_dict(self) -> dict[str, Any]:
+        """From any thread."""
+        return {}
+
+    def differences(self, saved: Mapping[str, Any]) -> Iterator[str]:
+        if "data" in saved:
+            yield "its data came from a loader, and now the script reads its own"
+
+    def refuse_doubt(self, saved: Mapping[str, Any]) -> None:
+        pass
+
+
+class Opened(NamedTuple, Generic[Batch]):
+    source: Source[Batch]
+    sizes: Sizes
+    identity: Identity
+    # As the loader states it.
+    batch_size: int | None = None
+    # All workers share one stock shuffle.
+    is_iid: bool = False
+
+
+@runtime_checkable
+class Data(Protocol[Batch]):
+    def open_for(self, worker: Worker) -> Opened[Batch]: ...
+
+
+class OwnData(Source[None]):
+    """The script draws each batch: from its random generators alone, or from a `reader`."""
+
+    is_irreplaceable = True
+
+    def __init__(self, reader: Stateful | None, worker: Worker) -> None:
+        is_loader = hasattr(reader, "__iter__") and not hasattr(reader, "__next__")
+        if is_loader or not (reader is None or hasattr(reader, "load_state_dict")):
+            raise InputError(
+                f"a session cannot resume a {type(reader).__name__} by itself: pass "
+                "Resumable(loader), or a reader of your own with state_dict and load_state_dict"
+            )
+        self._reader, self._place, self.workers = reader, [*worker[:2]], worker.workers
+        self._generators = worker.generators(parts_of(reader, "data"))
+        # What a checkpoint gave waits for the first step, as the script may draw until then.
+        self._loaded: Mapping[str, Any] | None = None
+        self._mark: Mapping[str, Any] | None = None
+
+    def seek(self, epoch: int, position: int) -> int:
+        if saved := self._loaded:
+            self._loaded = self._mark = None
+            self._take_up(saved, position)
+        if self.keeps_marks and not self._mark:
+            self._mark = self.state_dict()
+        return position
+
+    def take(self) -> tuple[None, int]:
+        return None, 1
+
+    def step_done(self) -> None:
+        self._mark = None
+
+    def rewind(self) -> None:
+        self._loaded = self._loaded or self._mark
+
+    def unsaved(self, named: Mapping[str, Part]) -> dict[str, Part]:
+        return {name: part for name, part in named.items() if part is not self._reader}
+
+    def state_dict(self) -> Mapping[str, Any]:
+        if held := self._loaded or self._mark:
+            return held
+        reader = None if self._reader is None else deepcopy(self._reader.state_dict())
+        return {"place": self._place, "generators": self._generators.capture(), "reader": reader}
+
+    def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
+        if state and (state["reader"] is None) != (self._reader is None):
+            raise InputError("the checkpoint is of other data: only one of the two has a reader")
+        if state and self._reader is not None and (was := state["place"][1]) != self.workers:
+            raise InputError(
+                f"the checkpoint holds the readers of {was} workers, and the job now has "
+                f"{self.workers}"
+            )
+        self._loaded = state
+
+    def _take_up(self, saved: Mapping[str, Any], position: int) -> None:
+        if self._reader is not None:
+            self._reader.load_state_dict(deepcopy(saved["reader"]))
+        states = saved["generators"]
+        if saved["place"][0] != self._place[0]:  # A new rank must not draw another's batches.
+            states = self._generators.branches(states, mix(self._place, position))
+        self._generators.restore(states)

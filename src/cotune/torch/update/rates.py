@@ -1,0 +1,146 @@
+"""The learning rates that the owner has set, times a factor for the batch size."""
+
+import math
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, nullcontext
+from itertools import zip_longest
+from operator import lt
+from typing import Any, Literal, TypeAlias, get_args
+
+from torch.optim import SGD, Optimizer
+
+from cotune.core.errors import InputError
+from cotune.torch.checkpoint.own_state import Stateful
+from cotune.torch.update.optimizers import matched
+from cotune.torch.update.several import members
+
+Rule = Literal["auto", "sqrt", "linear", "gain", "none"]
+# A rule's name, or a function of the batch over the owner's own batch.
+Scaling: TypeAlias = Rule | Callable[[float], float]
+
+
+class Rates:
+    """Of a script that keeps its own schedule. A subclass may keep that for it."""
+
+    # What such a subclass saves; and the functions that no state holds, for the recipe.
+    scheduler: Stateful | None = None
+    lr: Callable[[int], float] | None = None
+    functions: Mapping[str, Any] = {}
+
+    def __init__(
+        self, optimizer: Optimizer, scaling: Scaling, own_batch: int, batch_is_in_samples: bool
+    ) -> None:
+        """`own_batch` is a step at the owner's accumulation: in samples, or in micro-batches."""
+        if not callable(scaling) and scaling not in get_args(Rule):
+            raise InputError(f"lr_scaling must be a function or one of {', '.join(get_args(Rule))}")
+        if scaling == "auto":
+            scaling = "gain" if all(isinstance(it, SGD) for it in members(optimizer)) else "sqrt"
+        self.optimizer, self.scaling = optimizer, scaling
+        self.own_batch, self.batch_is_in_samples = own_batch, batch_is_in_samples
+        # In the last update some rate was lower than before; and its step itself changed one.
+        self.has_fallen = self.was_written_in_step = False
+        # The script has asked how many of its own batches have passed.
+        self.is_followed = False
+        # Each group's rate in the last update; and as the job left it, with its value at the time.
+        self._used: tuple[float, ...] = ()
+        self._left: tuple[tuple[Any, float], ...] = ()
+        self._peaks: tuple[float, ...] = ()
+
+    @property
+    def decays(self) -> bool:
+        """Any scheduler leaves this key. Of a rate set by hand, only its course can tell."""
+        return any("initial_lr" in group for group in self._groups)
+
+    @property
+    def is_given(self) -> bool:
+        return False
+
+    @property
+    def is_set_by_script(self) -> bool:
+        """Before an update: its rate may come from a count that the job does not keep."""
+        return not self.is_followed and self._used not in ((), self._rates())
+
+    def set_rates(self, samples_seen: int) -> None:
+        """Before an update."""
+
+    def advance(self, before: float, after: float, may_overrun: bool = False) -> int:
+        """So many of the owner's own batches have now passed. Returns the scheduler's steps."""
+        return 0
+
+    def with_cuts(self, cuts: tuple[float, ...]) -> tuple[float, ...]:
+        return cuts
+
+    def lasting(self, cuts: tuple[float, ...], steps: int) -> tuple[float, ...]:
+        return cuts
+
+    def replay(self, batches: float, cuts: tuple[float, ...]) -> tuple[float, ...]:
+        return cuts
+
+    def note_position(self) -> None:
+        """Call it once the schedule has been put elsewhere, as by a restore."""
+        self._used = ()
+        self._leave_rates()
+
+    @property
+    def share_of_peak(self) -> float:
+        """Of the group whose rate is nearest to the highest that it has had."""
+        rates = zip(self._used, self._peaks, strict=False)
+        return max((rate / peak for rate, peak in rates if peak > 0), default=1.0)
+
+    @property
+    def _groups(self) -> list[dict[str, Any]]:
+        """An optimizer that chooses its own rate has None."""
+        return [group for group in self.optimizer.param_groups if group.get("lr") is not None]
+
+    def factor(self, ratio: float, noise_scale: float | None) -> float:
+        """For a batch `ratio` times the owner's; `noise_scale` is in the owner's batches."""
+        if callable(self.scaling):
+            return self.scaling(ratio)
+        if self.scaling == "none":
+            return 1.0
+        if self.scaling == "linear":
+            return ratio
+        if self.scaling == "gain" and noise_scale is not None:
+            # Linear while the gradient is mostly noise, and flat once it is not.
+            return (1 + noise_scale) / (1 + noise_scale / ratio)
+        return math.sqrt(ratio)
+
+    @contextmanager
+    def applied(self, samples_seen: int, factor: float, match: float = 1.0) -> Iterator[float]:
+        """Scales the rates for one update, and gives the first group's base rate.
+
+        They are put back afterwards, as most schedulers compute each rate from the last. One that
+        the optimizer's step has written is kept. `match` is a streaming pod's.
+        """
+        self.set_rates(samples_seen)
+        groups = self._groups
+        bases = [group["lr"] for group in groups]
+        before, self._used = self._used, tuple(map(float, bases))
+        self.has_fallen = any(map(lt, self._used, before))
+        self._peaks = tuple(map(max, zip_longest(self._used, self._peaks, fillvalue=0.0)))
+        if factor != 1:
+            for group in groups:
+                group["lr"] = group["lr"] * factor
+        given = [float(group["lr"]) for group in groups]
+        try:
+            with matched(self.optimizer, match) if match != 1 else nullcontext():
+                yield float(bases[0]) if bases else math.nan
+        finally:
+            self.was_written_in_step = False
+            for group, base, rate in zip(groups, bases, given, strict=True):
+                if group["lr"] is not None and float(group["lr"]) != rate:
+                    # Either it goes on from the scaled rate, or the next step writes it anew.
+                    self.was_written_in_step = True
+                    group["lr"] = group["lr"] / factor if factor not in (0, 1) else group["lr"]
+                elif factor != 1:
+                    group["lr"] = base
+            self._leave_rates()
+
+    def _rates(self) -> tuple[float, ...]:
+        return tuple(float(group["lr"]) for group in self._groups)
+
+    def _leave_rates(self) -> None:
+        for group in self._groups:
+            if type(group["lr"]) is float:
+                group["lr"] *= 1.0  # A new object, so that writing the same value shows too.
+        self._left = tuple((group["lr"], float(group["lr"])) for group in self._groups)

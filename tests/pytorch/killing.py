@@ -1,0 +1,46 @@
+"""Kills a whole launch on a real cluster some steps after a checkpoint, and launches it again."""
+
+import os
+import signal
+import time
+from pathlib import Path
+from uuid import uuid4
+
+from cotune.core.tickets import read_ticket
+from cotune.history.events import CheckpointAcknowledged
+from cotune.history.files import read_history
+from tests.pytorch.launching import Launcher
+
+KILLED_AT = 12
+
+
+def on_cluster(issue_ticket, folder, workers=2):
+    (folder := folder / f"job-{uuid4().hex[:8]}").mkdir()
+    issue_ticket(folder.name, folder / "issued")
+    return Launcher(folder, "cotune", workers, read_ticket(folder / "issued"))
+
+
+def wait_until_saved():
+    history = Path(os.environ["COTUNE_HISTORY"])
+    while not any(isinstance(it, CheckpointAcknowledged) for it in read_history(history)):
+        time.sleep(0.05)
+
+
+def die_once_saved(step):
+    """The job must save at its first chance, as with `checkpoint_every=0.01`."""
+    if step == KILLED_AT:
+        wait_until_saved()
+        os.kill(os.getpid(), signal.SIGKILL)
+
+
+def kill(launcher, train, *arguments):
+    """`train` takes one more argument, which it calls with the number of each step."""
+    ranks = range(launcher.workers)
+    for worker in [launcher.start(rank, train, *arguments, die_once_saved) for rank in ranks]:
+        worker.process.join()
+        assert worker.process.exitcode == -signal.SIGKILL, worker.result()
+
+
+def killed_and_relaunched(launcher, train, *arguments):
+    kill(launcher, train, *arguments)
+    return launcher.run(train, *arguments)
