@@ -29,3 +29,26 @@ Each bug's file in [bugs/](bugs) has its own cost. These are the largest. No ben
 | an aborted step is taken out of large buffers too | a copy of them | by design |
 
 The protocol's number went from 3 to 4, so a cluster is upgraded all at once. The ledger's format went from 1 to 2, so there is no way back to 0.3.0.
+
+## The fixes of 0.5.0
+
+They cost the headline fleet nothing that three runs can show. This is live training on a quiet machine of 32 cores, with 410ebde1 and b3dd611c in turns:
+`benchmarks/fleet.py --models unseen --seed 31 --contenders joint`. The second commit has the fixes and no speed work. Compute alone took 18.0 s.
+
+| | seconds | processor seconds | worst loss over DDP's |
+| --- | --- | --- | --- |
+| 0.4.0 | 35.4, 34.6, 37.2 | 1,122, 1,079, 1,127 | 1.023, 1.015, 1.020 |
+| with the fixes | 37.4, 34.3, 37.0 | 1,172, 1,087, 1,173 | 1.019, 1.025, 1.021 |
+
+All twelve jobs streamed to their ends in every run: the histories name no other kind of setting. 0.4.0's false alarm about unlike data did not go off in these three runs either,
+so they do not show its fix. The check that raised it is deleted.
+
+The other costs are paid only in some scripts, or after a fault:
+
+| fix | cost |
+| --- | --- |
+| a step is saved only when it is known to be whole | a script that evaluates with no `step_done()` can lose its steps since the last checkpoint to a signal |
+| a rank's `state`, and a streaming pod's, is exact | where it is lost, the whole job goes back to a checkpoint. A streaming checkpoint holds every pod's optimizer |
+| streaming needs a stock shuffle, or `iid_data=True` | other jobs sum until their owner adds that |
+| older checkpoints are kept | up to nine more for each job, while the store has room |
+| checkpoints and control traffic keep to the grant | uploads over the spine are slower, and 4 kB/s or more of each ceiling is held back |

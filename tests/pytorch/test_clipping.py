@@ -4,7 +4,7 @@ import pytest
 from cotune.codecs.ladder import RUNGS
 from cotune.collective.core.norms import survey
 from cotune.core.configuration import Setting
-from cotune.lab.workloads.emulation import EmulatedSpine
+from cotune.lab.workloads.emulated_spine import EmulatedSpine
 from cotune.torch.update.clipping import Clipping
 
 SHAPE = (300, 500)

@@ -14,13 +14,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from cotune.codecs import ladder
-from cotune.codecs.chunks import split
-from cotune.codecs.interface import Coder
-from cotune.codecs.spec import CodecSpec
 from cotune.codecs.streaming import Piece, shard_count
 from cotune.core.configuration import Setting
-from cotune.core.gradients import Floats, Shapes
 from cotune.core.measurements import Signals
+from cotune.lab.workloads.emulated_spine import EmulatedSpine
 from cotune.lab.workloads.script import Script
 from cotune.lab.workloads.workload import Workload
 from cotune.torch.engines.plain import Alone
@@ -40,67 +37,6 @@ def shuffled(samples: int, seed: int) -> Iterator[int]:
     random = np.random.default_rng(seed)
     while True:
         yield from random.permutation(samples).tolist()
-
-
-class EmulatedSpine:
-    """Sums the pods' gradients as the exchange would."""
-
-    def __init__(self, shapes: Shapes, pods: int = PODS) -> None:
-        self._chunks, self._pods = split(shapes), pods
-        self._spec: CodecSpec | None = None
-        # By chunk, then by pod.
-        self._coders: list[list[Coder]] = [[] for _ in self._chunks]
-        self._sent_bytes = self._sent_values = 0
-
-    def add(
-        self,
-        pod_sums: Sequence[Floats],
-        setting: Setting,
-        step: int,
-        out: Floats,
-        finite: bool = True,
-    ) -> None:
-        """Unless the pods' parts and their sum are `finite`, the residuals stay as they were."""
-        if (spec := ladder.spec_of(setting)) != self._spec:
-            self._change_codec(spec)
-        for chunk, coders in zip(self._chunks, self._coders, strict=True):
-            span = slice(chunk.start, chunk.stop)
-            payloads = [coder.encode(pod_sums[pod][span], step) for pod, coder in enumerate(coders)]
-            crossing = payloads
-            if self._pods > 2:
-                payloads = [coders[0].merge(payloads)]
-                crossing = crossing[1:] + payloads * (self._pods - 1)
-            self._sent_bytes += sum(memoryview(each).nbytes for each in crossing)
-            self._sent_values += len(crossing) * (chunk.stop - chunk.start)
-            for coder in coders:
-                coder.finish(payloads, out[span])
-        if finite and np.isfinite(out).all():
-            for coder in chain.from_iterable(self._coders):
-                coder.commit()
-
-    def take_sent_bits(self) -> float | None:
-        """The mean for each value of the payloads that have crossed since the last call."""
-        size, values = self._sent_bytes, self._sent_values
-        self._sent_bytes = self._sent_values = 0
-        return 8 * size / values if values else None
-
-    def scale_residuals(self, share: float) -> None:
-        if share < 1:
-            for coder in chain.from_iterable(self._coders):
-                coder.scale_residuals(share)
-
-    def restart(self) -> None:
-        """Drops the coders' state, as a new generation does."""
-        self._spec, self._coders = None, [[] for _ in self._chunks]
-
-    def _change_codec(self, spec: CodecSpec) -> None:
-        self._spec = spec
-        for chunk, coders in zip(self._chunks, self._coders, strict=True):
-            before: Sequence[Coder | None] = coders or [None] * self._pods
-            coders[:] = [
-                ladder.coder(spec, chunk.shapes, pod, chunk.start, old, chunk.typical)
-                for pod, old in enumerate(before)
-            ]
 
 
 class EmulatedPod(Alone):

@@ -1,0 +1,155 @@
+"""Recipes that an approximate exchange is apt to harm, with matrices as wide as real ones.
+
+    python benchmarks/final_loss.py train runs/ends.jsonl $(python benchmarks/hard_recipes.py)
+
+Narrow forms of these broke the bounded coder's bold form. journal/default-bound.md has the results.
+"""
+
+from collections.abc import Callable
+from dataclasses import replace
+from functools import cache, partial
+
+import torch
+from torch import nn
+
+from cotune.lab.workloads import schedules
+from cotune.lab.workloads.workload import Workload, cross_entropy, squared_error, tabled
+
+SAMPLES, HELD_OUT = 56_000, 8_000
+WIDTH, CLASSES, WORDS, EXPERTS, ROWS = 768, 384, 4096, 16, 1500
+
+
+def recipe(name: str, draw: Callable, **fields) -> Workload:
+    """`draw` makes the columns of so many samples."""
+
+    @cache
+    def table():
+        with torch.random.fork_rng():
+            torch.manual_seed(0)
+            return draw(SAMPLES + HELD_OUT)
+
+    usual = {"optimizer": torch.optim.Adam, "batch_size": 128, "budget": 300, "warm_up_steps": 15}
+    usual |= {"schedule": schedules.cosine, "max_grad_norm": None, "target_loss": 1e-9}
+    return Workload(name=name, **usual | fields, **tabled(table, SAMPLES, HELD_OUT))
+
+
+def correlated(sources: torch.Tensor, power: float) -> torch.Tensor:
+    """Standardised features, whose principal components fall in size by this power of rank."""
+    width = sources.shape[1]
+    turn = nn.init.orthogonal_(torch.empty(width, width))
+    features = sources / torch.arange(1, width + 1) ** power @ turn
+    return features / features.std(0)
+
+
+def frozen_features(count):
+    labels = torch.randint(CLASSES, (count,))
+    sources = 0.6 * torch.randn(CLASSES, WIDTH)[labels] + torch.randn(count, WIDTH)
+    return correlated(sources, 1.0), labels
+
+
+def ill_conditioned(count):
+    sources = torch.randn(count, 256)
+    teacher = torch.tanh(sources @ torch.randn(256, 32) / 16) @ torch.randn(32, 16) / 4
+    return correlated(sources, 1.5), teacher + 0.3 * torch.randn_like(teacher)
+
+
+def documents(count):
+    topics = torch.multinomial(1 / torch.arange(1.0, 129), count, replacement=True)
+    usage = (1.5 * torch.randn(128, WORDS)).exp() / torch.arange(1, WORDS + 1)
+    pools = torch.multinomial(usage, 20_000, replacement=True)
+    return pools[topics[:, None], torch.randint(20_000, (count, 16))], topics
+
+
+def ratings(count):
+    users, items = torch.randint(ROWS, (2, count))
+    liking = (torch.randn(ROWS, 2)[users] * torch.randn(ROWS, 2)[items]).sum(1)
+    return torch.stack([users, items], 1), liking + 0.3 * torch.randn(count)
+
+
+def routed(count):
+    """Each kind of sample has another input that is a hundred times too large, and says nothing."""
+    kinds = torch.multinomial(1 / torch.arange(1.0, EXPERTS + 1), count, replacement=True)
+    inputs, teacher = torch.randn(count, 128), Experts()
+    inputs[range(count), kinds] = 0
+    nn.init.normal_(teacher.weight, std=0.1)
+    goals = teacher(torch.cat([kinds[:, None], inputs], 1)).detach()
+    inputs[range(count), kinds] = 100 * torch.randn(count)
+    return torch.cat([kinds[:, None], inputs], 1), goals + 0.5 * torch.randn_like(goals)
+
+
+class Experts(nn.Module):
+    """One stacked weight. The first input names the expert."""
+
+    def __init__(self):
+        super().__init__()
+        self.weight = nn.Parameter(torch.zeros(EXPERTS, 128, 128))
+
+    def forward(self, inputs):
+        outputs = inputs.new_zeros(len(inputs), 128)
+        for kind, weight in enumerate(self.weight.unbind()):
+            chosen = inputs[:, 0] == kind
+            outputs[chosen] = inputs[chosen, 1:] @ weight
+        return outputs
+
+
+class WordCounts(nn.Linear):
+    def forward(self, words):
+        counts = torch.zeros(len(words), WORDS).scatter_add(1, words, torch.ones(words.shape))
+        return super().forward(counts)
+
+
+class Tables(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.users, self.items = (nn.Parameter(0.03 * torch.randn(ROWS, 32)) for _ in range(2))
+
+    def forward(self, pairs):
+        return (self.users[pairs[:, 0]] * self.items[pairs[:, 1]]).sum(1)
+
+
+def penalised(model, batch):
+    """The penalty gives every row a tiny gradient, beside the few rows with a large one."""
+    error, count = squared_error(model, batch)
+    size = sum(weight.square().sum() for weight in model.parameters())
+    return error + model.training * count * 2e-5 * size, count
+
+
+def two_layers():
+    return nn.Sequential(nn.Linear(256, 1024, bias=False), nn.ReLU(), nn.Linear(1024, 16, False))
+
+
+PROBE = recipe(
+    "probe",
+    frozen_features,
+    model=partial(nn.Linear, WIDTH, CLASSES),
+    loss=cross_entropy,
+    optimizer=partial(torch.optim.SGD, momentum=0.9),
+    learning_rate=0.3,
+)
+PROBE_ADAM = replace(
+    PROBE,
+    name="probe-adam",
+    optimizer=torch.optim.Adam,
+    learning_rate=0.03,
+    schedule=lambda spent: 1.0 if spent < 0.1 else 0.1,
+)
+MUON = recipe(
+    "muon",
+    ill_conditioned,
+    model=two_layers,
+    loss=squared_error,
+    optimizer=partial(torch.optim.Muon, weight_decay=0, adjust_lr_fn="match_rms_adamw"),
+    learning_rate=0.02,
+)
+STEEP_ADAM = replace(MUON, name="steep-adam", optimizer=torch.optim.Adam, learning_rate=0.003)
+BAG = recipe(
+    "bag", documents, model=partial(WordCounts, WORDS, 128), loss=cross_entropy, learning_rate=0.01
+)
+TABLES = recipe(
+    "tables", ratings, model=Tables, loss=squared_error, learning_rate=0.03, batch_size=1024
+)
+PENALISED_TABLES = replace(TABLES, name="penalised-tables", loss=penalised)
+STACKED = recipe("stacked", routed, model=Experts, loss=squared_error, learning_rate=0.003)
+
+if __name__ == "__main__":
+    print(*(f"hard_recipes:{name}" for name, it in globals().items() if isinstance(it, Workload)))
