@@ -74,7 +74,8 @@ def measure(
     /,
 ) -> object:
     """Fills `measured`, with up to `ranks` strengths. Returns the work for `encode`."""
-    owed = values + residuals(before) * np.float32(survey.residual_share)
+    residual = residuals(before) * np.float32(survey.residual_share)
+    owed = values + residual * np.float32(survey.feedback)
     if not np.abs(owed).max() < records.LARGEST_VALUE:
         return records.TOO_LARGE if np.isfinite(values).all() else records.NOT_FINITE
     squares = _squares(before)
@@ -82,7 +83,7 @@ def measure(
     # Rounded at random, as a step's change can be less than the last place.
     random = format.random_bytes(survey.seed, np.arange(1), len(values))[0].astype(np.int64)
     codes = (squares.view(np.int64) + (random << 37) >> 45) - _SQUARE_OFFSET
-    after[:] = _upper_half(owed) | codes.clip(0, 0xFFFF)
+    after[:] = _upper_half(residual) | codes.clip(0, 0xFFFF)
     measured[:] = 0
     tensors, start = [], 0
     for index, (rows, columns) in enumerate(sides.tolist()):
@@ -174,7 +175,7 @@ def _encode(
     symbols = np.where(escaped, np.uint8(format.ESCAPE), format.symbols_of(levels))
     sent = decoding.placed(levels, random, marks, product, grid, np.float32(shrink / 128))
     sent = np.where(holes, 0, np.where(escaped, tensor.owed, sent * tensor.scales))
-    tensor.state[live] = _upper_half(tensor.owed - sent) | codes
+    tensor.state[live] = _upper_half(residuals(tensor.state[live]) + tensor.gradient - sent) | codes
 
     flags = format.LIVE | format.DITHERED * dithered | format.MARKED * bool(marks.any())
     few = [2 * len(it) < side for it, side in zip(tensor[1:3], tensor.state.shape, strict=True)]

@@ -23,8 +23,10 @@ class Survey(NamedTuple):
     """How to measure a chunk."""
 
     seed: int
-    # Of the residual, what is still to be sent; and of the running squares, this step's part.
+    # The share of the residual that is kept, and the share of that which goes with this step.
     residual_share: float
+    feedback: float
+    # This step's part in the running squares.
     step_share: float
     # A row's or column's scale is at most this many times its running size.
     scale_cap: float

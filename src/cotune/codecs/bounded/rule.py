@@ -36,6 +36,9 @@ SHRINK = 0.5
 # The bold form's zero reaches this share of its grid.
 BOLD_ZERO = 0.8
 
+# The share of the residual that goes with each step.
+FEEDBACK = 1.0
+
 MOST_RANK = 64
 # Each step tries so many more directions than the last one sent.
 MORE_RANK = 4
@@ -53,7 +56,9 @@ NOISE_SLACK, TIGHTEST, LOOSENING = 2.0, 1 / 4, 1.05
 def survey(spec: CodecSpec, bound: float, steps: int, seed: int, residual_share: float) -> Survey:
     step_share = 1 / min(steps + 1, RUNNING_STEPS)
     scale_step = 1 if bound < 2 else 2
-    return Survey(seed, residual_share, step_share, SCALE_CAP * _leeway(spec, bound), scale_step)
+    return Survey(
+        seed, residual_share, FEEDBACK, step_share, SCALE_CAP * _leeway(spec, bound), scale_step
+    )
 
 
 def merged_spec(spec: CodecSpec) -> CodecSpec:
