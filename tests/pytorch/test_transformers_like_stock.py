@@ -12,9 +12,9 @@ import transformers
 from accelerate.data_loader import BatchSamplerShard
 from torch.utils.data import DataLoader
 
+from cotune.accelerate.data import unprepare
 from cotune.core.errors import CotuneError, InputError
 from cotune.transformers.counts import Counts
-from cotune.transformers.data import unprepare
 from cotune.transformers.trainer_state import SavedTrainerState
 from tests.pytorch import hosting
 from tests.pytorch.hooks.hugging_face import Breaking

@@ -7,12 +7,12 @@ import torch
 from accelerate.data_loader import prepare_data_loader
 from torch.utils.data import DataLoader, DistributedSampler, Subset
 
+from cotune.accelerate.data import shuffles
 from cotune.controller.core.advice import options_for, terms_of
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.lab.workloads.catalogue import find
 from cotune.torch import Job
-from cotune.transformers.data import shuffles
 from cotune.worker.core.spine_wait import SpineWait
 from tests.pytorch.emulating import Script, emulated, trained
 from tests.pytorch.launching import Launcher

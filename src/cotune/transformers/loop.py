@@ -12,13 +12,13 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 from transformers.optimization import GreedyLR
 from transformers.trainer_utils import has_length
 
+from cotune.accelerate.data import as_dispatched, shuffles, told, unprepare
 from cotune.core.errors import InputError
 from cotune.torch import Step, StepResult
 from cotune.torch.adapter import TrainerAdapter, has_own_hook, refuse, swapped
 from cotune.torch.data.sameness import OTHER_DATA
 from cotune.torch.holding import Copies
 from cotune.torch.loader_processes import Evaluations
-from cotune.transformers.data import as_dispatched, shuffles, told, unprepare
 from cotune.transformers.passes import Passes
 from cotune.transformers.trainer_state import REQUESTS, Flops, SavedTrainerState
 

@@ -1,0 +1,78 @@
+"""TRL's trainers subclass Hugging Face's, and gather metrics inside each micro-batch."""
+
+import numpy as np
+import pytest
+import torch
+
+from tests.pytorch.hosting import on_cluster
+from tests.pytorch.toys import weights
+
+trl = pytest.importorskip("trl")
+
+WORDS = ["pad", "end", *"abcdefghijklmn"]
+
+
+def trained(kind, folder, is_tuned):
+    import transformers
+    from datasets import Dataset
+    from tokenizers import Tokenizer, models, pre_tokenizers
+
+    from cotune.transformers import Trainer
+
+    words = Tokenizer(models.WordLevel({word: n for n, word in enumerate(WORDS)}, "pad"))
+    words.pre_tokenizer = pre_tokenizers.Whitespace()
+    tokenizer = transformers.PreTrainedTokenizerFast(
+        tokenizer_object=words, pad_token="pad", eos_token="end"
+    )
+
+    def model():
+        torch.manual_seed(0)
+        sizes = {"hidden_size": 16, "intermediate_size": 32, "num_attention_heads": 2}
+        config = transformers.LlamaConfig(vocab_size=len(WORDS), num_hidden_layers=1, **sizes)
+        return transformers.LlamaForCausalLM(config)
+
+    random = np.random.default_rng(0)
+    columns = ["text"] if kind == "SFT" else ["prompt", "chosen", "rejected"]
+    rows = {
+        name: [" " + " ".join(random.choice(WORDS[2:], random.integers(2, 9))) for _ in range(32)]
+        for name in columns
+    }
+    arguments = getattr(trl, f"{kind}Config")(
+        str(folder / kind),
+        per_device_train_batch_size=2,
+        gradient_accumulation_steps=2,
+        max_steps=4,
+        optim="sgd",
+        learning_rate=0.1,
+        use_cpu=True,
+        bf16=False,
+        ddp_backend="gloo",
+        save_strategy="no",
+        report_to=[],
+        disable_tqdm=True,
+    )
+    parts = {"train_dataset": Dataset.from_dict(rows), "processing_class": tokenizer}
+    parts |= {"ref_model": model()} if kind == "DPO" else {}
+    make = getattr(trl, f"{kind}Trainer")
+    if is_tuned:
+        make, parts["cotune"] = type("Mine", (Trainer, make), {}), {"pin": (32, 2)}
+    trainer = make(model=model(), args=arguments, **parts)
+    before = weights(trainer.model)
+    trainer.train()
+    assert not is_tuned or trainer.job.outcome == "finished"
+    return weights(trainer.model) - before
+
+
+def both_ways(folder):
+    moves = []
+    for kind in "SFT", "DPO":
+        stock = trained(kind, folder, is_tuned=False)
+        with on_cluster(folder, f"trl-{kind.lower()}"):
+            moves.append((stock, trained(kind, folder, is_tuned=True)))
+    return moves
+
+
+def test_sft_and_dpo_equal_stock(on_two_workers):
+    for stock, tuned in on_two_workers("trl-", ["sft", "dpo"], both_ways)[0]:
+        assert np.abs(stock).max() > 1e-3
+        np.testing.assert_allclose(tuned, stock, atol=1e-6)
