@@ -63,13 +63,10 @@ def test_a_value_that_stays_far_below_its_row_and_column_keeps_its_own_precision
 
 
 def test_strong_directions_save_bits_or_where_whitened_error():
-    plain, strong = (gradient(0, SQUARE, rank) for rank in (0, 8))
     found = []
-    for spec, values in (CAUTIOUS, plain), (CAUTIOUS, strong), (WHITENED, strong):
-        pods = Pods(spec, shapes=SQUARE)
-        for step in range(1, 16):
-            pods.round(gradient(step, SQUARE, 8 * (values is strong)))
-        found.append((rms(pods.round(values) - values), pods.bits))
+    for spec, rank in (CAUTIOUS, 0), (CAUTIOUS, 8), (WHITENED, 8):
+        pods, steps = Pods(spec, shapes=SQUARE), [gradient(at, SQUARE, rank) for at in range(24)]
+        found.append((rms([pods.round(values) - values for values in steps][12:]), pods.bits))
     assert found[1][1] < found[0][1] - 0.7
     assert found[2][0] < found[1][0] / 2
 

@@ -13,7 +13,7 @@ from xxhash import xxh3_64_intdigest, xxh32_intdigest
 
 from cotune.codecs.bounded import format, kernels, payload, records, rule
 from cotune.codecs.bounded.encoding import residuals
-from cotune.codecs.bounded.format import Ints
+from cotune.codecs.bounded.packing import Sections
 from cotune.codecs.bounded.payload import Tag
 from cotune.codecs.bounded.records import Records, State
 from cotune.codecs.chunks import typical_size
@@ -44,7 +44,7 @@ class _Memory(NamedTuple):
     # The spec that the bound was last fitted to, if that has a rate.
     fitted: tuple[CodecSpec, float] | None
     # By tensor.
-    ranks: Ints
+    ranks: Floats
     tightness: Floats
     outcomes: Records
 
@@ -62,7 +62,9 @@ class Sender:
         self._spare: State | None = None
         self._next: _Memory | None = None
         # Of the last payload, unless its round was abandoned.
-        self.usage = Usage()
+        self.usage, self.sealed = Usage(), b""
+        # What expanding it would give, which saves its own sender that work.
+        self.sections: Sections | None = None
 
     @property
     def residual(self) -> Floats | None:
@@ -74,14 +76,15 @@ class Sender:
 
     def encode(self, values: Floats, step: int) -> bytes:
         self.abandon()
-        sealed = payload.seal(*self._code(values, step), self._layout.key)
+        self.sealed = sealed = payload.seal(*self._code(values, step), self._layout.key)
         self.usage = self.usage._replace(values=len(values), sent_bytes=len(sealed))
         return sealed
 
     def abandon(self) -> None:
-        self._next, self.usage = None, Usage()
+        self._next, self.usage, self.sealed, self.sections = None, Usage(), b"", None
 
     def commit(self) -> None:
+        self.sealed, self.sections = b"", None
         if self._next and self._memory:
             self._memory, self._spare, self._next = self._next, self._memory.state, None
 
@@ -98,7 +101,8 @@ class Sender:
         survey = rule.survey(spec, bound, memory.steps, seed, memory.share)
         measured, outcomes = np.empty(tensors, records.MEASURED), np.empty(tensors, records.OUTCOME)
         states = memory.state, self._spare
-        work = kernels.measure(layout.sides, values, *states, survey, memory.ranks, measured)
+        tried = rule.ranks_to_try(spec, memory.ranks, memory.steps)
+        work = kernels.measure(layout.sides, values, *states, survey, tried, measured)
         if work == records.NOT_FINITE:
             return Tag.NOT_FINITE, b""
         if work == records.TOO_LARGE:
@@ -109,12 +113,13 @@ class Sender:
         body = payload.compress(seed, *packed)
         if len(body) >= values.nbytes:
             return Tag.EXACT, values.data
+        self.sections = seed, *packed
         fitted = None
         if spec.bits:
             sent_bits = 8 * (1 + len(body) + payload.CHECKSUM_BYTES) / layout.count
             fitted = spec, rule.next_bound(spec.form, bound, sent_bits, spec.bits)
         tightness = rule.tightened(memory.tightness, bound, outcomes)
-        ranks = rule.ranks_to_try(choices["rank"])
+        ranks = np.where(measured["rows"], choices["rank"], memory.ranks)
         self._next = _Memory(self._spare, memory.steps + 1, 1.0, fitted, ranks, tightness, outcomes)
         self.usage = Usage(0, 0, 0, float(outcomes["noise"].sum()), int(outcomes["sampled"].sum()))
         return Tag.CODED, body
@@ -127,7 +132,7 @@ class Sender:
     def _first_memory(self) -> _Memory:
         state, ones = np.zeros(self._layout.count, np.uint32), np.ones_like(self._layout.fineness)
         outcomes = np.zeros(len(ones), records.OUTCOME)
-        return _Memory(state, 0, 1.0, None, rule.ranks_to_try(12 * ones), ones, outcomes)
+        return _Memory(state, 0, 1.0, None, rule.FIRST_RANK * ones, ones, outcomes)
 
 
 class BoundedCoder:
@@ -181,10 +186,18 @@ class BoundedCoder:
         self.own.scale_residuals(share)
         self.merged.scale_residuals(share)
 
+    def _own_sections(self, data: Payload) -> Sections | None:
+        alike = (it for it in (self.own, self.merged) if len(it.sealed) == len(data))
+        return next((it.sections for it in alike if it.sealed.startswith(data)), None)
+
     def _add_up(self, payloads: Sequence[Payload], out: Floats) -> None:
         layout, most = self._layout, self._layout.most_symbols
         opened = [payload.unseal(each, layout.key, layout.largest_bytes) for each in payloads]
-        coded = [payload.expand(body, 2 * most) for tag, body in opened if tag is Tag.CODED]
+        coded = [
+            self._own_sections(each) or payload.expand(body, 2 * most)
+            for each, (tag, body) in zip(payloads, opened, strict=True)
+            if tag is Tag.CODED
+        ]
         kernels.decode(layout.sides, coded, most, out)
         for tag, body in opened:
             if tag is Tag.NOT_FINITE:

@@ -4,15 +4,12 @@ Both give the same bits on every processor. The factors' product is exact, and a
 IEEE operations in a fixed order.
 """
 
-from collections.abc import Sequence
-
 import numpy as np
 
 from cotune.codecs.bounded import format
 from cotune.codecs.bounded.format import Flags, Ints
-from cotune.codecs.bounded.packing import unpack
+from cotune.codecs.bounded.packing import Sections, unpack
 from cotune.codecs.codec import Bytes
-from cotune.codecs.interface import Payload
 from cotune.core.gradients import Floats
 
 
@@ -42,9 +39,7 @@ class _Reader:
 
 
 @np.errstate(all="ignore")
-def decode(
-    sides: Ints, payloads: list[tuple[int, bytes, Sequence[Payload]]], most: int, out: Floats, /
-) -> None:
+def decode(sides: Ints, payloads: list[Sections], most: int, out: Floats, /) -> None:
     """Writes the sum of the payloads, each of which is its seed, its modes and its sections."""
     out.fill(0)
     for seed, modes, sections in payloads:

@@ -34,7 +34,8 @@ def directions(even: Floats, rank: int) -> tuple[Floats, Floats]:
     """
     if not rank:
         return np.empty((0, len(even)), np.float32), np.empty(0, np.float32)
-    start = np.stack([even[:, first::rank].sum(axis=1) for first in range(rank)], axis=1)
+    period = -(-rank // 16) * 16
+    start = np.stack([even[:, first::period].sum(axis=1) for first in range(rank)], axis=1)
     left = even @ np.linalg.qr(even.T @ np.linalg.qr(start).Q).Q
     return np.linalg.qr(left).Q.T, np.square(left).sum(axis=0)
 

@@ -37,7 +37,7 @@ HOLE, MOST_HALVINGS = 1, 40
 MOST_PREDICTED_HALVINGS = 2
 # A tensor with fewer rows or columns than this is one row, and has no scales for its columns.
 NARROW = 8
-LARGEST_RANK = 128
+LARGEST_RANK = 64
 # A *spread* is the mean size of what is rounded, in half octaves. At this one it equals the grid.
 UNIT_SPREAD, SPREADS = 20, 32
 

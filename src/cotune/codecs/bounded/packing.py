@@ -6,12 +6,16 @@ beyond its field goes to a further section, which is packed in the same way.
 """
 
 from collections.abc import Iterator, Sequence
+from typing import TypeAlias
 
 import numpy as np
 
 from cotune.codecs.bounded.format import ESCAPED, HEADS, STREAMS
 from cotune.codecs.codec import Bytes
 from cotune.codecs.interface import Payload
+
+# What the kernels decode: the dither's seed, the modes, and the sections.
+Sections: TypeAlias = tuple[int, bytes, Sequence[Payload]]
 
 # A section's mode is the bits of its fields, or one of these.
 EMPTY, GAPS = 0, 1

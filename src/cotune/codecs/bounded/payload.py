@@ -3,7 +3,6 @@
 A payload is a tag, a body, and a checksum that also covers the chunk's shapes.
 """
 
-from collections.abc import Sequence
 from enum import IntEnum
 from typing import Any
 
@@ -12,7 +11,7 @@ import zstandard
 from xxhash import xxh3_64_intdigest
 
 from cotune.codecs.bounded.format import STREAMS
-from cotune.codecs.bounded.packing import MOST_SECTIONS
+from cotune.codecs.bounded.packing import MOST_SECTIONS, Sections
 from cotune.codecs.interface import Payload
 
 CHECKSUM_BYTES = 4
@@ -71,7 +70,7 @@ def compress(seed: int, modes: bytes, sections: list[bytes]) -> bytes:
     return msgspec.msgpack.encode(body)
 
 
-def expand(data: Payload, most: int) -> tuple[int, bytes, Sequence[Payload]]:
+def expand(data: Payload, most: int) -> Sections:
     """What `compress` was given, unless its sections would take more than `most` bytes."""
     try:
         body = _DECODER.decode(data)

@@ -42,6 +42,8 @@ FEEDBACK = 1.0
 MOST_RANK = 64
 # Each step tries so many more directions than the last one sent.
 MORE_RANK = 4
+# The rank that a new sender counts as last sent. Where none was, it tries every so many steps.
+FIRST_RANK, PROBE_STEPS = 12, 8
 # What a direction must save to be worth its processor time, in bits for each value of the matrix.
 RANK_PRICE = 0.001
 # The factors' grid, as a share of the one whose error would equal the rest.
@@ -73,9 +75,10 @@ def fineness(sides: Ints, typical: int) -> Floats:
     return np.where(sides[:, 0] > 1, shares, FINEST_SHARE).astype(np.float32)
 
 
-def ranks_to_try(sent: Floats) -> Ints:
-    """A rank that is cut short by what was tried grows by about half in each step."""
-    return np.minimum(sent.astype(np.int64) * 9 // 8 // 4 * 4 + MORE_RANK, MOST_RANK)
+def ranks_to_try(spec: CodecSpec, sent: Floats, steps: int) -> Ints:
+    """Given the ranks that were last `sent`. The kernels are fastest at multiples of four."""
+    ranks = np.minimum(sent.astype(np.int64) * 9 // 32 * 4 + MORE_RANK, MOST_RANK)
+    return ranks if spec.form is Form.BOLD or steps % PROBE_STEPS == 0 else ranks * (sent > 0)
 
 
 @np.errstate(all="ignore")
@@ -161,9 +164,11 @@ def next_bound(form: Form, bound: float, sent_bits: float, bits: float) -> float
 
 
 def _strengths(measured: Records) -> Floats:
-    """Up to the first that no tensor has."""
-    strengths = measured["strengths"]
-    return np.asarray(strengths[:, : np.count_nonzero(strengths.any(axis=0)) + 1])
+    """Those that any tensor has, and then a zero."""
+    count = np.count_nonzero(measured["strengths"].any(axis=0))
+    strengths = np.zeros((len(measured), count + 1), np.float32)
+    strengths[:, :count] = measured["strengths"][:, :count]
+    return strengths
 
 
 def _leeway(spec: CodecSpec, bound: float) -> float:

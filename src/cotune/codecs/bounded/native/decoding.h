@@ -81,7 +81,7 @@ static void read_factors(Reader *reader, Head *head) {
     for (int k = 0; k < rank; k++)
         read_sides(reader, head, row_of(factors->left, k), row_of(factors->right, k));
     if (!is_exact(factors)) fail(reader->arena, "its factors are too large");
-    weigh_left(factors);
+    weigh_left(reader->arena, factors);
 }
 
 static void read_head(Reader *reader, Head *head) {
@@ -107,14 +107,15 @@ static void read_head(Reader *reader, Head *head) {
 }
 
 /* Takes each symbol from the stream of its class. */
-static void gather(Reader *reader, uint8_t *symbols, const uint8_t *classes, Size count) {
+static void gather(Reader *reader, uint8_t *symbols, uint8_t *classes, Size count) {
     int first, last;
     class_range(classes, count, &first, &last);
     memset(symbols, 0, count);
+    memset(classes + count, DEAD, SPAN);
     for (int index = first; index <= last; index++) {
         Stream stream = reader->streams[index];
         for (Size j = 0; j < count; j += SPAN) {
-            uint64_t chosen = bytes_equal(classes + j, index) & first_bytes(count - j);
+            uint64_t chosen = bytes_equal(classes + j, index);
             expand(symbols + j, stream.data + stream.at, chosen);
             if ((stream.at += __builtin_popcountll(chosen)) > stream.end)
                 fail(reader->arena, "a stream ends too soon");
@@ -124,7 +125,8 @@ static void gather(Reader *reader, uint8_t *symbols, const uint8_t *classes, Siz
 }
 
 /* The values in units of their scales, from their levels less the dither. */
-INLINE Floats placed(Floats rest, Ints marks, Floats product, float grid, float shrink) {
+INLINE Floats placed(Floats rest, Ints marks, Floats product, float grid, float shrink, const int is_marked) {
+    if (!is_marked) return product + (rest - shrink * within(rest, 1)) * grid;
     rest -= only(marks == 0, all(shrink)) * within(rest, 1);
     Floats grids = power_of_two(-between(marks - HOLE, 0, MOST_HALVINGS)) * grid;
     return only(marks <= HOLE + MOST_PREDICTED_HALVINGS, product) + rest * grids;
@@ -136,22 +138,26 @@ typedef struct {
 } Row;
 
 INLINE void add_row(Reader *reader, const Head *head, Row row, float scale, float *out, int adding,
-                    const int is_marked) {
+                    const int has_escapes) {
     const float unit = short_float(head->factors.unit), grid = head->grid, shrink = head->shrink;
-    const float *scales = head->column_scales;
-    const uint8_t *dead = head->dead_columns;
+    const float *column_scales = head->column_scales;
+    const Size columns = head->columns, ahead = rows_ahead(columns);
     const int is_dithered = head->flags & DITHERED;
-    for (Size j = 0, columns = head->columns; j < columns; j += LANES) {
-        Ints symbols = widen(row.symbols + j), marks = is_marked ? widen(row.marks + j) : all_ints(0);
-        Floats rest = to_floats(levels_of(symbols));
+    for (Size j = 0; j < columns; j += LANES) {
+        fetch(out + j + ahead);
+        Floats rest = to_floats(levels_of(widen(row.symbols + j))), values;
         if (is_dithered) {
             Ints random = widen(row.random + j);
             rest = flipped(rest - dither_size(random), dither_sign(random));
         }
-        Floats values = placed(rest, marks, FLOATS(row.product + j) * unit, grid, shrink);
-        values *= FLOATS(scales + j) * scale;
-        if (is_marked) values = only((marks != HOLE) & (widen(dead + j) == 0), values);
-        if (__builtin_expect(any(symbols == ESCAPE), 0)) {
+        Floats product = FLOATS(row.product + j) * unit, scales = FLOATS(column_scales + j) * scale;
+        if (any_bytes(row.marks + j)) {
+            Ints marks = widen(row.marks + j);
+            values = only(marks != HOLE, placed(rest, marks, product, grid, shrink, 1) * scales);
+        } else {
+            values = placed(rest, all_ints(0), product, grid, shrink, 0) * scales;
+        }
+        if (has_escapes && bytes_equal(row.symbols + j, ESCAPE) & first_bytes(LANES)) {
             float lanes[LANES];
             FLOATS(lanes) = values;
             for (int lane = 0; lane < LANES; lane++)
@@ -173,6 +179,8 @@ static void add_tensor(Reader *reader, uint32_t seed, float *out, Size rows, Siz
     Matrix product = take_matrix(arena, tile, columns);
     uint8_t *symbols = take(arena, tile * stride), *classes = take(arena, tile * stride);
     uint8_t *marks = take_filled(arena, tile * stride, 0), *random = take_filled(arena, tile * stride, 0);
+    for (Size i = 0; i < tile && head.live_columns < columns; i++)
+        for (Size j = 0; j < columns; j++) marks[i * stride + j] = head.dead_columns[j] & HOLE;
     for (Size first = 0; first < head.live_rows; first += tile) {
         Size places[TILE_ROWS];
         product.rows = MIN(tile, head.live_rows - first);
@@ -189,12 +197,12 @@ static void add_tensor(Reader *reader, uint32_t seed, float *out, Size rows, Siz
             look_up_classes(classes + at, marks + at, head.dead_columns, stride);
         }
         gather(reader, symbols, classes, product.rows * stride);
+        int has_escapes = memchr(symbols, ESCAPE, product.rows * stride) != NULL;
         product_rows(product, &head.factors, first);
         for (Size i = 0, at = 0; i < product.rows; i++, at += stride) {
             Row row = {symbols + at, marks + at, random + at, product.data + at};
             float scale = head.row_scales[first + i], *to = out + places[i] * columns;
-            if (head.flags & MARKED || head.live_columns < columns)
-                add_row(reader, &head, row, scale, to, adding, 1);
+            if (has_escapes) add_row(reader, &head, row, scale, to, adding, 1);
             else add_row(reader, &head, row, scale, to, adding, 0);
         }
     }

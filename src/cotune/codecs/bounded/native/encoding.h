@@ -7,7 +7,7 @@ typedef struct {
     float sampled, noise, raised, excess;
 } Outcome;
 
-enum { SAMPLE_STRIDE = 8, FEWEST_FOR_SPREAD = 48 };
+enum { FEWEST_FOR_SPREAD = 48 };
 
 typedef struct {
     Arena *arena;
@@ -16,7 +16,13 @@ typedef struct {
 
 /* How one tensor is rounded, and what its rows add up. */
 typedef struct {
-    float grid, widening, shrink, unit;
+    float grid, inverse_grid, widening, shrink, unit;
+    /* With no dither and no factors, a level of zero is a zero, and needs no mark. */
+    int hole_mark;
+    int is_dithered;
+    uint32_t seed;
+    /* The scaled values of the row at hand. */
+    float *even;
     /* By column: its scale; and, less the row's part, the least running square that needs no mark. */
     float *scales;
     int32_t *least_codes;
@@ -90,68 +96,93 @@ INLINE Floats noise_of(Floats error, Ints codes) {
     return error * error / (Floats)(((codes & 255) + (127 << 7)) << 16);
 }
 
-/* Fills the row's symbols and marks, and its residuals. */
+/* A vector of a row's values, and what they have added up to. */
+typedef struct {
+    Floats fresh, even, product, scales;
+    Ints state, halvings, touched;
+    Floats sizes, sampled, noise, raised, excess;
+} Values;
+
+/* Writes their symbols and marks, and returns their new state. Few vectors need the marks' code. */
+INLINE Ints round_vector(Writer *writer, const Rounding *how, Values *v, Row row, Size j,
+                         const int is_dithered, const int is_sampled, const int is_marked) {
+    Ints touched = is_marked ? v->touched : all_ints(-1), codes = v->state & 0xFFFF, levels;
+    Ints halvings = is_marked ? between(v->halvings, 0, MOST_HALVINGS) : all_ints(0);
+    Ints marks = ((halvings - (halvings > 0)) & touched) | (how->hole_mark & ~touched);
+    Floats rest = v->even - only(halvings <= MOST_PREDICTED_HALVINGS, v->product), decoded;
+    rest = only(touched, rest * how->inverse_grid * power_of_two(halvings));
+    Floats size = least(magnitude(rest), all(LARGEST_LEVEL));
+    if (is_dithered) {
+        Ints random = widen(row.random + j), sign = dither_sign(random);
+        levels = nearest(flipped(rest, sign) + dither_size(random));
+        decoded = flipped(to_floats(levels) - dither_size(random), sign);
+    } else {
+        levels = nearest(flipped(size - how->widening, (Ints)rest & INT32_MIN));
+        decoded = to_floats(levels);
+    }
+    Floats sent = only(touched, placed(decoded, marks, v->product, how->grid, how->shrink, is_marked) * v->scales);
+    Floats owed = residuals(v->state) + v->fresh;
+    Ints symbols = symbols_of(levels), escaped = size > (float)LARGEST_LEVEL - 1;
+    if (is_marked) escaped |= marks == HOLE + MOST_HALVINGS;
+    if (__builtin_expect(is_marked ? any(escaped) : any_positive((Ints)size - (Ints)all(LARGEST_LEVEL - 1)), 0)) {
+        Stream *stream = writer->streams + ESCAPED;
+        float lanes[LANES];
+        int32_t chosen[LANES];
+        FLOATS(lanes) = owed, INTS(chosen) = escaped & 4;
+        for (int lane = 0; lane < LANES; stream->at += chosen[lane++])
+            memcpy(stream->data + stream->at, lanes + lane, 4);
+        symbols |= escaped, sent = only(~escaped, sent) + only(escaped, owed);
+    }
+    narrow(row.symbols + j, symbols);
+    if (is_marked) narrow(row.marks + j, marks), size = only(marks == 0, size);
+    if (is_dithered) v->sizes += size, FLOATS(how->column_sizes + j) += size;
+    if (is_sampled) {
+        Ints is_raised = (levels != 0) & (marks == 0) & ~escaped;
+        v->sampled += only(touched, all(1)), v->noise += noise_of(sent - v->fresh, codes);
+        v->raised += only(is_raised, all(1));
+        v->excess += only(is_raised, magnitude(to_floats(levels)) - size);
+    }
+    return upper_half(owed - sent) | codes;
+}
+
+/* Rounds live row `i`, which lies at `place`. */
 INLINE void round_values(Writer *writer, const Tensor *tensor, Rounding *rounding, Row row, Size place,
-                         Size i, int hole_mark, const int is_dithered, const int is_sampled) {
-    const Size columns = tensor->columns;
-    const float *gradient = tensor->gradient + place * columns, *even = row_of(tensor->even, i);
+                         Size i, const int is_dithered, const int is_sampled) {
+    const Size columns = tensor->columns, ahead = rows_ahead(columns);
+    const float *gradient = tensor->gradient + place * columns;
     const int level = tensor->centre + tensor->row_scales[i];
     const Rounding how = *rounding;
-    const float scale = scale_of(level), inverse = 1 / how.grid;
     uint32_t *states = tensor->state + place * columns;
-    Floats sizes = {0}, sampled = {0}, noise = {0}, raised = {0}, excess = {0};
-    Ints marked = {0};
+    Values v = {0};
+    room(writer->arena, writer->streams + ESCAPED, 4 * columns);
+    memset(row.marks, 0, padded(columns));
     for (Size j = 0; j < padded(columns); j += LANES) {
-        Floats fresh = load(gradient + j, columns - j), product = FLOATS(row.product + j) * how.unit;
-        Ints state = (Ints)load(states + j, columns - j), codes = state & 0xFFFF, touched = fresh != 0;
-        Ints halvings = between((INTS(how.least_codes + j) + 128 * level - codes) >> 8, 0, MOST_HALVINGS);
-        Ints marks = ((halvings - (halvings > 0)) & touched) | (hole_mark & ~touched);
-        Floats rest = FLOATS(even + j) - only(halvings <= MOST_PREDICTED_HALVINGS, product);
-        rest = only(touched, within(rest * inverse * power_of_two(halvings), LARGEST_LEVEL + 1));
-        Floats size = magnitude(rest), decoded;
-        Ints levels;
-        if (is_dithered) {
-            Ints random = widen(row.random + j), sign = dither_sign(random);
-            levels = nearest(flipped(rest, sign) + dither_size(random));
-            decoded = flipped(to_floats(levels) - dither_size(random), sign);
+        fetch(gradient + j + ahead), fetch(states + j + ahead);
+        v.fresh = load(gradient + j, columns - j), v.state = (Ints)load(states + j, columns - j);
+        v.even = FLOATS(how.even + j), v.product = FLOATS(row.product + j) * how.unit;
+        v.scales = FLOATS(how.scales + j) * scale_of(level);
+        v.halvings = (INTS(how.least_codes + j) + 128 * level - (v.state & 0xFFFF)) >> 8;
+        Ints state;
+        if (any_positive(most_ints(v.halvings, 1 - (Ints)magnitude(v.fresh)))) {
+            v.touched = v.fresh != 0;
+            state = round_vector(writer, &how, &v, row, j, is_dithered, is_sampled, 1);
         } else {
-            levels = nearest(flipped(size - how.widening, (Ints)rest & INT32_MIN));
-            decoded = to_floats(levels);
+            state = round_vector(writer, &how, &v, row, j, is_dithered, is_sampled, 0);
         }
-        Ints symbols = symbols_of(levels);
-        Floats scales = FLOATS(how.scales + j) * scale;
-        Floats sent = only(touched, placed(decoded, marks, product, how.grid, how.shrink) * scales);
-        Floats owed = residuals(state) + fresh;
-        Ints escaped = (size > (float)LARGEST_LEVEL - 1) | (marks == HOLE + MOST_HALVINGS);
-        if (__builtin_expect(any(escaped), 0)) {
-            float lanes[LANES];
-            FLOATS(lanes) = owed;
-            for (int lane = 0; lane < LANES; lane++)
-                if (escaped[lane]) write_symbols(writer, ESCAPED, lanes + lane, 4);
-            symbols |= escaped, sent = only(~escaped, sent) + only(escaped, owed);
-        }
-        store(states + j, (Floats)(upper_half(owed - sent) | codes), columns - j);
-        narrow(row.symbols + j, symbols);
-        narrow(row.marks + j, marks);
-        marked |= marks & (INTS(how.scales + j) != 0);
-        size = only(marks == 0, size);
-        sizes += size, FLOATS(how.column_sizes + j) += size;
-        if (is_sampled) {
-            Ints is_raised = (levels != 0) & (marks == 0) & ~escaped;
-            sampled += only(touched, all(1)), noise += noise_of(sent - fresh, codes);
-            raised += only(is_raised, all(1));
-            excess += only(is_raised, magnitude(to_floats(levels)) - size);
-        }
+        store(states + j, (Floats)state, columns - j);
     }
-    rounding->row_sizes[i] = total(sizes), rounding->is_marked |= any(marked);
+    for (Size j = 0; j < columns && !rounding->is_marked; j += SPAN)
+        rounding->is_marked = (bytes_equal(tensor->dead_columns + j, 0) & ~bytes_equal(row.marks + j, 0)) != 0;
+    rounding->row_sizes[i] = total(v.sizes);
     if (is_sampled) {
-        rounding->outcome.sampled += total(sampled), rounding->outcome.noise += total(noise);
-        rounding->outcome.raised += total(raised), rounding->outcome.excess += total(excess);
+        rounding->outcome.sampled += total(v.sampled), rounding->outcome.noise += total(v.noise);
+        rounding->outcome.raised += total(v.raised), rounding->outcome.excess += total(v.excess);
     }
 }
 
 /* Turns the sums of sizes into each row's and column's spread, and returns the tensor's. */
-static int find_spreads(const Tensor *tensor, Rounding *rounding, const uint8_t *symbols, int is_dithered) {
+static int find_spreads(const Tensor *tensor, Rounding *rounding, const uint8_t *symbols) {
+    const int is_dithered = rounding->is_dithered;
     const Size rows = tensor->live_rows, columns = tensor->live_columns, stride = tensor->even.stride;
     float *by_row = rounding->row_sizes, *by_column = rounding->column_sizes;
     Floats sum = {0};
@@ -175,12 +206,15 @@ static void deal(Writer *writer, const Tensor *tensor, const Rounding *rounding,
     uint8_t *classes = take(writer->arena, tile * stride), *dead = tensor->dead_columns;
     int16_t *spreads = take_filled(writer->arena, 2 * stride, 0);
     for (Size j = 0; j < stride; j++) spreads[j] = rounding->column_sizes[j];
-    for (Size first = 0; first < tensor->live_rows; first += tile) {
+    for (Size first = 0, place = 0; first < tensor->live_rows; first += tile) {
         Size rows = MIN(tile, tensor->live_rows - first);
-        for (Size i = 0, at = first * stride; i < rows; i++, at += stride) {
+        for (Size i = 0, at = first * stride; i < rows; i++, place++, at += stride) {
             uint8_t *out = classes + i * stride, *marks = all_rows.marks + at;
+            while (tensor->dead_rows[place]) place++;
+            if (rounding->is_dithered) random_bytes(all_rows.random, rounding->seed, place, tensor->columns);
+            for (Size j = 0; j < stride; j += SPAN) fetch(marks + j + 4096), fetch(all_rows.symbols + at + j + 4096);
             int16_t row_spread = spread + rounding->row_sizes[first + i];
-            fill_row_contexts(out, row_spread, spreads, marks, all_rows.random + at, stride);
+            fill_row_contexts(out, row_spread, spreads, marks, all_rows.random, stride);
             look_up_classes(out, marks, dead, stride);
             if (rounding->is_marked) write_chosen(writer, MARKS, marks, dead, 0, stride);
         }
@@ -192,10 +226,11 @@ static void deal(Writer *writer, const Tensor *tensor, const Rounding *rounding,
 }
 
 static void write_head(Writer *writer, const Tensor *tensor, const Rounding *rounding,
-                       const Factors *factors, int is_dithered) {
+                       const Factors *factors) {
     int few_rows = 2 * tensor->live_rows < tensor->rows;
     int few_columns = 2 * tensor->live_columns < tensor->columns;
-    write_number(writer, LIVE | DITHERED * is_dithered | FEW_ROWS * few_rows | FEW_COLUMNS * few_columns, 1);
+    int flags = LIVE | DITHERED * rounding->is_dithered | MARKED * rounding->is_marked;
+    write_number(writer, flags | FEW_ROWS * few_rows | FEW_COLUMNS * few_columns, 1);
     write_number(writer, tensor->centre, 2);
     write_number(writer, short_code(rounding->grid), 2);
     write_number(writer, 128 * rounding->shrink, 1);
@@ -211,14 +246,19 @@ static void write_head(Writer *writer, const Tensor *tensor, const Rounding *rou
         write_sides(writer, tensor, row_of(factors->left, k), row_of(factors->right, k));
 }
 
-static Outcome encode_tensor(Writer *writer, Tensor *tensor, Choice choice, uint32_t seed, int is_dithered) {
+static Outcome encode_tensor(Writer *writer, Tensor *tensor, const Survey *survey, Choice choice, uint32_t seed, int is_dithered) {
     Arena *arena = writer->arena;
-    const Size rows = tensor->live_rows, stride = tensor->even.stride, head = writer->streams[HEADS].at;
+    const Size rows = tensor->live_rows, stride = tensor->even.stride;
     tensor->directions.rows = fminf(fmaxf(choice.rank, 0), tensor->directions.rows);
     Factors factors = fit(arena, tensor->even, tensor->directions, tensor->strengths, choice.factor_grid);
     Rounding how = {
         .grid = short_float(short_code(choice.grid)),
+        .inverse_grid = 1 / short_float(short_code(choice.grid)),
         .widening = choice.widening,
+        .hole_mark = is_dithered || factors.rank ? HOLE : 0,
+        .is_dithered = is_dithered,
+        .seed = seed,
+        .even = take(arena, 4 * stride),
         .shrink = fminf(fmaxf(rintf(128 * choice.shrink), -127), 127) / 128,
         .unit = factors.rank ? short_float(factors.unit) : 0,
         .scales = take(arena, 4 * stride),
@@ -231,25 +271,24 @@ static Outcome encode_tensor(Writer *writer, Tensor *tensor, Choice choice, uint
         how.scales[j] = !tensor->dead_columns[j] * scale_of(tensor->column_scales[j]);
         how.least_codes[j] = 128 * (int32_t)tensor->column_scales[j] + allowance;
     }
-    write_head(writer, tensor, &how, &factors, is_dithered);
-    weigh_left(&factors);
+    weigh_left(arena, &factors);
 
     Matrix product = take_matrix(arena, MIN(TILE_ROWS, rows), stride);
-    Row all_rows = {take(arena, rows * stride), take(arena, rows * stride), take(arena, rows * stride), NULL};
-    if (!is_dithered) memset(all_rows.random, 0, rows * stride);
-    Size sampled = seed % MIN(SAMPLE_STRIDE, rows), hole = is_dithered || factors.rank ? HOLE : 0;
+    Row all_rows = {take(arena, rows * stride), take(arena, rows * stride), take_filled(arena, stride, 0), NULL};
+    Size sampled = seed % MIN(SAMPLE_STRIDE, rows);
     for (Size i = 0, place = 0, at = 0; i < rows; i++, place++, at += stride) {
         while (tensor->dead_rows[place]) place++;
         if (i % TILE_ROWS == 0) product.rows = MIN(TILE_ROWS, rows - i), product_rows(product, &factors, i);
-        Row row = {all_rows.symbols + at, all_rows.marks + at, all_rows.random + at,
+        Row row = {all_rows.symbols + at, all_rows.marks + at, all_rows.random,
                    row_of(product, i % TILE_ROWS)};
+        scale_row(tensor, survey, place, i, how.even, 0);
         if (is_dithered) random_bytes(row.random, seed, place, tensor->columns);
-        if (i % SAMPLE_STRIDE == sampled) round_values(writer, tensor, &how, row, place, i, hole, is_dithered, 1);
-        else if (is_dithered) round_values(writer, tensor, &how, row, place, i, HOLE, 1, 0);
-        else round_values(writer, tensor, &how, row, place, i, hole, 0, 0);
+        if (i % SAMPLE_STRIDE == sampled) round_values(writer, tensor, &how, row, place, i, is_dithered, 1);
+        else if (is_dithered) round_values(writer, tensor, &how, row, place, i, 1, 0);
+        else round_values(writer, tensor, &how, row, place, i, 0, 0);
     }
-    writer->streams[HEADS].data[head] |= MARKED * how.is_marked;
-    int spread = find_spreads(tensor, &how, all_rows.symbols, is_dithered);
+    write_head(writer, tensor, &how, &factors);
+    int spread = find_spreads(tensor, &how, all_rows.symbols);
     write_number(writer, spread, 1);
     if (tensor->rows > 1) write_sides(writer, tensor, how.row_sizes, how.column_sizes);
     deal(writer, tensor, &how, spread, all_rows);

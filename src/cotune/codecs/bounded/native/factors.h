@@ -1,6 +1,6 @@
 /* Products of thin matrices, and the factoring of factors.py. */
 enum { TILE_ROWS = LANES == 16 ? 8 : 4, TILE_VECTORS = 3, DEPTH_BLOCK = 32, LARGEST_WEIGHT = 255 };
-static const float RIDGE = 1e-4f;
+static const float RIDGE = 1e-4f, START_NOISE = 0x1p-8f;
 
 /* Its rows are padded with zeros. */
 typedef struct {
@@ -17,7 +17,7 @@ typedef struct {
 typedef struct {
     int rank, unit;
     uint8_t weights[LARGEST_RANK];
-    Matrix left, right;
+    Matrix left, right, weighed;
 } Factors;
 
 static Matrix take_matrix(Arena *arena, Size rows, Size columns) {
@@ -25,6 +25,7 @@ static Matrix take_matrix(Arena *arena, Size rows, Size columns) {
 }
 
 INLINE float *row_of(Matrix matrix, Size row) { return matrix.data + row * matrix.stride; }
+INLINE Strided by_rows(Matrix matrix) { return (Strided){matrix.data, matrix.stride, 1}; }
 
 INLINE void multiply_tile(float *out, Strided a, const float *b, Size stride, Size depth, int adding,
                           const int rows, const int vectors) {
@@ -63,11 +64,11 @@ static void multiply(Matrix out, Strided a, Matrix b, int adding) {
 }
 
 /* `thin @ tall`, in blocks of `tall` that stay in the cache. */
-static Matrix project(Arena *arena, Matrix thin, Matrix tall) {
-    Matrix out = {take(arena, 4 * thin.rows * tall.stride), thin.rows, tall.stride};
-    for (Size k = 0; k < tall.rows; k += DEPTH_BLOCK) {
+static Matrix project(Arena *arena, Size rows, Strided thin, Matrix tall) {
+    Matrix out = {take(arena, 4 * rows * tall.stride), rows, tall.stride};
+    for (Size k = 0; k < tall.rows; k += DEPTH_BLOCK, thin.data += DEPTH_BLOCK * thin.depth_step) {
         Matrix block = {row_of(tall, k), MIN(DEPTH_BLOCK, tall.rows - k), tall.stride};
-        multiply(out, (Strided){thin.data + k, thin.stride, 1}, block, k > 0);
+        multiply(out, thin, block, k > 0);
     }
     return out;
 }
@@ -80,7 +81,7 @@ static void transpose(Matrix out, Matrix in) {
 
 static float energy_of(const float *values, Size count) {
     Floats sum = {0};
-    for (Size j = 0; j < count; j += LANES) sum = fused(FLOATS(values + j), FLOATS(values + j), sum);
+    for (Size j = 0; j < count; j += LANES) sum += FLOATS(values + j) * FLOATS(values + j);
     return total(sum);
 }
 
@@ -130,30 +131,31 @@ static Size orthonormalise(Matrix matrix) {
     return matrix.rows;
 }
 
-static Matrix directions(Arena *arena, Matrix even, Size rank, float *strengths) {
-    Matrix found = take_matrix(arena, rank, even.rows);
-    if (!rank) return found;
-    Level level = level_of(arena);
-    Matrix tall = take_matrix(arena, even.rows, rank);
-    for (Size i = 0; i < even.rows; i++)
-        for (Size k = 0; k < rank; k += LANES) {
-            Floats sum = {0};
-            for (Size j = k; j < even.stride; j += rank)
-                sum += load(row_of(even, i) + j, even.stride - j);
-            FLOATS(row_of(tall, i) + k) = sum;
-        }
-    transpose(found, tall);
-    Matrix right = project(arena, found, even);
-    found.rows = right.rows = orthonormalise(right);
+/* Adds up every so many of a row's values, for the start of the search. */
+INLINE void fold_row(float *out, Size period, const float *row, Size count) {
+    for (Size k = 0; k < period; k += LANES) {
+        Floats sum = {0};
+        for (Size j = k; j < count; j += period) sum += FLOATS(row + j);
+        FLOATS(out + k) = sum;
+    }
+}
+
+/* `tall` has the folded rows, and is overwritten. */
+static void find_directions(Arena *arena, Matrix even, Matrix tall, Matrix *found, float *strengths) {
+    /* Without some noise, the search would end at the first fold of dead columns. */
+    Size rank = found->rows, count = tall.rows * tall.stride;
+    uint8_t *random = take(arena, count);
+    random_bytes(random, 1, 0, count);
+    for (Size j = 0; j < count; j += LANES) FLOATS(tall.data + j) += to_floats(widen(random + j) - 128) * START_NOISE;
+    Matrix right = project(arena, rank, (Strided){tall.data, 1, tall.stride}, even);
+    found->rows = right.rows = orthonormalise(right);
     Matrix across = take_matrix(arena, even.stride, rank);
     transpose(across, right);
-    multiply(tall, (Strided){even.data, even.stride, 1}, across, 0);
-    transpose(found, tall);
-    for (Size k = 0; k < found.rows; k++) strengths[k] = energy_of(row_of(found, k), found.stride);
-    found.rows = orthonormalise(found);
-    memset(strengths + found.rows, 0, 4 * (rank - found.rows));
-    drop_to(arena, level);
-    return found;
+    multiply(tall, by_rows(even), across, 0);
+    transpose(*found, tall);
+    for (Size k = 0; k < found->rows; k++) strengths[k] = energy_of(row_of(*found, k), found->stride);
+    found->rows = orthonormalise(*found);
+    memset(strengths + found->rows, 0, 4 * (rank - found->rows));
 }
 
 /* The largest of `weights @ factor**2`. */
@@ -222,7 +224,8 @@ static Factors fit(Arena *arena, Matrix even, Matrix left, const float *strength
         out[i] *= 1 + RIDGE;
     }
     invert(gram);
-    Matrix right = fitted.right = project(arena, gram, project(arena, left, even));
+    Matrix right = project(arena, left.rows, by_rows(left), even);
+    fitted.right = right = project(arena, left.rows, by_rows(gram), right);
     for (Size k = 0; k < left.rows; k++) {
         steps[k] = fmaxf(steps[k], peak_of(row_of(right, k), right.stride) / LARGEST_LEVEL);
         inverses[k] = 1 / steps[k], widest = fmaxf(widest, steps[k]);
@@ -237,14 +240,15 @@ static Factors fit(Arena *arena, Matrix even, Matrix left, const float *strength
     return fitted;
 }
 
-static void weigh_left(Factors *factors) {
-    for (Size k = 0; k < factors->rank; k++)
-        for (Size j = 0; j < factors->left.stride; j += LANES)
-            FLOATS(row_of(factors->left, k) + j) *= (float)factors->weights[k];
+static void weigh_left(Arena *arena, Factors *factors) {
+    Matrix left = factors->left, out = factors->weighed = take_matrix(arena, factors->rank, left.stride);
+    for (Size k = 0; k < out.rows; k++)
+        for (Size j = 0; j < out.stride; j += LANES)
+            FLOATS(row_of(out, k) + j) = FLOATS(row_of(left, k) + j) * (float)factors->weights[k];
 }
 
 /* Rows of the product from `first` on, once the left factor is weighed. They lack the unit. */
 INLINE void product_rows(Matrix out, const Factors *factors, Size first) {
-    if (factors->rank)
-        multiply(out, (Strided){factors->left.data + first, 1, factors->left.stride}, factors->right, 0);
+    Matrix left = factors->weighed;
+    if (factors->rank) multiply(out, (Strided){left.data + first, 1, left.stride}, factors->right, 0);
 }

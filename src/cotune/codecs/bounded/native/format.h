@@ -1,7 +1,7 @@
-/* The constants and small functions of format.py, and the working memory of one call. */
+/* The constants and small functions of format.py. */
 enum { CLASSES = 12, HEADS = CLASSES, MARKS, ESCAPED, UNSENT, STREAMS = UNSENT };
 enum { LIVE = 1, DITHERED = 2, FEW_ROWS = 4, FEW_COLUMNS = 8, MARKED = 16 };
-enum { LARGEST_LEVEL = 127, ESCAPE = 255, LARGEST_RANK = 128, UNIT_SPREAD = 20, SPREADS = 32 };
+enum { LARGEST_LEVEL = 127, ESCAPE = 255, LARGEST_RANK = 64, UNIT_SPREAD = 20, SPREADS = 32 };
 enum { HOLE = 1, MOST_HALVINGS = 40, MOST_PREDICTED_HALVINGS = 2 };
 /* In working arrays, the mark of padding and of a column that is not live. */
 enum { DEAD = 255 };
@@ -81,61 +81,4 @@ INLINE void class_range(const uint8_t *classes, Size count, int *first, int *las
         low = MIN(low, classes[j]), high = MAX(high, after);
     }
     *first = low, *last = high - 1;
-}
-
-typedef struct Block {
-    struct Block *before;
-    Size used, size;
-} Block;
-
-/* A stack of memory. Any failure jumps to `failure`, whose owner frees it all. */
-typedef struct {
-    Block *top;
-    jmp_buf failure;
-    /* What is wrong with a payload; or NULL, if memory ran out. */
-    const char *refusal;
-} Arena;
-
-typedef struct {
-    Block *block;
-    Size used;
-} Level;
-
-static _Noreturn void fail(Arena *arena, const char *refusal) {
-    arena->refusal = refusal;
-    longjmp(arena->failure, 1);
-}
-
-/* Each array is followed by room for a vector, or a mask's span of words, to run over its end. */
-enum { SLACK = 2 * SPAN };
-#ifndef BLOCK_BYTES
-#define BLOCK_BYTES (1 << 16)
-#endif
-
-static void *take(Arena *arena, Size bytes) {
-    bytes = (bytes + SLACK + SPAN - 1) & -SPAN;
-    if (!arena->top || arena->top->used + bytes > arena->top->size) {
-        Size size = MAX(bytes, BLOCK_BYTES);
-        Block *block = malloc(sizeof *block + SPAN + size);
-        if (!block) fail(arena, NULL);
-        *block = (Block){arena->top, 0, size};
-        arena->top = block;
-    }
-    uintptr_t start = ((uintptr_t)(arena->top + 1) + SPAN - 1) & -SPAN;
-    return (char *)start + (arena->top->used += bytes) - bytes;
-}
-
-static void *take_filled(Arena *arena, Size bytes, int with) {
-    return memset(take(arena, bytes), with, bytes + SLACK);
-}
-
-INLINE Level level_of(Arena *arena) { return (Level){arena->top, arena->top ? arena->top->used : 0}; }
-
-static void drop_to(Arena *arena, Level level) {
-    while (arena->top != level.block) {
-        Block *block = arena->top;
-        arena->top = block->before;
-        free(block);
-    }
-    if (level.block) level.block->used = level.used;
 }

@@ -48,6 +48,7 @@ INLINE Floats most(Floats a, Floats b) { return _mm512_max_ps(a, b); }
 INLINE Ints least_ints(Ints a, Ints b) { return (Ints)_mm512_min_epi32((__m512i)a, (__m512i)b); }
 INLINE Ints most_ints(Ints a, Ints b) { return (Ints)_mm512_max_epi32((__m512i)a, (__m512i)b); }
 INLINE int any(Ints v) { return _mm512_test_epi32_mask((__m512i)v, (__m512i)v) != 0; }
+INLINE int any_positive(Ints v) { return _mm512_cmpgt_epi32_mask((__m512i)v, (__m512i){0}) != 0; }
 INLINE float total(Floats v) { return _mm512_reduce_add_ps(v); }
 INLINE int32_t largest(Ints v) { return _mm512_reduce_max_epi32((__m512i)v); }
 INLINE Ints widen(const void *at) { return (Ints)_mm512_cvtepu8_epi32(_mm_loadu_si128(at)); }
@@ -121,6 +122,8 @@ INLINE uint64_t bytes_equal(const uint8_t *at, uint8_t to) {
 }
 #endif
 
+INLINE int any_positive(Ints v) { return any(v > 0); }
+
 INLINE Floats load_few(const void *at, Size count) {
     float few[LANES] = {0};
     memcpy(few, at, 4 * count);
@@ -164,11 +167,23 @@ INLINE void store(void *at, Floats v, Size left) {
     else store_few(at, v, MAX(left, 0));
 }
 
+/* A row's passes take turns at waiting for memory and at computing, unless one fetches ahead. */
+INLINE Size rows_ahead(Size columns) { return CLAMP(columns, 512, 8192); }
+INLINE void fetch(const void *at) { __builtin_prefetch(at, 0, 2); }
+
 /* A NaN becomes `-limit`. */
 INLINE Floats within(Floats v, float limit) { return least(most(v, all(-limit)), all(limit)); }
 
 INLINE Ints between(Ints v, int32_t low, int32_t high) {
     return least_ints(most_ints(v, all_ints(low)), all_ints(high));
+}
+
+/* Whether any of a vector's worth of bytes is not zero. */
+INLINE int any_bytes(const uint8_t *at) {
+    uint64_t low = 0, high = 0;
+    memcpy(&low, at, MIN(LANES, 8));
+    if (LANES > 8) memcpy(&high, at + 8, 8);
+    return (low | high) != 0;
 }
 
 INLINE uint64_t first_bytes(Size count) { return count < SPAN ? (1ull << count) - 1 : ~0ull; }

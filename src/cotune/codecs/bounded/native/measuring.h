@@ -9,7 +9,7 @@ typedef struct {
     float rows, columns, touched, energy, strengths[LARGEST_RANK];
 } Measured;
 
-enum { SQUARE_BIAS = 300, NOT_FINITE = 1, TOO_LARGE };
+enum { SQUARE_BIAS = 300, SAMPLE_STRIDE = 8, NOT_FINITE = 1, TOO_LARGE };
 static const float LARGEST_VALUE = 0x1p100f;
 
 /* Arrays by row are of the live rows. Those by column are of all columns, and padded. */
@@ -21,6 +21,14 @@ typedef struct {
     /* In half octaves. Rows count from the centre. */
     int centre;
     float *row_scales, *column_scales, *strengths;
+    /* By row: the exponent of its unit, and its mean running square in that unit. */
+    int *exponents;
+    float *running_means;
+    /* By column: its weight in a row's mean square, and its inverse scale. Both are 0 if it is dead. */
+    float *weights, *inverses;
+    /* How many times its mean running square a row's squared scale may be. */
+    float row_cap;
+    /* The scaled values have no data unless there are directions to find. */
     Matrix even, directions;
 } Tensor;
 
@@ -30,9 +38,6 @@ typedef struct {
     float *now, *running, *now_sums, *running_sums;
     int32_t *touched;
     uint8_t *random;
-    /* By row: the unit's exponent, and the mean running square. */
-    int *exponents;
-    float *running_means;
     double log_sum;
 } Sums;
 
@@ -52,7 +57,7 @@ INLINE float rounded_scale(float log_square, int step) {
 
 /* Writes a row's new running squares, and adds to the sums. Returns why it cannot, if so. */
 static int survey_row(Tensor *tensor, Size i, const uint32_t *before, const Survey *survey, Sums *sums) {
-    const Size columns = tensor->columns;
+    const Size columns = tensor->columns, ahead = rows_ahead(columns);
     const float *gradient = tensor->gradient + i * columns;
     uint32_t *after = tensor->state + i * columns;
     Ints peak = {0}, residual_peak = {0}, code_peak = {0};
@@ -78,6 +83,7 @@ static int survey_row(Tensor *tensor, Size i, const uint32_t *before, const Surv
     random_bytes(random, ~survey->seed, i, columns);
     for (Size j = 0; j < columns; j += LANES) {
         Ints state = (Ints)load(before + j, columns - j);
+        fetch(gradient + j + ahead), fetch(before + j + ahead), fetch(after + j + ahead);
         Floats fresh = load(gradient + j, columns - j), residual = residuals(state) * share;
         Floats owed = fused(residual, all(feedback), fresh) * unit, scaled = fresh * unit;
         Floats running = (Floats)(most_ints((state & 0xFFFF) - offset, all_ints(0)) << 16);
@@ -98,14 +104,13 @@ static int survey_row(Tensor *tensor, Size i, const uint32_t *before, const Surv
         FLOATS(running_sums + j) += FLOATS(runnings + j) * (1 / running_mean);
     }
     tensor->dead_rows[i] = 0;
-    sums->exponents[tensor->live_rows] = exponent;
-    sums->running_means[tensor->live_rows++] = running_mean;
+    tensor->exponents[tensor->live_rows] = exponent;
+    tensor->running_means[tensor->live_rows++] = running_mean;
     sums->log_sum += rough_log2(MIN(now_mean, running_mean)) + 2 * exponent;
     return 0;
 }
 
-/* Leaves in `sums` each live column's weight, and the inverse of its scale. Returns how much larger
- * the running squares of the live columns are than those of all. */
+/* Returns how much larger the running squares of the live columns are than those of all. */
 static float scale_columns(Tensor *tensor, const Survey *survey, Sums *sums, Measured *measured) {
     const Size columns = tensor->columns, stride = padded(columns);
     Floats now = {0}, running = {0}, touched = {0};
@@ -117,7 +122,8 @@ static float scale_columns(Tensor *tensor, const Survey *survey, Sums *sums, Mea
         narrow(tensor->dead_columns + j, ~live);
     }
     measured->touched = total(touched);
-    float *restrict weights = sums->now, *restrict inverses = sums->running;
+    float *restrict weights = tensor->weights = sums->now;
+    float *restrict inverses = tensor->inverses = sums->running;
     if (tensor->rows == 1) {
         memset(tensor->dead_columns, 0, tensor->live_columns = columns);
         for (int j = 0; j < stride; j++) weights[j] = inverses[j] = 1;
@@ -136,36 +142,44 @@ static float scale_columns(Tensor *tensor, const Survey *survey, Sums *sums, Mea
     return running_mean / tensor->live_rows;
 }
 
-/* Finds each row's scale, and divides the row by its scales. */
-static float scale_rows(Tensor *tensor, const Survey *survey, const Sums *sums, float live_share) {
-    const Size columns = tensor->columns, stride = padded(columns);
-    const float *weights = sums->now, *inverses = sums->running, feedback = survey->feedback;
-    double energy = 0;
-    for (Size i = 0, live = 0; i < tensor->rows; i++) {
-        if (tensor->dead_rows[i]) continue;
-        const float *gradient = tensor->gradient + i * columns;
-        const uint32_t *state = tensor->state + i * columns;
-        float *even = row_of(tensor->even, live), unit = scale_of(-2 * sums->exponents[live]);
-        Floats sum = {0}, row_energy = {0};
-        for (Size j = 0; j < stride; j += LANES) {
-            Floats residual = residuals((Ints)load(state + j, columns - j));
-            Floats owed = fused(residual, all(feedback), load(gradient + j, columns - j));
-            FLOATS(even + j) = only(FLOATS(weights + j) != 0, owed);
-            sum += owed * unit * FLOATS(weights + j) * (owed * unit);
-        }
-        float square = total(sum) / tensor->live_columns;
-        float limit = survey->scale_cap * survey->scale_cap * live_share * sums->running_means[live];
-        float log = rough_log2(MIN(square, limit)) + 2 * sums->exponents[live];
-        if (tensor->rows == 1) log = tensor->centre = rintf(log);
-        int level = tensor->row_scales[live++] = rounded_scale(log - tensor->centre, survey->scale_step);
-        float inverse = 1 / scale_of(tensor->centre + level);
-        for (Size j = 0; j < stride; j += LANES) {
-            Floats scaled = within(FLOATS(even + j) * inverse * FLOATS(inverses + j), 1e6f);
-            row_energy += (FLOATS(even + j) = scaled) * scaled;
-        }
-        energy += total(row_energy);
+/* Finds the scale of live row `i`, which lies at `place`, and writes its scaled values. */
+INLINE void scale_row(Tensor *tensor, const Survey *survey, Size place, Size i, float *even,
+                      const int fetches) {
+    const Size columns = tensor->columns, stride = padded(columns), ahead = rows_ahead(columns);
+    const float *weights = tensor->weights, *inverses = tensor->inverses;
+    const float *gradient = tensor->gradient + place * columns;
+    const uint32_t *state = tensor->state + place * columns;
+    const float unit = scale_of(-2 * tensor->exponents[i]), feedback = survey->feedback;
+    Floats sum = {0};
+    for (Size j = 0; j < stride; j += LANES) {
+        if (fetches) fetch(gradient + j + ahead), fetch(state + j + ahead);
+        Floats residual = residuals((Ints)load(state + j, columns - j));
+        Floats owed = fused(residual, all(feedback), load(gradient + j, columns - j));
+        FLOATS(even + j) = only(FLOATS(weights + j) != 0, owed);
+        sum += owed * unit * FLOATS(weights + j) * (owed * unit);
     }
-    return energy;
+    float square = total(sum) / tensor->live_columns, limit = tensor->row_cap * tensor->running_means[i];
+    float log = rough_log2(MIN(square, limit)) + 2 * tensor->exponents[i];
+    if (tensor->rows == 1) log = tensor->centre = rintf(log);
+    int level = tensor->row_scales[i] = rounded_scale(log - tensor->centre, survey->scale_step);
+    float inverse = 1 / scale_of(tensor->centre + level);
+    for (Size j = 0; j < stride; j += LANES)
+        FLOATS(even + j) = within(FLOATS(even + j) * inverse * FLOATS(inverses + j), 1e6f);
+}
+
+/* Returns their energy. If the scaled values are not kept, a sample of the rows tells that. */
+static float scale_rows(Arena *arena, Tensor *tensor, const Survey *survey, Matrix start) {
+    float *spare = take(arena, 4 * tensor->even.stride);
+    double energy = 0, count = 0;
+    for (Size i = 0, place = 0; i < tensor->live_rows; i++, place++) {
+        while (tensor->dead_rows[place]) place++;
+        if (!tensor->even.data && i % SAMPLE_STRIDE) continue;
+        float *even = tensor->even.data ? row_of(tensor->even, i) : spare;
+        scale_row(tensor, survey, place, i, even, even != spare);
+        energy += energy_of(even, tensor->even.stride), count++;
+        fold_row(row_of(start, i), start.stride, even, tensor->even.stride);
+    }
+    return energy * tensor->live_rows / count;
 }
 
 static int measure_tensor(Arena *arena, Tensor *tensor, const uint32_t *before, const Survey *survey,
@@ -173,10 +187,11 @@ static int measure_tensor(Arena *arena, Tensor *tensor, const uint32_t *before, 
     const Size rows = tensor->rows, columns = tensor->columns, stride = padded(columns);
     tensor->dead_rows = take_filled(arena, rows, DEAD);
     tensor->dead_columns = take_filled(arena, stride, DEAD);
-    Matrix by_column = take_matrix(arena, 5, columns);
+    /* Rows a whole number of pages apart would stall one another's loads. */
+    Matrix by_column = take_matrix(arena, 5, columns + (columns % 256 ? 0 : 13 * PAD));
     Sums sums = {row_of(by_column, 0), row_of(by_column, 1), row_of(by_column, 2), row_of(by_column, 3),
-                 take_filled(arena, 4 * stride, 0), take(arena, stride), take(arena, 4 * rows),
-                 take(arena, 4 * rows), 0};
+                 take_filled(arena, 4 * stride, 0), take(arena, stride), 0};
+    tensor->exponents = take(arena, 4 * rows), tensor->running_means = take(arena, 4 * rows);
     for (Size i = 0; i < rows; i++) {
         int trouble = survey_row(tensor, i, before + i * columns, survey, &sums);
         if (trouble) return trouble;
@@ -185,11 +200,17 @@ static int measure_tensor(Arena *arena, Tensor *tensor, const uint32_t *before, 
     tensor->centre = rint(sums.log_sum / tensor->live_rows);
     tensor->column_scales = row_of(by_column, 4);
     tensor->row_scales = take_matrix(arena, 1, tensor->live_rows).data;
-    tensor->even = (Matrix){take(arena, 4 * tensor->live_rows * stride), tensor->live_rows, stride};
-    measured->energy = scale_rows(tensor, survey, &sums, scale_columns(tensor, survey, &sums, measured));
-    measured->rows = tensor->live_rows, measured->columns = tensor->live_columns;
-    rank = CLAMP(MIN(rank, MIN(tensor->live_rows, tensor->live_columns) / 2), 0, LARGEST_RANK);
-    tensor->directions = directions(arena, tensor->even, rank, measured->strengths);
+    tensor->row_cap = survey->scale_cap * survey->scale_cap * scale_columns(tensor, survey, &sums, measured);
+    Size live = tensor->live_rows;
+    rank = CLAMP(MIN(rank, MIN(live, tensor->live_columns) / 2), 0, LARGEST_RANK);
+    tensor->even = (Matrix){rank ? take(arena, 4 * live * stride) : NULL, live, stride};
+    tensor->directions = take_matrix(arena, rank, live);
+    Level level = level_of(arena);
+    Matrix start = take_matrix(arena, live, rank);
+    measured->energy = scale_rows(arena, tensor, survey, start);
+    measured->rows = live, measured->columns = tensor->live_columns;
+    if (rank) find_directions(arena, tensor->even, start, &tensor->directions, measured->strengths);
+    drop_to(arena, level);
     tensor->strengths = memcpy(take(arena, 4 * rank), measured->strengths, 4 * rank);
     return 0;
 }

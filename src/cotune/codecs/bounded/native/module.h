@@ -11,18 +11,44 @@
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 
 #if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
 #error "payloads are little-endian"
 #endif
 
 #include "lanes.h"
+#include "arena.h"
 #include "format.h"
 #include "packing.h"
 #include "factors.h"
 #include "decoding.h"
 #include "measuring.h"
 #include "encoding.h"
+
+/* There are as many as calls have ever run at once. The interpreter's lock guards the list. */
+typedef struct Scratch {
+    struct Scratch *next;
+    Arena arena;
+    Writer writer;
+} Scratch;
+
+static Scratch *idle;
+
+static Scratch *borrow(void) {
+    Scratch *scratch = idle ? idle : calloc(1, sizeof *scratch);
+    if (!scratch) return (void *)PyErr_NoMemory();
+    idle = scratch->next;
+    scratch->writer.arena = &scratch->arena;
+    return scratch;
+}
+
+static void give_back(Scratch *scratch) {
+    if (!scratch) return;
+    clear(&scratch->arena);
+    for (int index = 0; index < STREAMS; index++) scratch->writer.streams[index].at = 0;
+    scratch->next = idle, idle = scratch;
+}
 
 /* Runs `job` without the interpreter's lock. Returns 0 with an exception if it fails. */
 static __attribute__((noinline)) int run(Arena *arena, Arithmetic arithmetic,
@@ -55,8 +81,7 @@ static void *mismatch(void) {
 
 /* What `measure` hands to `encode`. */
 typedef struct {
-    Arena arena;
-    Writer writer;
+    Scratch *scratch;
     Py_buffer sides, values, before, after, ranks, measured, choices, outcomes;
     Survey survey;
     Tensor *tensors;
@@ -71,8 +96,7 @@ static void free_work(PyObject *capsule) {
     Py_buffer *held[] = {&work->sides, &work->values, &work->before, &work->after,
                          &work->ranks, &work->measured, &work->choices, &work->outcomes};
     for (size_t index = 0; index < sizeof held / sizeof *held; index++) PyBuffer_Release(held[index]);
-    for (int index = 0; index < STREAMS; index++) free(work->writer.streams[index].data);
-    drop_to(&work->arena, (Level){0});
+    give_back(work->scratch);
     free(work);
 }
 
@@ -80,13 +104,13 @@ static void measure_chunk(void *argument) {
     Work *work = argument;
     const int64_t(*sides)[2] = work->sides.buf, *ranks = work->ranks.buf;
     Measured *measured = memset(work->measured.buf, 0, work->measured.len);
-    work->tensors = take(&work->arena, work->count * sizeof(Tensor));
+    work->tensors = take(&work->scratch->arena, work->count * sizeof(Tensor));
     for (Size index = 0, start = 0; index < work->count && !work->trouble; index++) {
         Tensor *tensor = work->tensors + index;
         *tensor = (Tensor){.gradient = (float *)work->values.buf + start,
                            .state = (uint32_t *)work->after.buf + start,
                            .rows = sides[index][0], .columns = sides[index][1]};
-        work->trouble = measure_tensor(&work->arena, tensor, (uint32_t *)work->before.buf + start,
+        work->trouble = measure_tensor(&work->scratch->arena, tensor, (uint32_t *)work->before.buf + start,
                                        &work->survey, ranks[index], measured + index);
         start += tensor->rows * tensor->columns;
     }
@@ -105,7 +129,9 @@ static PyObject *measure(PyObject *Py_UNUSED(module), PyObject *args) {
         if (!covers(&work->sides, bytes) || work->before.len != bytes || work->after.len != bytes
             || work->ranks.len != 8 * count || work->measured.len != count * (Size)sizeof(Measured))
             mismatch();
-        else if (run(&work->arena, FLUSHING, measure_chunk, work) && !work->trouble) return capsule;
+        else if ((work->scratch = borrow())
+                 && run(&work->scratch->arena, FLUSHING, measure_chunk, work) && !work->trouble)
+            return capsule;
     }
     int trouble = work->trouble;
     Py_DECREF(capsule);
@@ -114,16 +140,16 @@ static PyObject *measure(PyObject *Py_UNUSED(module), PyObject *args) {
 
 static void encode_chunk(void *argument) {
     Work *work = argument;
-    Writer *writer = &work->writer;
+    Writer *writer = &work->scratch->writer;
     Choice *choices = work->choices.buf;
     Outcome *outcomes = memset(work->outcomes.buf, 0, work->outcomes.len);
-    writer->arena = &work->arena;
+    writer->arena = &work->scratch->arena;
     for (Size index = 0; index < work->count; index++) {
         Level level = level_of(writer->arena);
         Tensor *tensor = work->tensors + index;
         uint32_t seed = tensor_seed(work->seed, index);
         if (!tensor->live_rows) write_number(writer, 0, 1);
-        else outcomes[index] = encode_tensor(writer, tensor, choices[index], seed, work->is_dithered);
+        else outcomes[index] = encode_tensor(writer, tensor, &work->survey, choices[index], seed, work->is_dithered);
         drop_to(writer->arena, level);
     }
     drop_to(writer->arena, (Level){0});
@@ -141,7 +167,7 @@ static PyObject *encode(PyObject *Py_UNUSED(module), PyObject *args) {
     if (work->choices.len != work->count * (Size)sizeof(Choice)
         || work->outcomes.len != work->count * (Size)sizeof(Outcome))
         return mismatch();
-    if (!run(&work->arena, IEEE, encode_chunk, work)) return NULL;
+    if (!run(&work->scratch->arena, IEEE, encode_chunk, work)) return NULL;
     Packed *packed = &work->packed;
     PyObject *sections = PyList_New(0);
     for (int index = 0; sections && index < packed->count; index++) {
@@ -155,7 +181,7 @@ static PyObject *encode(PyObject *Py_UNUSED(module), PyObject *args) {
 }
 
 typedef struct {
-    Arena arena;
+    Scratch *scratch;
     Py_buffer sides, out, held[MOST_MODES];
     Size most, index;
     uint32_t seed;
@@ -164,7 +190,7 @@ typedef struct {
 
 static void decode_chunk(void *argument) {
     Decoding *job = argument;
-    add_payload(&job->arena, job->sides.buf, job->sides.len / 16, job->seed, &job->packed, job->most,
+    add_payload(&job->scratch->arena, job->sides.buf, job->sides.len / 16, job->seed, &job->packed, job->most,
                 job->out.buf, job->index > 0);
 }
 
@@ -182,7 +208,7 @@ static int decode_payload(Decoding *job, PyObject *payload) {
         packed->sections[packed->count] = (Stream){job->held[held].buf, 0, job->held[held].len};
         held++;
     }
-    int is_done = packed->count == count && run(&job->arena, IEEE, decode_chunk, job);
+    int is_done = packed->count == count && run(&job->scratch->arena, IEEE, decode_chunk, job);
     while (held) PyBuffer_Release(job->held + --held);
     return is_done;
 }
@@ -192,11 +218,11 @@ static PyObject *decode(PyObject *Py_UNUSED(module), PyObject *args) {
     PyObject *payloads;
     if (!PyArg_ParseTuple(args, "y*O!nw*", &job.sides, &PyList_Type, &payloads, &job.most, &job.out))
         return NULL;
-    int is_fine = covers(&job.sides, job.out.len) || mismatch();
+    int is_fine = (covers(&job.sides, job.out.len) || mismatch()) && (job.scratch = borrow());
     if (is_fine && !PyList_Size(payloads)) memset(job.out.buf, 0, job.out.len);
     for (; is_fine && job.index < PyList_Size(payloads); job.index++)
         is_fine = decode_payload(&job, PyList_GetItem(payloads, job.index));
-    drop_to(&job.arena, (Level){0});
+    give_back(job.scratch);
     PyBuffer_Release(&job.sides);
     PyBuffer_Release(&job.out);
     return is_fine ? Py_NewRef(Py_None) : NULL;
