@@ -240,15 +240,11 @@ def test_a_distance_that_is_not_finite_lands_so(bad):
     assert np.isnan([pods.own[:, 500], pods.agreed[:, 500]]).all()
 
 
-def test_coding_changes_no_weight_and_adopting_makes_them_equal():
+def test_coding_changes_no_weight():
     pods = Pods()
     gradients, own = pods.train(), pods.own.copy()
     pods.code(1, 1, gradients)
     assert (pods.own == own).all() and (pods.agreed == pods.start).all()
-    pods.cross(1, 1)
-    for each in pods.streams:
-        each.adopt_agreed()
-    assert (pods.own == pods.agreed).all()
 
 
 def test_shards_may_land_on_several_threads():

@@ -29,7 +29,7 @@ def steps(bits, clipping, all_sums):
         total = np.empty_like(sums[0])
         spine.add(sums, Setting(bits, 1), step, total)
         sketch = sum(survey(each, bits, step)[1] for each in sums)
-        norm = clipping.apply(total, 2, sketch, survey(total, bits, step))
+        norm = clipping.apply(total.__imul__, 2, sketch, survey(total, bits, step))
         spine.scale_residuals(clipping.take_residual_share())
         yield norm, total
 
@@ -48,7 +48,7 @@ def test_a_sum_that_no_codec_touched_has_its_exact_norm():
     total = gradient("noise", np.random.default_rng(0))
     exact = np.linalg.norm(total)
     surveyed = survey(total, 0.25, 1)
-    assert Clipping(1).apply(total, 1, surveyed.sketch, surveyed) == pytest.approx(exact)
+    assert Clipping(1).apply(total.__imul__, 1, surveyed.sketch, surveyed) == pytest.approx(exact)
     assert np.linalg.norm(total) == pytest.approx(1, rel=1e-5)
 
 

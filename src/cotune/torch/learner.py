@@ -11,6 +11,8 @@ import msgspec
 import numpy as np
 import torch
 
+from cotune.codecs.ladder import spec_of
+from cotune.codecs.spec import BF16
 from cotune.collective.core.statistics import contributors
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
@@ -186,7 +188,10 @@ class Learner(Generic[Batch]):
         self.resizer.begin(assignment.sizes, self.state.progress.step)
         self.seek(assignment)
         self.micro_batches = assignment.micro_batches(accumulation) + extra * self.workers
-        self.gradients.begin(halved=setting.streams and self.assignment.has_company(self.rank))
+        if setting.streams:
+            self.gradients.begin(halved=self.assignment.has_company(self.rank))
+        else:
+            self.gradients.begin(halved=self.gradients.halves_sum(spec_of(setting) == BF16))
         self.buffers.begin()
         # Every save checks this too, but the first may be minutes away.
         is_due = self.workers > 1 and self.state.progress.step.bit_count() == 1

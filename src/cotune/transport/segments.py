@@ -20,6 +20,9 @@ from numpy.typing import DTypeLike, NDArray
 
 _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
 _READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
+_PRIVATE = mmap.MAP_PRIVATE | _MAP_NORESERVE
+# The two bits above it say that the page is in memory, or swapped out.
+_OF_A_FILE_BIT = 61
 
 # Python's `mmap` can neither replace a mapping in place, nor give up its copy of the descriptor.
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -60,9 +63,7 @@ class Segment:
         address = _map(None, size, access, mmap.MAP_SHARED, descriptor)
         self.handle = Handle(os.getpid(), os.dup(descriptor), name)
         _mappings[address] = _Mapping(self.handle, size, writable)
-        pages = (ctypes.c_ubyte * size).from_address(address)
-        weakref.finalize(pages, _unmap, address, size).atexit = False
-        view = memoryview(pages)
+        view = _viewed(address, size)
         self.bytes = np.frombuffer(view if writable else view.toreadonly(), np.uint8)
 
     @classmethod
@@ -85,6 +86,43 @@ class Segment:
                 if os.readlink(f"/proc/self/fd/{file.fileno()}").startswith(target):
                     return cls(file.fileno(), handle.name, writable)
         raise FileNotFoundError(errno.ENOENT, "the segment has been closed", path)
+
+    def make_private(self) -> None:
+        """What this process writes from now on is its own. Pages that it leaves alone still show
+        what others write. The segment can no longer be opened through this one's handle."""
+        if (address := self.bytes.ctypes.data) in _mappings:
+            _make_private(address)
+
+
+class Window:
+    """Shows a part of a segment at a fixed address. What is written here stays in this process."""
+
+    def __init__(self, size: int) -> None:
+        self._size = whole_pages(size)
+        self._address = _map(None, self._size, _READ_WRITE, _PRIVATE | mmap.MAP_ANONYMOUS, -1)
+        self.bytes = np.frombuffer(_viewed(self._address, self._size), np.uint8)
+
+    def show(self, segment: Segment, offset: int = 0) -> None:
+        """Drops whatever was written. `offset` is in bytes, and a number of `whole_pages`."""
+        source = segment.handle.descriptor, offset
+        _map(self._address, self._size, _READ_WRITE, _PRIVATE | _MAP_FIXED, *source)
+
+    @property
+    def is_unwritten(self) -> bool:
+        """Whether the kernel says that all its pages are the segment's: see proc_pid_pagemap(5)."""
+        first, count = self._address // mmap.PAGESIZE, self._size // mmap.PAGESIZE
+        try:
+            with open("/proc/self/pagemap", "rb", 0) as file:
+                pages = np.frombuffer(os.pread(file.fileno(), 8 * count, 8 * first), np.uint64)
+        except OSError:
+            return False
+        kinds = pages >> np.uint64(_OF_A_FILE_BIT)
+        return len(pages) == count and bool((kinds[kinds != 0] & np.uint64(1)).all())
+
+
+def whole_pages(size: int) -> int:
+    """So many bytes, rounded up."""
+    return max(1, -(-size // mmap.PAGESIZE)) * mmap.PAGESIZE
 
 
 def shared_zeros(count: int, dtype: DTypeLike = np.float32) -> NDArray[Any]:
@@ -111,8 +149,17 @@ def _checked(returned: int) -> int:
     return returned
 
 
-def _map(address: int | None, size: int, access: int, flags: int, descriptor: int) -> int:
-    return _checked(_libc.mmap(address, size, access, flags, descriptor, 0))
+def _map(
+    address: int | None, size: int, access: int, flags: int, descriptor: int, offset: int = 0
+) -> int:
+    return _checked(_libc.mmap(address, size, access, flags, descriptor, offset))
+
+
+def _viewed(address: int, size: int) -> memoryview:
+    """It is unmapped once nothing refers to it."""
+    pages = (ctypes.c_ubyte * size).from_address(address)
+    weakref.finalize(pages, _unmap, address, size).atexit = False
+    return memoryview(pages)
 
 
 def _unmap(address: int, size: int) -> None:
@@ -121,14 +168,19 @@ def _unmap(address: int, size: int) -> None:
     _libc.munmap(address, size)
 
 
-def _detach() -> None:
-    private = mmap.MAP_PRIVATE | _MAP_FIXED | _MAP_NORESERVE
-    while _mappings:
-        address, (handle, size, writable) = _mappings.popitem()
-        source = (private, handle.descriptor) if writable else (private | mmap.MAP_ANONYMOUS, -1)
-        with contextlib.suppress(OSError):
-            _map(address, size, _READ_WRITE, *source)
+def _make_private(address: int) -> None:
+    (handle, size, writable), private = _mappings.pop(address), _PRIVATE | _MAP_FIXED
+    source = (private, handle.descriptor) if writable else (private | mmap.MAP_ANONYMOUS, -1)
+    try:
+        _map(address, size, _READ_WRITE, *source)
+    finally:
         os.close(handle.descriptor)
+
+
+def _detach() -> None:
+    for address in list(_mappings):
+        with contextlib.suppress(KeyError, OSError):
+            _make_private(address)
 
 
 os.register_at_fork(after_in_child=_detach)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from cotune.codecs.ladder import spec_of
+from cotune.codecs.spec import BF16
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Stamp
 from cotune.core.measurements import Transfer
@@ -14,7 +15,7 @@ from cotune.worker.broadcast import broadcast_buffers
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Committed, Orders, OwnPart, Ready
 from cotune.worker.rounds import Rounds, as_commit
-from cotune.worker.trainer import Applied, Assignment, Contribution, HasOwnPart
+from cotune.worker.trainer import Applied, Assignment, Contribution, HasBf16Gradient, HasOwnPart
 
 
 class Decided(NamedTuple):
@@ -65,7 +66,10 @@ async def summed_step(
     digest: int,
 ) -> Decided:
     await broadcast_buffers(context, rounds, plan)
-    rounds.begin(spec_of(rounds.configuration.setting), in_one_trip=True)
+    spec = spec_of(rounds.configuration.setting)
+    if isinstance(context.trainer, HasBf16Gradient):
+        context.trainer.sums_in_bf16 = spec == BF16
+    rounds.begin(spec, in_one_trip=True)
     own = await contribute(context, rounds, assignment, orders, rounds.ready)
     contributed = rounds.clock()
     verdict, foreign_stamps, vote = await rounds.settle(own, digest)

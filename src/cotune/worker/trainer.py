@@ -6,7 +6,7 @@ from typing import Protocol, runtime_checkable
 from msgspec import Struct
 
 from cotune.codecs.streaming import Piece
-from cotune.collective.interface import Buffers, Paired
+from cotune.collective.interface import Arrays, Buffers
 from cotune.core.configuration import Configuration
 from cotune.core.errors import CotuneError
 from cotune.core.gradients import Floats
@@ -235,7 +235,9 @@ class HasPodShard(Protocol):
 @runtime_checkable
 class HasBf16Gradient(Protocol):
     # Where a worker has company in its pod, a streamed step uses these for `gradient` and `result`.
-    paired: Paired
+    paired: Arrays
+    # Set before each summed step. If so, `gradient` may be in bfloat16.
+    sums_in_bf16: bool
 
 
 @runtime_checkable

@@ -6,6 +6,7 @@ spread between the pods gives the mean's noise, and a pod with a share w of the 
 
 import math
 from collections.abc import Mapping
+from typing import Protocol
 
 import msgspec
 import numpy as np
@@ -23,6 +24,10 @@ LEAST_LIVE = 1 / 4
 FORMAT = 2
 
 
+class Sampled(Protocol):
+    def take(self, indices: NDArray[np.int64], /) -> Floats: ...
+
+
 class Match:
     """Equal to the bit on all workers that observe the same."""
 
@@ -37,9 +42,9 @@ class Match:
         # Of the mean gradient's square, at a usual coordinate.
         self.noise_share = 0.0
 
-    def sample(self, gradient: Floats, step: int) -> Floats:
+    def sample(self, gradient: Sampled, step: int) -> Floats:
         """Of the pod's mean gradient before clipping. It is empty on most steps."""
-        return gradient[self._picks if step % SAMPLE_EVERY == 1 else self._picks[:0]]
+        return gradient.take(self._picks if step % SAMPLE_EVERY == 1 else self._picks[:0])
 
     def observe(self, samples: Mapping[int, Floats], shares: Mapping[int, float]) -> None:
         """Learns only from a step in which every pod has a finite sample."""

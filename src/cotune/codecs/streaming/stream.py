@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from xxhash import xxh32_intdigest
@@ -22,6 +22,9 @@ MOST_PASSES = 32
 SURVEY_STEPS = 8
 # A late piece aims a step ahead, and further by about how long a block waits for its turn.
 STEPS_AHEAD = 2
+
+
+Move: TypeAlias = Callable[[Sequence[Shard]], None]
 
 
 class Piece(NamedTuple):
@@ -53,7 +56,7 @@ class Stream:
         self._mask_bytes = [np.zeros(shard.blocks, np.uint8) for shard in self._shards]
         self._steps = [0] * self.shards
         # By shard, oldest first: this pod's late pieces that have not landed.
-        self._flying: list[list[Entries]] = [[] for _ in self._shards]
+        self._flying: list[list[Piece]] = [[] for _ in self._shards]
         # By shard and payload: this pod's pieces, until they land, so that none is unpacked twice.
         self._own: list[dict[bytes, Entries]] = [{} for _ in self._shards]
 
@@ -82,7 +85,7 @@ class Stream:
         if not (0 <= on_time_bits < math.inf and 0 <= late_bits < math.inf):
             raise ValueError("bits must be finite, and not negative")
         part, books, masks = self._shards[shard], self._books[shard], self._mask_bytes[shard]
-        ahead = [Term(entries, -1) for entries in self._flying[shard]]
+        ahead = [Term(self._entries(piece), -1) for piece in self._flying[shard]]
         aim = STEPS_AHEAD * noise_share if on_time_bits else 0.0
         pieces, needs = [], np.empty(part.blocks, np.int32)
         turn = self._turn(part, has_stepped=gradient is not None)
@@ -109,49 +112,54 @@ class Stream:
         leaving: Sequence[Piece],
         shares: Mapping[int, float],
         each: Callable[..., Iterable[Any]] = map,
+        through: Callable[[Move], None] | None = None,
     ) -> None:
         """Moves the agreed weights by the mean of `due`, and own by that less what this pod sent.
 
         `leaving` are this pod's late pieces of this step, which `code` allows for until they are
         due. `shares` has each pod's weight in the mean, and `each` may map over shards on several
-        cores. After a ValueError nothing has changed.
+        cores. After a ValueError nothing has changed. A caller that shares the weights with other
+        workers makes the move itself, in `through`, on the shards and memory of its choice.
         """
         arriving, departing = self._by_shard(due, shares), self._by_shard(leaving, shares)
         if any(piece.pod != self._pod or not piece.late for piece in leaving):
             raise ValueError("only this pod's late pieces can leave")
 
-        def plan(part: Shard) -> tuple[list[Term], list[Entries]]:
-            terms, flying = [], self._flying[part.number]
-            for piece in arriving[part.number]:
-                share, is_own = shares[piece.pod], piece.pod == self._pod
-                flying = flying[1:] if is_own and piece.late else flying
-                terms.append(Term(self._entries(piece, part), share - is_own, share))
-            left = [self._entries(piece, part) for piece in departing[part.number]]
-            late = (bytes(piece.payload) for piece in departing[part.number])
-            self._own[part.number] = dict(zip(late, left, strict=True))
-            return terms, flying + left
+        def terms_of(part: Shard) -> list[Term]:
+            weighed = ((piece, shares[piece.pod]) for piece in arriving[part.number])
+            return [Term(self._entries(it), by - (it.pod == self._pod), by) for it, by in weighed]
 
-        plans = list(each(plan, self._shards))
-        list(each(lambda part: kernels.land(part, plans[part.number][0]), self._shards))
-        self._flying = [flying for _, flying in plans]
+        def move(parts: Sequence[Shard]) -> None:
+            terms = list(each(terms_of, parts))
+            list(each(lambda pair: kernels.land(*pair), zip(parts, terms, strict=True)))
+
+        through(move) if through else move(self._shards)
+        for number, (arrived, left) in enumerate(zip(arriving, departing, strict=True)):
+            landed = sum(piece.late and piece.pod == self._pod for piece in arrived)
+            # The caller's buffers may not last.
+            kept = [piece._replace(payload=bytes(piece.payload)) for piece in left]
+            self._flying[number] = self._flying[number][landed:] + kept
+            own, late = self._own[number], [piece.payload for piece in kept]
+            self._own[number] = {packed: own[packed] for packed in own if packed in late}
+
+    def use(self, shards: Sequence[Shard]) -> None:
+        """The weights are now in other memory, as `lay_out` gave it."""
+        self._shards = list(shards)
 
     def recall(self) -> None:
         """The late pieces in flight will never land, so what they hold is to be sent again."""
         self._flying, self._steps = [[] for _ in self._shards], [0] * self.shards
 
-    def adopt_agreed(self) -> None:
-        """After a settling, drops what is left of the distance, in flight or not."""
-        for own, agreed in zip(self._shards[0].own, self._shards[0].agreed, strict=True):
-            np.copyto(own, agreed)
+    def start_over(self) -> None:
+        """The own weights have been set to the agreed, so no distance is left, in flight or not."""
         for books in self._books:
             books[SURVEYED] = 0
         self.recall()
 
-    def _entries(self, piece: Piece, part: Shard) -> Entries:
-        if piece.pod != self._pod:
-            return payload.unpack(piece.payload, part.blocks)
-        packed = bytes(piece.payload)  # These are kept, and the caller's buffers may not last.
-        return self._own[part.number].get(packed) or payload.unpack(packed, part.blocks)
+    def _entries(self, piece: Piece) -> Entries:
+        own = self._own[piece.shard] if piece.pod == self._pod else {}
+        coded = own.get(bytes(piece.payload)) if own else None
+        return coded or payload.unpack(piece.payload, self._shards[piece.shard].blocks)
 
     def _turn(self, part: Shard, has_stepped: bool) -> tuple[int, int]:
         """The stretch of blocks to survey: all of them at first, and to settle."""

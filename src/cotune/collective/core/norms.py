@@ -7,7 +7,7 @@ sum of their gradients.
 
 from collections.abc import Callable, Iterable
 from math import fsum, sqrt
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
@@ -26,13 +26,19 @@ class Survey(NamedTuple):
     sketch: Floats
 
 
+class Sliced(Protocol):
+    def __len__(self) -> int: ...
+
+    def __getitem__(self, span: slice, /) -> Floats: ...
+
+
 def sketch_length(bits: float) -> int:
     """At higher rungs the result's own norm is nearer than a sketch's would be."""
     return BUCKETS if bits <= MOST_BITS_WITH_FEEDBACK else 0
 
 
 def survey(
-    values: Floats, bits: float, step: int, each: Callable[..., Iterable[Any]] = map
+    values: Sliced, bits: float, step: int, each: Callable[..., Iterable[Any]] = map
 ) -> Survey:
     """The norm and the sketch, in one pass over memory. `each` may map on several cores.
 
@@ -42,9 +48,14 @@ def survey(
     seeds = [0] * len(starts)
     if sketch_length(bits):
         seeds = np.random.default_rng(step).integers(2**32, size=len(starts)).tolist()
-    sums = np.zeros((len(starts), 2, BUCKETS), np.float32)
-    spans = [values[start : start + VALUES_AT_ONCE] for start in starts]
-    list(each(lambda task: fold(*task), zip(spans, sums, seeds, strict=True)))
+
+    def folded(number: int) -> bytes:
+        sums, start = np.zeros((2, BUCKETS), np.float32), starts[number]
+        fold(values[start : start + VALUES_AT_ONCE], sums, seeds[number])
+        return sums.tobytes()
+
+    parts = b"".join(each(folded, range(len(starts))))
+    sums = np.frombuffer(parts, np.float32).reshape(-1, 2, BUCKETS)
     with np.errstate(invalid="ignore", over="ignore"):
         squares, sketch = sums.sum(axis=0, dtype=np.float64)
         return Survey(sqrt(squares.sum()), sketch[: sketch_length(bits)].astype(np.float32))

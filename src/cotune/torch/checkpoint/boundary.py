@@ -38,6 +38,10 @@ class StepBoundary:
             self._has_written = has_written_weights or self._has_changed
         self.is_open = self.is_done = False
 
+    def note_write(self) -> None:
+        """The weights have turned out to be changed, perhaps before the last `close`."""
+        self._has_written |= self._checks
+
     def doubt(self) -> str:
         """Why the last step may not be whole. Empty if it is."""
         if not self.is_open or self.is_done:

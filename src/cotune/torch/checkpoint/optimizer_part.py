@@ -9,7 +9,9 @@ import torch
 from torch import Tensor
 from torch.optim import Optimizer
 
+from cotune.torch.checkpoint.optimizer_undo import Undo, is_simple
 from cotune.torch.generators import parts_of
+from cotune.torch.tensors.flat import Backup
 from cotune.torch.update.optimizers import tensors_in
 from cotune.torch.update.several import Optimizers
 
@@ -28,29 +30,41 @@ class OptimizerPart:
         held = parts_of(optimizer, "", depth=3, without=(Tensor, torch.nn.Module)).values()
         self._all = [each for each in held if isinstance(each, Optimizer)]
         # The state before an update that is not committed yet, and the memory for its tensors.
-        self._before: Mapping[str, Any] | None = None
-        self._room: list[Tensor] = []
+        self._before: Undo | Mapping[str, Any] | None = None
+        self._backup = Backup()
 
     def state_dict(self) -> Mapping[str, Any]:
         """Without an update that is not committed."""
+        if isinstance(self._before, Undo):
+            with self._before.shown():
+                return self._present()
         return self._before or self._present()
 
-    def begin_update(self) -> None:
-        state = self._present()
-        tensors = list({id(each): each for each in tensors_in(state)}.values())
-        if list(map(_form, tensors)) != list(map(_form, self._room)):
-            self._room = [torch.empty_like(each) for each in tensors]
-        pairs = zip(tensors, self._room, strict=True)
-        self._before = deepcopy(state, {id(it): room.copy_(it.detach()) for it, room in pairs})
+    def begin_update(self, copies_state: bool = True) -> None:
+        """Unless it `copies_state`, call `copy_state` before that changes."""
+        optimizer = self._optimizer
+        if self._all == [optimizer] and _is_stock(optimizer) and is_simple(optimizer):
+            self._before = Undo(optimizer, self._backup)
+        else:
+            state = self._present()
+            tensors = {id(each): each for each in tensors_in(state)}
+            copies = self._backup.take([*tensors.values()])
+            self._before = deepcopy(state, dict(zip(tensors, copies, strict=True)))
+        if copies_state:
+            self.copy_state()
+
+    def copy_state(self) -> None:
+        if isinstance(self._before, Undo):
+            self._before.copy_state()
 
     def commit_update(self) -> None:
         self._before = None
 
     def take_update_back(self) -> bool:
         """False if there was none."""
-        if before := self._before:
-            self.load_state_dict(before)
-        return bool(before)
+        if was_updated := bool(self._before):
+            self.load_state_dict(self.state_dict())
+        return was_updated
 
     def uncommitted(self) -> Mapping[str, Any] | None:
         """The state with such an update, for another worker's `take_uncommitted`."""
@@ -61,7 +75,7 @@ class OptimizerPart:
         self._load(state)
 
     def load_state_dict(self, saved: Any) -> None:
-        self._before, self._room = None, []  # The optimizer may now hold those tensors.
+        self._before, self._backup = None, Backup()  # The optimizer may now hold those tensors.
         self._load(saved)
 
     def _present(self) -> Mapping[str, Any]:
@@ -97,10 +111,6 @@ class OptimizerPart:
         finally:
             for group, lists in zip(groups, before, strict=True):
                 group.update(lists)
-
-
-def _form(tensor: Tensor) -> object:
-    return tensor.shape, tensor.dtype, tensor.stride()
 
 
 def _is_stock(optimizer: Optimizer) -> bool:

@@ -9,6 +9,7 @@ from typing import Any, Literal
 import msgspec
 from torch import Tensor
 
+from cotune.collective import cores
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.compiled import named_like
@@ -19,7 +20,7 @@ from cotune.torch.checkpoint.pod_shards import PodShards
 from cotune.torch.checkpoint.recipe import Recipe
 from cotune.torch.checkpoint.spikes import SpikeDetector
 from cotune.torch.checkpoint.trees import with_factories
-from cotune.torch.tensors.hashes import Hashed
+from cotune.torch.tensors.hashes import Hashed, Spread
 from cotune.worker.core.outliers import Baseline
 from cotune.worker.trainer import Blob
 
@@ -263,8 +264,8 @@ class TrainingState:
             part.load_state_dict(own.get(name))
         return tree.get("stream")
 
-    def digest(self) -> int:
-        return self._weights.digest()
+    def digest(self, spread: Spread = cores.each) -> int:
+        return self._weights.digest(spread)
 
     def _tree(self) -> dict[str, Any]:
         stateful = {**self._parts, **self.extra.objects}

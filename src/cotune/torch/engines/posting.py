@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 from cotune.codecs.streaming import Piece
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.errors import Unsound
-from cotune.core.gradients import Floats
+from cotune.core.gradients import Values
 from cotune.torch.checkpoint import own_state, snapshots
 from cotune.torch.checkpoint.soundness import Soundness
 from cotune.torch.checkpoint.state import Word
@@ -87,7 +87,8 @@ class PostingTrainer:
         self.requests: SimpleQueue[Request | Released] = SimpleQueue()
         self._learner, self._pod = learner, pod
         self.shapes = learner.gradients.shapes
-        self.alternates = learner.gradients.alternates
+        self.sums_in_bf16 = False
+        self.join_machine = learner.updater.sharding.join
         self.paired = learner.gradients.bf16.paired
         self.streamed, self.measured = Streamed(learner, pod), learner.gauges.add
         self.limiter = RateLimiter()
@@ -111,12 +112,20 @@ class PostingTrainer:
         self._is_fetching = self._keeps_optimizer = self._stays_apart = False
 
     @property
-    def gradient(self) -> Floats:
-        return self._learner.gradients.local
+    def gradient(self) -> Values:
+        return self._learner.gradients.arrays(self.sums_in_bf16).gradient
 
     @property
-    def result(self) -> Floats:
-        return self._learner.gradients.summed
+    def result(self) -> Values:
+        return self._learner.gradients.arrays(self.sums_in_bf16).result
+
+    @property
+    def gathers(self) -> bool:
+        return not self._learner.gradients.shared
+
+    @property
+    def alternates(self) -> bool:
+        return self._learner.gradients.alternates
 
     @property
     def resizable(self) -> int:
@@ -333,6 +342,8 @@ class PostingTrainer:
     async def adopt_start(self, offer: bytes) -> int:
         await self._call(lambda: self._learner.adopt_start(offer))
         await self._call(lambda: self.note_order(anew=True))
+        updater = self._learner.updater
+        await self._call(lambda: updater.sharding.start(may_step=not updater.script_steps))
         return await self._call(self._learner.state.digest)
 
     async def _in_commit(

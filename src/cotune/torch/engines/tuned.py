@@ -32,7 +32,7 @@ from cotune.torch.holding import Holding
 from cotune.torch.learner import Learner
 from cotune.torch.peers import Peers
 from cotune.torch.rate_limiter import RateLimiter
-from cotune.torch.tensors.hashes import glimpse
+from cotune.torch.tensors.hashes import glimpse, signs_of_writes
 from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker import run_worker
 from cotune.worker.membership.notice import Notice
@@ -80,6 +80,9 @@ class Tuned:
         # Of the weights that the script was given last. A streamed step takes only a glimpse.
         self._digest: int | None = None
         self._glimpse: int | None = None
+        # Of the weights at the last commit, unless they have been hashed since.
+        self._signs: int | None = None
+        self._script_writes = False
         self._applied_steps, self._groups = 0, self._groups_now()
         self._grace_s, self._keeps_checkpoints = grace_s, placement.keeps_checkpoints
         # The script's thread is in here; and the job is over for it, or it has been let go.
@@ -121,7 +124,7 @@ class Tuned:
 
     def note_weights(self) -> None:
         """These are the ones to save."""
-        self._digest = self._learner.state.digest()
+        self._digest, self._signs = self._learner.state.digest(), None
 
     def next_step(self) -> Setting | None:
         self._trainer.note_start()
@@ -149,9 +152,21 @@ class Tuned:
             if self._keeps_checkpoints:
                 state.check_storable()
             self._trainer.soundness.note()
-        if was_between_steps or self._preemption.pending:
+        if self._preemption.pending or (was_between_steps and self._suspects_write(steps)):
             self.note_weights()
         self._boundary.close(has_written_weights=self._digest != committed)
+
+    def _suspects_write(self, steps: int) -> bool:
+        """If not, a hash is saved. The step takes one anyway, which would show a write."""
+        if self._script_writes or steps.bit_count() == 1:
+            return True
+        return self._signs != signs_of_writes(self._learner.gradients.parameters)
+
+    def _note_write(self) -> None:
+        """The step's hash has shown one, which may have come before the step."""
+        self._script_writes = True
+        if self._signs is not None:
+            self._boundary.note_write()
 
     def _holds_its_weights(self) -> bool:
         if self._digest is None:
@@ -167,7 +182,8 @@ class Tuned:
         self._trainer.is_in_step = True
         if setting.streams:
             self._digest = None
-            self._streamed.begin()
+            if self._streamed.begin():
+                self._note_write()
             self._glimpse = glimpse(self._learner.gradients.parameters)
 
     def backward(self, loss: Tensor, last: bool) -> None:
@@ -211,6 +227,7 @@ class Tuned:
             if result:
                 self._require_final_weights()
                 self._boundary.open()
+                self._signs = signs_of_writes(self._learner.gradients.parameters)
             self._learner.state.saw_unsettled = self._streamed.owes_settling
             if result and result.applied:
                 self._applied_steps += 1
@@ -238,9 +255,12 @@ class Tuned:
             raise ended.error
 
     def _apply(self, request: Apply, setting: Setting) -> Updating[StepResult | None]:
+        given = self._digest
         self._over, self._digest = True, None  # If it fails halfway, there is nothing to save.
         result, answer = yield from request.work(setting)
         self._over, self._digest = False, answer.digest or None if result else None
+        if result and answer.digest_before not in (0, given):
+            self._note_write()
         self._answer(request.answer, answer)
         return result
 
@@ -321,6 +341,8 @@ class Tuned:
         return request or self._requests.get()
 
     def _release(self) -> None:
+        if group := self._learner.updater.sharding.group:
+            group.interrupt()
         self._requests.put(Released())
         self._loop.tell(bool)
 

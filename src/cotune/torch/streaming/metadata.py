@@ -4,10 +4,9 @@ import struct
 from collections.abc import Iterable, Sequence
 
 import numpy as np
-from torch import Tensor
 
 from cotune.codecs.streaming import Piece
-from cotune.torch.tensors.memory import to_array
+from cotune.core.gradients import Floats
 
 # A piece begins with the length of what rides with it: second moments, or else a mark.
 _METADATA = struct.Struct("<I")
@@ -32,12 +31,12 @@ def apart(pieces: Sequence[Piece]) -> tuple[list[Piece], list[memoryview]]:
     return plain, all_metadata
 
 
-def uncoded(whole: Tensor, pod: int, shards: Iterable[int], count: int) -> list[Piece]:
-    parts = np.array_split(to_array(whole), count)
+def uncoded(whole: Floats, pod: int, shards: Iterable[int], count: int) -> list[Piece]:
+    parts = np.array_split(whole, count)
     return [with_metadata(Piece(pod, n, False, parts[n].tobytes()), UNCODED) for n in shards]
 
 
-def take_uncoded(pieces: Sequence[Piece], whole: Tensor) -> None:
+def take_uncoded(pieces: Sequence[Piece], whole: Floats) -> None:
     """Those of the first pod. They are as `apart` gives them."""
     first = (piece for piece in pieces if piece.pod == pieces[0].pod)
-    np.concatenate([np.frombuffer(it.payload, np.float32) for it in first], out=to_array(whole))
+    np.concatenate([np.frombuffer(it.payload, np.float32) for it in first], out=whole)

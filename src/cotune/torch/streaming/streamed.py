@@ -7,6 +7,7 @@ the script sees the same loss, data position and end on all ranks, as under a su
 import logging
 import math
 from collections.abc import Mapping
+from functools import partial
 from itertools import chain
 from typing import Any
 
@@ -26,6 +27,7 @@ from cotune.torch.streaming.metadata import UNCODED, apart, take_uncoded, uncode
 from cotune.torch.streaming.pod_reports import Heard, Readings, Update
 from cotune.torch.streaming.weights import PodWeights
 from cotune.torch.tensors.hashes import Hashed
+from cotune.torch.tensors.memory import to_array
 from cotune.torch.update.optimizers import is_stock
 from cotune.torch.update.tally import Tally
 from cotune.torch.update.updater import StepResult, Updating
@@ -49,6 +51,7 @@ class Streamed:
 
     def __init__(self, learner: Learner[Any], pod: int) -> None:
         self._learner, self._pod = learner, pod
+        self._sharding = learner.updater.sharding
         self._weights: PodWeights | None = None
         # Of the weights that the script was shown last.
         self._digest = 0
@@ -78,11 +81,12 @@ class Streamed:
         # The weights as the optimizer's last step left them, if it bounded them.
         self._bounded: Tensor | None = None
 
-    def begin(self) -> None:
-        self._take_writes()
-        weights = self._started()
+    def begin(self) -> bool:
+        """True if the script has written to the weights since the last step."""
+        is_written, weights = self._take_writes(), self._started()
         self._frozen_digest = self._frozen.digest()
         weights.use_own()
+        return is_written
 
     def update(
         self, commit: Commit, setting: Setting, sending: Sending
@@ -92,11 +96,13 @@ class Streamed:
         learner.check_agreement(tally, offer, len(sending.ranks))
         self._is_alone, self._is_apart = len(sending.ranks) == 1, True
         gradients.take_pods_for_total()
+        (weights := self._started()).share(self._sharding.group)
         is_redone, step = self._update is not None, self._step + 1
         self._update = update = self._update or (
             yield from self._step_optimizer(commit, tally, setting)
         )
-        self._started().keep_writes()
+        weights.keep_writes()
+        self._stream.use(weights.shards(weights.own))
         if not update.applied:
             offer.buffers = {}
         has_gradient = update.applied and not is_redone
@@ -117,6 +123,7 @@ class Streamed:
         offer.buffers = buffer_deltas.expand(offer.buffers, learner.buffers)
         if needs_one_model:  # Buffers that are too large to send may differ until pods unite.
             offer.buffers = learner.buffers.without_unsent(offer.buffers)
+            weights.stop_sharing()  # So may the frozen parameters, which the hash covers.
         else:
             learner.check_agreement(tally, offer, len(learner.assignment.participants))
         self._land(arrivals)
@@ -128,7 +135,8 @@ class Streamed:
         learner.state.progress.dropped_distances += heard.dropped
         result, signals = learner.conclude(result, tally, offer)
         self._last_readings, self._readings = self._readings, Readings()
-        self._counters.shares, self._digest = dict(arrivals.shares), learner.state.digest()
+        self._counters.shares = dict(arrivals.shares)
+        self._digest = learner.state.digest(weights.spread)
         learner.optimizer_part.commit_update()
         self._forget_update()
         self._has_dropped = False
@@ -151,14 +159,14 @@ class Streamed:
         stream.recall()
         # No mean of the pods' would keep the bound, and no summed step follows to enforce it.
         if self._bounded is not None and self._learner.has_ended:
-            return uncoded(self._bounded, self._pod, sending.shards, stream.shards)
+            return uncoded(to_array(self._bounded), self._pod, sending.shards, stream.shards)
 
         def code(shard: int) -> list[Piece]:
             return stream.code(shard, None, sending.on_time_bits, 0, -self._step, settles=True)
 
-        with weights.own_as(weights.committed.whole):
-            pieces = chain.from_iterable(cores.each(code, sending.shards))
-            return [with_metadata(piece, b"") for piece in pieces]
+        stream.use(weights.shards(weights.committed))
+        pieces = chain.from_iterable(cores.each(code, sending.shards))
+        return [with_metadata(piece, b"") for piece in pieces]
 
     def settle(self, arrivals: Arrivals) -> int:
         due, all_metadata = apart(arrivals.due)
@@ -166,23 +174,30 @@ class Streamed:
             piece for piece, metadata in zip(due, all_metadata, strict=True) if metadata == UNCODED
         ]
         is_written = self._take_writes()  # What the script wrote is newer than the pieces.
+        weights = self._started()
         if bounded and not is_written:
-            take_uncoded(bounded, self._started().agreed.whole)
+            weights.stop_sharing()
+            take_uncoded(bounded, weights.agreed.values)
             self._learner.state.progress.dropped_distances += len(arrivals.shares) - 1
             self._bounded = None
         elif not is_written:
-            self._stream.land(due, (), arrivals.shares, cores.each)
+            self._stream.land(due, (), arrivals.shares, cores.each, weights.outer_update)
         self._counters.shares = {}
         self._report_drops()
         self._forget_update()
-        self._stream.adopt_agreed()
-        self._started().show_agreed()
+        self._adopt_agreed()
+        weights.show_agreed()
         self._digest, self.owes_settling = self._learner.state.digest(), False
         return self._compared_digest(self._will_unite or self._is_written)
 
     def drop_step(self) -> None:
         """The generation has ended, and with it the step under way and the pieces in flight."""
+        if self._sharding.is_pending:
+            self._learner.optimizer_part.copy_state()
+            self._sharding.commit()
+        self._sharding.end()
         if self._weights:
+            self._weights.stop_sharing()
             self._stream.recall()
             if self._weights.holds_own:
                 self._weights.keep_writes()
@@ -223,7 +238,7 @@ class Streamed:
         self._will_unite = state["will_unite"]
         self._is_apart, self.owes_settling = True, self._learner.has_ended
         if state["pod"] != self._pod:  # This pod is new, or has settled, so it has no distance.
-            self._stream.adopt_agreed()
+            self._adopt_agreed()
             self._forget_update()
             return
         self._bounded, self._update = state["bounded"], state["update"] and Update(*state["update"])
@@ -263,6 +278,10 @@ class Streamed:
         """The pods that have a distance to land."""
         return {pod for pod, share in self._counters.shares.items() if share}
 
+    def _adopt_agreed(self) -> None:
+        self._started().adopt_agreed()
+        self._stream.start_over()
+
     def _forget_update(self) -> None:
         if self._learner.optimizer_part.take_update_back():
             self._learner.updater.reset()
@@ -297,14 +316,14 @@ class Streamed:
             self._has_dropped |= bool(self._share)
             self._started().start_over()
             self._bounded = None
-            self._stream.adopt_agreed()
+            self._stream.start_over()
             self._forget_update()
             self._digest, self._is_written = self._learner.state.digest(), True
         return is_written
 
     def _started(self) -> PodWeights:
         if not self._weights:
-            self._weights = weights = PodWeights(self._learner.gradients.parameters)
+            self._weights = weights = PodWeights(self._learner.gradients.packing)
             self._stream = Stream(weights.own.flat, weights.agreed.flat, self._pod)
             self._digest = self._learner.state.digest()
         return self._weights
@@ -328,18 +347,32 @@ class Streamed:
         learner, weights, count = self._learner, self._started(), tally.count
         if tally.more and self._share:
             count = self._counters.counts.divisor(count, self._share, learner.micro_batches)
-        sample = self._match.sample(learner.gradients.total, skipped.step) / count
+        summed = learner.gradients.shared or learner.gradients.total
+        sample = self._match.sample(summed, skipped.step) / count
         self._readings = Readings(tally.sketch, sample)
         # A longer step would overshoot a bound.
         match = 1.0 if self._will_unite else self._match.rate(self._pod)
-        weights.begin_update()
-        learner.optimizer_part.begin_update()
+        is_whole = not (learner.gradients.shared and learner.updater.lookahead.is_idle(FULL_BITS))
+        learner.optimizer_part.begin_update(copies_state=is_whole)
+        if is_whole:
+            weights.begin_update()
+
+        def step_sharded() -> bool:
+            if is_whole or weights.update_in_shards(
+                partial(self._sharding.step_into, stretch=match)
+            ):
+                return not is_whole
+            weights.begin_update()
+            learner.optimizer_part.copy_state()
+            return False
+
         result = yield from learner.updater.update(
-            learner.state.progress, tally, skipped, match, count
+            learner.state.progress, tally, skipped, match, count, step_sharded
         )
         if result.applied and learner.updater.has_bounded:
             self._bounded = weights.held_whole()
-        weights.take_update(match)
+        if (is_whole or result.applied) and not weights.is_updated:
+            weights.take_update(match)
         return result
 
     def _code(self, sending: Sending, gradient: Floats | None, seed: int) -> list[Piece]:
@@ -366,7 +399,10 @@ class Streamed:
         if self._will_unite:  # A late piece may be older than what the script has written.
             self._stream.recall()
             landing, leaving = [piece for piece in due if not piece.late], []
-        self._stream.land(landing, leaving, arrivals.shares, cores.each)
+        self._stream.land(
+            landing, leaving, arrivals.shares, cores.each, self._started().outer_update
+        )
+        self._sharding.commit()
         self._pods = len(arrivals.shares)
         for piece, metadata in zip(due, all_metadata, strict=True):
             if metadata and piece.pod != self._pod:

@@ -1,66 +1,94 @@
 """A streaming worker's two sets of weights, and which of them its model holds.
 
-Both are in memory that nothing else can see, and are copied into the parameters in turn. So a view
+Both are in memory that the script cannot see, and are copied into the parameters in turn. So a view
 that the script takes is right at any time, and it may move a parameter's memory as it likes.
+
+The workers of a machine can `share` them. Each change is then a phase that fills a free copy, as
+`cotune.torch.sharding` explains.
 """
 
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
-from itertools import accumulate, pairwise
+from collections.abc import Callable, Sequence
+from itertools import pairwise
 
+import numpy as np
 import torch
 from torch import Tensor
 
+from cotune.codecs.streaming.layout import Shard, lay_out
+from cotune.codecs.streaming.stream import Move
 from cotune.collective import cores
-from cotune.core.gradients import Floats
-from cotune.torch.tensors.memory import address, raw, to_array
+from cotune.torch.sharding.group import MachineGroup
+from cotune.torch.tensors import hashes
+from cotune.torch.tensors.flat import Copy, Packing
+from cotune.torch.tensors.memory import address
 
-# Each tensor starts a cache line, as PyTorch's own do.
-_ALIGNMENT = 16
 # A mask of this size did no harm at a decay of 0.1. Ten times it raised the loss by 0.8%.
 _LARGEST = 1e4
-
-
-class Copy:
-    """Of all parameters, in fp32: `whole`, and views of it by tensor."""
-
-    def __init__(self, parameters: Sequence[Tensor]) -> None:
-        sizes = [parameter.numel() for parameter in parameters]
-        starts = [0, *accumulate(size + -size % _ALIGNMENT for size in sizes)]
-        self.whole = torch.zeros(starts[-1])
-        flat = [self.whole[at:][:size] for at, size in zip(starts, sizes, strict=False)]
-        self.flat: list[Floats] = [to_array(each) for each in flat]
-        self.shaped = [each.view(like.shape) for each, like in zip(flat, parameters, strict=True)]
 
 
 class PodWeights:
     """Make it while all pods hold the same weights."""
 
-    def __init__(self, parameters: Sequence[Tensor]) -> None:
-        self._parameters = parameters
-        self.own, self.agreed = Copy(parameters), Copy(parameters)
-        # The own weights before the last update, so that an aborted step's can be taken back.
-        self._before = Copy(parameters)
+    def __init__(self, packing: Packing) -> None:
+        self._packing = packing
+        self._group: MachineGroup | None = None
+        # `_before` has the own weights before the last update, so that it can be taken back.
+        # Only shared weights use `_spare`.
+        self.own, self.agreed, self._before, self._spare = (Copy(packing) for _ in range(4))
+        self._shards: dict[tuple[Copy, Copy], list[Shard]] = {}
         self.start_over()
 
     def start_over(self) -> None:
         """From what the model holds."""
-        torch._foreach_copy_(self.agreed.shaped, self._held())
-        self.own.whole.copy_(self.agreed.whole)
+        self.stop_sharing()
+        self.agreed.read_parameters()
+        self.own.read_parameters()
         self.holds_own = self._may_be_written = self.is_updated = False
 
+    def share(self, group: MachineGroup | None) -> None:
+        """All of the machine's workers must hold the same weights."""
+        if not group or group is self._group:
+            return
+        self.stop_sharing()
+        old = self.own, self.agreed, self._before, self._spare
+        if not (segment := group.allocate(sum(each.values.nbytes for each in old))):
+            return
+        new = [Copy(self._packing, it) for it in np.split(segment.bytes.view(np.float32), len(old))]
+        for target, source in zip(new, old[: 2 + self.is_updated], strict=False):
+            group.copy_shard(target, source)
+        if group.gather("share weights"):
+            self._group, self._segment, self._shards = group, segment, {}
+            self.own, self.agreed, self._before, self._spare = new
+
+    def stop_sharing(self) -> None:
+        if self._group:
+            self._group.leave()
+            self._segment.make_private()
+            self._group = None
+
+    @property
+    def spread(self) -> hashes.Spread:
+        """For a hash of these weights, or of a model that has just been given them."""
+        return self._group.spread if self._group else cores.each
+
+    def shards(self, own: Copy, agreed: Copy | None = None) -> list[Shard]:
+        """As the coder takes them."""
+        pair = own, agreed or self.agreed
+        if pair not in self._shards:
+            self._shards[pair] = lay_out(*(each.flat for each in pair))
+        return self._shards[pair]
+
     def own_digest(self) -> int:
-        return cores.digest([raw(self.own.whole)])
+        return hashes.digest([self.own.values.view(np.uint8).data], self.spread)
 
     def held_whole(self) -> Tensor:
         """What the model holds, laid out as a `Copy`."""
-        copy = Copy(self._parameters)
-        torch._foreach_copy_(copy.shaped, self._held())
-        return copy.whole
+        (copy := Copy(self._packing)).read_parameters()
+        return torch.from_numpy(copy.values)
 
     def hidden(self, with_update: bool = True) -> list[Tensor]:
         """All that the model does not hold whole between steps."""
-        pairs = zip(self._parameters, self.agreed.shaped, strict=True)
+        pairs = zip(self._packing.parameters, self.agreed.shaped, strict=True)
         rounded = [agreed for parameter, agreed in pairs if parameter.dtype != torch.float32]
         if not with_update:
             return [*self.committed.shaped, *rounded]
@@ -74,50 +102,104 @@ class PodWeights:
     def use_own(self) -> None:
         if not self.holds_own:
             self.holds_own = self._may_be_written = True
-            torch._foreach_copy_(self._held(), self.own.shaped)
+            self.own.write_parameters()
+
+    def show_agreed(self) -> None:
+        self.holds_own = self._may_be_written = False
+        self.agreed.write_parameters()
 
     def keep_writes(self) -> None:
         """Whatever the script has done to the own weights in a step that makes no update."""
         if self._may_be_written:
             self._may_be_written = False
-            self._follow(self.own, self.own)
+            self.own = self._follow(self.own, self.own)
 
     def begin_update(self) -> None:
-        self._follow(self.own, self._before)
+        self._before = self._follow(self.own, self._before)
 
     def take_update(self, stretch: float) -> None:
         """After the optimizer's step, which is to count as `stretch` times as long."""
-        self._follow(self._before, self.own, stretch)
+        self.own = self._follow(self._before, self.own, stretch)
         self._may_be_written, self.is_updated = False, True
 
-    def show_agreed(self) -> None:
-        self.holds_own = self._may_be_written = False
-        torch._foreach_copy_(self._held(), self.agreed.shaped)
+    def update_in_shards(self, step_into: Callable[[Copy], bool]) -> bool:
+        """In place of those two and the step between. If False, nothing has changed."""
+        if not (self._group and step_into(self._spare)):
+            return False
+        self._before, self.own, self._spare = self.own, self._spare, self._before
+        self._may_be_written, self.is_updated = False, True
+        return True
 
-    @contextmanager
-    def own_as(self, whole: Tensor) -> Iterator[None]:
-        """For the coder, which knows the own weights by their address."""
-        kept = None if whole is self.own.whole else self.own.whole.clone()
-        self.own.whole.copy_(whole)
-        try:
-            yield
-        finally:
-            if kept is not None:
-                self.own.whole.copy_(kept)
+    def outer_update(self, move: Move) -> None:
+        """`move` changes both sets in place. The pod's update can no longer be taken back."""
+        # `_before` is free only once all workers have come this far.
+        own, agreed = self._before, self._spare
 
-    def _follow(self, start: Copy, end: Copy, stretch: float = 1.0) -> None:
-        """Sets `end` by how the model has moved from `start`."""
-        for held, old, new in zip(self._held(), start.shaped, end.shaped, strict=True):
-            if held.dtype != torch.float32:
-                # By the difference, or each landing would be rounded to the parameter's type.
-                torch.add(old, held.float().sub_(old.to(held.dtype)), alpha=stretch, out=new)
-            elif stretch == 1:
-                new.copy_(held)
-            else:
-                torch.lerp(old, held, stretch, out=new)
+        def copy(group: MachineGroup) -> None:
+            group.copy_shard(own, self.own)
+            group.copy_shard(agreed, self.agreed)
 
-    def _held(self) -> list[Tensor]:
-        return [parameter.data for parameter in self._parameters]
+        def move_held(group: MachineGroup) -> None:
+            move([shard for shard in self.shards(own, agreed) if group.holds(shard.number)])
+
+        if (
+            self._phase("commit", bool)
+            and self._phase("copy", copy)
+            and self._phase("move", move_held)
+        ):
+            self.own, self.agreed, self._before, self._spare = own, agreed, self.own, self.agreed
+        else:
+            move(self.shards(self.own))
+
+    def adopt_agreed(self) -> None:
+        """Drops what is left of the pseudo-gradient, and any update."""
+        self.is_updated, own = False, self._before
+        if self._phase("commit", bool) and self._phase(
+            "adopt", lambda group: group.copy_shard(own, self.agreed)
+        ):
+            self.own, self._before = own, self.own
+        else:
+            np.copyto(self.own.values, self.agreed.values)
+
+    def _phase(self, name: str, work: Callable[[MachineGroup], object]) -> bool:
+        """False if this worker must do all of it, and from now on in its own memory."""
+        if self._group and self._group.is_active:
+            work(self._group)
+            if self._group.gather(name):
+                return True
+        self.stop_sharing()
+        return False
+
+    def _follow(self, start: Copy, end: Copy, stretch: float = 1.0) -> Copy:
+        """What is to replace `end`, by how the model has moved from `start`."""
+        parameters, spare = self._packing.parameters, self._spare
+
+        def follow_shard(group: MachineGroup) -> None:
+            for index, *edges in group.shard:
+                whole = parameters[index].data, start.shaped[index], spare.shaped[index]
+                held, old, new = (each.reshape(-1)[slice(*edges)] for each in whole)
+                _follow(held, old, new, stretch)
+
+        if self._phase("follow", follow_shard):
+            self._spare = end
+            return spare
+        if stretch == 1 and self._packing.addresses() is not None:
+            end.read_parameters()
+            return end
+        with torch.no_grad():
+            for held, old, new in zip(parameters, start.shaped, end.shaped, strict=True):
+                _follow(held, old, new, stretch)
+        return end
+
+
+def _follow(held: Tensor, old: Tensor, new: Tensor, stretch: float) -> None:
+    if held.dtype != torch.float32:
+        # By the difference, or each outer update would be rounded to the parameter's type.
+        torch.add(old, held.float().sub_(old.to(held.dtype)), alpha=stretch, out=new)
+    elif stretch == 1:
+        new.copy_(held)
+    else:
+        torch.lerp(old, held, stretch, out=new)
 
 
 def share_memory(parameters: Sequence[Tensor]) -> bool:

@@ -23,11 +23,14 @@ class Bf16Buffers:
         size = sum(map(prod, shapes))
         self.whole: Floats = shared_zeros(size)
         own, summed = self.whole.view(np.uint16).reshape(2, size)
+        self._own_result = summed
         self.paired = Arrays(shapes, own, summed, coarse=size >= LEAST_SQUEEZED)
         self.own, self._summed = torch.from_numpy(self.whole).view(torch.bfloat16).chunk(2)
 
-    def begin(self) -> None:
-        pass
+    def sum_into(self, shared: NDArray[np.uint16] | None) -> None:
+        """The machine's one copy, of which this worker fills its shard; or else its own."""
+        self.paired.gathers = shared is None
+        self.paired.result = self._own_result if shared is None else shared
 
     def take(self, indices: NDArray[np.int64], /) -> Floats:
         """These values of `own`."""

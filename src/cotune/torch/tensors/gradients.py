@@ -6,27 +6,48 @@ from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from itertools import chain
 from math import prod
+from typing import Protocol
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from cotune.codecs.chunks import split_evenly
 from cotune.collective import cores
+from cotune.collective.core.layout import layout_of
 from cotune.collective.core.norms import Survey, survey
+from cotune.collective.interface import Arrays
 from cotune.collective.memory import Scratch
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.gradients import Floats, Shapes
 from cotune.torch.tensors.bf16_buffers import Bf16Buffers
+from cotune.torch.tensors.flat import Packing
 from cotune.torch.tensors.memory import address, is_flat, local, shaped_like
 from cotune.torch.tensors.tripwire import Tripwire
+
+
+class SharedSum(Protocol):
+    """The sum over workers, where a machine has only one copy of it."""
+
+    in_fp32: Floats
+    in_bf16: NDArray[np.uint16]
+
+    def expect(self, in_bf16: bool) -> None: ...
+
+    def take(self, indices: NDArray[np.int64], /) -> Floats: ...
+
+    def survey(self, bits: float, step: int) -> Survey: ...
+
+    def scale(self, factor: float, alone: Floats) -> tuple[Floats, Floats]: ...
 
 
 class Gradients:
     """`local` is this worker's sum over its micro-batches; `total` is the sum over workers.
 
-    In a *halved* step, both pass through `halves`, and the total ends in the memory of `local`.
+    In a *halved* step, the first is in `bf16`. So is a streaming pod's sum, which then ends in the
+    memory of `local`. With a `shared` sum, `total` is there only once it has been scaled.
     """
 
     def __init__(self, model: nn.Module, optimizer: Optimizer) -> None:
@@ -40,6 +61,8 @@ class Gradients:
         self.parameters = [parameter for _, parameter in named]
         self.frozen = [each for each in model.parameters() if each not in self._trained]
         self.shapes: Shapes = tuple(tuple(local(p).shape) for p in self.parameters)
+        self.packing = Packing(self.parameters)
+        self.shared: SharedSum | None = None
         self.bf16, self.is_halved = Bf16Buffers(self.shapes), False
         self._total_memory = Scratch(len(self.bf16.whole))
         self.local, self.total = self.bf16.whole, self._total_memory.values
@@ -50,8 +73,7 @@ class Gradients:
         # Where this step's micro-batches are added.
         self._own_views = self._local_views
         # Where the exchange writes its sum.
-        self.summed = self.total
-        self.alternates = not self._total_memory.is_large
+        self.summed = self._lendable = self.total
         self.used = np.zeros(len(named), np.float32)
         # What a gradient is multiplied by as it is taken.
         self.weight = 1.0
@@ -68,7 +90,8 @@ class Gradients:
     @contextmanager
     def collected_during_backward(self) -> Iterator[None]:
         """They are taken a chunk at a time, so that most hooks run no Python."""
-        ends = {chunk.tensors - 1 for chunk in split_evenly(self.shapes)}
+        cuts = layout_of(self.shapes).tiles, split_evenly(self.shapes)  # The exchange uses both.
+        ends = {chunk.tensors - 1 for chunk in chain(*cuts)}
         with ExitStack() as hooks:
             for index, parameter in enumerate(self.parameters):
                 hook = self._on_gradient if index in ends else partial(list.append, self._waiting)
@@ -102,9 +125,9 @@ class Gradients:
         if halved and self.local is not self.bf16.whole:
             self.alternate()
         self.is_halved, self._own_views = halved, self._half_views if halved else self._local_views
-        if halved:
-            self.bf16.begin()
-        self.total = self.summed
+        self.total = self._lendable = self.summed
+        if self.shared:
+            self.shared.expect(in_bf16=False)
         self.used[:] = self._final = 0
         self._waiting.clear()
         self._in_step = True
@@ -170,16 +193,47 @@ class Gradients:
         self._local_survey = survey(self.local, bits, step, cores.each)
         return self._local_survey
 
+    def share(self, shared: SharedSum | None) -> None:
+        if shared and self.local is not self.bf16.whole:
+            self.alternate()
+        self.shared, self.total, self._lendable = shared, self.summed, self.summed
+        self.bf16.sum_into(shared.in_bf16 if shared else None)
+        self._lent.clear()
+
+    def halves_sum(self, is_bf16: bool) -> bool:
+        """Whether a summed step with that codec is halved."""
+        return is_bf16 and self.shared is not None
+
+    def arrays(self, is_bf16: bool) -> Arrays:
+        """For the exchange of such a step."""
+        gradient = self.bf16.paired.gradient if self.halves_sum(is_bf16) else self.local
+        result = self.shared.in_fp32 if self.shared else self.summed
+        return Arrays(self.shapes, gradient, result, gathers=not self.shared)
+
+    def scale_total(self, factor: float) -> None:
+        if self.shared:
+            self.total, self._lendable = self.shared.scale(factor, self.summed)
+        else:
+            torch.from_numpy(self.total).mul_(factor)
+
     def survey_total(self, bits: float, step: int) -> Survey:
+        if self.shared:
+            return self.shared.survey(bits, step)
         if self.total is self.local and not self.is_halved:
             return self._local_survey
         return survey(self.total, bits, step, cores.each)
 
     def take_pods_for_total(self) -> None:
         """For a streamed step, which is halved unless this worker is alone in its pod."""
+        if self.shared:
+            return self.shared.expect(in_bf16=True)
         if self.is_halved:
             self.bf16.widen()
-        self.total = self.local
+        self.total = self._lendable = self.local
+
+    @property
+    def alternates(self) -> bool:
+        return not (self.shared or self._total_memory.is_large)
 
     def alternate(self) -> None:
         """After a summed step, if it `alternates`: the next adds up where this one's sum is."""
@@ -200,7 +254,7 @@ class Gradients:
 
     def take_back(self) -> None:
         """An optimizer may keep a gradient uncopied, as a plain loop never writes to it again."""
-        start = self.total.ctypes.data
+        start = self._lendable.ctypes.data
         lent = range(start, start + self.total.nbytes)
         states = self._optimizer.state.values()
         with suppress(AttributeError, TypeError, RuntimeError):  # Unless all are dense tensors.
@@ -290,9 +344,9 @@ class Gradients:
 
     def _views_to_lend(self) -> list[Tensor]:
         """They have a storage of their own, as handing one to another process moves it."""
-        address = self.total.ctypes.data
+        address = self._lendable.ctypes.data
         if address not in self._lent or self._lent[address][0].data_ptr() != address:
-            flat = torch.from_numpy(self.total)
+            flat = torch.from_numpy(self._lendable)
             self._lent[address] = flat, self._views(flat)
         return self._lent[address][1]
 

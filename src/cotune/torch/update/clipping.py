@@ -1,9 +1,9 @@
 """Turns the sum of the workers' gradients into their mean, clipped by its true norm."""
 
 import math
+from collections.abc import Callable
 
 import numpy as np
-import torch
 
 from cotune.collective.core.norms import Survey, true_norm
 from cotune.core.gradients import Floats
@@ -19,15 +19,20 @@ class Clipping:
         self._usual_factor = self._residual_share = 1.0
 
     def apply(
-        self, total: Floats, count: float, sketch: Floats, surveyed: Survey, then: float = 1.0
+        self,
+        scale: Callable[[float], object],
+        count: float,
+        sketch: Floats,
+        surveyed: Survey,
+        then: float = 1.0,
     ) -> float:
-        """Scale `total` in place, and `then` by a factor, unless the returned norm is infinite."""
+        """Has the sum scaled, and `then` by a factor, unless the returned norm is infinite."""
         total_norm, total_sketch = surveyed
         if not (math.isfinite(total_norm) and np.isfinite(sketch).all()):
             return math.inf
         mean_norm = true_norm(sketch, total_sketch, total_norm) / count
         factor = min(1.0, self._max_norm / (mean_norm + EPSILON))
-        torch.from_numpy(total).mul_(then * factor / count)
+        scale(then * factor / count)
         self._usual_factor = max(factor, FASTEST_TIGHTENING * self._usual_factor)
         self._residual_share = factor / self._usual_factor
         return mean_norm

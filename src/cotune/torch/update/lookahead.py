@@ -47,6 +47,9 @@ class Lookahead:
         """The share of the full offset that the weights have."""
         return self._reach if self._offsets else 0.0
 
+    def is_idle(self, bits: float) -> bool:
+        return bits > MOST_BITS_WITH_FEEDBACK and not self._offsets
+
     @np.errstate(invalid="ignore")
     def watch(self, sample: Floats) -> None:
         """Takes the same few values of each step's gradient, without any codec's error."""

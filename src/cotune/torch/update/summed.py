@@ -11,10 +11,11 @@ from cotune.worker.trainer import Applied, Commit
 def apply_sum(
     learner: Learner[Any], commit: Commit, setting: Setting
 ) -> Updating[tuple[StepResult, Applied]]:
-    before = learner.state.digest()
+    before, sharding = learner.state.digest(), learner.updater.sharding
+    sharding.compare(before)
     result, signals = yield from learner.apply(commit, setting)
     share = learner.updater.clipping.take_residual_share()
-    digest = learner.state.digest()
+    digest = learner.state.digest(sharding.spread)
     ends = learner.has_ended, learner.reached_target
     one_model = learner.updater.needs_one_model
     return result, Applied(

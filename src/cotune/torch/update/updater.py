@@ -10,6 +10,8 @@ import msgspec
 
 from cotune.core.configuration import Setting
 from cotune.torch.checkpoint.state import Progress
+from cotune.torch.sharding.elementwise import is_elementwise
+from cotune.torch.sharding.update import Sharding
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.update.clipping import Clipping
 from cotune.torch.update.lookahead import Lookahead
@@ -88,11 +90,13 @@ class Updater:
     # A trainer's hooks. They may write a rate, so they come before the job scales it.
     before_update: Callable[[], object] = bool
     clipping: Clipping = field(init=False)
+    sharding: Sharding = field(init=False)
     lookahead: Lookahead = field(init=False)
     _has_stepped: bool = False
     _bits: float = 0.0
 
     def __post_init__(self) -> None:
+        self.sharding = Sharding(self.gradients, self.schedule.optimizer)
         self.reset()
 
     def reset(self) -> None:
@@ -108,26 +112,31 @@ class Updater:
         skipped: StepResult,
         match: float = 1.0,
         count: float | None = None,
+        step_sharded: Callable[[], bool] | None = None,
     ) -> Updating[StepResult]:
         """Returns `skipped`, with its norm, if the sum of finite gradients was not finite.
 
         A streaming pod's gradient is `match` times as large as the mean, by its noise. It is scaled
         down, and the caller lengthens the step, which cancels unless the optimizer divides by the
         gradient's size. One that is known to gets it back at full size, as its long memory would
-        blur a changing match. A pod also has its own `count` to divide by.
+        blur a changing match. A pod also has its own `count` to divide by, and `step_sharded`.
         """
-        total, bits = self.gradients.total, skipped.setting.gradient_bits
+        scale, bits = self.gradients.scale_total, skipped.setting.gradient_bits
         count = (count or tally.count) * match
         surveyed = self.gradients.survey_total(bits, skipped.step)
         then = match if match != 1 and ignores_scale(self.schedule.optimizer) else 1.0
-        grad_norm = self.clipping.apply(total, count, tally.norm_sketch, surveyed, then)
+        grad_norm = self.clipping.apply(scale, count, tally.norm_sketch, surveyed, then)
         if math.isinf(grad_norm):
             return replace(skipped, grad_norm=grad_norm)
         self.gradients.hand_to_optimizer(tally.used)
         self.before_update()
         with self.rates(progress, skipped.setting, match) as (lr, factor):
-            yield from self._step(skipped.setting, skipped.step)
-        self.gradients.take_back()
+            if self.lookahead.is_idle(bits) and (step_sharded or self.sharding.step)():
+                self.has_bounded = False
+            else:
+                yield from self._step(skipped.setting, skipped.step)
+        if self.script_steps or not is_elementwise(self.schedule.optimizer):
+            self.gradients.take_back()
         return replace(
             skipped,
             outcome="applied",

@@ -1,0 +1,72 @@
+"""What it takes to undo one step of an optimizer that holds only tensors and numbers."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from copy import deepcopy
+from itertools import chain
+from typing import Any
+
+import torch
+from torch import Tensor
+from torch.optim import Optimizer
+
+from cotune.torch.tensors.flat import Backup
+
+_CONSTANTS = frozenset((type(None), bool, int, float, str))
+_BY_PLACE = "params", "param_names"
+
+
+def is_simple(optimizer: Optimizer) -> bool:
+    """Whether an `Undo` would have all that its `state_dict` does, if that is PyTorch's."""
+    if optimizer._optimizer_state_dict_pre_hooks or optimizer._optimizer_state_dict_post_hooks:
+        return False
+    states = optimizer.state.values()
+    if not {dict}.issuperset(map(type, states)):
+        return False
+    held = [
+        it for it in chain.from_iterable(map(dict.values, states)) if type(it) not in _CONSTANTS
+    ]
+    return all([type(it) is Tensor and it.layout is torch.strided for it in held])  # noqa: C419
+
+
+class Undo:
+    """It has the options as they are now. Call `copy_state` before that changes."""
+
+    def __init__(self, optimizer: Optimizer, backup: Backup) -> None:
+        self._optimizer, self._backup = optimizer, backup
+        self._groups = [_copied(group) for group in optimizer.param_groups]
+        self._state: tuple[list[Tensor], list[dict[str, Any]], list[Tensor]] | None = None
+
+    def copy_state(self) -> None:
+        if self._state is None:
+            states = [*map(dict, self._optimizer.state.values())]
+            held = chain.from_iterable(map(dict.values, states))
+            copies = self._backup.take([each for each in held if type(each) is Tensor])
+            self._state = [*self._optimizer.state], states, copies
+
+    @contextmanager
+    def shown(self) -> Iterator[None]:
+        """In here, the optimizer stands as it did."""
+        optimizer = self._optimizer
+        present = optimizer.param_groups, optimizer.state
+        optimizer.param_groups = self._groups
+        if self._state:
+            parameters, states, copies = self._state
+            left = iter(copies)
+            old = (
+                {k: next(left) if type(v) is Tensor else v for k, v in it.items()} for it in states
+            )
+            optimizer.state = dict(zip(parameters, old, strict=True))  # type: ignore[assignment]
+        try:
+            yield
+        finally:
+            optimizer.param_groups, optimizer.state = present
+
+
+def _copied(group: dict[str, Any]) -> dict[str, Any]:
+    copy = dict(group)
+    for key, value in group.items():
+        parts = value if type(value) is tuple else (value,)
+        if key not in _BY_PLACE and not _CONSTANTS.issuperset(map(type, parts)):
+            copy[key] = deepcopy(value)
+    return copy

@@ -1,0 +1,137 @@
+"""The workers that share a machine in one generation, as the script's thread sees them."""
+
+import asyncio
+import concurrent.futures
+import contextlib
+import logging
+from collections.abc import Callable, Iterable, Sequence
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+
+from cotune.collective import cores
+from cotune.collective.core.layout import Slice, layout_of
+from cotune.torch.tensors.flat import Copy, Packing, copy_bytes
+from cotune.transport.segments import Handle, Segment
+from cotune.worker.machine import Machine, MachineLost
+
+Item = TypeVar("Item")
+
+# PyTorch's kernels may round a tensor's last few values otherwise, so a cut must leave none over.
+_VECTOR_VALUES = 64
+_POLL_S = 0.25
+# A note takes a megabyte, and a result up to 4 kB.
+_RESULTS_IN_A_NOTE = 200
+
+_log = logging.getLogger(__name__)
+
+
+class MachineGroup:
+    """Once a call has failed, all do, and the worker is on its own."""
+
+    def __init__(self, machine: Machine, loop: asyncio.AbstractEventLoop, packing: Packing) -> None:
+        self._machine, self._loop = machine, loop
+        self._required = 0
+        self.packing, self.is_active, self._is_interrupted = packing, True, False
+        self._index, self._size = machine.ranks.index(machine.rank), len(machine.ranks)
+        layout = layout_of(tuple(packing.shapes))
+        tiles = layout.shard(machine.plan, machine.rank)
+        # This worker's part of the parameters.
+        self.shard = _rounded((it for tile in tiles for it in layout.slices(tile)), packing)
+        if self._index == 0:  # An empty parameter is in no tile, but its steps are counted.
+            self.shard += [Slice(n, 0, 0) for n in np.flatnonzero(packing.sizes == 0).tolist()]
+        tensors, starts, stops = np.array(self.shard, np.int64).reshape(-1, 3).T
+        self._offsets, self._sizes = 4 * (packing.starts[tensors] + starts), 4 * (stops - starts)
+
+    def holds(self, number: int) -> bool:
+        """Whether this worker has that one of some things that the plan deals out."""
+        rank = self._machine.rank
+        return self._machine.plan.pod(rank).holder(rank, number) == rank
+
+    def copy_shard(self, target: Copy, source: Copy) -> None:
+        copy_bytes(target.address + self._offsets, source.address + self._offsets, self._sizes)
+
+    def gather(self, phase: str, content: bytes = b"") -> list[bytes] | None:
+        """Ends a phase, and returns what each worker gave. None unless all ended that same one."""
+        name = f"{phase} {self._required}:".encode()
+        notes = self._wait(self._post(name + content)) if self.is_active else None
+        if notes and all(note.startswith(name) for note in notes):
+            return [note.removeprefix(name) for note in notes]
+        self.leave()
+        return None
+
+    def agree(self, phase: str, is_so: bool) -> bool:
+        """Ends a phase. True if all workers have said so."""
+        return self.gather(phase, bytes([is_so])) == [bytes([True])] * self._size
+
+    def require_equal(self, digest: int) -> None:
+        """Later calls fail unless all workers have given the same."""
+        self._required = digest
+
+    def spread(self, call: Callable[[Item], bytes], items: Sequence[Item]) -> list[bytes]:
+        """`call` of each item, which must be the same on all workers. This never fails."""
+        if len(items) > (most := _RESULTS_IN_A_NOTE * self._size):
+            return self.spread(call, items[:most]) + self.spread(call, items[most:])
+        own = cores.each(call, items[self._index :: self._size]) if self.is_active else []
+        if not (notes := self.gather("spread", msgspec.msgpack.encode(own))):
+            return cores.each(call, items)
+        results = [b""] * len(items)
+        for index, note in enumerate(notes):
+            results[index :: self._size] = msgspec.msgpack.decode(note)
+        return results
+
+    def allocate(self, size: int) -> Segment | None:
+        """So many new bytes, which all may write to."""
+        try:
+            segment = Segment.create(size) if self.is_active and self._index == 0 else None
+            notes = self.gather(
+                f"allocate {size}", msgspec.msgpack.encode(segment and segment.handle)
+            )
+            if notes and not segment:
+                segment = Segment.open(msgspec.msgpack.decode(notes[0], type=Handle), writable=True)
+        except OSError as error:
+            _log.warning("this worker updates the whole model, as it cannot share it: %s", error)
+            self.leave()
+        return segment if self.gather("allocated") else None
+
+    def allocate_copy(self) -> Copy | None:
+        segment = self.allocate(4 * self.packing.size)
+        return Copy(self.packing, segment.bytes.view(np.float32)) if segment else None
+
+    def leave(self) -> None:
+        """The others' next call fails too."""
+        if self.is_active:
+            self.is_active = False
+            self._post(b"")
+
+    def interrupt(self) -> None:
+        """From any thread, or a signal's handler: the worker has no more time to wait."""
+        self._is_interrupted = True
+
+    def _post(self, note: bytes) -> concurrent.futures.Future[list[bytes]] | None:
+        gathering = self._machine.all_gather(note)
+        try:
+            return asyncio.run_coroutine_threadsafe(gathering, self._loop)
+        except RuntimeError:  # The loop has ended.
+            gathering.close()
+            return None
+
+    def _wait(self, notes: concurrent.futures.Future[list[bytes]] | None) -> list[bytes] | None:
+        with contextlib.suppress(MachineLost, concurrent.futures.CancelledError):
+            while notes and not (self._is_interrupted or self._loop.is_closed()):
+                with contextlib.suppress(TimeoutError):
+                    return notes.result(_POLL_S)
+        return None
+
+
+def _rounded(slices: Iterable[Slice], packing: Packing) -> list[Slice]:
+    """Cut only at whole vectors, and joined where they touch."""
+    sizes, joined = packing.sizes.tolist(), list[Slice]()
+    for tensor, *edges in slices:
+        start, stop = (at if at == sizes[tensor] else at - at % _VECTOR_VALUES for at in edges)
+        if joined and (joined[-1].tensor, joined[-1].stop) == (tensor, start):
+            start = joined.pop().start
+        if start < stop:
+            joined.append(Slice(tensor, start, stop))
+    return joined

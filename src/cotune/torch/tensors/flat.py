@@ -1,0 +1,158 @@
+"""Flat fp32 copies of a model's parameters, and quick ways to fill them."""
+
+import ctypes
+from collections.abc import Sequence
+from functools import cached_property
+from math import prod
+from operator import attrgetter
+from typing import Any, TypeAlias
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from cotune.collective import cores
+from cotune.core.gradients import Floats
+from cotune.torch.tensors.memory import PLAIN_TYPES, is_flat
+
+try:
+    from cotune.torch.tensors._copy import copy_runs
+except ImportError:
+
+    def copy_runs(table: NDArray[np.int64], past_cache: bool, /) -> None:
+        for run in table.tolist():
+            ctypes.memmove(*run)
+
+
+Ints: TypeAlias = NDArray[np.int64]
+
+# Each tensor starts a cache line, as PyTorch's own do.
+_ALIGNMENT = 16
+# So much would leave the cache before it is read again.
+_UNCACHED_BYTES = 1 << 24
+_SIZE, _SHAPE = attrgetter("nbytes", "dtype"), attrgetter("shape", "dtype")
+
+
+def copy_bytes(targets: Ints, sources: Ints, sizes: Ints, is_spare: bool = False) -> None:
+    """Copies runs between these addresses, which the caller must keep alive.
+
+    A copy that `is_spare` is seldom read, so it is kept out of the cache.
+    """
+    table = np.stack([targets, sources, sizes], axis=1)
+    ends = np.cumsum(table[:, 2])
+    if not len(ends) or ends[-1] < _UNCACHED_BYTES:
+        return copy_runs(table, is_spare)
+    cuts = np.flatnonzero(np.diff(ends // _UNCACHED_BYTES)) + 1
+    cores.each(lambda part: copy_runs(part, True), np.split(table, cuts))
+
+
+class Places:
+    """Where some tensors lie. A script may move them at any time, so ask before each use."""
+
+    def __init__(self, tensors: Sequence[Tensor]) -> None:
+        self._tensors = tensors
+        self._seen: list[list[Any]] | None = None
+        self._addresses: Ints | None = None
+        self.are_fp32 = False
+
+    def addresses(self) -> Ints | None:
+        """The same array for as long as none has moved. None unless each `is_flat`."""
+        tensors = self._tensors
+        if not PLAIN_TYPES.issuperset(map(type, tensors)):
+            return None
+        # With `map`, no Python runs for each tensor.
+        seen = [[*map(it, tensors)] for it in (Tensor.data_ptr, Tensor.is_contiguous, _SIZE)]
+        if seen != self._seen:
+            self._seen, self.are_fp32 = seen, all(it.dtype == torch.float32 for it in tensors)
+            self._addresses = np.array(seen[0], np.int64) if all(map(is_flat, tensors)) else None
+        return self._addresses
+
+
+class Packing:
+    """Where each parameter lies in a `Copy`."""
+
+    def __init__(self, parameters: Sequence[Tensor], alignment: int = _ALIGNMENT) -> None:
+        self.parameters, self._places = parameters, Places(parameters)
+        self.shapes = [tuple(each.shape) for each in parameters]
+        self.sizes: Ints = np.array([*map(prod, self.shapes)], np.int64)
+        padded = self.sizes + -self.sizes % alignment
+        self.starts: Ints = np.cumsum(padded) - padded
+        self.size = int(padded.sum())
+        self._fitting: Ints | None = None
+
+    def addresses(self) -> Ints | None:
+        """Of the parameters, if all lie in memory just as they do in a `Copy`."""
+        addresses = self._places.addresses()
+        if addresses is None or not self._places.are_fp32:
+            return None
+        if addresses is not self._fitting and [it.shape for it in self.parameters] != self.shapes:
+            return None
+        self._fitting = addresses
+        return addresses
+
+
+class Copy:
+    """Of all parameters, in fp32. It is zeros, unless it is given its `memory`."""
+
+    def __init__(self, packing: Packing, memory: Floats | None = None) -> None:
+        self._packing = packing
+        self.values: Floats = _zeros(packing.size) if memory is None else memory
+        self.address = self.values.ctypes.data
+
+    @cached_property
+    def flat(self) -> list[Floats]:
+        spans = zip(self._packing.starts.tolist(), self._packing.sizes.tolist(), strict=True)
+        return [self.values[start : start + size] for start, size in spans]
+
+    @cached_property
+    def shaped(self) -> list[Tensor]:
+        return [self.view(index) for index in range(len(self.flat))]
+
+    def view(self, index: int) -> Tensor:
+        """It has a storage of its own, so saving or sharing it leaves the others alone."""
+        return torch.from_numpy(self.flat[index].reshape(self._packing.shapes[index]))
+
+    def read_parameters(self) -> None:
+        packing = self._packing
+        if (addresses := packing.addresses()) is None:
+            torch._foreach_copy_(self.shaped, [each.data for each in packing.parameters])
+        else:
+            copy_bytes(self.address + 4 * packing.starts, addresses, 4 * packing.sizes)
+
+    def write_parameters(self) -> None:
+        packing = self._packing
+        if (addresses := packing.addresses()) is None:
+            torch._foreach_copy_([each.data for each in packing.parameters], self.shaped)
+        else:
+            copy_bytes(addresses, self.address + 4 * packing.starts, 4 * packing.sizes)
+
+
+class Backup:
+    """Copies of some tensors, in memory that is used again while they keep their forms."""
+
+    def __init__(self) -> None:
+        self._tensors: list[Tensor] = []
+        self._places = Places(self._tensors)
+        self._forms: object = None
+
+    def take(self, tensors: Sequence[Tensor]) -> list[Tensor]:
+        """They last until the next call."""
+        self._tensors[:] = tensors
+        if (forms := [[*map(it, tensors)] for it in (_SHAPE, Tensor.stride)]) != self._forms:
+            self._forms, self._copies = forms, [torch.empty_like(each) for each in tensors]
+            self._targets = Places(self._copies).addresses()
+            self._sizes = np.array([each.nbytes for each in tensors], np.int64)
+        if self._targets is None or (sources := self._places.addresses()) is None:
+            for copy, tensor in zip(self._copies, tensors, strict=True):
+                copy.copy_(tensor.detach())
+        else:
+            copy_bytes(self._targets, sources, self._sizes, is_spare=True)
+        self._tensors.clear()
+        return self._copies
+
+
+def _zeros(count: int) -> Floats:
+    """numpy asks for huge pages, and takes no memory until it is written, but does not align."""
+    room = np.zeros(count + _ALIGNMENT, np.float32)
+    return room[-room.ctypes.data // 4 % _ALIGNMENT :][:count]

@@ -1,0 +1,299 @@
+"""A machine's workers share the update, and end with the weights and state of plain PyTorch.
+
+Each step's gradient is of small whole numbers, and the same for all its samples. So its mean is
+exact, in any precision and with any workers.
+"""
+
+import os
+import signal
+import time
+from collections import Counter
+from copy import deepcopy
+from functools import partial
+from itertools import count
+
+import pytest
+import torch
+from torch import nn, optim
+from torch.utils.data import DataLoader
+
+from cotune.history.check import check
+from cotune.history.files import read_history
+from cotune.history.results.regroups import regroups
+from cotune.torch import Job
+from cotune.torch.sharding import update
+from cotune.torch.sharding.group import MachineGroup
+from cotune.torch.sharding.optimizer import ShardedOptimizer
+from rigs.ports import free_port
+from tests.pytorch.launching import Launcher
+
+SHAPES = (601, 700), (3,), (), (0, 4), (300_001,), (500, 613), (17, 5)
+EXACT, HALVED, STREAMED = (32, 1), (16, 1), (8, 1, "on-time")
+STEPS, RATE = 6, 2**-6
+
+
+class Model(nn.ParameterList):
+    def __init__(self):
+        torch.manual_seed(0)
+        super().__init__(torch.randn(shape) for shape in SHAPES)
+
+    def loss(self, step):
+        """The last parameter has a gradient only in every third step."""
+        generator, used = (
+            torch.Generator().manual_seed(step),
+            list(self)[: -1 if step % 3 else None],
+        )
+        return sum((it * torch.randint(-8, 9, it.shape, generator=generator)).sum() for it in used)
+
+
+def made(make_optimizer):
+    model = Model()
+    first, *rest = model
+    optimizer = make_optimizer([{"params": rest}, {"params": [first], "lr": RATE / 2}], RATE)
+    return model, optimizer, optim.lr_scheduler.ExponentialLR(optimizer, 0.99)
+
+
+def state_of(model, optimizer):
+    tensors = [{"weight": each.detach(), **optimizer.state.get(each, {})} for each in model]
+    return [{name: it.clone().numpy() for name, it in each.items()} for each in tensors]
+
+
+def plain(make_optimizer, steps=STEPS, between=None):
+    (model, optimizer, scheduler), kept = made(make_optimizer), {}
+    for step in range(1, steps + 1):
+        optimizer.zero_grad()
+        model.loss(step).backward()
+        optimizer.step()
+        scheduler.step()
+        between and between(step, model, optimizer, kept)
+    return state_of(model, optimizer)
+
+
+def train(make_optimizer, pin, between=None, until=None, **options):
+    update.LEAST_VALUES = 0
+    (model, optimizer, scheduler), kept = made(make_optimizer), {}
+    options |= {"max_steps": 10**6 if until else STEPS, "accumulation": pin[1], "pin": pin}
+    job = Job(model, optimizer, DataLoader(range(1 << 16)), scheduler=scheduler, **options)
+    for step in job.steps():
+        for _ in step:
+            step.backward(model.loss(job.progress.step + 1), count=1)
+        if (result := step.commit()).applied:
+            between and between(result.step, model, optimizer, kept)
+            until and until(result.step) and job.stop()
+    return job.progress.own_steps, state_of(model, optimizer)
+
+
+def edits_state(step, model, optimizer, kept):
+    first, fifth = (optimizer.state[model[number]] for number in (0, 4))
+    match step:
+        case 1:
+            kept["view"], kept["all"] = first["exp_avg"].view(-1), deepcopy(optimizer.state_dict())
+        case 2:
+            kept["view"].mul_(0.5)
+            first["step"].zero_()
+        case 3:
+            kept["old"], fifth["exp_avg"] = fifth["exp_avg"], torch.ones(SHAPES[4])
+            del optimizer.state[model[5]]
+        case 4:
+            fifth["exp_avg"] = kept["old"]
+            first["exp_avg_sq"].numpy()[::2] += 1
+        case 5:
+            model[4].data.add_(fifth["exp_avg"])
+            optimizer.load_state_dict(kept["all"])
+
+
+def edits_weights(step, model, optimizer, kept):
+    model[0].data.clamp_(-1, 1).add_(model[0].grad.mul_(0.01))
+    model[4].data = model[4].data * 0.5
+
+
+def is_unshardable_at_times(step, model, optimizer, kept):
+    if step == 2:
+        kept["hook"] = optimizer.register_step_post_hook(lambda *_: model[5].data.mul_(0.5))
+    if step == 3:
+        kept["hook"].remove()
+        model[0].data = model[0].data.t().contiguous().t()
+    if step == 4:
+        model[0].data = model[0].data.contiguous()
+
+
+class Subclass(optim.AdamW):
+    pass
+
+
+ADAMW = partial(optim.AdamW, fused=True)
+# The arguments of `train`, and how many of its steps are sharded.
+CASES = {
+    "AdamW": (optim.AdamW, EXACT, None, STEPS),
+    "fused": (ADAMW, EXACT, None, STEPS),
+    "amsgrad": (partial(optim.Adam, amsgrad=True, weight_decay=0.1), EXACT, None, STEPS),
+    "SGD": (optim.SGD, EXACT, None, STEPS),
+    "dampened": (partial(optim.SGD, momentum=0.9, dampening=0.5), EXACT, None, STEPS),
+    "nesterov": (partial(optim.SGD, momentum=0.9, nesterov=True, foreach=True), EXACT, None, STEPS),
+    "RMSprop": (partial(optim.RMSprop, centered=True, momentum=0.5), EXACT, None, STEPS),
+    **{
+        kind.__name__: (kind, EXACT, None, STEPS)
+        for kind in (optim.Adadelta, optim.Adagrad, optim.Adamax, optim.NAdam, optim.RAdam)
+    },
+    "16 bits": (ADAMW, HALVED, None, STEPS),
+    "edited state": (ADAMW, EXACT, edits_state, STEPS),
+    "edited weights": (ADAMW, EXACT, edits_weights, STEPS),
+    "unshardable at times": (optim.AdamW, EXACT, is_unshardable_at_times, STEPS - 2),
+    "subclass": (Subclass, HALVED, None, 0),
+    "streamed": (ADAMW, STREAMED, None, STEPS),
+    "streamed subclass": (Subclass, STREAMED, None, 0),
+}
+
+
+def assert_like_plain(state, expected, pin):
+    if pin[2:]:  # Coding moves the weights a little, but a lost step would move them by the rate.
+        weights = [[each.pop("weight") for each in it] for it in (state, expected)]
+        torch.testing.assert_close(*weights, rtol=0, atol=RATE / 20)
+        torch.testing.assert_close(state, expected, rtol=1e-5, atol=1e-5)
+    else:
+        torch.testing.assert_close(state, expected, rtol=0, atol=0)
+
+
+def all_cases(ports):
+    """Rank 1 is alone in its pod, so it updates the whole model."""
+    commit, commits, outcomes = ShardedOptimizer.commit, Counter(), {}
+    for (name, (make_optimizer, pin, between, _)), port in zip(CASES.items(), ports, strict=True):
+        ShardedOptimizer.commit = lambda self, name=name: (commits.update([name]), commit(self))
+        os.environ["COTUNE_PORT"] = str(port)
+        _, state = train(make_optimizer, pin, between)
+        try:
+            assert_like_plain(state, plain(make_optimizer, STEPS, between), pin)
+            outcomes[name] = commits[name]
+        except AssertionError as error:
+            outcomes[name] = str(error)
+    return outcomes
+
+
+def on_one_machine(folder, workers):
+    launcher = Launcher(folder, "cotune", workers)
+    launcher._pods = 2
+    launcher.environment["COTUNE_MACHINE"] = "one"
+    return launcher
+
+
+@pytest.fixture(scope="module")
+def outcomes(tmp_path_factory):
+    launcher = on_one_machine(tmp_path_factory.mktemp("sharded"), 3)
+    launcher.environment["COTUNE_HISTORY"] = ""
+    return launcher.run(all_cases, [free_port() for _ in CASES])
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_it_ends_as_plain_pytorch_does(outcomes, name):
+    sharded = CASES[name][-1]
+    assert [each[name] for each in outcomes] == [sharded, 0, sharded]
+
+
+def writes_on_one_rank(step, model, *_):
+    if (step, os.environ["RANK"]) == (2, "1"):
+        model[4].data[0] += 1
+
+
+def test_a_write_on_one_rank_is_not_hidden(tmp_path):
+    (launcher := on_one_machine(tmp_path, 2))._pods = 1
+    with pytest.raises(RuntimeError, match=r"weights.* differ"):
+        launcher.run(train, ADAMW, EXACT, writes_on_one_rank)
+
+
+def struck(folder, make_optimizer, pin, number=None, sent=signal.SIGKILL):
+    """In its third step, this process signals itself at the chance with that `number`.
+
+    There is one before and after each wait for the machine, and one amid each shard's writing.
+    If there are fewer, the job ends.
+    """
+    steps, chances = [], count()
+
+    def chance(name):
+        if len(steps) == 2 and number in (next(chances), name) and not (folder / "struck").exists():
+            (folder / "struck").write_text(name)
+            os.kill(os.getpid(), sent)
+
+    def gather(group, phase, content=b"", wait=MachineGroup.gather):
+        chance(f"before {phase}")
+        notes = wait(group, phase, content)
+        if phase in ("step", "move"):
+            chance(f"after {phase}")
+        return notes
+
+    def copy_shard(group, target, source, copy=MachineGroup.copy_shard):
+        for index, start, stop in group.shard:
+            target.flat[index][start:stop] = float("nan")
+        chance("amid a write")
+        for index, start, stop in group.shard:
+            target.flat[index][start:stop] = float("inf")
+        copy(group, target, source)
+
+    def until(step):
+        steps.append(step)
+        (folder / f"{os.environ['RANK']}-at-{step}").touch()
+        if number is None:
+            time.sleep(0.05)
+        return number is not None and len(steps) > 4
+
+    MachineGroup.gather, MachineGroup.copy_shard = gather, copy_shard
+    steps_taken, state = train(make_optimizer, pin, until=until)
+    assert_like_plain(state, plain(make_optimizer, steps_taken), pin)
+
+
+def assert_no_step_was_lost(folder):
+    history = read_history(folder / "history")
+    assert check(history).violations == []
+    assert {each.steps_done_again for each in regroups(history)} == {0}
+
+
+def await_file(path):
+    deadline = time.monotonic() + 90
+    while not path.exists():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+@pytest.mark.parametrize(
+    ("make_optimizer", "pin", "phases"),
+    [
+        (ADAMW, (16, 3), {"scale", "step"}),
+        (ADAMW, (8, 3, "on-time"), {"scale", "step", "commit", "copy", "move"}),
+        (Subclass, (8, 3, "on-time"), {"follow", "commit", "copy", "move"}),
+    ],
+    ids=["summed", "streamed", "streamed subclass"],
+)
+def test_a_kill_in_any_phase_loses_nothing(tmp_path, make_optimizer, pin, phases):
+    launcher, arguments, met = on_one_machine(tmp_path, 4), (tmp_path, make_optimizer, pin), set()
+    workers = [launcher.start(rank, struck, *arguments) for rank in range(3)]
+    try:
+        for number in count():
+            workers[3:] = [launcher.start(3, struck, *arguments, number)]
+            workers[3].process.join(90)
+            if not (tmp_path / "struck").exists():
+                break
+            met.add((tmp_path / "struck").read_text())
+            (tmp_path / "struck").unlink()
+        for worker in workers:
+            worker.result()
+    finally:
+        for worker in workers:
+            worker.kill()
+    assert met >= {"amid a write", *(f"before {phase}" for phase in phases)}
+    assert_no_step_was_lost(tmp_path)
+
+
+@pytest.mark.parametrize("pin", [(16, 3), (8, 3, "on-time")], ids=["summed", "streamed"])
+def test_a_writer_that_wakes_after_the_others_went_on_spoils_nothing(tmp_path, pin):
+    launcher, arguments = on_one_machine(tmp_path, 4), (tmp_path, ADAMW, pin)
+    workers = [launcher.start(rank, struck, *arguments) for rank in range(3)]
+    workers.append(launcher.start(3, struck, *arguments, "amid a write", signal.SIGSTOP))
+    try:
+        await_file(tmp_path / "1-at-4")
+        assert (tmp_path / "struck").exists() and not (tmp_path / "3-at-3").exists()
+        os.kill(workers[3].process.pid, signal.SIGCONT)
+        for worker in workers:
+            worker.result()
+    finally:
+        for worker in workers:
+            worker.kill()
+    assert_no_step_was_lost(tmp_path)
