@@ -7,6 +7,6 @@ whose result differs by rank, the next step runs on each rank's own value, where
 
 Ending it would make every model with a constant buffer wait for the lead in each step. [The journal](../buffers.md) has the options.
 
-Cost: none.
+A rank that took such a step now says so, with the buffer's name.
 
-Tests: none yet.
+Test: `test_a_first_write_that_differs_by_rank_is_named`.

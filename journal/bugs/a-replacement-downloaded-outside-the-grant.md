@@ -11,4 +11,6 @@ Now the pod's head reads it, once and within the grant, and hands it on inside t
 
 Cost: the read takes as long as the grant demands, and [the job waits for it](a-slow-store-cost-a-rank-its-saved-state.md).
 
-Test:.
+A replacement with `state` now [loads the checkpoint with the others](../rank-state.md).
+
+Tests: `tests/lab/explorer/test_rank_state.py`.

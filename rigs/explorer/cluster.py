@@ -32,7 +32,7 @@ from cotune.worker.recovery.room import Room
 from cotune.worker.recovery.stash import Label
 from rigs.explorer.loop import CURRENT, Process
 from rigs.explorer.network import CONTROLLER, STORE, Network
-from rigs.toy import POD_SHARD, State
+from rigs.toy import State, Toy
 
 # A generation and a step.
 Position = tuple[int, int]
@@ -295,7 +295,7 @@ class Store:
         self._cluster.objects[shard.key] = (generation, step), data
         self._cluster.uploaded.add((generation, step))
         state = msgspec.msgpack.decode(data[1:], type=State)
-        if data[0] != POD_SHARD:
+        if data[0] < Toy.shards:
             self._cluster.moments[generation, step].add(state.moments)
         if state.doomed_from:
             self._cluster.doomed.add((generation, step))

@@ -11,6 +11,7 @@ from torch.nn.functional import cross_entropy
 from torch.nn.parallel import DistributedDataParallel
 
 from cotune.torch import Job
+from cotune.torch.tensors.buffers import Buffers
 from tests.pytorch import toys
 from tests.pytorch.hosting import on_cluster
 from tests.pytorch.launching import Launcher, agreed_port
@@ -101,6 +102,20 @@ def test_a_loop_sees_the_buffers_that_it_would_under_ddp(engine, options, tmp_pa
 @pytest.mark.parametrize("pin", [(16, 1), (4, 1, "split")], ids=str)
 def test_so_does_one_on_pods_of_several_workers(pin, tmp_path):
     Launcher(tmp_path, "cotune", workers=4).run(every_write, {"pin": pin})
+
+
+@pytest.mark.parametrize("written", [1, 2])
+def test_a_first_write_that_differs_by_rank_is_named(caplog, written):
+    ranks = [Buffers(Router()) for _ in range(2)]
+    start = ranks[0].offer_all(())
+    for buffers, value in zip(ranks, (1, written), strict=True):
+        buffers.adopt_all(start)
+        buffers._model.load.fill_(value)
+        buffers.begin()
+    offer, _ = (buffers.offer_changes() for buffers in ranks)
+    for buffers in ranks:
+        buffers.adopt(offer)
+    assert caplog.text.count("its own value of the buffer load") == (written != 1)
 
 
 RESUMED = {"a": ("balance", False), "b": ("decay", True), "c": ("on rank 1", True)}
