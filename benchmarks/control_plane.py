@@ -1,6 +1,6 @@
 """The live control plane under hundreds of job leads: failover, reconnection, time and memory.
 
-Three replicas with etcd and three Garage nodes run as they do in production, on loopback. The
+Three replicas with etcd and three store nodes run as they do in production, on loopback. The
 leads are real, but stand for their workers (see control_plane_leads.py). Jobs come and go.
 
     python benchmarks/control_plane.py --jobs 400 --pods 20 --minutes 20 --json

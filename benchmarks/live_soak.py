@@ -21,7 +21,7 @@ MB = 1e6
 
 def role(process: psutil.Process) -> str | None:
     command = process.cmdline()
-    if process.name() in ("etcd", "garage"):
+    if process.name() == "etcd":
         return process.name()
     if "cotune.cluster.node" in command:
         return command[-1].partition(":")[0]

@@ -86,9 +86,23 @@ class Process:
 class Rig:
     """One kind of node of a new cluster. Its controllers are scribes, or else plain members."""
 
-    def __init__(self, folder: Path, kind: Kind, count: int = 3, scribes: bool = True) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        kind: Kind,
+        count: int = 3,
+        scribes: bool = True,
+        pods: Sequence[int] = (),
+    ) -> None:
+        """With `pods`, each store node is in its own, and at an address of its own."""
         replicas = count if kind == "controller" else 3
-        self.cluster = cluster = create_cluster(folder, controllers=["127.0.0.1"] * replicas)
+        stores = [f"127.0.0.{2 + number}" for number in range(len(pods))]
+        self.cluster = cluster = create_cluster(
+            folder,
+            controllers=["127.0.0.1"] * replicas,
+            stores=stores or ["127.0.0.1"] * (count if kind == "store" else 3),
+            store_pods=pods,
+        )
         self.nodes = cluster.nodes_of(kind)
         self.processes = [
             Process(cluster, node, self._command(node, scribes)) for node in self.nodes

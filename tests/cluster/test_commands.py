@@ -44,7 +44,7 @@ def test_up_serves_on_loopback_and_down_leaves_nothing(folder, tmp_path):
     assert cotune(folder, "up", "--detach").output.count("serving") == 6
     launcher = psutil.Process(lock_holder(folder / "up.pid"))
     family = [launcher, *launcher.children(recursive=True)]
-    assert len(family) == 13
+    assert len(family) == 10
     ports = [c for each in family for c in each.net_connections() if c.status == psutil.CONN_LISTEN]
     assert {port.laddr.ip for port in ports} == {"127.0.0.1"}
     with pytest.raises(CotuneError, match="already up"):

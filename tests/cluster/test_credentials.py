@@ -1,12 +1,13 @@
 """One real cluster: what a relay sees of a job, and the end of a ticket and of the secret."""
 
 import asyncio
+import contextlib
 import shutil
 import time
 from functools import partial
+from unittest import mock
 
 import pytest
-import yarl
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
@@ -17,10 +18,11 @@ from cotune.controller.core.work import Freeze
 from cotune.core.entries import Manifest
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
-from cotune.core.tickets import Address, read_ticket
+from cotune.core.tickets import read_ticket
 from cotune.storage.checkpoints import Store, StoreError
-from cotune.storage.checkpoints.witnesses import Witnesses
+from cotune.storage.checkpoints.nodes import calls
 from cotune.transport import Refused, Revoked, connect
+from cotune.transport.sockets import dial
 from tests.cluster.commands import run_command
 from tests.controller.rig import LiveJob, synchronous, until
 from tests.transport.tap import Tap
@@ -37,12 +39,15 @@ def cluster(tmp_path):
     CliRunner().invoke(app, ["down", "--cluster", str(cluster.folder)])
 
 
-async def tapped_store(access, tap):
-    url = yarl.URL(access.endpoints[0])
-    near = await tap.before(Address(url.host, url.port))
-    store = Store(replace(access, endpoints=(f"https://{near}",)), patience=0)
-    store._witnesses = Witnesses(access, None, 0)
-    return store
+@contextlib.contextmanager
+def tapped_store(access, tap):
+    """Each of its connections goes through the tap."""
+
+    async def dial_through(address, *rest):
+        return await dial(await tap.before(address), *rest)
+
+    with mock.patch.multiple(calls, dial=dial_through, _idle={}):
+        yield Store(access, patience=0)
 
 
 async def assert_refused_everywhere(ticket, shard, how, why):
@@ -81,12 +86,10 @@ async def test_a_job_is_unreadable_until_revoked_and_its_work_outlasts_the_secre
     ticket, other = [await issue_ticket(cluster, name) for name in (NAME, "other")]
     tap = Tap()
     replicas = tuple([await tap.before(address) for address in ticket.controllers])
-    job, store = (
-        await launch(replace(ticket, controllers=replicas)),
-        await tapped_store(ticket.store, tap),
-    )
-    shard = await store.put(1, 3, WEIGHTS)
-    assert await store.get(shard) == WEIGHTS
+    job = await launch(replace(ticket, controllers=replicas))
+    with tapped_store(ticket.store, tap) as store:
+        shard = await store.put(1, 3, WEIGHTS)
+        assert await store.get(shard) == WEIGHTS
     job.do(job.lead.uploaded(time.monotonic(), Manifest(1, 3, (shard,))))
     await until(is_saved)
     assert len(tap.seen) > 2 * len(WEIGHTS)
@@ -96,9 +99,9 @@ async def test_a_job_is_unreadable_until_revoked_and_its_work_outlasts_the_secre
     for way, attempt in enumerate([lambda s: s.put(1, 4, WEIGHTS), lambda s: s.get(shard)]):
         tap = Tap()
         tap.flip = way, len(WEIGHTS) // 2
-        with pytest.raises(StoreError):
-            await attempt(await tapped_store(ticket.store, tap))
-    assert shard.key.replace("/3/", "/4/") not in await store._buckets[0].names("")
+        with pytest.raises(StoreError), tapped_store(ticket.store, tap) as tapped:
+            await attempt(tapped)
+    assert shard.key.replace("/3/", "/4/") not in (await store.contents()).keys
 
     kept = await Store(other.store).put(1, 1, WEIGHTS)
     listening = asyncio.create_task(LiveJob(ticket).uplink.run())

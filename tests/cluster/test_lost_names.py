@@ -6,10 +6,12 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
-from cotune.cluster import create_cluster, garage
+from cotune.cluster import create_cluster
 from cotune.cluster.joining import JoinFailed, Joining
-from cotune.cluster.store_supervisor import StoreSupervisor
+from cotune.core.tickets import Address
+from tests.cluster.store.helping import in_process, store_of
 
 
 @pytest.fixture
@@ -31,25 +33,19 @@ def cluster(tmp_path, names):
     return create_cluster(tmp_path, controllers=sorted(names), stores=sorted(names)[:3])
 
 
-def test_a_store_node_goes_on_calling_the_peer_that_has_a_name(cluster, names):
-    names.remove("host-2.test")
-    called = []
+def test_two_store_nodes_go_on_when_the_third_has_lost_its_name(tmp_path, names):
+    cluster = create_cluster(tmp_path, stores=["127.0.0.2", "127.0.0.3", "127.0.0.4"])
+    first, second, third = cluster.store_members
+    cluster = cluster.with_stores(
+        [first, second, replace(third, address=Address("gone.test", 7411))]
+    )
 
-    async def call(operation, body=None, **_):
-        if operation != "ConnectClusterNodes":
-            raise garage.GarageError("not yet")
-        called.extend(body)
+    async def run():
+        async with in_process(cluster, [0, 1]):
+            store = store_of(cluster)
+            assert await store.get(await store.put(1, 1, b"weights")) == b"weights"
 
-    async def three_calls():
-        while len(called) < 3:
-            await asyncio.sleep(0.01)
-
-    never = asyncio.Event().wait
-    own = Mock(call=call, kill_when_hung=lambda _: never(), child=Mock(raise_when_ended=never))
-    own.reached = AsyncMock(return_value=set())
-    work = StoreSupervisor(cluster, 0, Mock())._connected_while(own, three_calls())
-    asyncio.run(asyncio.wait_for(work, 60))
-    assert {peer.partition("@")[0] for peer in called} == {garage.node_id(cluster, 1)}
+    asyncio.run(run())
 
 
 def joining(cluster):

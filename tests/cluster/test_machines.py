@@ -10,11 +10,11 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
-from cotune.cluster import create_cluster, garage, programs
+from cotune.cluster import create_cluster, programs
 from cotune.cluster.children import running
-from cotune.cluster.gate import Gate
 from cotune.cluster.model import read_s3_key
 from cotune.cluster.programs import ensure_programs, etcd_programs
+from cotune.cluster.store import s3_port
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.tickets import Address, Ticket, read_ticket
 
@@ -93,24 +93,6 @@ def test_a_crash_is_told_by_its_cause_and_not_by_its_stack(tmp_path):
     assert str(asyncio.run(crash())) == "etcd ended with status 2: panic: no such member"
 
 
-def test_a_store_whose_name_means_loopback_gives_its_peers_another_address(tmp_path, monkeypatch):
-    names = {"a": "127.0.1.1", "b": "192.0.2.2", "c": "192.0.2.3"}
-    monkeypatch.setattr(
-        socket, "getaddrinfo", lambda host, *_, **__: [(socket.AF_INET, (names[host], 0))]
-    )
-    routes = {"a": "127.0.0.1", "b": "192.0.2.1", "c": "192.0.2.1"}
-    monkeypatch.setattr(garage, "address_towards", lambda peer: routes[peer.host])
-    cluster = create_cluster(tmp_path, controllers=list(names), stores=list(names))
-    hidden, plain = (tomllib.loads(garage._configuration(cluster, n)) for n in (0, 1))
-    for settings, listens, known_as in (
-        (hidden, "0.0.0.0:", "192.0.2.1:"),
-        (plain, "192.0.2.2:", "192.0.2.2:"),
-    ):
-        assert settings["rpc_bind_addr"].startswith(listens)
-        assert settings["s3_api"]["api_bind_addr"].endswith(".sock")
-        assert settings["rpc_public_addr"].startswith(known_as)
-
-
 @pytest.mark.parametrize(
     ("named", "listens"), [("127.0.1.1", "0.0.0.0"), ("192.0.2.2", "192.0.2.2")]
 )
@@ -118,12 +100,12 @@ def test_a_store_whose_name_means_loopback_takes_shards_on_every_address(
     monkeypatch, named, listens
 ):
     async def run():
-        async with Gate(Mock(), Address("a", 1), *[Mock()] * 4).opened(Mock()):
-            assert start_server.call_args.args[1:] == (listens, 1)
+        async with s3_port.S3Port(Mock(), Mock(), 0).opened(Address("a", 1)):
+            assert site.call_args.args[1:] == (listens, 1)
 
     monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: [(socket.AF_INET, (named, 0))])
-    monkeypatch.setattr(asyncio, "start_server", start_server := AsyncMock(return_value=Mock()))
-    monkeypatch.setattr("cotune.cluster.gate.context", Mock())
+    monkeypatch.setattr(s3_port.web, "TCPSite", site := Mock(return_value=AsyncMock()))
+    monkeypatch.setattr(s3_port, "context", Mock())
     asyncio.run(run())
 
 

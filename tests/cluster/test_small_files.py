@@ -1,18 +1,11 @@
 """No flipped bit in a file that a node reads as it starts can stop it, or mislead it."""
 
-import contextlib
-from unittest.mock import AsyncMock, Mock
-
-import msgspec
 import pytest
 
 from cotune.cluster import create_cluster
 from cotune.cluster.copies import LedgerCopies
-from cotune.cluster.layout import keep_layout, kept_layout
 from cotune.cluster.revoking import Register
-from cotune.storage.ledger.members import LedgerDamaged
-from cotune.storage.ledger.seat import Seat, read_seat
-from tests.controller.rig import synchronous
+from cotune.cluster.store.membership import Membership
 
 
 def flipped(content):
@@ -55,17 +48,7 @@ def test_a_damaged_list_revokes_no_other_job(tmp_path, name):
     assert frozenset().union(*found) <= {"run-1"}
 
 
-def test_a_damaged_layout_is_neither_used_nor_lent(tmp_path):
-    layout = b"G010lh" + msgspec.msgpack.encode({"versions": [{"version": 1, "nodes": ["a"]}]})
-
-    keep_layout(copy := tmp_path / "layout", layout)
-    assert kept_layout(copy) == layout
-    assert after_each_flip(copy, lambda: kept_layout(copy)) == {b""}
-
-
-@synchronous
-async def test_a_seat_that_no_replica_could_take_counts_as_damage():
-    for value in flipped(msgspec.json.encode(Seat(1, 2, "0a", 10))):
-        members = Mock(range=AsyncMock(return_value=Mock(kvs=[Mock(value=value)])))
-        with contextlib.suppress(LedgerDamaged):
-            assert msgspec.json.encode(await read_seat(members)) == value
+def test_a_damaged_list_of_members_moves_and_removes_no_store_node(tmp_path):
+    members = create_cluster(tmp_path).store_members
+    Membership(file := tmp_path / "members.json", members, 0)
+    assert after_each_flip(file, lambda: Membership(file, members, 0).members) == {members}

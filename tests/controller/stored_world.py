@@ -47,7 +47,7 @@ class StoredWorld(World):
             controller.emptied,
             lambda _: None,
         )
-        stores = Stores(lambda job: self.store(job)._buckets[0]._access, b"key")
+        stores = Stores(lambda job: self.store(job)._backend.buckets[0]._access, b"key")
         self.collector = Collector(stores, listeners, controller.era)
         self.collector.add = self.collected.append
 

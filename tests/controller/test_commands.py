@@ -1,4 +1,4 @@
-"""The operator's commands, against a real cluster of etcd and Garage."""
+"""The operator's commands, against a real cluster."""
 
 import asyncio
 import os

@@ -1,4 +1,4 @@
-"""Uploads to real Garage and MinIO, through a proxy that damages them or loses their checksums."""
+"""Uploads to a real MinIO, through a proxy that damages them or loses their checksums."""
 
 import asyncio
 import contextlib
@@ -14,16 +14,13 @@ import yarl
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from cotune.cluster import issue_ticket
 from cotune.core.entries import Manifest
 from cotune.core.tickets import StoreAccess
 from cotune.storage.checkpoints import Store, StoreError, multipart
 from cotune.storage.checkpoints.bucket import Bucket
 from cotune.storage.checkpoints.failures import Missing
 from cotune.storage.checkpoints.signing import signed_headers
-from cotune.transport.certificates import context
 from rigs import minio
-from rigs.cluster import Rig
 from tests.storage.test_store import collect, error, names, record_of
 
 # The least that S3 allows. Here it is also the most that one request may have.
@@ -33,19 +30,9 @@ sizes = pytest.mark.parametrize("size", SIZES.values(), ids=SIZES)
 
 
 @pytest.fixture(scope="module")
-def garage(tmp_path_factory):
-    with Rig(tmp_path_factory.mktemp("garage"), "store") as rig:
-        asyncio.run(rig.start())
-        yield asyncio.run(issue_ticket(rig.cluster, "job")).store
-
-
-@pytest.fixture(scope="module", params=["garage", "minio"])
-def service(request, tmp_path_factory):
-    if request.param == "garage":
-        yield request.getfixturevalue("garage")
-    else:
-        with minio.running(tmp_path_factory.mktemp("minio")) as access:
-            yield access
+def service(tmp_path_factory):
+    with minio.running(tmp_path_factory.mktemp("minio")) as access:
+        yield access
 
 
 @pytest.fixture(autouse=True)
@@ -99,11 +86,9 @@ class Proxy:
     async def _pass_on(self, request, headers, body):
         service, method = self._service, request.method
         url = yarl.URL(service.endpoints[0] + request.raw_path, encoded=True)
-        tls = context(service.credentials, False) if service.credentials else True
-        if not service.credentials:
-            headers = signed_headers(service, method, url, headers, time.time())
+        headers = signed_headers(service, method, url, headers, time.time())
         data = io.BytesIO(body) if body else None
-        async with aiohttp.request(method, url, headers=headers, data=data, ssl=tls) as reply:
+        async with aiohttp.request(method, url, headers=headers, data=data) as reply:
             kept = {
                 k: v for k, v in reply.headers.items() if k.lower() in ("etag", "content-range")
             }
@@ -134,21 +119,6 @@ async def test_a_flipped_bit_is_never_acknowledged(service, size, drops_checksum
         store, proxy.flips = proxy.store(patience=60), 1
         assert await store.get(await store.put(1, 1, data)) == data
         assert proxy.flips == 0
-
-
-@sizes
-@in_a_loop
-async def test_nor_by_the_clusters_own_store_if_it_has_those_blocks(garage, size, monkeypatch):
-    async def damaging(*arguments):
-        async for piece in pace(*arguments):
-            yield flipped(piece) if len(piece) >= SIZES["tiny"] else piece
-
-    data, pace = os.urandom(size), Bucket._pace
-    saved = await Store(garage).put(1, 1, data)
-    monkeypatch.setattr(Bucket, "_pace", damaging)
-    with pytest.raises(StoreError, match="damaged on the way"):
-        await Store(garage, patience=0).put(1, 2, data)
-    assert await Store(garage).get(saved) == data
 
 
 @in_a_loop

@@ -22,7 +22,7 @@ SHARD = Shard("shard", len(DATA), xxhash.xxh3_128_hexdigest(DATA))
 TCP_INFO, BYTES_ACKED = 11, struct.Struct("=120xQ")
 
 
-def test_what_has_crossed_is_paid_for_before_more_is_read():
+def test_what_has_crossed_is_paid_for_before_more_is_read(trusted):
     """Three shards at once, as in a restart, from a store that sends all that it can."""
     senders, owed = {}, []
 
@@ -53,9 +53,9 @@ def test_what_has_crossed_is_paid_for_before_more_is_read():
         tls = context(issue(b"secret", None), True)
         async with await asyncio.start_server(serve, "127.0.0.1", ssl=tls) as server:
             url = f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"
-            key = issue(b"secret", "job:a")
             store = Store(
-                StoreAccess(endpoints=(url,), bucket="b", region="", credentials=key), Pacer()
+                StoreAccess(endpoints=(url,), bucket="b", region="", key_id="a", secret="b"),
+                Pacer(),
             )
             assert await asyncio.gather(*(store.get(SHARD) for _ in range(3))) == [DATA] * 3
 

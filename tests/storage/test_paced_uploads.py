@@ -15,7 +15,7 @@ from cotune.transport.certificates import context, issue
 
 
 @pytest.mark.parametrize("piece", [3 << 10, 16 << 10])
-def test_an_upload_leaves_by_the_quantum_and_stops_if_nobody_reads(piece):
+def test_an_upload_leaves_by_the_quantum_and_stops_if_nobody_reads(piece, trusted):
     class Pacer:
         quantum, spent, largest = piece, 0, 0
 
@@ -24,8 +24,8 @@ def test_an_upload_leaves_by_the_quantum_and_stops_if_nobody_reads(piece):
             await asyncio.sleep(0)
 
     async def upload(listener):
-        key, serving = issue(b"secret", "job:a"), context(issue(b"secret", None), True)
-        access = StoreAccess(endpoints=(), bucket="b", region="", credentials=key)
+        serving = context(issue(b"secret", None), True)
+        access = StoreAccess(endpoints=(), bucket="b", region="", key_id="a", secret="b")
         bucket = Bucket(access, f"https://127.0.0.1:{listener.getsockname()[1]}", pacer, 0)
         put = asyncio.ensure_future(bucket.put("shard", bytes(4 << 20)))
         with await asyncio.to_thread(lambda: serving.wrap_socket(listener.accept()[0], True)):

@@ -1,17 +1,12 @@
 """A transfer ends on silence, never on duration, and a download goes on where it is quicker."""
 
 import asyncio
-import contextlib
-import itertools
 import socket
-from unittest.mock import AsyncMock, Mock, PropertyMock
 
 import pytest
 
 from cotune.core.tickets import StoreAccess
-from cotune.storage.checkpoints import Store, bucket, contest
-from cotune.storage.checkpoints.failures import Failure
-from rigs.cluster import eventually
+from cotune.storage.checkpoints import bucket, hedging
 from tests.storage import test_store
 
 SIZE, SIP = 1 << 20, 8 << 10
@@ -44,24 +39,8 @@ def test_an_upload_goes_on_while_its_last_piece_trickles_out(monkeypatch):
 
 @pytest.fixture
 def quick_trials(monkeypatch):
-    monkeypatch.setattr(contest, "FIRST_TRIAL_S", 0.01)
+    monkeypatch.setattr(hedging, "REVIEW_S", 0.01)
     monkeypatch.setattr(bucket, "SILENCE_S", 3600.0)
-
-
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only silence ends an upload")
-def test_an_upload_that_crawls_is_left_for_a_quick_one(quick_trials):
-    async def crawl(*_):
-        await asyncio.Event().wait()
-
-    async def run():
-        access = StoreAccess(endpoints=(), bucket="b", region="r", key_id="i", secret="s")
-        store, quick = Store(access), AsyncMock()
-        quick.byte_at.return_value = b"s"
-        store._buckets = [AsyncMock(put=crawl, paced_s=0.0), quick]
-        async with asyncio.timeout(5):
-            await store.put(1, 1, b"weights")
-
-    asyncio.run(run())
 
 
 def test_a_download_that_crawls_is_left_for_a_quick_one(quick_trials):
@@ -70,44 +49,9 @@ def test_a_download_that_crawls_is_left_for_a_quick_one(quick_trials):
         with socket.create_server(("127.0.0.1", 0)) as listener:
             data, url = bytes(SIZE), f"http://127.0.0.1:{listener.getsockname()[1]}"
             writer, reader = store(), store()
-            reader._buckets[0].endpoint = url
+            reader._backend.buckets[0].endpoint = url
             async with asyncio.timeout(120):
                 assert await reader.get(await writer.put(1, 1, data)) == data
-        assert reader._buckets[-1].endpoint == url
+        assert reader._backend.buckets[-1].endpoint == url
 
     test_store.run(run)
-
-
-def outcome(first_moved, other_moved, other_fails=False, is_paced=False):
-    """The first endpoint ends only once three trials have begun, or could have."""
-    first, other, trials = Mock(paced_s=0.0), Mock(), []
-    if is_paced:
-        type(first).paced_s = PropertyMock(side_effect=itertools.count(step=60))
-
-    async def transfer(endpoint, progress):
-        progress.moved = lambda: first_moved if endpoint is first else other_moved
-        if endpoint is other:
-            trials.append(asyncio.current_task())
-            await asyncio.sleep(0 if other_moved > first_moved else 3600)
-            if other_fails:
-                raise Failure("it is full")
-            return "other"
-        with contextlib.suppress(TimeoutError):
-            await eventually(lambda: asyncio.sleep(0, len(trials) > 2), 1 if is_idle else 120)
-        return "first"
-
-    is_idle = is_paced or first_moved == SIZE
-    _, winner = asyncio.run(contest.quickest(first, [other], SIZE, transfer))
-    assert all(trial.done() for trial in trials)
-    return winner, bool(trials)
-
-
-def test_a_slow_transfer_goes_on_if_no_other_endpoint_does_better(quick_trials):
-    assert outcome(1000, 2000) == ("other", True)
-    assert outcome(1000, 500) == ("first", True)
-    assert outcome(1000, 2000, other_fails=True) == ("first", True)
-
-
-def test_a_transfer_that_waits_for_its_grant_or_the_disks_is_not_sent_twice(quick_trials):
-    assert outcome(1000, 2000, is_paced=True) == ("first", False)
-    assert outcome(SIZE, 2000) == ("first", False)

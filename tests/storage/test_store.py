@@ -267,7 +267,7 @@ def shards_in(endpoint):
 
 def collector_of(store, **listeners):
     quiet = dict.fromkeys(collector.Listeners._fields, lambda *_: None)
-    access = store()._buckets[0]._access
+    access = store()._backend.buckets[0]._access
     return collector.Collector(
         collector.Stores(lambda _: access, b"key"), collector.Listeners(**quiet | listeners)
     )

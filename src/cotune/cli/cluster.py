@@ -178,10 +178,50 @@ def override(
     import asyncio
 
     from cotune.cluster import admin, find_cluster
+    from cotune.cluster.status import with_running_stores
 
-    cluster = find_cluster(folder)
+    cluster = asyncio.run(with_running_stores(find_cluster(folder)))
     told = asyncio.run(admin.override(cluster, [cluster.node(name) for name in nodes]))
     _say(f"{', '.join(map(str, told))} will go on without {', '.join(nodes)}.")
+
+
+@app.command()
+def add_store(
+    host: Annotated[str, typer.Argument(help="This machine's name or address.")] = "127.0.0.1",
+    folder: ClusterOption = None,
+    port: Annotated[
+        int | None, typer.Option(show_default="7410, or a free one on loopback")
+    ] = None,
+    pod: Annotated[int | None, typer.Option(show_default="the pod that lists the host")] = None,
+    start: Annotated[bool, typer.Option(help="Or leave that to a service manager.")] = True,
+) -> None:
+    """Add a store node on this machine to a running cluster. Jobs use it at once."""
+    import asyncio
+
+    from cotune.cluster import admin, find_cluster, launcher, scaling
+    from cotune.cluster.tasks import race
+
+    cluster, node = asyncio.run(scaling.add_store(find_cluster(folder), host, port, pod))
+    if not start:
+        return _say(f"{node} is in this host's cluster file, and joins when it is started.")
+    launching = [] if launcher.is_up(cluster) else [launcher.run_detached(cluster)]
+    asyncio.run(race(*launching, admin.wait_until_serving(cluster, node, _READY_S)))
+    _say(f"{node} serves at {cluster.table(node).address}.")
+
+
+@app.command()
+def drain(
+    name: Annotated[str, typer.Argument(metavar="NODE", help="store:N.")],
+    folder: ClusterOption = None,
+    lost: Annotated[bool, typer.Option("--lost", help="Its machine is gone for good.")] = False,
+) -> None:
+    """Move a store node's checkpoints to the others, and take it out of the cluster."""
+    import asyncio
+
+    from cotune.cluster import find_cluster, scaling
+
+    asyncio.run(scaling.drain(find_cluster(folder), name, lost, _say))
+    _say(f"{name} is out of the cluster, and may be switched off.")
 
 
 @app.command()

@@ -1,4 +1,4 @@
-"""A cluster's file, credentials and nodes, and the supervisors of etcd and Garage."""
+"""A cluster's file, credentials and nodes, the supervisor of etcd, and the store."""
 
 from cotune.cluster.admin import issue_ticket, wait_until_ready
 from cotune.cluster.folder import create_cluster, find_cluster

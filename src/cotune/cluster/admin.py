@@ -4,12 +4,26 @@ import asyncio
 import time
 from collections.abc import Collection
 
-from cotune.cluster.calls import REPORT_TIMEOUT_S, Admit, Excuse, NodeReport, Unreachable, call
+from cotune.cluster.calls import (
+    REPORT_TIMEOUT_S,
+    Excuse,
+    NodeReport,
+    Unreachable,
+    call,
+    gather_reports,
+)
 from cotune.cluster.files import lock_holder
 from cotune.cluster.model import Cluster, Node, S3Key
 from cotune.cluster.revoking import revoked_jobs
-from cotune.cluster.status import can_go_on_without, health, supervised_reports
+from cotune.cluster.status import (
+    as_it_runs,
+    can_go_on_without,
+    health,
+    supervised_reports,
+    with_running_stores,
+)
 from cotune.core.errors import CotuneError, InputError
+from cotune.core.messages import JOB
 from cotune.core.tickets import Ticket
 from cotune.storage.checkpoints import Store, StoreError
 
@@ -17,10 +31,6 @@ MAX_JOB_NAME = 100
 READY_TIMEOUT_S = 120.0
 
 _POLL_S = 0.2
-_ADMIT_TIMEOUT_S = 10.0
-# A write that is not lost reaches the third store node within this.
-_SPREADING_S = 2.0
-# Garage takes a minute to give up on a frozen node.
 _TICKET_TIMEOUT_S = 90.0
 
 
@@ -47,14 +57,24 @@ async def wait_until_ready(
     return True
 
 
+async def wait_until_serving(cluster: Cluster, node: Node, timeout: float) -> None:
+    deadline = time.monotonic() + timeout
+    while not _is_ready(report := (await gather_reports(cluster, [node]))[0]):
+        if time.monotonic() > deadline:
+            why = report.why if isinstance(report, Unreachable) else report.detail
+            raise NotReady(f"{node} does not serve after {timeout:g} s: {why}")
+        await asyncio.sleep(_POLL_S)
+
+
 async def issue_ticket(
     cluster: Cluster, job: str, s3_key: S3Key | None = None, timeout: float = _TICKET_TIMEOUT_S
 ) -> Ticket:
     """Issuing a job's ticket again gives the same ticket.
 
-    With another S3 service in place of Garage, `s3_key` is the job's own key there.
+    With the user's own S3 service, `s3_key` is the job's own key there.
     """
     check_job_name(job)
+    cluster = await with_running_stores(cluster)
     if job in await revoked_jobs(cluster):
         raise InputError(
             f"the ticket of job {job!r} is revoked for good; `cotune fork` continues from its"
@@ -63,7 +83,8 @@ async def issue_ticket(
     if cluster.file.checkpoints.s3 is None:
         if s3_key is not None:
             raise InputError("this cluster runs its own store, which needs no S3 key")
-        await _admit(cluster, job, timeout)
+        # So that it works as soon as it is issued.
+        await Store(cluster.store_access(job, role=JOB), patience=timeout).contents()
     elif s3_key is None:
         prefix = cluster.store_access(job, S3Key("", "")).prefix
         raise InputError(
@@ -88,7 +109,7 @@ def check_job_name(job: str) -> None:
 
 async def require_stopped(cluster: Cluster, lost: Collection[Node] = ()) -> None:
     """A node that still had the old secret would honour old tickets, so silence is not enough."""
-    reports = await supervised_reports(cluster)
+    cluster, reports = await as_it_runs(cluster)
     running = [
         str(node)
         for node in cluster.nodes
@@ -111,7 +132,7 @@ async def require_running(cluster: Cluster) -> None:
 
 async def override(cluster: Cluster, lost: Collection[Node]) -> list[Node]:
     """Tell the other nodes to go on without these; return those that were told."""
-    reports = await supervised_reports(cluster)
+    cluster, reports = await as_it_runs(cluster)
     for node in lost:
         if node not in reports:
             raise InputError(f"nothing ever waits for {node}")
@@ -129,37 +150,6 @@ async def override(cluster: Cluster, lost: Collection[Node]) -> list[Node]:
             await call(cluster, node, Excuse(numbers), REPORT_TIMEOUT_S)
             told.append(node)
     return told
-
-
-async def _admit(cluster: Cluster, job: str, timeout: float) -> None:
-    """Garage answers once two nodes have the key. A job would die of the third's refusal if one of
-    those were then lost, so this returns only when no node that answers refuses it.
-    """
-    deadline, store = time.monotonic() + timeout, Store(cluster.store_access(job))
-    await _ask_to_admit(cluster, Admit(job), deadline)
-    spread_at = time.monotonic() + _SPREADING_S
-    while await store.is_refused_anywhere():
-        if time.monotonic() > deadline:
-            raise CotuneError(f"a store node still refuses {job!r}; see `cotune status`")
-        if time.monotonic() > spread_at:
-            await _ask_to_admit(cluster, Admit(job, spread=True), deadline)
-            spread_at = time.monotonic() + _SPREADING_S
-        await asyncio.sleep(_POLL_S)
-
-
-async def _ask_to_admit(cluster: Cluster, request: Admit, deadline: float) -> None:
-    """Always through the first node that can, so that two callers do not make two buckets."""
-    while True:
-        answers = []
-        for node in cluster.nodes_of("store"):
-            try:
-                await call(cluster, node, request, _ADMIT_TIMEOUT_S)
-                return
-            except CotuneError as error:
-                answers.append(f"{node}: {error}")
-        if time.monotonic() > deadline:
-            raise CotuneError("\n".join([f"the store cannot admit {request.job!r}:", *answers]))
-        await asyncio.sleep(_POLL_S)
 
 
 def _is_ready(report: object) -> bool:

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 from importlib.metadata import PackageNotFoundError, version
-from typing import Annotated, Literal
+from typing import Literal
 
 import msgspec
 from msgspec import Struct
@@ -13,15 +13,18 @@ from cotune.core.errors import CotuneError
 from cotune.core.messages import JOB, KEEPER
 from cotune.core.tickets import Address
 from cotune.storage import rejoin
-from cotune.storage.checkpoints.witnesses import NAME_BYTES, Copy
+from cotune.storage.checkpoints.nodes.directory import Member
 from cotune.transport import Channel, Server, ask, serve
 from cotune.transport.revocations import Revocations
+from cotune.transport.tls import Session
 
 # Supervisors work together only if this is equal. Adding a field with a default needs no change.
 CALLS_FORMAT = 1
 REPORT_TIMEOUT_S = 1.0
 
 _IDENTITY = "supervisor"
+
+NodeState = Literal["serving", "starting", "waiting", "failing"]
 
 
 class GetReport(Struct, tag=True):
@@ -34,12 +37,10 @@ class Excuse(Struct, tag=True):
     numbers: tuple[int, ...]
 
 
-class Admit(Struct, tag=True):
-    """Make a job's bucket and key in the store."""
+class TellMembers(Struct, tag=True):
+    """The operator's word that these store nodes are leaving, or have left."""
 
-    job: str
-    # A node still refuses it, so may have missed the write: have all compare their lists of jobs.
-    spread: bool = False
+    members: tuple[Member, ...]
 
 
 class Revoke(Struct, tag=True):
@@ -49,22 +50,24 @@ class Revoke(Struct, tag=True):
 
 
 class NodeReport(Struct, frozen=True, kw_only=True):
-    state: Literal["serving", "starting", "waiting", "failing"]
+    state: NodeState
     # For people: what it is doing, or what is wrong.
     detail: str = ""
     # Nodes of its kind that do not answer, and without which it cannot safely go on.
     needs: tuple[int, ...] = ()
     ledger: rejoin.Standing | None = None
     etcd_cluster: int = 0
-    # Garage's file of which node holds what; empty before the store's first start.
-    layout: bytes = b""
-    # A store node that has had every other's list of jobs since it started.
-    knows_jobs: bool = False
-    # A store node that may be naming a job's bucket.
-    is_admitting: bool = False
-    # A store node that has caught up with every other since it started, and lacks no block.
+    # A store node that has caught up with every other since it started, and whose objects are safe.
     healed: bool = False
+    # Of its objects: those with no whole copy, those with too few, and all.
     missing_blocks: int = 0
+    lacking: int = 0
+    objects: int = 0
+    # Transfers that wait for its disk.
+    queued: int = 0
+    # The store's members as it knows them, and those whose copies none of its objects needs.
+    stores: tuple[Member, ...] = ()
+    whole_without: frozenset[int] = frozenset()
     free_bytes: int = 0
     # What uploads may still take on a store node.
     spare_bytes: int | None = None
@@ -73,7 +76,7 @@ class NodeReport(Struct, frozen=True, kw_only=True):
     knows_revoked: bool = False
     # Where its cluster file puts the supervisors of its kind.
     addresses: tuple[Address, ...] = ()
-    # The other store nodes that its Garage does not reach.
+    # The other store nodes that it does not reach.
     out_of_touch: tuple[int, ...] = ()
 
     @property
@@ -103,40 +106,36 @@ class _Envelope(Struct):
     error: str | None = None
 
 
-Request = GetReport | Excuse | Admit | Revoke
+Request = GetReport | Excuse | TellMembers | Revoke
 Handler = Callable[[Request], Awaitable[NodeReport]]
-Witness = Callable[[list[bytes]], Awaitable[list[Copy]]]
-_BlockName = Annotated[bytes, msgspec.Meta(min_length=NAME_BYTES, max_length=NAME_BYTES)]
 
 
 async def answer_calls(
     cluster: Cluster,
     node: Node,
     handle: Handler,
-    vouch: Witness | None = None,
+    divert: Callable[[Session], bool] | None = None,
     revocations: Revocations | None = None,
 ) -> Server:
-    """With `vouch`, jobs may call too, but only to ask about blocks."""
+    """With `divert`, jobs and store nodes may call too, and it takes them."""
 
     def admits(identity: str) -> bool:
         if revocations:
             revocations.check(identity)
-        return identity == _identity(node) or bool(vouch and identity.startswith((JOB, KEEPER)))
+        return identity == _identity(node) or bool(divert and identity.startswith((JOB, KEEPER)))
 
     async def answer(channel: Channel) -> None:
         message = await channel.receive()
-        if vouch and channel.identity != _identity(node):
-            names = msgspec.msgpack.decode(message, type=list[_BlockName])
-            return channel.send(msgspec.msgpack.encode(await vouch(names)))
         try:
             reply = _seal(await handle(msgspec.msgpack.decode(_open(message), type=Request)))
         except CotuneError as error:
             reply = _seal(None, str(error))
         channel.send(reply)
 
-    return await serve(
-        cluster.table(node).supervisor, cluster.credentials(None), answer, admits=admits
-    )
+    address = cluster.table(node).supervisor
+    server = await serve(address, cluster.credentials(None), answer, admits=admits)
+    server.divert = divert or server.divert
+    return server
 
 
 async def call(

@@ -5,6 +5,7 @@ import random
 import secrets
 import socket
 from collections.abc import Mapping, Sequence
+from itertools import zip_longest
 from pathlib import Path
 
 import tomlkit
@@ -13,7 +14,7 @@ from cotune.cluster.copies import LedgerCopies
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.programs import best_etcd_series
-from cotune.cluster.schema import STORE_NODES, ClusterFile, ControllerTable, FleetTable
+from cotune.cluster.schema import FEWEST_STORES, ClusterFile, ControllerTable, FleetTable
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.inputs.files import read_toml
 from cotune.core.jobs import FleetSpec, LinkSpec
@@ -97,11 +98,12 @@ def create_cluster(
     fleet: FleetSpec = DEFAULT_FLEET,
     *,
     controllers: Sequence[str] = (LOOPBACK,) * 3,
-    stores: Sequence[str] = (LOOPBACK,) * STORE_NODES,
+    stores: Sequence[str] = (LOOPBACK,) * FEWEST_STORES,
     history: Path | None = None,
     buffer: float = FleetTable().buffer,
     protect_tenants: bool = False,
     own_network: bool | None = None,
+    store_pods: Sequence[int] = (),
 ) -> Cluster:
     """A new cluster whose nodes, at these addresses, all run on this machine's disk."""
     folder = folder.absolute()
@@ -117,7 +119,10 @@ def create_cluster(
         "fleet": _given(_fleet_keys(fleet, buffer, protect_tenants)),
         "checkpoints": _given({"pod": fleet.store_pod, "own_network": own_network}),
         "controllers": [{"host": host, "port": next(ports)} for host in controllers],
-        "stores": [{"host": host, "port": next(ports)} for host in stores],
+        "stores": [
+            _given({"host": host, "port": next(ports), "pod": pod})
+            for host, pod in zip_longest(stores, store_pods)
+        ],
         "pods": [_given(_pod_keys(link)) for link in fleet.links],
     }
     heading = "# `cotune up` reads this file when it starts.\n"
@@ -187,6 +192,11 @@ def _rate(bytes_per_second: float) -> str:
 def _given(keys: Mapping[str, object]) -> dict[str, object]:
     """TOML has no null."""
     return {key: value for key, value in keys.items() if value is not None}
+
+
+def free_port() -> int:
+    """On loopback, for one more node."""
+    return _free_ports(ControllerTable.PORTS)
 
 
 def _free_ports(count: int) -> int:

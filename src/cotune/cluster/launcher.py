@@ -36,7 +36,7 @@ def local_nodes(cluster: Cluster) -> list[Node]:
 
 
 def check_can_start(cluster: Cluster, nodes: Sequence[Node]) -> None:
-    if lock_holder(cluster.folder / _LAUNCHER_LOCK):
+    if is_up(cluster):
         raise CotuneError(f"the cluster in {cluster.folder} is already up; `cotune down` stops it")
     for node in nodes:
         if lock_holder(cluster.lock(node)):
@@ -51,7 +51,27 @@ async def keep_running(cluster: Cluster, nodes: Sequence[Node], say: Callable[[s
     """Until cancelled. A node that ends is started again."""
     name = "the cluster"
     with needing_room(name, cluster.folder), hold_lock(cluster.folder / _LAUNCHER_LOCK, name):
-        await race(*(_keep_one_running(cluster, node, say) for node in nodes))
+        kept = (_keep_one_running(cluster, node, say, _START_S) for node in nodes)
+        await race(*kept, _start_added_stores(cluster, say))
+
+
+def is_up(cluster: Cluster) -> bool:
+    return bool(lock_holder(cluster.folder / _LAUNCHER_LOCK))
+
+
+async def _start_added_stores(cluster: Cluster, say: Callable[[str], None]) -> None:
+    """Those that `cotune add-store` writes into the file. One that fails stops no other node."""
+    known, file = set(cluster.nodes), cluster.folder / FILE_NAME
+    seen_at = file.stat().st_mtime_ns
+    async with asyncio.TaskGroup() as tasks:
+        while True:
+            await asyncio.sleep(_RESTART_S)
+            with contextlib.suppress(InputError, OSError):  # It may be halfway through an edit.
+                if seen_at != (seen_at := file.stat().st_mtime_ns):
+                    edited = find_cluster(cluster.folder)
+                    for node in {it for it in local_nodes(edited) if it.kind == "store"} - known:
+                        known.add(node)
+                        tasks.create_task(_keep_one_running(edited, node, say, 0.0))
 
 
 async def run_detached(cluster: Cluster) -> None:
@@ -74,11 +94,14 @@ def stop_all(folder: Path) -> bool:
     stopped = _stop([folder / _LAUNCHER_LOCK], 2 * _GRACE_S)
     if (folder / FILE_NAME).exists():
         cluster = find_cluster(folder)
-        stopped |= _stop([cluster.lock(node) for node in cluster.nodes], _GRACE_S)
+        stores = (Node("store", number) for number in range(len(cluster.file.stores)))
+        stopped |= _stop([cluster.lock(node) for node in {*cluster.nodes, *stores}], _GRACE_S)
     return stopped
 
 
-async def _keep_one_running(cluster: Cluster, node: Node, say: Callable[[str], None]) -> None:
+async def _keep_one_running(
+    cluster: Cluster, node: Node, say: Callable[[str], None], start_s: float
+) -> None:
     make_folder(cluster.home(node))
     command, log = cluster.command(node), cluster.home(node) / "node.log"
     began = time.monotonic()
@@ -88,7 +111,7 @@ async def _keep_one_running(cluster: Cluster, node: Node, say: Callable[[str], N
         async with start as child:
             failure = await child.ended()
         # A node that was told to stop ends with status 0.
-        if failure.status > 0 and time.monotonic() < began + _START_S:
+        if failure.status > 0 and time.monotonic() < began + start_s:
             raise CotuneError(f"{failure}\nIts log is {log}")
         say(f"{failure}\nStarting it again; its log is {log}")
         await asyncio.sleep(_RESTART_S)

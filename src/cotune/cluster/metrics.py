@@ -10,11 +10,14 @@ from prometheus_client.registry import Collector
 from cotune.cluster.calls import NodeReport, Unreachable
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.status import supervised_reports
+from cotune.cluster.store.repair import COPIES
 
 _POLL_S = 10.0
 _STORE_GAUGES = {
-    "healed": "1 once it has caught up with both others, and lacks no block",
-    "missing_blocks": "Blocks that healing could not bring to it",
+    "healed": "1 once it has caught up with the others, and its objects have their copies",
+    "missing_blocks": "Objects of which it has a damaged copy, and no node a whole one",
+    "lacking": "Its objects that lack their second copy",
+    "queued": "Transfers that wait for its disk",
     "free_bytes": "Room left on its disk",
 }
 
@@ -33,10 +36,10 @@ class NodeMetrics(Collector):
         self._reports = await supervised_reports(self._cluster)
 
     def spare_store_bytes(self) -> float:
-        """What uploads may still take on two store nodes. Infinite unless two have said."""
+        """What uploads may still take, with their third copies. Infinite unless two have said."""
         reports = (each for each in self._reports.values() if isinstance(each, NodeReport))
         spare = sorted(each.spare_bytes for each in reports if each.spare_bytes is not None)
-        return spare[-2] if len(spare) > 1 else inf
+        return min(sum(spare) / COPIES, sum(spare[:-1])) if len(spare) > 1 else inf
 
     def collect(self) -> Iterator[Metric]:
         serving = GaugeMetricFamily("cotune_node_serving", "1 while it serves", labels=["node"])

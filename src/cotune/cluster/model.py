@@ -2,22 +2,30 @@
 
 import re
 import sys
-from dataclasses import dataclass, field
+from collections.abc import Iterable
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 from cotune.cluster.certificates import issue_for_hosts
-from cotune.cluster.schema import ClusterFile, NodeTable
+from cotune.cluster.schema import ClusterFile, NodeTable, StoreTable
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.messages import JOB, KEEPER
 from cotune.core.text import read_text
-from cotune.core.tickets import Address, Credentials, StoreAccess, Ticket, derive_key, locate_store
+from cotune.core.tickets import (
+    ELSEWHERE,
+    Address,
+    Credentials,
+    StoreAccess,
+    Ticket,
+    derive_key,
+    locate_store,
+)
+from cotune.storage.checkpoints.nodes.directory import Member, State
 from cotune.storage.ledger import LedgerAccess
 from cotune.storage.ledger.members import CERTIFICATE_NAME
 from cotune.transport.certificates import issue
-
-GARAGE_REGION = "cotune"
 
 _MAX_KEY_FILE_BYTES = 1_000_000
 # As in a shell script, an environment file or ~/.aws/credentials.
@@ -56,7 +64,7 @@ class Cluster:
         monitored = [number for number, pod in enumerate(self.file.pods) if pod.monitor]
         return [
             *(Node("controller", number) for number in range(len(self.file.controllers))),
-            *(Node("store", number) for number in range(len(self.file.stores))),
+            *(Node("store", n) for n, table in enumerate(self.file.stores) if not table.removed),
             *(Node("monitor", number) for number in monitored),
         ]
 
@@ -133,7 +141,34 @@ class Cluster:
     @property
     def _store_endpoints(self) -> tuple[str, ...]:
         s3 = self.file.checkpoints.s3
-        return s3.endpoints if s3 else tuple(f"https://{each.address}" for each in self.file.stores)
+        present = (each for each in self.file.stores if not each.removed)
+        return s3.endpoints if s3 else tuple(f"https://{each.address}" for each in present)
+
+    @property
+    def store_members(self) -> tuple[Member, ...]:
+        host_pods, checkpoints, members = self._host_pods, self.file.checkpoints, []
+        for number, table in enumerate(self.file.stores):
+            said = table.pod, checkpoints.pod, host_pods.get(table.host, ELSEWHERE)
+            pod = None if checkpoints.own_network else next(it for it in said if it is not None)
+            state = State.REMOVED if table.removed else State.ACTIVE
+            members.append(Member(number, table.supervisor, pod, state))
+        return tuple(members)
+
+    def with_stores(self, members: Iterable[Member]) -> "Cluster":
+        """As the running store nodes have it, which may be news to this host's file."""
+        tables, known = list(self.file.stores), self.store_members
+        for member in members:
+            number, (host, port) = member.number, member.address
+            is_new = number >= len(known)
+            pod = (
+                tables[number].pod if not is_new and member.pod == known[number].pod else member.pod
+            )
+            removed = member.state == State.REMOVED
+            table = StoreTable(
+                host=host, port=port - 1, pod=None if pod == ELSEWHERE else pod, removed=removed
+            )
+            tables[number : number + 1] = [table]
+        return replace(self, file=self.file.model_copy(update={"stores": tuple(tables)}))
 
     def key(self, purpose: str) -> bytes:
         return derive_key(self.secret, purpose)
@@ -168,16 +203,20 @@ class Cluster:
     def store_access(
         self, job: str, s3_key: S3Key | None = None, role: str = KEEPER
     ) -> StoreAccess:
-        """In Garage each job has its own bucket; in another service, its own prefix and key."""
-        name, pod = self._store_name(job), self.file.checkpoints.pod
+        """On store nodes a job has its own bucket; in an S3 service, its own prefix and key."""
+        name, pod = self.store_name(job), self.file.checkpoints.pod
         own_network = self.file.checkpoints.own_network
         if (s3 := self.file.checkpoints.s3) is None:
+            # One identity for all jobs, so that the leader's connections are used again.
+            identity = KEEPER if role == KEEPER else role + job
+            present = (each for each in self.store_members if each.state != State.REMOVED)
             return StoreAccess(
                 endpoints=self._store_endpoints,
                 bucket=name,
-                region=GARAGE_REGION,
-                credentials=self.credentials(role + job),
-                identity=role + job,
+                region="cotune",
+                credentials=self.credentials(identity),
+                identity=identity,
+                pods=tuple(each.pod for each in present),
                 pod=pod,
                 own_network=own_network,
             )
@@ -193,17 +232,7 @@ class Cluster:
             own_network=own_network,
         )
 
-    def garage_access(self, job: str) -> StoreAccess:
-        """What a store node's supervisor shows its own Garage, on the job's behalf."""
-        return StoreAccess(
-            endpoints=(),
-            bucket=self._store_name(job),
-            region=GARAGE_REGION,
-            key_id="GK" + self.lasting_key(f"store-key-id:{job}").hex()[:24],
-            secret=self.lasting_key(f"store-key:{job}").hex(),
-        )
-
-    def _store_name(self, job: str) -> str:
+    def store_name(self, job: str) -> str:
         # From a secret, so that clusters that share a bucket never collect each other's shards.
         return "job-" + self.lasting_key(f"store-name:{job}").hex()[:32]
 

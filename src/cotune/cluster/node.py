@@ -17,7 +17,7 @@ from cotune.cluster.model import Cluster, Node
 from cotune.cluster.places import Place
 from cotune.cluster.programs import ensure_programs
 from cotune.cluster.revoking import Register
-from cotune.cluster.store_supervisor import StoreSupervisor
+from cotune.cluster.store.node import StoreNode
 from cotune.cluster.tasks import race, until_told_to_stop
 from cotune.controller.logs import configure_logs
 from cotune.core.errors import CotuneError
@@ -34,8 +34,8 @@ def run_node(cluster: Cluster, node: Node) -> None:
 
 
 async def ensure_programs_for(cluster: Cluster, nodes: Sequence[Node]) -> None:
-    kinds = {node.kind for node in nodes}
-    await ensure_programs(cluster.file.etcd if "controller" in kinds else None, "store" in kinds)
+    if any(node.kind == "controller" for node in nodes):
+        await ensure_programs(cluster.file.etcd)
 
 
 async def _run(cluster: Cluster, node: Node) -> None:
@@ -49,24 +49,25 @@ async def _run(cluster: Cluster, node: Node) -> None:
 
 
 async def _supervise(cluster: Cluster, node: Node, place: Place) -> None:
-    register, vouch = Register(cluster, node), None
-    supervisor: LedgerSupervisor | StoreSupervisor
+    register, divert = Register(cluster, node), None
+    supervisor: LedgerSupervisor | StoreNode
     if node.kind == "controller":
         supervisor = LedgerSupervisor(cluster, node.number)
     else:
-        supervisor = StoreSupervisor(cluster, node.number, register)
-        vouch = supervisor.vouch
+        supervisor = StoreNode(cluster, node.number, register)
+        divert = supervisor.take
 
     async def answer(request: Request) -> NodeReport:
         if not isinstance(request, Revoke):
             report = await supervisor.answer(request)
-            return msgspec.structs.replace(report, addresses=place.addresses)
+            addresses = tuple(each.address for each in report.stores) or place.addresses
+            return msgspec.structs.replace(report, addresses=addresses)
         register.save(request.jobs)
         return NodeReport(
             state="serving", revoked=register.jobs, knows_revoked=register.is_informed
         )
 
-    with contextlib.closing(await answer_calls(cluster, node, answer, vouch, register)):
+    with contextlib.closing(await answer_calls(cluster, node, answer, divert, register)):
         beside = [_replica(cluster, node.number, register)] if node.kind == "controller" else []
         await race(supervisor.run(), register.run(), *beside)
 

@@ -17,6 +17,7 @@ from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
 
 _CHECK_S = 3.0
+_MOST_ASKED = 6
 
 _log = structlog.get_logger()
 
@@ -25,8 +26,9 @@ class Place:
     def __init__(self, cluster: Cluster, node: Node) -> None:
         self._cluster, self._node = cluster, node
         kin = cluster.nodes_of(node.kind)
-        self._others = [each for each in kin if each != node]
-        self.addresses = tuple(cluster.table(each).supervisor for each in kin)
+        self._others = [each for each in kin if each != node][:_MOST_ASKED]
+        tables = cluster.file.stores if node.kind == "store" else cluster.file.controllers
+        self.addresses = tuple(table.supervisor for table in tables)
         self._own = self.addresses[node.number]
         # The address at which all the others have once known this disk.
         self._known_file = cluster.disk(node) / "known-at"
@@ -65,7 +67,7 @@ class Place:
         return False
 
     def _named_by(self, report: object) -> Address | None:
-        if isinstance(report, NodeReport) and len(report.addresses) == len(self.addresses):
+        if isinstance(report, NodeReport) and len(report.addresses) > self._node.number:
             return report.addresses[self._node.number]
         return None
 

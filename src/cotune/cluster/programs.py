@@ -1,4 +1,4 @@
-"""Finds etcd and Garage on PATH, or else fetches them once from conda-forge.
+"""Finds etcd on PATH, or else fetches it once from conda-forge.
 
 A member cannot join a ledger that a later series of etcd has started, so the cluster file names one
 series for every host, and an etcd of any other is passed over.
@@ -24,16 +24,12 @@ FETCHED_ETCD = "3.4"
 
 # conda-forge has no later etcd. The fault that 3.4.22 mends came in with 3.4.20, and needs etcd's
 # own users and roles, which are off here.
-_PACKAGES = ("etcd=3.4.16", "garage=2.2.0")
+_PACKAGES = ("etcd=3.4.16",)
 
 
 class EtcdPrograms(NamedTuple):
     server: str
     snapshot_tool: str
-
-
-def program(name: str) -> str:
-    return shutil.which(name) or str(_prefix() / "bin" / name)
 
 
 def etcd_programs(series: str) -> EtcdPrograms:
@@ -50,14 +46,14 @@ def best_etcd_series() -> str:
 
 
 def clean_environment() -> dict[str, str]:
-    """Both programs read settings from the environment; only ours may count."""
+    """etcd reads settings from the environment; only ours may count."""
     return {name: os.environ[name] for name in ("PATH", "HOME", "TMPDIR") if name in os.environ}
 
 
-async def ensure_programs(series: str | None = FETCHED_ETCD, garage: bool = True) -> None:
+async def ensure_programs(series: str = FETCHED_ETCD) -> None:
     """Safe to call from several processes at once."""
-    needed = [*(etcd_programs(series) if series else ()), *([program("garage")] if garage else ())]
-    if series and shutil.which("etcd") and not _etcd_on_path(series):
+    needed = etcd_programs(series)
+    if shutil.which("etcd") and not _etcd_on_path(series):
         print(_passed_over(series), file=sys.stderr)
     if _marker().exists() or not any(Path(path).is_relative_to(_prefix()) for path in needed):
         return
@@ -83,12 +79,12 @@ async def install(packages: Sequence[str], prefix: Path) -> None:
         await rattler.install(records, prefix, Path(downloads, "packages"), show_progress=False)
 
 
-async def _fetch(series: str | None) -> None:
-    print(f"Fetching etcd and Garage from conda-forge, once, into {_prefix()}", file=sys.stderr)
+async def _fetch(series: str) -> None:
+    print(f"Fetching etcd from conda-forge, once, into {_prefix()}", file=sys.stderr)
     try:
         await install(_PACKAGES, _prefix())
     except Exception as error:  # rattler's errors share no base class.
-        lacking = _lacking(series) if series and not _etcd_on_path(series) else "PATH has no garage"
+        lacking = _lacking(series)
         raise CotuneError(f"{lacking}, and fetching from conda-forge failed: {error}") from None
 
 
@@ -128,7 +124,10 @@ def _passed_over(series: str) -> str:
 
 def _prefix() -> Path:
     cache = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache").expanduser()
-    return cache / "cotune" / "-".join(_PACKAGES).replace("=", "-")
+    own = cache / "cotune" / "-".join(_PACKAGES).replace("=", "-")
+    # Releases up to 0.4.0 fetched the same etcd, and a host may since have lost its way out.
+    earlier = own.with_name(f"{own.name}-garage-2.2.0")
+    return earlier if (earlier / "complete").exists() else own
 
 
 def _marker() -> Path:

@@ -7,6 +7,7 @@ It outlasts every replica's disk: on the store nodes, or else in the cluster's o
 import asyncio
 import contextlib
 import os
+import random
 from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
@@ -17,6 +18,7 @@ from cotune.cluster.calls import REPORT_TIMEOUT_S, NodeReport, Revoke, gather_re
 from cotune.cluster.checked import decode_checked, encode_checked
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.model import Cluster, Node
+from cotune.cluster.status import with_running_stores
 from cotune.cluster.tasks import race
 from cotune.core.errors import CotuneError
 from cotune.storage.checkpoints import Store, StoreError
@@ -25,6 +27,7 @@ from cotune.transport.revocations import Revocations
 
 _FIRST_TRADE_S, _TRADE_S = 0.2, 3.0
 _SAVING_S = 10.0
+_STORES_ASKED = 3
 # For several hundred names of the greatest length.
 _RESERVE_BYTES = 256 << 10
 
@@ -98,12 +101,16 @@ class Register(Revocations):
     async def _trade_with_nodes(self) -> None:
         cluster, kind = self._cluster, self._node.kind
         while True:
-            answers = await _trade(cluster, self.jobs, REPORT_TIMEOUT_S)
+            cluster = cluster if self.current else await with_running_stores(cluster)
+            answers = await _trade(cluster, self.jobs, REPORT_TIMEOUT_S, is_routine=self.current)
             short = _short_kinds(cluster, {self._node, *answers})
             stores_answer = bool(cluster.nodes_of("store")) and "store" not in short
             is_told = stores_answer or any(report.knows_revoked for report in answers.values())
             self._learn(_union(answers), is_told and kind == "controller")
             self.current |= kind not in short and (self.is_informed or kind == "store")
+            # A pod that is lost may take most store nodes with it.
+            informed = {node for node, report in answers.items() if report.knows_revoked}
+            self.current |= kind == "store" and "controller" not in _short_kinds(cluster, informed)
             await asyncio.sleep(_TRADE_S if self.current else _FIRST_TRADE_S)
 
     async def _trade_with_s3(self) -> None:
@@ -130,6 +137,7 @@ async def revoked_jobs(cluster: Cluster) -> frozenset[str]:
 
 async def revoke_everywhere(cluster: Cluster, job: str) -> None:
     """Return once most replicas, and most store nodes or the S3 service, have saved it."""
+    cluster = await with_running_stores(cluster)
     answers = await _trade(cluster, frozenset([job]), _SAVING_S)
     if kinds := _short_kinds(cluster, set(answers)):
         raise CotuneError(
@@ -166,8 +174,12 @@ def _union(answers: dict[Node, NodeReport]) -> frozenset[str]:
     return frozenset().union(*(report.revoked for report in answers.values()))
 
 
-async def _trade(cluster: Cluster, jobs: frozenset[str], timeout: float) -> dict[Node, NodeReport]:
-    nodes = cluster.supervised
+async def _trade(
+    cluster: Cluster, jobs: frozenset[str], timeout: float, is_routine: bool = False
+) -> dict[Node, NodeReport]:
+    stores = cluster.nodes_of("store")
+    stores = random.sample(stores, min(len(stores), _STORES_ASKED)) if is_routine else stores
+    nodes = [*cluster.nodes_of("controller"), *stores]
     reports = zip(nodes, await gather_reports(cluster, nodes, timeout, Revoke(jobs)), strict=True)
     return {node: report for node, report in reports if isinstance(report, NodeReport)}
 

@@ -15,7 +15,7 @@ from cotune.core.tickets import Address
 from cotune.transport.hosts import is_loopback
 
 CONTROLLER_COUNTS = (3, 5)
-STORE_NODES = 3
+FEWEST_STORES, MOST_STORES = 3, 256
 
 _HOST_NAME = re.compile(r"[a-z0-9_]([a-z0-9_.-]{0,251}[a-z0-9])?")
 
@@ -66,16 +66,16 @@ class NodeTable(Table):
     def supervisor(self) -> Address:
         return Address(self.host, self.port + 1)
 
-    @property
-    def peers(self) -> Address:
-        """Where its etcd or Garage talks to the others."""
-        return Address(self.host, self.port + 2)
-
 
 class ControllerTable(NodeTable):
     PORTS = 5
 
     port: Port = 7400
+
+    @property
+    def peers(self) -> Address:
+        """Where its etcd talks to the others."""
+        return Address(self.host, self.port + 2)
 
     @property
     def etcd(self) -> Address:
@@ -87,9 +87,12 @@ class ControllerTable(NodeTable):
 
 
 class StoreTable(NodeTable):
-    PORTS = 3
+    PORTS = 2
 
     port: Port = 7410
+    pod: Index | None = None
+    # It has been drained, and only keeps the others' numbers as they are.
+    removed: bool = False
 
 
 class S3Table(Table):
@@ -137,6 +140,7 @@ class PodTable(Table):
     spine: Rate
     min_share: Fraction = 0.05
     fleet_cap: Rate | None = None
+    store_cap: Rate | None = None
     monitor: MonitorTable | None = None
 
 
@@ -173,12 +177,18 @@ class ClusterFile(Table):
             raise ValueError(f"needs 3 or 5 [[controllers]], not {len(self.controllers)}")
         if self.checkpoints.s3 and self.stores:
             raise ValueError("has both [[stores]] and [checkpoints.s3]; keep one")
-        if not self.checkpoints.s3 and len(self.stores) != STORE_NODES:
+        count = sum(not each.removed for each in self.stores)
+        if not self.checkpoints.s3 and not FEWEST_STORES <= count <= MOST_STORES:
             raise ValueError(
-                f"needs 3 [[stores]], not {len(self.stores)}, or else [checkpoints.s3]"
+                f"needs {FEWEST_STORES} to {MOST_STORES} [[stores]], not {count}, or else"
+                " [checkpoints.s3]"
             )
-        if (pod := self.checkpoints.pod) is not None and pod >= len(self.pods):
-            raise ValueError(f"checkpoints.pod: is {pod}, but pods are 0 to {len(self.pods) - 1}")
+        pods = {f"stores[{number}]": each.pod for number, each in enumerate(self.stores)}
+        for name, pod in ({"checkpoints": self.checkpoints.pod} | pods).items():
+            if pod is not None and pod >= len(self.pods):
+                raise ValueError(f"{name}.pod: is {pod}, but pods are 0 to {len(self.pods) - 1}")
+            if pod is not None and self.checkpoints.own_network:
+                raise ValueError(f"{name}.pod: give either this or checkpoints.own_network")
         return self
 
     @model_validator(mode="after")
@@ -196,8 +206,8 @@ class ClusterFile(Table):
         users: dict[Address, str] = {}
         for key, nodes in (("controllers", self.controllers), ("stores", self.stores)):
             for number, node in enumerate(nodes):
-                name = f"{key}[{number}]"
-                for port in range(node.port, node.port + node.PORTS):
+                name, is_gone = f"{key}[{number}]", isinstance(node, StoreTable) and node.removed
+                for port in () if is_gone else range(node.port, node.port + node.PORTS):
                     if (other := users.setdefault(Address(node.host, port), name)) != name:
                         raise ValueError(
                             f"{name}.port: {other} also uses {node.host}:{port}; a controller takes"

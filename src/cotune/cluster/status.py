@@ -1,9 +1,12 @@
 """How each node is, and which missing ones safety waits for."""
 
+from collections.abc import Iterable
+
 from msgspec import Struct
 
 from cotune.cluster.calls import NodeReport, Unreachable, gather_reports
 from cotune.cluster.model import Cluster, Node
+from cotune.storage.checkpoints.nodes.directory import merged
 from cotune.storage.ledger import Ledger, LedgerUnavailable
 from cotune.storage.rejoin import Phase
 
@@ -43,7 +46,7 @@ class Health(Struct, frozen=True):
 
 
 async def health(cluster: Cluster) -> Health:
-    reports = await supervised_reports(cluster)
+    cluster, reports = await as_it_runs(cluster)
     needed = {
         Node(node.kind, number)
         for node, report in reports.items()
@@ -64,12 +67,35 @@ def can_go_on_without(lost: Node, reports: dict[Node, NodeReport | Unreachable])
     A full replica answers, but its copy is one that an override would discard.
     """
     kin = [report for node, report in reports.items() if node.kind == lost.kind]
-    return 2 * sum(not report.can_be_excused for report in kin) > len(kin)
+    left = sum(not report.can_be_excused for report in kin)
+    # The store discards nothing, and any two of its nodes can save.
+    return left > 1 if lost.kind == "store" else 2 * left > len(kin)
 
 
 async def supervised_reports(cluster: Cluster) -> dict[Node, NodeReport | Unreachable]:
+    return (await as_it_runs(cluster))[1]
+
+
+async def as_it_runs(cluster: Cluster) -> tuple[Cluster, dict[Node, NodeReport | Unreachable]]:
+    """With the store nodes that have been added or drained elsewhere, and every node's report."""
     nodes = cluster.supervised
-    return dict(zip(nodes, await gather_reports(cluster, nodes, _TIMEOUT_S), strict=True))
+    reports = dict(zip(nodes, await gather_reports(cluster, nodes, _TIMEOUT_S), strict=True))
+    running = _as_told(cluster, reports.values())
+    news = [
+        node
+        for node in running.supervised
+        if node not in reports or running.table(node).address != cluster.table(node).address
+    ]
+    reports |= zip(news, await gather_reports(running, news, _TIMEOUT_S), strict=True)
+    return running, {node: reports[node] for node in running.supervised}
+
+
+async def with_running_stores(cluster: Cluster) -> Cluster:
+    return _as_told(cluster, await gather_reports(cluster, cluster.nodes_of("store")))
+
+
+def _as_told(cluster: Cluster, reports: Iterable[NodeReport | Unreachable]) -> Cluster:
+    return cluster.with_stores(merged(*(it.stores for it in reports if isinstance(it, NodeReport))))
 
 
 def _has_quorum(report: NodeReport | Unreachable) -> bool:

@@ -19,12 +19,11 @@ from cotune.controller.core import records
 from cotune.controller.core.findings import Findings
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.work import Collect
-from cotune.core.entries import Manifest, Shard
+from cotune.core.entries import Manifest
 from cotune.core.tickets import StoreAccess, derive_key
 from cotune.storage.checkpoints import StoreError, StoreRefused
 from cotune.storage.checkpoints.contents import (
     SYNCED,
-    TWIN,
     UPLOAD,
     Contents,
     Edition,
@@ -42,8 +41,6 @@ _REVIEW_PAUSE_S, _REVIEW_RETRY_S = 0.05, 2.0
 _REVIEW_TURN_S = 30.0
 _MAX_RECORDS_READ = 16
 _HEADERS_S = 5.0
-# Long enough for a damaged row to spread, and far less than Garage keeps the blocks that it drops.
-_SPREADING_S = 60.0
 
 _log = structlog.get_logger()
 
@@ -102,8 +99,6 @@ class Collector:
         self._due: dict[str, Collect] = {}
         self._failed: dict[str, Collect] = {}
         self._busy: set[str] = set()
-        # The kept shards of each job that has been listed lately.
-        self._listed: dict[str, list[Shard]] = {}
         self._work = asyncio.Event()
 
     def add(self, collect: Collect) -> None:
@@ -114,7 +109,6 @@ class Collector:
         async with asyncio.TaskGroup() as tasks:
             for _ in range(_JOBS_AT_ONCE):
                 tasks.create_task(self._serve())
-            tasks.create_task(self._keep_mending())
             while True:
                 await asyncio.sleep(_RETRY_S)
                 for job, collect in self._failed.items():  # Last, as a launch may be waiting.
@@ -182,17 +176,6 @@ class Collector:
             await self._collect(self._due.pop(job))
             self._busy.remove(job)
 
-    async def _keep_mending(self) -> None:
-        """A listing copies one node's damaged row to all, and that may doom a shard."""
-        while True:
-            listed, self._listed = self._listed, {}
-            await asyncio.sleep(_SPREADING_S)
-            for job, shards in listed.items():
-                with contextlib.suppress(StoreError):
-                    for shard in self._listed.get(job, shards):
-                        async with self._turn(job):
-                            await self._store(job).mend(shard)
-
     async def _collect(self, collect: Collect) -> None:
         job, record = collect.job, collect.record
         try:
@@ -246,7 +229,7 @@ class Collector:
         A power cut can leave a record that cannot be read. Only one beyond `ours` is an error.
         """
         store, filed, unread = self._store(job), dict[str, JobRecord](), (0, 0)
-        contents = await store.contents()
+        contents = await store.contents(partly=True)
         named = [(its, key) for its, keys in contents.records.items() for key in hashed(keys)]
         for edition, key in sorted(named, reverse=True)[:_MAX_RECORDS_READ]:
             try:
@@ -259,9 +242,10 @@ class Collector:
             else:
                 filed |= {key: record} if record and record.edition == edition else {}
         keys = frozenset(key for each in contents.snapshots.values() for key in hashed(each))
-        keys |= {shard_of(key) for key in contents.keys if key.endswith(TWIN)}
         positions, ours = frozenset(contents.snapshots), ours or JobRecord()
         findings = Findings(positions=positions, keys=keys, unread=unread, era=self._era)
+        if contents.doubt and not self._is_enough(ours, findings, contents):
+            raise StoreError(f"cannot list checkpoints: {contents.doubt}")
         if theirs := max(filed.values(), key=_rank, default=None):
             # Neither archiving nor making room files a new edition.
             earlier = (each for each in theirs.checkpoints[:-1] if each.position in positions)
@@ -270,14 +254,19 @@ class Collector:
             findings = findings if news.current(ours) is ours else news
         return _Look(contents, filed, findings)
 
+    def _is_enough(self, ours: JobRecord, findings: Findings, contents: Contents) -> bool:
+        """Whether a list that may lack some objects will do, as the ledger knows what matters."""
+        is_current = ours.has_begun and ours.era == self._era and not ours.may_be_behind(self._era)
+        return (
+            is_current and findings.holds(ours) and bool(contents.records or not ours.checkpoints)
+        )
+
     async def _survey(
         self, job: str, ours: JobRecord, look: _Look, thorough: bool = False
     ) -> Findings:
         store, (contents, _, findings) = self._store(job), look
         record, spared = findings.current(ours), set(contents.spared)
         kept = {each.position for each in record.checkpoints}
-        shards = (shard for each in record.checkpoints for shard in each.shards)
-        self._listed[job] = [shard for shard in shards if shard.key in findings.keys]
         if findings.record or not contents.records or record.may_be_behind(self._era):
             # No record is sure to be the last one, so any later snapshot may be a checkpoint.
             for position in contents.snapshots.keys() - spared:

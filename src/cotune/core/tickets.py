@@ -18,6 +18,10 @@ MAX_TICKET_BYTES = 8_000_000
 # In place of the pod of a store that could be anywhere, and so is across the spine from all.
 ELSEWHERE = -1
 
+# Where other tenants are served first, our queue costs them nothing, and a packet of ours may
+# wait several buffers' time behind theirs even if it is the only one.
+_PROTECTED_BUFFERS = 8.0
+
 
 class Address(NamedTuple):
     host: str
@@ -60,11 +64,6 @@ class StoreAccess(Struct, frozen=True, kw_only=True):
         is_told = len(self.pods) == len(self.endpoints)
         return self.pods if is_told else (stated,) * len(self.endpoints)
 
-    @property
-    def is_garage(self) -> bool:
-        """Only in the cluster's own store does a job have a whole bucket."""
-        return not self.prefix
-
 
 class Ticket(Struct, frozen=True, kw_only=True):
     format: int = TICKET_FORMAT
@@ -87,6 +86,11 @@ class Ticket(Struct, frozen=True, kw_only=True):
     dscp: int = 0
     # Workers listen on a port in this inclusive range; None lets the kernel choose.
     ports: tuple[int, int] | None = None
+
+    @property
+    def queue_s(self) -> float:
+        """The buffer that a sender over the spine reckons with."""
+        return self.spine_buffer * (_PROTECTED_BUFFERS if self.tenants_protected else 1)
 
     @property
     def store_pod(self) -> int | None:

@@ -17,7 +17,7 @@ from cotune.lab.testbed.network import MOST_PODS
 
 
 def prepare(scenario: Scenario) -> None:
-    """Refuse what cannot run live, fetch etcd and Garage, and go on inside a sandbox."""
+    """Refuse what cannot run live, fetch etcd, and go on inside a sandbox."""
     if scenario.controllers not in CONTROLLER_COUNTS:
         raise InputError(f"controllers: a live run needs 3 or 5, not {scenario.controllers}")
     if scenario.network.pods > MOST_PODS:

@@ -14,7 +14,8 @@ import math
 import re
 import socket
 import time
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Mapping
+from copy import copy
 from email.utils import mktime_tz, parsedate_tz
 from functools import partial
 from http import HTTPStatus
@@ -31,11 +32,10 @@ from cotune.storage.checkpoints.failures import (
     Final,
     Full,
     Missing,
-    Unknown,
     WrongClock,
 )
+from cotune.storage.checkpoints.hedging import Progress
 from cotune.storage.checkpoints.signing import signed_headers
-from cotune.transport.certificates import context
 from cotune.transport.metering import Meter, Pacer
 from cotune.transport.tcp import info, limit_unsent, received
 
@@ -61,7 +61,6 @@ _CLOCK_SLACK_S = 60.0
 # A message may quote a name, so only phrases count there.
 _FULL_CODE = re.compile("quota|storagefull|insufficientstorage", re.IGNORECASE)
 _FULL_MESSAGE = re.compile("no space left|kind: storagefull|quota is reached", re.IGNORECASE)
-_GARAGE_LACKS_KEY = "Forbidden: No such key"
 _GARAGE_LACKS_VERSION = "version is deleted"
 _PASSING_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.CONFLICT, HTTPStatus.TOO_MANY_REQUESTS)
 _PASSING_CODES = ("RequestTimeout", "IncompleteBody")
@@ -70,21 +69,17 @@ _DAMAGE_CODES = ("BadDigest", "InvalidDigest")
 _CUT_OFF = (aiohttp.ClientPayloadError, aiohttp.ServerDisconnectedError, aiohttp.ClientOSError)
 
 
-class Progress:
-    """Of one download, which says how to count its bytes."""
-
-    def __init__(self) -> None:
-        self.moved: Callable[[], int] = lambda: 0
-
-
 class Bucket:
     def __init__(self, access: StoreAccess, endpoint: str, pacer: Pacer | None, dscp: int) -> None:
         self.endpoint = endpoint
         self._access, self._pacer, self._dscp = access, pacer, dscp
         # How far the endpoint's clock is ahead of ours.
         self._ahead_s = 0.0
-        # How long its requests have waited for the pacer.
-        self.paced_s = 0.0
+
+    def paced_by(self, pacer: Pacer | None) -> "Bucket":
+        paced = copy(self)
+        paced._pacer = pacer
+        return paced
 
     def _buffer_bytes(self, least: int) -> int:
         """What is held between the pacer and the wire crosses in a burst, so follows the grant."""
@@ -136,18 +131,16 @@ class Bucket:
 
     async def get(self, key: str, size: int, progress: Progress | None = None) -> bytes:
         """`size` is what it should have. On a small grant it comes in ranges, each paid first."""
-        data = io.BytesIO()
-        if progress:
-            progress.moved = data.tell
+        data, progress = io.BytesIO(), progress or Progress()
         try:
-            while await self._get_more(key, size, data):
+            while await self._get_more(key, size, data, progress):
                 pass
         except _CUT_OFF:
             await self._raise_if_lost(key, data.tell())
             raise
         return data.getvalue()
 
-    async def _get_more(self, key: str, size: int, data: io.BytesIO) -> bool:
+    async def _get_more(self, key: str, size: int, data: io.BytesIO, progress: Progress) -> bool:
         """Returns whether any is left."""
         start, paid, last = data.tell(), 0, ""
         if self._pacer and (quantum := self._pacer.quantum) < _RANGED_QUANTUM and size:
@@ -165,6 +158,7 @@ class Bucket:
             sock = _read_sparingly(response, piece) if self._pacer else None
             async for chunk in response.content.iter_chunked(piece):
                 data.write(chunk)
+                progress.moved, progress.heard_at = data.tell(), partial(float, time.monotonic())
                 silence.reschedule(asyncio.get_running_loop().time() + SILENCE_S)
                 # Buffers fill ahead of the reader, and what they hold has crossed too.
                 while (owed := max(_arrived(sock), data.tell() - start) - paid) > 0:
@@ -228,9 +222,7 @@ class Bucket:
         query_text = urlencode(sorted(query.items()), quote_via=quote)
         url = yarl.URL(f"{self.endpoint}/{path}?{query_text}", encoded=True)
         ahead_s = self._ahead_s
-        if not self._access.credentials:
-            now = time.time() + ahead_s
-            headers = signed_headers(self._access, method, url, headers, now)
+        headers = signed_headers(self._access, method, url, headers, time.time() + ahead_s)
         # Buffers hold much of an upload after its last write, so `put` judges its silence.
         read_s = None if method == "PUT" and body else SILENCE_S
         async with (
@@ -271,15 +263,11 @@ class Bucket:
         while self._pacer and size > 0:
             size -= (piece := min(size, self._piece_bytes))
             records = math.ceil(piece / _RECORD_BYTES)
-            began = time.monotonic()
             await self._pacer.spend(piece + records * _TLS_RECORD_OVERHEAD_BYTES)
-            self.paced_s += time.monotonic() - began
 
     def _session(self, opened: list[socket.socket], read_s: float | None) -> aiohttp.ClientSession:
-        credentials = self._access.credentials
-        tls = context(credentials, False) if credentials else True
         return aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(socket_factory=partial(self._socket, opened), ssl=tls),
+            connector=aiohttp.TCPConnector(socket_factory=partial(self._socket, opened)),
             timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=read_s),
             read_bufsize=self._buffer_bytes(_UNREAD_BYTES),
         )
@@ -344,8 +332,6 @@ def _failure(response: aiohttp.ClientResponse, text: str) -> Failure:
         return Full("the store's disk is full")
     passing = status >= 500 or status in _PASSING_STATUSES or code in _PASSING_CODES
     why = message.partition(": [")[0][:200] or code or response.reason
-    if message.startswith(_GARAGE_LACKS_KEY):
-        return Unknown(f"{status} {why}")
     if code in _DAMAGE_CODES:
         return Damaged(f"it was damaged on the way ({status} {why})")
     is_absent = status == HTTPStatus.NOT_FOUND and code in ("NoSuchKey", "NoSuchUpload", "")

@@ -1,7 +1,6 @@
 """The names of a job's objects, and what a list of them shows.
 
 checkpoints-v1/GENERATION/STEP/HASH        a shard
-checkpoints-v1/GENERATION/STEP/HASH.twin   in Garage, a second object on the same blocks
 checkpoints-v1/GENERATION/STEP/HASH.TAG.upload   holds the ID of a shard's unfinished upload
 checkpoints-v1/0/STEP/TAG-HASH             a shard that a fork has copied
 checkpoints-v1/GENERATION/STEP/spared      collection leaves this snapshot alone
@@ -17,7 +16,6 @@ FOLDER = "checkpoints-v1"
 RECORDS = "records"
 SPARED = "spared"
 SYNCED = ".synced"
-TWIN = ".twin"
 UPLOAD = ".upload"
 
 # A job can write any name in its bucket, and the ledger holds no number of any length.
@@ -28,8 +26,10 @@ Edition = tuple[int, int]
 
 
 class Contents:
-    def __init__(self, keys: Iterable[str]) -> None:
+    def __init__(self, keys: Iterable[str], doubt: str = "") -> None:
         self.keys = tuple(keys)
+        # Why the list may lack some, if it may.
+        self.doubt = doubt
         self.snapshots: dict[Position, list[str]] = {}
         self.records: dict[Edition, list[str]] = {}
         self.spared: dict[Position, str] = {}
@@ -44,9 +44,9 @@ class Contents:
 
 def hashed(keys: Iterable[str]) -> dict[str, str]:
     """Of those that hold data, each with its hash."""
-    own = (key for key in keys if not key.endswith((SYNCED, TWIN, SPARED, UPLOAD)))
+    own = (key for key in keys if not key.endswith((SYNCED, SPARED, UPLOAD)))
     return {key: re.split("[/-]", key)[-1] for key in own}
 
 
 def shard_of(key: str) -> str:
-    return key.removesuffix(SYNCED).removesuffix(TWIN)
+    return key.removesuffix(SYNCED)

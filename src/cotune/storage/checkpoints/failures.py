@@ -1,6 +1,10 @@
 """How the store fails, and which failures no waiting cures."""
 
+from collections.abc import Mapping
+
 from cotune.core.errors import CotuneError
+
+UNTRUSTED = "its certificate is not trusted; if the secret has changed, issue the ticket again"
 
 
 class StoreError(CotuneError):
@@ -15,12 +19,12 @@ class StoreRefused(StoreError):
     """The store answers, and will not do it however often it is asked."""
 
 
-class NoBucket(StoreRefused):
-    """The job has never had a ticket."""
+class NeedsGrant(StoreError):
+    """Only nodes across the spine are left, and this worker may not send there."""
 
 
 class NoCopy(StoreRefused):
-    """Most endpoints answer that the object is missing or damaged."""
+    """The object is missing or damaged wherever it could be."""
 
 
 class Failure(Exception):
@@ -31,8 +35,8 @@ class Final(Failure):
     """The endpoint works, and will not do it."""
 
 
-class Unknown(Final):
-    """The cluster's own store has never admitted the job."""
+class NoneInPod(Failure):
+    pass
 
 
 class Missing(Final):
@@ -53,3 +57,14 @@ class WrongClock(Failure):
 
 class Damaged(Failure):
     """The endpoint refuses an upload that is unlike its checksum. The next may arrive whole."""
+
+
+def most_are(kind: type[Failure], failures: Mapping[str, Failure]) -> bool:
+    return 2 * sum(isinstance(why, kind) for why in failures.values()) > len(failures)
+
+
+def summary(failures: Mapping[str, Failure]) -> str:
+    endpoints: dict[str, list[str]] = {}
+    for endpoint, why in sorted(failures.items()):
+        endpoints.setdefault(str(why), []).append(endpoint)
+    return "; ".join(f"{', '.join(where)}: {why}" for why, where in endpoints.items())

@@ -30,7 +30,7 @@ _NO_ANSWER = (OSError, aiohttp.ClientError)
 _log = logging.getLogger(__name__)
 
 
-async def put_in_parts(bucket: Bucket, key: str, data: bytes) -> bool:
+async def put_in_parts(bucket: Bucket, key: str, data: bytes | memoryview) -> bool:
     """Returns whether the endpoint has checked each part against its checksum."""
     if not (ids := xml_fields("UploadId", await bucket.ask("POST", key, {"uploads": ""}))):
         raise Final(f"it takes no upload in parts, which {len(data):,} bytes need")

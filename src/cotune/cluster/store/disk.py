@@ -1,0 +1,300 @@
+"""A store node's objects. There is no database: a file's name says all that there is to know.
+
+data/BUCKET/KEY~STAMP~SIZE~DIGEST   an object, with `+` for each `/` of its key
+data/incoming/                      uploads under way, which a start clears
+deleted                             the IDs of deleted objects, so that none comes back
+"""
+
+import contextlib
+import errno
+import os
+import secrets
+import shutil
+import struct
+import time
+from collections import Counter, defaultdict, deque
+from collections.abc import AsyncGenerator, AsyncIterator, Iterator, Mapping
+from itertools import islice
+from pathlib import Path
+
+import msgspec
+import structlog
+
+from cotune.cluster.files import make_folder, write_private
+from cotune.cluster.store import direct
+from cotune.cluster.store.direct import on_disk
+from cotune.cluster.store.turns import Turn
+from cotune.core.disk import sync
+from cotune.storage.checkpoints.failures import Corrupt, Failure, Full, Missing
+from cotune.storage.checkpoints.nodes.messages import KEY_ID_BYTES, STAMP_BYTES, Deleted, Object
+
+_DAMAGED = ".damaged"
+_TOMBSTONE = struct.Struct(f"<{KEY_ID_BYTES + STAMP_BYTES}sq")
+# For records, tombstones and logs.
+_MOST_KEPT_BYTES, _KEPT_PART = 128 << 20, 20
+_CHANGES_KEPT = 100_000
+_LONGEST_LISTING_S = 60.0
+
+_log = structlog.get_logger()
+
+
+class Disk:
+    """Only the event loop touches its tables. What is `held` will outlast a power cut."""
+
+    def __init__(self, root: Path) -> None:
+        self.root, self.data = root, root / "data"
+        self._incoming, self._tombstones = self.data / "incoming", root / "deleted"
+        self.held: dict[bytes, Object] = {}
+        self.held_bytes = 0
+        # Kept until the object is safe elsewhere, as a damaged copy is better than none.
+        self.damaged: dict[bytes, Object] = {}
+        # Each with the Unix time of its deletion.
+        self.deleted: dict[bytes, int] = {}
+        self.arriving: Counter[bytes] = Counter()
+        # Those that it is about to give up, for which it must not vouch.
+        self.leaving: set[bytes] = set()
+        self.arrived_at: dict[bytes, float] = {}
+        self.changes = 0
+        self._changed: deque[bytes] = deque(maxlen=_CHANGES_KEPT)
+        self._buckets: dict[str, dict[bytes, Object]] = defaultdict(dict)
+        self._synced_folders: set[Path] = set()
+        self._given_up: deque[tuple[float, Object]] = deque()
+
+    def load(self) -> None:
+        make_folder(self.data)
+        shutil.rmtree(self._incoming, ignore_errors=True)
+        with contextlib.suppress(FileNotFoundError):
+            log = self._tombstones.read_bytes()
+            # A power cut may have torn the last.
+            os.truncate(self._tombstones, whole := len(log) - len(log) % _TOMBSTONE.size)
+            self.deleted = dict(_TOMBSTONE.iter_unpack(log[:whole]))
+        for path, described in self._files():
+            if described.id in self.deleted:
+                path.unlink()
+            elif path.name.endswith(_DAMAGED) or path.stat().st_size != described.size:
+                path.replace(self._path(described, _DAMAGED))
+                self.damaged[described.id] = described
+            else:
+                self._note(described)
+        for folder in (*self.data.glob("job-*"), self.data):
+            sync(folder)  # A crash may have come between a rename and its sync.
+        for folder in self.data.glob("job-*"):
+            with contextlib.suppress(OSError):
+                folder.rmdir()
+
+    @property
+    def free_bytes(self) -> int:
+        return min(shutil.disk_usage(folder).free for folder in (self.root, self.data))
+
+    @property
+    def spare_bytes(self) -> int:
+        """What uploads may still take. The objects may lie on a file system of their own."""
+        usage = shutil.disk_usage(self.data)
+        return usage.free - min(_MOST_KEPT_BYTES, usage.total // _KEPT_PART)
+
+    def in_bucket(self, bucket: str, prefix: str = "") -> list[Object]:
+        objects = self._buckets.get(bucket, {}).values()
+        return [each for each in objects if each.key.startswith(prefix)]
+
+    def listed(self, bucket: str, prefix: str) -> list[Object]:
+        """With damaged ones, so that they can be deleted.
+
+        And with those that have just moved on, as their new node may have been asked first.
+        """
+        others = (*self.damaged.values(), *(it for _, it in self._lately_given_up()))
+        theirs = (each for each in others if each.bucket == bucket)
+        still = (it for it in theirs if it.key.startswith(prefix) and it.id not in self.deleted)
+        return [*self.in_bucket(bucket, prefix), *still]
+
+    def _lately_given_up(self) -> deque[tuple[float, Object]]:
+        while self._given_up and self._given_up[0][0] < time.monotonic() - _LONGEST_LISTING_S:
+            self._given_up.popleft()
+        return self._given_up
+
+    def find(self, bucket: str, key: str, digest: str) -> Object | None:
+        alike = (each for each in self.in_bucket(bucket, key) if each.key == key)
+        return next((each for each in alike if digest in ("", each.digest)), None)
+
+    def changed_since(self, changes: int) -> set[bytes] | None:
+        """None if that is too long ago."""
+        count = self.changes - changes
+        return set(islice(reversed(self._changed), count)) if count <= len(self._changed) else None
+
+    @contextlib.asynccontextmanager
+    async def drafting(self, described: Object) -> AsyncIterator[Path]:
+        """Where to write it, and then `keep` it."""
+        self.arriving[described.id] += 1
+        draft = self.new_draft()
+        try:
+            with _as_failure():
+                await on_disk(make_folder, self._incoming)
+                yield draft
+        finally:
+            self.arriving -= Counter([described.id])
+            await self.remove_files(draft)
+
+    def new_draft(self) -> Path:
+        return self._incoming / secrets.token_hex(8)
+
+    async def borrow(self, like: Object, draft: Path) -> bool:
+        """Make a draft of the same bytes under another stamp. It takes no room."""
+        with contextlib.suppress(OSError):
+            await on_disk(os.link, self._path(like), draft)
+            return True
+        return False
+
+    async def keep(self, draft: Path, described: Object) -> None:
+        path = self._path(described)
+
+        def rename() -> None:
+            if path.parent not in self._synced_folders or not path.parent.exists():
+                make_folder(path.parent)
+                sync(self.data)
+                self._synced_folders.add(path.parent)
+            draft.replace(path)
+            sync(path.parent)
+
+        await on_disk(rename)
+        if described.id in self.deleted:
+            await self.remove_files(path)
+        self.check_wanted(described)
+        self._note(described)
+        self.arrived_at[described.id] = time.monotonic()
+
+    def check_wanted(self, described: Object) -> None:
+        if described.id in self.deleted:
+            raise Deleted("it has been deleted meanwhile")
+        if described.id in self.leaving or self.held.get(described.id, described) != described:
+            raise Failure("it is giving up its copy, or has another under that stamp")
+
+    async def read(
+        self, described: Object, turn: Turn, start: int = 0, stop: int | None = None
+    ) -> AsyncGenerator[memoryview]:
+        """A copy that turns out to be bad is no longer held, so the others replace it."""
+        pieces = direct.read(self._path(described), described, turn, start, stop)
+        try:
+            async with contextlib.aclosing(pieces):
+                async for piece in pieces:
+                    yield piece
+        except (Corrupt, OSError) as error:
+            if isinstance(error, OSError) and error.errno not in (errno.ENOENT, errno.EIO):
+                raise Failure(f"it cannot read its copy: {error.strerror}") from None
+            self._condemn(described, str(error))
+            raise Missing("its copy is corrupt") from None
+
+    async def verify(self, described: Object, turn: Turn) -> bool:
+        with contextlib.suppress(Missing):
+            async for _ in self.read(described, turn):
+                pass
+        return described.id in self.held
+
+    async def check_names(self) -> None:
+        """Finds the files that something else has removed, or cut short."""
+        expected = list(self.held.values())
+
+        def is_amiss(described: Object) -> bool:
+            try:
+                return self._path(described).stat().st_size != described.size
+            except OSError:
+                return True
+
+        for described in await on_disk(lambda: list(filter(is_amiss, expected))):
+            if is_amiss(described):
+                self._condemn(described, "its file is gone, or has another size")
+
+    async def drop(self, described: Object) -> None:
+        """Give up this node's copy, whole or damaged."""
+        self._lately_given_up().append((time.monotonic(), described))
+        self._forget(described.id)
+        self.damaged.pop(described.id, None)
+        await self.remove_files(self._path(described), self._path(described, _DAMAGED))
+
+    async def drop_damaged(self, described: Object) -> None:
+        self.damaged.pop(described.id, None)
+        await self.remove_files(self._path(described, _DAMAGED))
+
+    async def delete(self, tombstones: Mapping[bytes, int]) -> None:
+        """The files go first, as that makes room for the rest."""
+        if not (new := {its: at for its, at in tombstones.items() if its not in self.deleted}):
+            return
+        self.deleted |= new
+        doomed = [each for its in new if (each := self.held.get(its) or self.damaged.get(its))]
+        for its in new:
+            self._forget(its)
+            self.damaged.pop(its, None)
+
+        def bury() -> None:
+            _unlink(*(self._path(each, suffix) for each in doomed for suffix in ("", _DAMAGED)))
+            with contextlib.suppress(OSError), self._tombstones.open("ab", buffering=0) as log:
+                log.write(_packed(new))
+                os.fsync(log.fileno())
+                sync(self.root)
+
+        await on_disk(bury)
+
+    async def forget_deletions(self, before: float) -> None:
+        kept = {its: at for its, at in self.deleted.items() if at >= before}
+        if len(kept) < len(self.deleted) / 2:
+            self.deleted = kept
+            with contextlib.suppress(OSError):
+                await on_disk(write_private, self._tombstones, _packed(kept))
+
+    async def remove_files(self, *paths: Path) -> None:
+        await on_disk(_unlink, *paths)
+
+    def _condemn(self, described: Object, why: str) -> None:
+        if described.id not in self.held:
+            return
+        _log.warning("copy_damaged", key=described.key, bucket=described.bucket, why=why)
+        # At once, or it could take the place of a sound copy that has arrived meanwhile.
+        with contextlib.suppress(OSError):
+            self._path(described).replace(self._path(described, _DAMAGED))
+        self._forget(described.id)
+        self.damaged[described.id] = described
+
+    def _note(self, described: Object) -> None:
+        self._forget(its := described.id)
+        self.held[its] = self._buckets[described.bucket][its] = described
+        self.held_bytes += described.size
+
+    def _forget(self, its: bytes) -> None:
+        if described := self.held.pop(its, None):
+            del self._buckets[described.bucket][its]
+            self.arrived_at.pop(its, None)
+            self.held_bytes -= described.size
+        self._changed.append(its)
+        self.changes += 1
+
+    def _path(self, described: Object, suffix: str = "") -> Path:
+        bucket, key, *rest = msgspec.structs.astuple(described)
+        return (
+            self.data / str(bucket) / ("~".join([key.replace("/", "+"), *map(str, rest)]) + suffix)
+        )
+
+    def _files(self) -> Iterator[tuple[Path, Object]]:
+        for path in list(self.data.glob("job-*/*")):
+            fields = path.name.removesuffix(_DAMAGED).replace("+", "/").split("~")
+            with contextlib.suppress(msgspec.ValidationError):
+                yield path, msgspec.convert([path.parent.name, *fields], Object, strict=False)
+
+
+def _unlink(*paths: Path) -> None:
+    for path in paths:
+        with contextlib.suppress(OSError):
+            path.unlink()
+
+
+def _packed(tombstones: Mapping[bytes, int]) -> bytes:
+    return b"".join(_TOMBSTONE.pack(*each) for each in tombstones.items())
+
+
+@contextlib.contextmanager
+def _as_failure() -> Iterator[None]:
+    try:
+        yield
+    except (ConnectionError, TimeoutError):
+        raise
+    except OSError as error:
+        if error.errno in (errno.ENOSPC, errno.EDQUOT):
+            raise Full("its disk is full") from None
+        raise Failure(f"it cannot write to its disk: {error.strerror}") from None

@@ -1,0 +1,241 @@
+"""One store node: who may ask it what, and how it says that it is."""
+
+import asyncio
+import contextlib
+import resource
+import time
+
+import structlog
+
+from cotune.cluster.calls import Excuse, NodeReport, NodeState, Request, TellMembers
+from cotune.cluster.model import Cluster, Node
+from cotune.cluster.store import peers
+from cotune.cluster.store.disk import Disk
+from cotune.cluster.store.membership import Membership
+from cotune.cluster.store.migration import GetBlock, GetCatalog, Migration
+from cotune.cluster.store.peers import FULL_BYTES, GetNews, Peers
+from cotune.cluster.store.repair import Repair
+from cotune.cluster.store.s3_port import S3Port
+from cotune.cluster.store.transfers import Activity, Transfers
+from cotune.cluster.tasks import race
+from cotune.core.messages import JOB, KEEPER
+from cotune.storage.checkpoints.contents import RECORDS
+from cotune.storage.checkpoints.failures import Failure, Final, Missing
+from cotune.storage.checkpoints.hedging import finish
+from cotune.storage.checkpoints.nodes import messages
+from cotune.storage.checkpoints.nodes.calls import IDLE_S, AtTarget, Caller, beside
+from cotune.storage.checkpoints.nodes.directory import State
+from cotune.storage.checkpoints.nodes.messages import (
+    Copy,
+    Delete,
+    Done,
+    Failed,
+    Get,
+    GetDirectory,
+    List,
+    Listing,
+    Put,
+)
+from cotune.storage.checkpoints.nodes.wire import Wire
+from cotune.transport.revocations import Revocations
+from cotune.transport.tls import Session
+
+_MAX_REQUEST_BYTES = 1 << 20
+_MAX_RECORD_BYTES = 64 << 10
+# Far longer than the lowest grant holds up a frame.
+_UPLOAD_SILENCE_S = 600.0
+_COPY_SILENCE_S = 7.0
+
+_OfJobs = Put | Copy | Get | List | Delete
+_OfPeers = GetNews | GetCatalog | GetBlock
+
+_log = structlog.get_logger()
+
+
+class StoreNode:
+    def __init__(self, cluster: Cluster, number: int, revocations: Revocations) -> None:
+        self._cluster, self._number, self._revocations = cluster, number, revocations
+        self._disk = disk = Disk(cluster.disk(Node("store", number)))
+        disk.load()
+        self._membership = Membership(disk.root / "members.json", cluster.store_members, number)
+        identity = KEEPER, cluster.credentials(KEEPER)
+        poller = Caller(*identity, 0, peers.SILENCE_S)
+        copier = Caller(*identity, cluster.file.fleet.dscp, _COPY_SILENCE_S)
+        self._peers = Peers(self._membership, disk, poller, cluster.ticket("").queue_s)
+        self._transfers = Transfers(disk, self._peers, copier, cluster.file.pods)
+        self._repair = Repair(disk, self._peers, self._transfers)
+        self._migration = Migration(disk, self._peers, self._transfers.turns, copier)
+        self._callers: dict[asyncio.Task[None], str] = {}
+        self._has_served = False
+        revocations.watchers.append(self._hang_up)
+
+    async def run(self) -> None:
+        # Each upload that waits its turn is a connection.
+        most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        s3 = S3Port(self._cluster, self._revocations, self._membership.own.pod)
+        try:
+            async with s3.opened(self._cluster.file.stores[self._number].address):
+                await beside(race(self._peers.run(), self._repair.run()), self._migration.run())
+        finally:
+            await finish(*self._callers)
+
+    def take(self, session: Session) -> bool:
+        """Serves a job or another node. Others are the supervisor's."""
+        if is_ours := session.identity.startswith((JOB, KEEPER)):
+            task = asyncio.create_task(self._attend(session))
+            self._callers[task] = session.identity
+            task.add_done_callback(self._callers.pop)
+        return is_ours
+
+    async def answer(self, request: Request) -> NodeReport:
+        if isinstance(request, Excuse):
+            _log.warning("overridden", nodes=request.numbers)
+            self._peers.override(request.numbers)
+        elif isinstance(request, TellMembers):
+            self._membership.learn(request.members)
+        return self._describe()
+
+    def _hang_up(self, identity: str) -> None:
+        for task, caller in self._callers.items():
+            if caller == identity:
+                task.cancel()
+
+    async def _attend(self, session: Session) -> None:
+        wire = Wire(session, _MAX_REQUEST_BYTES)
+
+        async def beat(activity: Activity) -> None:
+            while True:
+                await asyncio.sleep(messages.HEARTBEAT_S)
+                wire.send_if_free(activity.heartbeat)
+
+        with contextlib.closing(wire), contextlib.suppress(OSError):
+            try:
+                while True:
+                    wire.silence_s = 2 * IDLE_S
+                    request = await wire.receive(GetDirectory | _OfJobs | _OfPeers)
+                    wire.silence_s, activity = _UPLOAD_SILENCE_S, Activity()
+                    work = self._serve(wire, session.identity, request, activity)
+                    await wire.send(await beside(work, beat(activity)))
+            except AtTarget as error:
+                await wire.send(Failed.of(error.failure, at_target=True))
+            except Failure as failure:
+                await wire.send(Failed.of(failure))
+            await wire.await_hang_up()
+
+    async def _serve(
+        self,
+        wire: Wire,
+        caller: str,
+        request: GetDirectory | _OfJobs | _OfPeers,
+        activity: Activity,
+    ) -> object:
+        self._check(caller, request)
+        transfers, migration = self._transfers, self._migration
+        match request:
+            case GetNews():
+                return self._peers.news(request)
+            case GetCatalog():
+                return migration.catalog
+            case GetBlock():
+                return await migration.block(request)
+            case GetDirectory():
+                return Listing(self._peers.directory)
+            case List(bucket=bucket, prefix=prefix):
+                doubts = self._peers.is_healed, migration.is_under_way
+                return Listing(self._peers.directory, self._disk.listed(bucket, prefix), *doubts)
+            case Put(object=described):
+                is_record = f"/{RECORDS}/" in described.key and described.size <= _MAX_RECORD_BYTES
+                await transfers.put(wire, request, activity, is_record and caller == KEEPER)
+            case Copy(object=described, target=target):
+                put = Put(target, described, request.priority, has_mirror=request.has_mirror)
+                await transfers.copy(put, self._membership[target], activity)
+            case Delete(objects=objects):
+                await self._disk.delete({each.id: int(time.time()) for each in objects})
+            case Get():
+                try:
+                    await transfers.get(wire, request, activity)
+                except Missing as failure:
+                    raise Failure(migration.detail) if migration.is_under_way else failure from None
+        return Done()
+
+    def _check(self, caller: str, request: GetDirectory | _OfJobs | _OfPeers) -> None:
+        if caller != KEEPER:
+            own = self._cluster.store_name(caller.partition(":")[2])
+            if isinstance(request, _OfPeers) or _buckets_in(request) - {own}:
+                raise Final("a ticket opens only its own job's bucket")
+        if not isinstance(request, GetDirectory) and request.node != self._number:
+            raise Failure(f"store:{self._number} answers at its address")
+        if isinstance(request, Copy) and request.target not in self._peers.all:
+            raise AtTarget(Failure(f"store:{self._number} does not know it"))
+        # Alone, it may have missed a deletion or a revocation. A removed node still shows the way.
+        if not (isinstance(request, _OfPeers) or self._peers.in_touch):
+            raise Failure("it reaches no other store node")
+
+    def _describe(self) -> NodeReport:
+        disk, peers = self._disk, self._peers
+        lost = [each for its, each in disk.damaged.items() if not peers.holders(its)]
+        is_healed = peers.is_healed and not (lost or peers.review.lacking or self._migration.detail)
+        needs = peers.awaited if not peers.is_healed or len(peers.awaited) > 1 else frozenset()
+        names = ", ".join(f"store:{number}" for number in sorted(needs))
+        self._has_served |= (
+            peers.has_caught_up and self._migration.has_caught_up and self._revocations.current
+        )
+        state, detail = self._condition(lost, names)
+        return NodeReport(
+            state=state,
+            detail=detail,
+            needs=tuple(sorted(needs)),
+            healed=is_healed,
+            missing_blocks=len(lost),
+            lacking=peers.review.lacking,
+            objects=len(disk.held) + len(disk.arriving) + bool(self._migration.detail),
+            queued=self._transfers.turns.queued,
+            free_bytes=disk.free_bytes,
+            spare_bytes=disk.spare_bytes if self._membership.own.state == State.ACTIVE else None,
+            stores=self._membership.members,
+            whole_without=peers.review.without if peers.review.is_whole else frozenset(),
+            out_of_touch=tuple(sorted(peers.absent - peers.directory.overridden)),
+        )
+
+    def _condition(self, lost: list[messages.Object], needs: str) -> tuple[NodeState, str]:
+        disk, peers, own = self._disk, self._peers, self._membership.own
+        if own.state != State.ACTIVE:
+            is_gone = own.state == State.REMOVED
+            return (
+                "serving",
+                "removed" if is_gone else f"draining: {len(disk.held)} objects are left",
+            )
+        if disk.spare_bytes < FULL_BYTES:
+            return (
+                "failing",
+                f"its disk is full: {disk.free_bytes >> 20} MiB are free at {disk.data}",
+            )
+        if not peers.in_touch:
+            return "waiting", "it reaches no other store node"
+        if not self._has_served:
+            return "starting", self._migration.detail or "catching up"
+        if lost:
+            which = f"such as {lost[0].key} of {lost[0].bucket}"
+            return (
+                "serving",
+                f"cannot finish healing: no copy of {len(lost)} objects is whole, {which}",
+            )
+        if self._migration.detail:
+            return "serving", self._migration.detail
+        if count := peers.review.lacking:
+            return "serving", f"{count} of its objects lack their second copy"
+        if not peers.is_healed and needs:
+            return "serving", f"its disk may be old, and {needs} may hold what it lacks"
+        return "serving", "" if peers.is_healed else "still comparing with the others"
+
+
+def _buckets_in(request: GetDirectory | _OfJobs) -> set[str]:
+    match request:
+        case Put(object=described) | Copy(object=described):
+            return {described.bucket}
+        case Get(bucket=bucket) | List(bucket=bucket):
+            return {bucket}
+        case Delete(objects=objects):
+            return {each.bucket for each in objects}
+    return set()

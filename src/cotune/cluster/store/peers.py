@@ -1,0 +1,223 @@
+"""What a store node knows of the others. It asks each, twice a second, what has changed there."""
+
+import asyncio
+import secrets
+import time
+from collections import Counter
+from collections.abc import Iterable
+from math import inf
+
+import structlog
+from msgspec import Struct
+
+from cotune.cluster.store.disk import Disk
+from cotune.cluster.store.membership import Membership
+from cotune.storage.checkpoints.failures import Failure
+from cotune.storage.checkpoints.nodes.calls import Caller
+from cotune.storage.checkpoints.nodes.directory import Directory, Member, State
+from cotune.storage.checkpoints.nodes.messages import KEY_ID_BYTES, Request
+
+POLL_S = 0.5
+# A peer that says nothing for this long is out of touch.
+SILENCE_S = 3.0
+# With less to spare, a disk counts as full.
+FULL_BYTES = 8_000_000
+
+_MOST_POLLS_A_SECOND = 50
+
+_log = structlog.get_logger()
+
+
+class Review(Struct, frozen=True):
+    """What a node found when it last went through its objects."""
+
+    # Objects with too few copies, whether or not it can do anything about that.
+    lacking: int = 0
+    # The boots of the peers to whose start it has reacted, with all the copies that it could make.
+    reacted_to: frozenset[int] = frozenset()
+    # Whether those were all that were needed.
+    is_whole: bool = False
+    # The nodes whose copies it did not count, as they are absent or leaving.
+    without: frozenset[int] = frozenset()
+
+
+class Standing(Struct, frozen=True):
+    spare_bytes: int = 0
+    held_bytes: int = 0
+    is_healed: bool = False
+    in_touch: frozenset[int] = frozenset()
+    overridden: frozenset[int] = frozenset()
+    covered: frozenset[int] = frozenset()
+    review: Review = Review()
+
+
+class GetNews(Request):
+    members: tuple[Member, ...]
+    boot: int
+    changes: int
+
+
+class News(Struct, tag=True):
+    members: tuple[Member, ...]
+    standing: Standing
+    # Drawn at each start, as the disk may since be another.
+    boot: int
+    changes: int
+    is_all: bool
+    held: list[bytes]
+    gone: list[bytes]
+    deleted: dict[bytes, int]
+    arriving: frozenset[bytes]
+
+
+class Peer:
+    def __init__(self) -> None:
+        self.boot = self.changes = 0
+        self.standing, self.arriving = Standing(), frozenset[bytes]()
+        self.held: set[bytes] = set()
+        self.keys: Counter[bytes] = Counter()
+        self.is_in_touch = self.was_asked = False
+        # When it was last heard, and first heard in this boot.
+        self.heard_at = self.booted_at = -inf
+
+    def hear(self, news: News) -> None:
+        self.heard_at = time.monotonic()
+        self.booted_at = self.booted_at if news.boot == self.boot else self.heard_at
+        if news.is_all:
+            self.held, self.keys = set(), Counter()
+        for its in self.held.intersection(news.gone):
+            self.held.remove(its)
+            if count := self.keys.pop(its[:KEY_ID_BYTES]) - 1:
+                self.keys[its[:KEY_ID_BYTES]] = count
+        self.keys.update(its[:KEY_ID_BYTES] for its in news.held if its not in self.held)
+        self.held.update(news.held)
+        self.boot, self.changes = news.boot, news.changes
+        self.standing, self.arriving = news.standing, news.arriving
+
+
+class Peers:
+    def __init__(self, membership: Membership, disk: Disk, caller: Caller, buffer_s: float) -> None:
+        self.membership, self._disk, self._caller = membership, disk, caller
+        self._buffer_s, self._boot = buffer_s, 1 + secrets.randbits(62)
+        self.all: dict[int, Peer] = {}
+        self.review = Review()
+        # Every other node has made good whatever this one's disk had lost when it started.
+        self.is_healed = False
+        self._overridden = self._covered = frozenset[int]()
+
+    @property
+    def in_touch(self) -> dict[int, Peer]:
+        return {number: peer for number, peer in self.all.items() if peer.is_in_touch}
+
+    @property
+    def absent(self) -> frozenset[int]:
+        """Those whose polls have failed."""
+        return frozenset(n for n, its in self.all.items() if its.was_asked and not its.is_in_touch)
+
+    @property
+    def awaited(self) -> frozenset[int]:
+        return self.absent - self._overridden - self._covered
+
+    @property
+    def has_caught_up(self) -> bool:
+        """With those that it reaches."""
+        reviews = [peer.standing.review for peer in self.in_touch.values()]
+        has_asked_all = all(peer.was_asked for peer in self.all.values())
+        return (
+            has_asked_all and bool(reviews) and all(self._boot in it.reacted_to for it in reviews)
+        )
+
+    @property
+    def standing(self) -> Standing:
+        room = self._disk.spare_bytes, self._disk.held_bytes
+        excused = self._overridden, self._covered
+        return Standing(*room, self.is_healed, frozenset(self.in_touch), *excused, self.review)
+
+    @property
+    def standings(self) -> dict[int, Standing]:
+        """Of this node, and those that it reaches."""
+        others = {number: peer.standing for number, peer in self.in_touch.items()}
+        return others | {self.membership.own.number: self.standing}
+
+    @property
+    def directory(self) -> Directory:
+        full = {number for number, its in self.standings.items() if its.spare_bytes < FULL_BYTES}
+        excused = self._overridden, self._covered
+        return Directory(self.membership.members, self.absent | full, *excused, self._buffer_s)
+
+    def holders(self, its: bytes) -> list[Member]:
+        """Of an object, among this node and those that it reaches, unless they are leaving."""
+        numbers = [n for n, peer in self.all.items() if peer.is_in_touch and its in peer.held]
+        members = [self.membership[number] for number in numbers]
+        members += [self.membership.own] if its in self._disk.held else []
+        return [each for each in members if each.state == State.ACTIVE]
+
+    def override(self, numbers: Iterable[int]) -> None:
+        self._overridden |= set(numbers)
+
+    def news(self, asked: GetNews) -> News:
+        self.membership.learn(asked.members)
+        disk = self._disk
+        changed = disk.changed_since(asked.changes) if asked.boot == self._boot else None
+        ids = disk.held.keys() | disk.deleted.keys() if changed is None else changed
+        return News(
+            self.membership.members,
+            self.standing,
+            self._boot,
+            disk.changes,
+            is_all=changed is None,
+            held=[its for its in ids if its in disk.held],
+            gone=[its for its in changed or () if its not in disk.held],
+            deleted={its: disk.deleted[its] for its in ids if its in disk.deleted},
+            arriving=frozenset(disk.arriving),
+        )
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                for member in self.membership.members:
+                    is_new = member != self.membership.own and member.number not in self.all
+                    if is_new and member.state != State.REMOVED:
+                        self.all[member.number] = peer = Peer()
+                        tasks.create_task(self._follow(member.number, peer))
+                await asyncio.sleep(POLL_S / 5)
+
+    async def _follow(self, number: int, peer: Peer) -> None:
+        while (member := self.membership[number]).state != State.REMOVED:
+            request = GetNews(number, self.membership.members, peer.boot, peer.changes)
+            try:
+                news = await self._caller.ask(member, request, News)
+            except Failure as failure:
+                if peer.is_in_touch:
+                    _log.warning("peer_lost", peer=str(member), why=str(failure))
+                peer.is_in_touch = False
+            else:
+                await self._disk.delete(news.deleted)
+                self.membership.learn(news.members)
+                peer.hear(news)
+                peer.is_in_touch = True
+            peer.was_asked = True
+            self._take_stock()
+            is_hurried = not (self.is_healed or self.has_caught_up) and len(self.all) < 8
+            pause_s = max(POLL_S / (4 if is_hurried else 1), len(self.all) / _MOST_POLLS_A_SECOND)
+            await asyncio.sleep(pause_s)
+        del self.all[number]
+
+    def _take_stock(self) -> None:
+        """An absent node is left out until anybody hears it. A new boot takes the others' word."""
+        others = [peer.standing for peer in self.in_touch.values()]
+        heard = frozenset(self.in_touch).union(*(each.in_touch for each in others))
+        if not self.is_healed and (healed := [each for each in others if each.is_healed]):
+            self._overridden |= frozenset.intersection(*(each.overridden for each in healed))
+            self._covered |= frozenset.intersection(*(each.covered for each in healed))
+        if len(lost := self.awaited) == 1 and others:
+            reviews = [(it.is_healed, it.review) for it in (self.standing, *others)]
+            if all(healed and it.is_whole and lost <= it.without for healed, it in reviews):
+                self._covered |= lost
+        # The others may take some seconds more to miss one that the operator has just given up.
+        self._overridden, self._covered = (
+            self._overridden - set(self.in_touch),
+            self._covered - heard,
+        )
+        is_whole = all(each.review.is_whole for each in others)
+        self.is_healed |= self.has_caught_up and is_whole and not self.awaited

@@ -1,0 +1,245 @@
+"""Moves objects on to and off one node's disk, for jobs and for other nodes."""
+
+import asyncio
+import contextlib
+import time
+from collections import Counter
+from collections.abc import AsyncGenerator
+from math import inf
+from pathlib import Path
+
+from cotune.cluster.schema import PodTable
+from cotune.cluster.store import direct
+from cotune.cluster.store.disk import Disk
+from cotune.cluster.store.peers import Peers
+from cotune.cluster.store.turns import Turn, Turns
+from cotune.core.configuration import Grant
+from cotune.storage.checkpoints.failures import Corrupt, Failure, Full
+from cotune.storage.checkpoints.hedging import Progress
+from cotune.storage.checkpoints.nodes.calls import AtTarget, Caller, beside
+from cotune.storage.checkpoints.nodes.directory import Member, State
+from cotune.storage.checkpoints.nodes.messages import (
+    Busy,
+    Credit,
+    Elsewhere,
+    Get,
+    Go,
+    Object,
+    Priority,
+    Put,
+    key_id,
+)
+from cotune.storage.checkpoints.nodes.wire import Wire
+from cotune.transport.pacer import Pacer
+
+# How long a copy from another pod waits for this pod's workers to begin bringing the same bytes.
+MIRROR_PATIENCE_S = 5.0
+
+_MIRROR_KEPT_S = 600.0
+_POLL_S = 0.05
+# On a link that tenants keep full, a pod's nodes together take this much of its `min_share`.
+_PART_OF_MIN_SHARE = 0.25
+
+
+class Activity:
+    """What a request's heartbeats say."""
+
+    def __init__(self) -> None:
+        self.progress = Progress()
+        self.turn: Turn | None = None
+
+    @property
+    def heartbeat(self) -> Busy:
+        is_queued = self.progress.is_queued or bool(self.turn and self.turn.is_queued)
+        return Busy(self.progress.moved, is_queued)
+
+
+class Transfers:
+    def __init__(
+        self, disk: Disk, peers: Peers, caller: Caller, pods: tuple[PodTable, ...]
+    ) -> None:
+        self._disk, self._peers, self._caller, self._pods = (
+            disk,
+            peers,
+            caller,
+            dict(enumerate(pods)),
+        )
+        self.turns, self._buffer_s = Turns(), peers.directory.buffer_s
+        # Of all that this node sends over the spine, unless a job's grant pays.
+        self._pacer = Pacer(1.0, 1.0, self._buffer_s)
+        self._mirrors: dict[tuple[object, ...], tuple[Path, float]] = {}
+        # By bucket: how many mirrors are on their way, and when the last one ended.
+        self._mirroring: Counter[str] = Counter()
+        self._mirrored_at: dict[str, float] = {}
+
+    async def put(self, wire: Wire, request: Put, activity: Activity, is_record: bool) -> None:
+        disk, described = self._disk, request.object
+        disk.check_wanted(described)
+        if self._peers.membership.own.state != State.ACTIVE:
+            raise Failure("it is being drained")
+        with self.turns.enter(request.priority, described.bucket, described.size) as turn:
+            activity.turn = turn
+            if request.is_mirror:
+                return await self._put_mirror(wire, described, activity)
+            if described.id in disk.held and await disk.verify(described, turn):
+                return disk.check_wanted(described)
+            async with disk.drafting(described) as draft:
+                if request.has_mirror:
+                    await self._await_mirror(described, activity.progress)
+                if not await self._find_same_bytes(described, draft, turn):
+                    await self._receive(wire, described, draft, activity, is_record)
+                await disk.keep(draft, described)
+
+    async def get(self, wire: Wire, request: Get, activity: Activity) -> None:
+        if not (described := self._disk.find(request.bucket, request.key, request.digest)):
+            wanted, peers = key_id(request.bucket, request.key), self._peers.in_touch
+            holders = tuple(number for number, peer in peers.items() if wanted in peer.keys)
+            raise Elsewhere("it has no such object", holders)
+        stop = min(request.stop, described.size)
+        start, pacer = min(request.start, stop), None
+        if request.crosses_spine:
+            pacer = self._spine_pacer() if request.floor is None else None
+            wire.yield_to_tenants(self._buffer_s, pacer.floor if pacer else request.floor or 0.0)
+        credit, is_paid = inf if request.floor is None else 0, asyncio.Event()
+
+        wire.silence_s = inf
+
+        async def listen() -> None:
+            nonlocal credit
+            while True:
+                more = (await wire.receive(Credit)).size
+                credit += more
+                is_paid.set()
+
+        async def send(pieces: AsyncGenerator[memoryview]) -> None:
+            nonlocal credit
+            async with contextlib.aclosing(pieces):
+                async for piece in pieces:
+                    while piece:
+                        while not credit:
+                            is_paid.clear()
+                            await is_paid.wait()
+                        credit -= (size := int(min(len(piece), credit)))
+                        await wire.write(piece[:size], pacer)
+                        piece = piece[size:]
+
+        with self.turns.enter(Priority.RESTORE, request.bucket, stop - start) as turn:
+            activity.turn = turn
+            await wire.send(Go(stop - start))
+            await beside(send(self._disk.read(described, turn, start, stop)), listen())
+
+    async def copy(self, request: Put, target: Member, activity: Activity) -> None:
+        """Return once the target has it. If it had it before, it has read it again."""
+        described, own = request.object, self._peers.membership.own
+        if self._disk.held.get(described.id) != described:
+            self._disk.check_wanted(described)
+            raise Failure("it no longer has its copy")
+        crosses = target.may_meet_tenants(own.pod)
+        pacer, own_failure = self._spine_pacer() if crosses else None, None
+
+        async def write(wire: Wire) -> None:
+            nonlocal own_failure
+            if pacer:
+                wire.yield_to_tenants(self._buffer_s, pacer.floor)
+            try:
+                async with contextlib.aclosing(self._disk.read(described, turn)) as pieces:
+                    async for piece in pieces:
+                        await wire.write(piece, pacer)
+            except Failure as failure:
+                raise (own_failure := Failure(str(failure))) from None
+
+        with self.turns.enter(request.priority, described.bucket, described.size) as turn:
+            activity.turn = turn
+            try:
+                await self._caller.put(target, request, write, activity.progress)
+            except Failure as failure:
+                raise own_failure or AtTarget(failure) from None
+
+    async def drop_unused_mirrors(self) -> None:
+        before = time.monotonic() - _MIRROR_KEPT_S
+        self._mirrored_at = {job: at for job, at in self._mirrored_at.items() if at > before}
+        old = [content for content, (_, at) in self._mirrors.items() if at < before]
+        await self._disk.remove_files(*(self._mirrors.pop(content)[0] for content in old))
+
+    async def _receive(
+        self, wire: Wire, described: Object, draft: Path, activity: Activity, is_record: bool
+    ) -> None:
+        progress, turn = activity.progress, activity.turn
+        assert turn
+
+        async def source(room: memoryview) -> int:
+            if not progress.moved:  # Only now has it been given its room.
+                await wire.send(Go(described.size))
+            count: int = await wire.receive(None, room)
+            if not count:
+                raise ConnectionError("it sent no data")
+            progress.moved += count
+            return count
+
+        self._check_room(described, is_record)
+        await turn.take()
+        self._check_room(described, is_record)
+        try:
+            await direct.write(draft, described, source, turn)
+        except Corrupt:
+            raise Failure("it arrived unlike its hash") from None
+
+    def _check_room(self, described: Object, is_record: bool) -> None:
+        """A leader's records may use the room that is kept."""
+        if described.size > max(0, self._disk.spare_bytes) and not is_record:
+            raise Full("its disk is full")
+
+    async def _find_same_bytes(self, described: Object, draft: Path, turn: Turn) -> bool:
+        if mirror := self._mirrors.pop(_content(described), None):
+            await direct.on_disk(mirror[0].rename, draft)
+            return True
+        like = self._disk.find(described.bucket, described.key, described.digest)
+        if like and like.size == described.size and await self._disk.verify(like, turn):
+            return await self._disk.borrow(like, draft)
+        return False
+
+    async def _put_mirror(self, wire: Wire, described: Object, activity: Activity) -> None:
+        def is_needless() -> bool:
+            is_held = self._disk.find(described.bucket, described.key, described.digest)
+            return bool(is_held) or _content(described) in self._mirrors
+
+        self._mirroring[described.bucket] += 1
+        try:
+            async with self._disk.drafting(described) as draft:
+                if not is_needless():
+                    await self._receive(wire, described, draft, activity, is_record=False)
+                if not is_needless():
+                    kept = draft.rename(self._disk.new_draft())
+                    self._mirrors[_content(described)] = kept, time.monotonic()
+        finally:
+            self._mirroring -= Counter([described.bucket])
+            self._mirrored_at[described.bucket] = time.monotonic()
+
+    async def _await_mirror(self, described: Object, progress: Progress) -> None:
+        began, job, progress.is_queued = time.monotonic(), described.bucket, True
+        while _content(described) not in self._mirrors:
+            last = max(began, self._mirrored_at.get(job, -inf))
+            if not self._mirroring[job] and time.monotonic() > last + MIRROR_PATIENCE_S:
+                break
+            await asyncio.sleep(_POLL_S)
+        progress.is_queued = False
+
+    def _spine_pacer(self) -> Pacer:
+        """A pod's nodes share its link equally. So do all others that of a pod with a cap."""
+        own = self._peers.membership.own.pod
+        nodes = Counter(member.pod for member in self._peers.directory.present)
+        inside, links = max(1, nodes[own]), self._pods
+        ceilings = [
+            cap / max(1, inside if pod == own else nodes.total() - nodes[pod])
+            for pod, link in links.items()
+            if (cap := link.store_cap or link.fleet_cap) and nodes[pod]
+        ]
+        through = [links[own]] if own in links else links.values()
+        floor = min(_PART_OF_MIN_SHARE * link.min_share * link.spine for link in through) / inside
+        ceiling = min(ceilings, default=inf)
+        self._pacer.obey(Grant(ceiling, min(floor, ceiling)))
+        return self._pacer
+
+
+def _content(described: Object) -> tuple[object, ...]:
+    return described.bucket, described.key, described.size, described.digest

@@ -1,0 +1,56 @@
+"""What `Store` needs of the cluster's own store, or of an S3 service."""
+
+import asyncio
+import secrets
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from typing import Protocol
+
+import xxhash
+
+from cotune.core.entries import Shard
+
+Blob = bytes | memoryview
+
+
+def new_stamp() -> str:
+    return secrets.token_hex(8)
+
+
+@dataclass
+class Upload:
+    """One object, through all tries. An S3 service needs only the first three fields."""
+
+    key: str
+    data: Blob
+    digest: str
+    # A signal's grace is running out.
+    is_urgent: bool = False
+    # A pod whose workers give their own store nodes the same bytes.
+    mirror_pod: int | None = None
+    stamp: str = field(default_factory=new_stamp)
+
+
+class Backend(Protocol):
+    """Each method tries every endpoint once at most, and raises a `Failure` that sums them up."""
+
+    async def put(self, upload: Upload) -> None: ...
+
+    async def get(self, shard: Shard, room: memoryview) -> Blob:
+        """The very bytes that were put. They may be in `room`, which has the shard's size."""
+
+    async def read(self, key: str, start: int, stop: int, digest: str = "") -> bytes:
+        """With a `digest`, the range must cover the object, and is checked."""
+
+    async def names(self, prefix: str) -> tuple[list[str], str]:
+        """Also says why some may be missing, if any may."""
+
+    async def delete(self, keys: Collection[str]) -> None: ...
+
+
+async def digest_of(data: Blob) -> str:
+    return await asyncio.to_thread(xxhash.xxh3_128_hexdigest, data)
+
+
+async def is_intact(shard: Shard, data: Blob) -> bool:
+    return len(data) == shard.size and await digest_of(data) == shard.digest

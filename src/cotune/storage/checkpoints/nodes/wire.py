@@ -1,0 +1,209 @@
+"""One sealed connection to a store node. It carries messages, and data that is opened in place."""
+
+import asyncio
+import contextlib
+import mmap
+import struct
+import time
+from collections.abc import Iterator
+from math import inf
+from typing import Any
+
+import msgspec
+
+from cotune.core.configuration import Grant
+from cotune.transport import pacer as pacing
+from cotune.transport import tcp
+from cotune.transport.metering import Meter, Pacer
+from cotune.transport.pacing import RoundBytes
+from cotune.transport.sealing import RECORD_BYTES, Damaged, Opener, Sealer, overhead
+from cotune.transport.throttle import Throttle
+from cotune.transport.tls import Session
+
+FRAME_BYTES = 1 << 20
+
+# Of a frame: whether it is data, and its size. Of a sealed record: its size, and then its tag's.
+_HEADER, _LENGTH, _TAG_BYTES = struct.Struct("!?I"), struct.Struct("!I"), 16
+_MAX_MESSAGE_BYTES = 1 << 30
+# The kernel ends a connection whose other machine has acknowledged nothing for so long.
+_PATIENCE_S = 60
+# Bytes that wait in a socket leave in a burst later, which the pacer never allowed.
+_UNSENT_BYTES = 16 << 10
+
+
+class Buffers:
+    """Aligned to pages, and used again: a page's first use costs more than all else here."""
+
+    def __init__(self, size: int, most_kept: int) -> None:
+        self._size, self._most_kept = size, most_kept
+        self._free: list[memoryview] = []
+
+    @contextlib.contextmanager
+    def lend(self) -> Iterator[memoryview]:
+        try:
+            buffer = self._free.pop()
+        except IndexError:
+            buffer = memoryview(mmap.mmap(-1, self._size, mmap.MAP_PRIVATE))
+        try:
+            yield buffer
+        finally:
+            if len(self._free) < self._most_kept:
+                self._free.append(buffer)
+
+
+_records = Buffers(RECORD_BYTES + _TAG_BYTES, most_kept=16)
+
+
+class Wire:
+    """One task may read while another writes. After an error or a cancellation, close it."""
+
+    def __init__(self, session: Session, most_bytes: int = _MAX_MESSAGE_BYTES) -> None:
+        self._socket, self._most_bytes = session.socket, most_bytes
+        tcp.tune(self._socket, _PATIENCE_S)
+        self._sealer, self._opener = Sealer(session.sending_key), Opener(session.receiving_key)
+        self._unread = self._unsent = memoryview(b"")
+        self._throttle: Throttle | None = None
+        self._may_write = asyncio.Event()
+        self.silence_s = inf
+        self.heard_at = -inf
+
+    @property
+    def is_idle(self) -> bool:
+        """Open, with nothing to read."""
+        try:
+            self._socket.recv(1)
+        except OSError as error:
+            return isinstance(error, BlockingIOError)
+        return False
+
+    def yield_to_tenants(self, buffer_s: float, floor: float) -> None:
+        """Data then follows the spine's queue. Some task must be reading, to sense that."""
+        if self._throttle is None:
+            self._window = pacing.Pacer(1.0, 1.0, buffer_s)
+            self._throttle = Throttle(self._socket, self._window, lambda: self._may_write.set())
+        self._window.obey(Grant(inf, floor))
+        self._window.begin(RoundBytes(0))
+
+    def close(self) -> None:
+        if self._throttle:
+            self._throttle.close()
+        if self._socket.fileno() >= 0:
+            tcp.reset(self._socket)
+
+    async def await_hang_up(self) -> None:
+        """After a last word, which to hang up first could lose."""
+        self.silence_s = _PATIENCE_S
+        while True:
+            await self._fill(memoryview(bytearray(_UNSENT_BYTES)))
+            await asyncio.sleep(0)
+
+    async def send(self, message: object) -> None:
+        await self._send(False, msgspec.msgpack.encode(message))
+
+    def send_if_free(self, message: object) -> None:
+        """For a heartbeat, which is needless while other bytes are on their way."""
+        if not self._unsent:
+            self._seal(False, msgspec.msgpack.encode(message))
+        self._push()
+
+    async def write(self, data: memoryview, pacer: Pacer | None = None) -> None:
+        meter = pacer and Meter(pacer)
+        if meter and pacer:
+            meter.begin(self._socket)
+            tcp.limit_unsent(self._socket, max(_UNSENT_BYTES, pacer.quantum // 8))
+        while data:
+            size = min(len(data), FRAME_BYTES, max(pacer.quantum, 1) if pacer else FRAME_BYTES)
+            size = await self._allowed(size)
+            if meter and pacer:
+                await meter.await_room(self._socket)
+                await pacer.spend(_HEADER.size + size + overhead(size))
+            else:
+                await asyncio.sleep(0)
+            await self._send(True, data[:size])
+            data = data[size:]
+
+    async def receive(self, kind: Any, room: memoryview | None = None) -> Any:
+        """A message of that kind; or the count of bytes of data that have come into `room`."""
+        is_data, size = _HEADER.unpack(await self._read(memoryview(bytearray(_HEADER.size))))
+        if size > (len(room or b"") if is_data else self._most_bytes) or not size:
+            raise Damaged(f"a frame of {size} bytes was not expected")
+        if is_data and room:
+            return len(await self._read(room[:size]))
+        try:
+            return msgspec.msgpack.decode(await self._read(memoryview(bytearray(size))), type=kind)
+        except msgspec.DecodeError as error:
+            raise Damaged(f"a message cannot be made out: {error}") from None
+
+    async def _allowed(self, size: int) -> int:
+        while self._throttle:
+            self._may_write = asyncio.Event()
+            if allowed := self._throttle.allowance(size):
+                return min(size, allowed)
+            await self._may_write.wait()
+        return size
+
+    async def _send(self, is_data: bool, content: bytes | memoryview) -> None:
+        await self._flush()
+        self._seal(is_data, content)
+        await self._flush()
+
+    def _seal(self, is_data: bool, content: bytes | memoryview) -> None:
+        self._unsent = self._sealer.seal([_HEADER.pack(is_data, len(content)), content])
+        if self._throttle:
+            self._throttle.wrote(len(self._unsent), of_frames=False)
+
+    def _push(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            if self._unsent:
+                self._unsent = self._unsent[self._socket.send(self._unsent) :]
+
+    async def _flush(self) -> None:
+        self._push()
+        while self._unsent:
+            await self._ready(to_write=True)
+            self._push()
+
+    async def _read(self, whole: memoryview) -> memoryview:
+        room = whole
+        while room:
+            if count := min(len(room), len(self._unread)):
+                room[:count], self._unread = self._unread[:count], self._unread[count:]
+                room = room[count:]
+                continue
+            (size,) = _LENGTH.unpack(await self._fill(memoryview(bytearray(_LENGTH.size))))
+            if not 0 < size <= RECORD_BYTES:
+                raise Damaged(f"a sealed record cannot have {size} bytes")
+            if size <= len(room):
+                plain, room = room[:size], room[size:]
+            else:
+                plain = self._unread = memoryview(bytearray(size))
+            with _records.lend() as record:
+                self._opener.open(await self._fill(record[: size + _TAG_BYTES]), plain)
+        return whole
+
+    async def _fill(self, whole: memoryview) -> memoryview:
+        room, since = whole, time.monotonic()
+        while room:
+            try:
+                if not (count := self._socket.recv_into(room)):
+                    raise ConnectionResetError("it hung up")
+                room, self.heard_at = room[count:], (since := time.monotonic())
+            except BlockingIOError:
+                if time.monotonic() - since >= self.silence_s:
+                    raise TimeoutError("it fell silent") from None
+                if self._throttle and self._throttle.read_acknowledgements():
+                    self._may_write.set()
+                # A delayed acknowledgement would look like a queue to the sender.
+                tcp.acknowledge_now(self._socket)
+                await self._ready(to_write=False)
+        return whole
+
+    async def _ready(self, to_write: bool) -> None:
+        loop, ready, file = asyncio.get_running_loop(), asyncio.Event(), self._socket.fileno()
+        (loop.add_writer if to_write else loop.add_reader)(file, ready.set)
+        timer = loop.call_later(min(self.silence_s, _PATIENCE_S), ready.set)
+        try:
+            await ready.wait()
+        finally:
+            timer.cancel()
+            (loop.remove_writer if to_write else loop.remove_reader)(file)
