@@ -37,7 +37,7 @@ def test_the_compiled_loops_give_the_bits_of_their_definition(count, coarse, dty
     terms += [each.data for each in plain]
     ours, expected = np.ones((2, count), dtype)
     for some in terms, terms[::5], *([each] for each in terms):
-        assert native.add_up(some, ours) == sums.add_up(some, expected)
+        assert native.add_up(some, ours, coarse) == sums.add_up(some, expected)
         np.testing.assert_array_equal(ours, expected)
     for module in native, sums:
         with pytest.raises(ValueError, match="do not hold"):

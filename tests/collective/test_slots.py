@@ -18,11 +18,11 @@ def overwrite_while_read(monkeypatch, writer):
     """Returns the gradient as it was."""
     add_up = spine.add_up
 
-    def interrupted(terms, out):
+    def interrupted(*arguments):
         if not np.isnan(writer.gradient[0]):
             writer.exchange.abort()
             writer.gradient[:] = np.nan
-        return add_up(terms, out)
+        return add_up(*arguments)
 
     for module in spine, reducer:
         monkeypatch.setattr(module, "add_up", interrupted)

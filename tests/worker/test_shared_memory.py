@@ -53,11 +53,11 @@ def work(placement, reached, is_over, trips, fault):
         module, number = PHASES[fault[0]], fault[1]
         add_up = module.add_up
 
-        def interrupted(terms, out):
+        def interrupted(terms, out, *hint):
             if trainer.state.step + 1 == FAULTY_STEP:
                 module.add_up, out[: len(out) // 2] = add_up, np.nan
                 os.kill(os.getpid(), number)
-            return add_up(terms, out)
+            return add_up(terms, out, *hint)
 
         module.add_up = interrupted
     asyncio.run(run_worker(placement, toy_spec([32], VALUES), trainer))

@@ -3,6 +3,9 @@
 #include <Python.h>
 #include <stdint.h>
 #include <string.h>
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
 
 #if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
 #error "payloads are little-endian"
@@ -107,9 +110,20 @@ INLINE void add_run(float *restrict sums, uint8_t head, const char *restrict bod
     }
 }
 
+/* Writing past the cache saves reading each line first. Returns whether it could. */
+INLINE int stream_run(char *out, const float *sums) {
+#ifdef __SSE2__
+    if ((uintptr_t)out % 16) return 0;
+    for (int i = 0; i < RUN; i += 4) _mm_stream_ps((float *)out + i, _mm_loadu_ps(sums + i));
+    return 1;
+#else
+    return 0;
+#endif
+}
+
 /* Adds each term's next `length` values. Returns whether any sum is not finite, or -1 if a term is
  * too short. That is checked here, as another process may change a term while it is read. */
-INLINE int add_next(Term *terms, size_t count, char *out, size_t width, size_t length) {
+INLINE int add_next(Term *terms, size_t count, char *out, size_t width, size_t length, int cold) {
     float sums[RUN], padded[RUN];
     uint16_t halves[RUN];
     for (int i = 0; i < RUN; i++) sums[i] = 0;
@@ -124,8 +138,9 @@ INLINE int add_next(Term *terms, size_t count, char *out, size_t width, size_t l
     }
     uint32_t most = 0;
     if (width == 4) {
-        for (int at = 0; at < 4 * RUN; at += LINE) __builtin_prefetch(out + AHEAD + at, 1);
         for (int i = 0; i < RUN; i++) most |= ((Float){sums[i]}.word & INFINITE) + (1 << 23);
+        if (cold && stream_run(out, sums)) return most >> 31;
+        for (int at = 0; at < 4 * RUN; at += LINE) __builtin_prefetch(out + AHEAD + at, 1);
         for (size_t i = 0; i < length; i++) ((AnyFloat *)out)[i] = sums[i];
         return most >> 31;
     }
@@ -138,11 +153,15 @@ INLINE int add_next(Term *terms, size_t count, char *out, size_t width, size_t l
 }
 
 FOR_EACH_PROCESSOR
-static int add_terms(Term *terms, size_t count, char *out, size_t width, size_t values) {
+static int add_terms(Term *terms, size_t count, char *out, size_t width, size_t values, int cold) {
     int outcome = 0;
     for (; values >= RUN && outcome >= 0; values -= RUN, out += width * RUN)
-        outcome |= add_next(terms, count, out, width, RUN);
-    return values && outcome >= 0 ? outcome | add_next(terms, count, out, width, values) : outcome;
+        outcome |= add_next(terms, count, out, width, RUN, cold);
+#ifdef __SSE2__
+    _mm_sfence();
+#endif
+    if (values && outcome >= 0) outcome |= add_next(terms, count, out, width, values, 0);
+    return outcome;
 }
 
 static int holds(Term *term, size_t values) {
@@ -167,7 +186,8 @@ static int has_width(Py_buffer *values) {
 static PyObject *add_up(PyObject *Py_UNUSED(module), PyObject *args) {
     PyObject *list;
     Py_buffer out;
-    if (!PyArg_ParseTuple(args, "O!w*", &PyList_Type, &list, &out)) return NULL;
+    int cold = 0;
+    if (!PyArg_ParseTuple(args, "O!w*|p", &PyList_Type, &list, &out, &cold)) return NULL;
     Py_ssize_t count = PyList_Size(list), held = 0;
     Py_ssize_t values = has_width(&out) ? out.len / out.itemsize : 0;
     Term *terms = PyMem_Calloc(count, sizeof *terms);
@@ -183,7 +203,7 @@ static PyObject *add_up(PyObject *Py_UNUSED(module), PyObject *args) {
     int outcome = 0;
     if (!PyErr_Occurred()) {
         Py_BEGIN_ALLOW_THREADS
-        outcome = add_terms(terms, count, out.buf, out.itemsize, values);
+        outcome = add_terms(terms, count, out.buf, out.itemsize, values, cold);
         Py_END_ALLOW_THREADS
     }
     if (outcome < 0) PyErr_SetString(PyExc_ValueError, "a term changed while it was read");
@@ -211,7 +231,7 @@ static PyObject *pack(PyObject *Py_UNUSED(module), PyObject *args) {
 }
 
 static PyMethodDef methods[] = {
-    {"add_up", add_up, METH_VARARGS, "add_up(terms, out)"},
+    {"add_up", add_up, METH_VARARGS, "add_up(terms, out, cold=False)"},
     {"pack", pack, METH_VARARGS, "pack(values, payload, coarse)"},
     {NULL, NULL, 0, NULL},
 };

@@ -50,10 +50,10 @@ def pack(values: Values, payload: memoryview, coarse: bool, /) -> int:
 
 
 @np.errstate(invalid="ignore", over="ignore")
-def add_up(terms: list[Payload], out: Values, /) -> bool:
+def add_up(terms: list[Payload], out: Values, cold: bool = False, /) -> bool:
     """In order, in float32, and rounded once. Returns whether all of `out` is finite.
 
-    A plain term may be `out` itself.
+    A plain term may be `out` itself. `cold` hints that `out` will leave the cache unread.
     """
     total = np.zeros(len(out), np.float32)
     for term in terms:

@@ -16,6 +16,8 @@ from cotune.core.labels import Kind, Label
 
 # A prime, so that a glance at every so many values meets all columns.
 _GLANCE_STRIDE = 1021
+# A result this large leaves the cache before the update reads it.
+_LEAST_COLD_BYTES = 1 << 26
 
 
 def is_dense(values: Values) -> bool:
@@ -32,6 +34,7 @@ class PodReducer:
         self.gathers = getattr(buffers, "gathers", True)
         self._coarse = getattr(buffers, "coarse", False)
         self._type = np.dtype(np.float32 if is_exact else np.uint16)
+        self._is_cold = self.result.nbytes >= _LEAST_COLD_BYTES
         # Of the chunks that this worker owns.
         self.is_finite = True
 
@@ -64,7 +67,7 @@ class PodReducer:
             post.broadcast(label, payload, takers)
             if not np.may_share_memory(payload, out):
                 terms = [payload]
-                await post.work.add(chunk, add_up, terms, out)
+                await post.work.add(chunk, add_up, terms, out, self._is_cold)
 
     def _partial(self, terms: list[Payload], own: Values) -> Payload:
         if len(terms) > 1 or own.itemsize > self._type.itemsize:
@@ -77,11 +80,11 @@ class PodReducer:
         near = self._post.seat.near
         is_lent = not takers.isdisjoint(near)
         total = out if out.dtype == self._type and not is_lent else self._room(len(out), is_lent)
-        if not add_up(terms, total):
+        if not add_up(terms, total, self._is_cold and total is out and not takers):
             self.is_finite = False
         payload = total.data if takers <= near else self._packed(total)
         if total is not out or (self._coarse and takers):
-            add_up([payload], out)
+            add_up([payload], out, self._is_cold)
         return payload
 
     def _packed(self, values: Values) -> memoryview:

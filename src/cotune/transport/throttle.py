@@ -41,7 +41,7 @@ class Throttle:
         tcp.stamp_acknowledgements(sock)
         # From zero, so that the first audit charges for the handshake.
         self._counts = tcp.info(sock)._replace(packets=0, payload_bytes=0)
-        self._audited_at = -inf
+        self._audited_at, self._header_bytes = -inf, tcp.header_bytes(sock)
         self._segment = min(self._counts.segment, _JUMBO_SEGMENT)
         least_rtt = max(self._counts.least_rtt, _LEAST_RTT)
         self._window = YieldingWindow(pacer.buffer_s, self._segment, least_rtt)
@@ -148,7 +148,7 @@ class Throttle:
             return
         before, counts = self._counts, tcp.info(self._socket)
         packets = (counts.packets - before.packets) % _OFFSET_RANGE
-        headers = packets * tcp.header_bytes(self._socket)
+        headers = packets * self._header_bytes
         sent = counts.payload_bytes - before.payload_bytes + headers
         extra, self._charged = max(0, sent - self._charged), max(0, self._charged - sent)
         self._pacer.bucket.repay(extra, now, self._pacer.interval)
