@@ -78,7 +78,7 @@ def test_other_sizes_leave_each_pod_the_samples_that_it_had_in_each_step(kind, d
 def test_an_epoch_is_as_many_of_the_owners_steps_however_many_were_smaller(smaller_steps):
     """Four workers with batches of 3. The rest of the epoch is spread over all of them."""
     optimizer = torch.optim.SGD(Line().parameters())
-    schedule = Schedule(optimizer, None, None, "none", WORKERS * SIZE, True)
+    schedule = Schedule(optimizer, "none", WORKERS * SIZE, True)
     updater, progress, left = Updater(None, schedule, None, WORKERS, 1), Progress(), 120
     while left:
         working = WORKERS - (progress.step < smaller_steps)

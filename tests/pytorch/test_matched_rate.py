@@ -13,7 +13,7 @@ from tests.pytorch.emulating import STREAMED, SUMMED, Script, emulated, trained
 
 def during_and_after(kind, key, match, **options):
     optimizer = kind([torch.nn.Parameter(torch.zeros(2))], lr=0.1, **options)
-    (group,), schedule = optimizer.param_groups, Schedule(optimizer, None, None, "auto", 1, True)
+    (group,), schedule = optimizer.param_groups, Schedule(optimizer, "auto", 1, True)
     before = dict(group)
     with schedule.applied(0, 1.0, match):
         during = group[key]

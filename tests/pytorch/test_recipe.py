@@ -14,6 +14,7 @@ from torch.utils.data import DataLoader, IterableDataset, TensorDataset
 
 from cotune.core.errors import InputError
 from cotune.torch import Job
+from cotune.torch.checkpoint.data_identity import DataIdentity
 from cotune.torch.checkpoint.recipe import Recipe
 from cotune.torch.update.schedule import Schedule
 from cotune.transport.frames import MAX_MESSAGE_BYTES
@@ -63,8 +64,8 @@ def recipe(rank, warm_up=100, level=logging.INFO):
         return min(1, step / warm_up)
 
     optimizer = torch.optim.SGD(classifier().parameters())
-    schedule = Schedule(optimizer, None, LambdaLR(optimizer, share), "none", 8, True)
-    return Recipe(schedule, points(100), rank, 2, None)
+    schedule = Schedule(optimizer, "none", 8, True, scheduler=LambdaLR(optimizer, share))
+    return Recipe(schedule, DataIdentity(points(100), (rank, 2), None, None), rank, 2)
 
 
 def test_a_replacement_with_anothers_part_goes_on_though_its_schedule_names_its_rank():
@@ -82,8 +83,10 @@ def test_a_schedule_that_logs_resumes_at_another_level():
 def admit(first, second):
     def build(data=range(8), lr=None, share=None, data_id=None):
         optimizer = torch.optim.SGD(classifier().parameters())
-        schedule = Schedule(optimizer, lr, share and LambdaLR(optimizer, share), "none", 8, True)
-        return Recipe(schedule, DataLoader(data), 0, 1, None, data_id)
+        schedule = Schedule(
+            optimizer, "none", 8, True, lr=lr, scheduler=share and LambdaLR(optimizer, share)
+        )
+        return Recipe(schedule, DataIdentity(DataLoader(data), (0, 1), None, data_id), 0, 1)
 
     saved = build(**first).state_dict()
     return build(**second()).admit(saved, other_batch=False)
@@ -356,9 +359,9 @@ def test_a_global_that_is_named_as_an_attribute_is_no_number_of_the_rate(monkeyp
 )
 def test_another_name_is_refused_at_another_size_by_the_rank_that_saved(rank, sharded, is_refused):
     def build(split, *place):
-        schedule = Schedule(torch.optim.SGD(classifier().parameters()), None, None, "none", 8, True)
+        schedule = Schedule(torch.optim.SGD(classifier().parameters()), "none", 8, True)
         data = Lazy(lambda it, at: f"{it.split} {at}", split=split, workers=place[1])
-        return Recipe(schedule, DataLoader(data), *place, sharded)
+        return Recipe(schedule, DataIdentity(DataLoader(data), place, sharded, None), *place)
 
     saved = build("en", 0, 1).state_dict()
     build("en", rank, 2).vet(saved, other_batch=True)
