@@ -32,6 +32,11 @@ class Context(NamedTuple):
         return isinstance(self.trainer, HasRankState) and self.trainer.has_rank_state
 
     @property
+    def slices(self) -> int:
+        """Of a sharded job's state, as in `worker.core.slices`; else 0."""
+        return getattr(self.trainer, "slices", 0)
+
+    @property
     def least(self) -> int:
         """The fewest workers with which the job trains."""
         share = self.placement.quorum if self.trainer.elastic and not self.has_rank_state else 1.0

@@ -1,6 +1,7 @@
 """A checkpoint's model as one safetensors file, for programs that know nothing of cotune."""
 
 import json
+import re
 from collections.abc import Iterable, Mapping
 from math import prod
 from typing import Any
@@ -14,6 +15,9 @@ HEADER = "header"
 OWN = "own/"
 # In a shard's metadata. Shards fit together only if it is the same in all that have it.
 LAYOUT = "layout"
+# A sharded job's state has a table of its sharded tensors, and each slice has pieces of those.
+SLICES, PIECES = "slices", "pieces"
+_PIECE = re.compile(rf"pod/\d+/(\d+)\.{PIECES}\.({re.escape(MODEL_PREFIX)}.*)")
 
 _REALS = {"F16": "<f2", "F32": "<f4", "F64": "<f8"}
 _TYPE_NAMES = {"bool": "BOOL", "bfloat16": "BF16", "uint8": "U8", "complex64": "C64"}
@@ -33,11 +37,19 @@ def model_file(shards: Iterable[bytes]) -> bytes | None:
             name: tensor
             for shard in shards
             for name, tensor in safetensors.deserialize(shard)  # type: ignore[no-untyped-call]
-            if name.startswith(MODEL_PREFIX) or name.isdigit() or name == HEADER
+            if name.startswith(MODEL_PREFIX)
+            or name.isdigit()
+            or name == HEADER
+            or _PIECE.match(name)
         }
     except safetensors.SafetensorError:
         return None
     header = tensors.pop(HEADER, None)
+    if header and (table := _items_of(json.loads(bytes(header["data"]))["state"]).get(SLICES)):
+        sharded = _items_of(_items_of(table)["tensors"])
+        if sharded and not any(map(_PIECE.match, tensors)):
+            return None
+        tensors = _joined(tensors, sharded)
     if any(map(str.isdigit, tensors)) and header:
         model = _model_of_format_1(json.loads(bytes(header["data"]))["state"], tensors)
     else:
@@ -46,6 +58,21 @@ def model_file(shards: Iterable[bytes]) -> bytes | None:
             model |= _empty_and_complex(json.loads(bytes(header["data"]))["state"], model)
     model = {uncompiled_name(name): tensor for name, tensor in model.items()}
     return as_safetensors(model) if model else None
+
+
+def _joined(tensors: Mapping[str, Any], sharded: Mapping[str, Any]) -> dict[str, Any]:
+    whole, pieces = {}, dict[str, dict[int, Any]]()
+    for name, tensor in tensors.items():
+        if found := _PIECE.match(name):
+            pieces.setdefault(found[2], {})[int(found[1])] = tensor
+        else:
+            whole[name] = tensor
+    for name, by_place in pieces.items():
+        ordered = [piece for _, piece in sorted(by_place.items())]
+        arrays = [np.frombuffer(it["data"], np.uint8).reshape(*it["shape"], -1) for it in ordered]
+        joined = np.concatenate(arrays, sharded[name]["list"][1])
+        whole[name] = ordered[0] | {"shape": joined.shape[:-1], "data": joined.tobytes()}
+    return whole
 
 
 def _model_of_format_1(tree: Any, tensors: Mapping[str, Any]) -> dict[str, Any]:

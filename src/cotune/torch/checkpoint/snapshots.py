@@ -3,11 +3,12 @@
 Shard 0 holds, as the bytes of the tensor `header`, a JSON tree in which tensors stand as their
 names. Any further shard, beyond those that the header counts, holds parts that ranks keep for
 themselves: each is a whole checkpoint in one shard, as the bytes of the tensor `own/STEP/RANK`.
-Or it is a streaming pod's, whose tree is the tensor `pod/STEP/POD`.
+Or it is a streaming pod's, or a sharded job's slice, whose tree is the tensor `pod/STEP/NUMBER`.
 """
 
 import contextlib
 import json
+import mmap
 import os
 import re
 import tempfile
@@ -31,6 +32,7 @@ from cotune.storage.checkpoints.weights import (
     MODEL_FILE,
     MODEL_PREFIX,
     OWN,
+    SLICES,
     model_file,
     safetensors_parts,
 )
@@ -41,6 +43,8 @@ from cotune.torch.tensors.memory import raw, to_bytes
 from cotune.worker.trainer import Blob
 
 FORMAT = 2
+# No shard's table of tensors is longer.
+_TABLE_BYTES = 16_000_000
 # Where `unpack` puts the trees of streaming pods, by step and pod.
 OF_PODS = "of pods"
 _WEIGHTS = (MODEL_PREFIX, "stream.weights.")
@@ -59,6 +63,8 @@ def parts(state: Mapping[str, Any], shard: int, shards: int) -> list[Blob]:
     """Most are the tensors' own memory."""
     tensors: dict[str, Tensor] = {}
     tree = {name: flatten(part, tensors, name) for name, part in state.items()}
+    for name in state.get(SLICES, {}).get("tensors", ()):
+        del tensors[name]
     sizes, places = [0] * shards, {}
     # By name, as a dictionary's order may differ by rank.
     for name in sorted(filter(_is_spread, tensors)):
@@ -79,6 +85,27 @@ def pod_shard(step: int, pod: int, state: Mapping[str, Any]) -> bytes:
     name, tensors = f"{POD}{step}/{pod}", dict[str, Tensor]()
     tensors[name] = as_tensor(json.dumps(flatten(state, tensors, name)).encode())
     return b"".join(safetensors_parts({n: _described(it.detach()) for n, it in tensors.items()}))
+
+
+def place_of(shard: Blob) -> tuple[int, int] | None:
+    """Of one that `pod_shard` has made: its step, and its pod or its slice's number."""
+    return pod_of(_names(shard))
+
+
+def pod_tree(shard: Blob | Mapping[str, Tensor]) -> Any:
+    tensors = shard if isinstance(shard, Mapping) else _tensors_of(shard)
+    return rebuild(json.loads(to_bytes(tensors[min(tensors, key=len)])), tensors)
+
+
+def is_first(shard: Blob) -> bool:
+    return HEADER in _names(shard)
+
+
+def _names(shard: Blob) -> list[str]:
+    """Empty if it is damaged, which `unpack` will say."""
+    with contextlib.suppress(ValueError, OverflowError):
+        return [name for name in _contents(shard)[1] if name != "__metadata__"]
+    return []
 
 
 def header_of(first_shard: Blob, name: str) -> tuple[int, Any]:
@@ -176,9 +203,11 @@ def own_parts_in(shard: Mapping[str, Tensor] | bytes) -> dict[tuple[int, int], b
     return {(int(at), int(of)): to_bytes(tensors[n]) for n, (at, of) in places.items()}
 
 
-def unpack(shards: Sequence[Blob]) -> tuple[Any, dict[tuple[int, int], bytes]]:
+def unpack(
+    shards: Sequence[Blob], of_slices: Mapping[str, Tensor] = {}
+) -> tuple[Any, dict[tuple[int, int], bytes]]:
     """The state that all ranks share, and their own parts by step and rank."""
-    tensors: dict[str, Tensor] = {}
+    tensors = dict(of_slices)
     own_parts: dict[tuple[int, int], bytes] = {}
     shared_shards, of_pods = 0, {}
     try:
@@ -186,8 +215,7 @@ def unpack(shards: Sequence[Blob]) -> tuple[Any, dict[tuple[int, int], bytes]]:
             if found := own_parts_in(shard):
                 own_parts |= found
             elif place := pod_of(shard):
-                tree = to_bytes(shard[POD + "{}/{}".format(*place)])
-                of_pods[place] = rebuild(json.loads(tree), shard)
+                of_pods[place] = pod_tree(shard)
             else:
                 tensors |= shard
                 shared_shards += 1
@@ -261,8 +289,16 @@ def _sync(folder: Path) -> None:
         sync(folder)
 
 
-def read_folder(folder: Path) -> list[bytes]:
-    shards = [path.read_bytes() for path in folder.glob("*.shard")]
+def _mapped(path: Path) -> Blob:
+    """A worker reads only the slices that it needs."""
+    with path.open("rb") as file:
+        if not place_of(file.read(_TABLE_BYTES)):
+            return path.read_bytes()
+        return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY))
+
+
+def read_folder(folder: Path) -> list[Blob]:
+    shards = list(map(_mapped, folder.glob("*.shard")))
     if not shards:
         raise InputError(f"{folder} holds no exported checkpoint (no .shard file)")
     return shards

@@ -12,6 +12,7 @@ from cotune.worker.core.digests import unsound_states
 from cotune.worker.core.own_parts import newest_by_rank
 from cotune.worker.core.pod_state import as_held, lost_pods, stash_holders
 from cotune.worker.core.round_messages import Held, OwnPart, Present, Stashed, Wanted
+from cotune.worker.core.slices import can_make, is_slice, slice_sources
 
 # If the lead is lost, one of these takes its place: the first few ranks, and one of each machine.
 _FIRST_HEIRS, _MOST_HEIRS = 4, 16
@@ -35,10 +36,11 @@ class Inventory:
         personal: bool,
         backups: Iterable[OwnPart] = (),
         has_rank_state: bool = False,
+        slices: int = 0,
     ) -> None:
         self._answers, self._shards, self._own_shard = answers, shards, own_shard
         self._workers, self._personal = workers, personal
-        self.has_rank_state = has_rank_state
+        self.has_rank_state, self.slices = has_rank_state, slices
         # The ranks whose `state` is not of the last step.
         self.without_state: set[int] = set()
         # Why the job cannot go on from the last step that some of them hold.
@@ -65,7 +67,7 @@ class Inventory:
             self.without_state = everyone - self._live.keys() - exact
             if self.without_state:
                 self._give_up("rank-state")
-        if self.lost_pods:
+        if self.lost_pods or (slices and len({rank % slices for rank in self._live}) < slices):
             self._give_up("pod-state")
         self._copy = _newest({rank: answer.copy for rank, answer in answers.items()})
         if any(its.progress in unsound for its in self._copy.values()):
@@ -109,7 +111,7 @@ class Inventory:
     def of(self, answers: Mapping[int, Present]) -> "Inventory":
         """Of a part of the group."""
         rest = self._own_shard, self._personal, self._backups.values(), self.has_rank_state
-        return Inventory(answers, self._workers, self._shards, *rest)
+        return Inventory(answers, self._workers, self._shards, *rest, self.slices)
 
     def _best_stash(self, needed: set[int]) -> Stashed | None:
         best = max(self._stashes.values(), key=lambda each: each.merit, default=None)
@@ -161,7 +163,10 @@ class Inventory:
         if not self.is_live(position):
             return self._holders(self._copy)
         donors, own = self._donors(stay_apart), [set(self._live)] * self._own_shard
-        return [donors] * (self._shards - self._own_shard) + own
+        shared = range(self._shards - self._own_shard)
+        if self.slices:
+            return [{it for it in donors if can_make(it, n, self.slices)} for n in shared] + own
+        return [donors] * len(shared) + own
 
     def carried(self, position: Position, stay_apart: bool, generation: int, pod: int) -> Held:
         """What the workers of a pod hold, once they have taken that state up."""
@@ -215,11 +220,13 @@ def _newest(held: Mapping[int, Held | None]) -> dict[int, Held]:
     return {rank: each for rank, each in held.items() if each and each.position == newest}
 
 
-def sources(plan: Plan, index: int, holders: Collection[int]) -> dict[int, int]:
+def sources(plan: Plan, index: int, holders: Collection[int], slices: int = 0) -> dict[int, int]:
     """For each rank that lacks a shard, the rank that gives it. Left out, it goes to the store.
 
     It passes down a binary tree in each pod. A pod that lacks it gets it once, from a gateway.
     """
+    if is_slice(index, slices):
+        return slice_sources(plan, holders)
     exporters = plan.gateways(min(plan.pod_of[rank] for rank in holders)) if holders else ()
     found: dict[int, int] = {}
     for pod in plan.pods.values():
@@ -255,8 +262,10 @@ def uploaders(
     return sorted(sorted(ranks) if store_pod is None else ranks, key=lambda rank: rank != first)
 
 
-def copied_shards(plan: Plan, rank: int, shared: int) -> Sequence[int]:
+def copied_shards(plan: Plan, rank: int, shared: int, slices: int = 0) -> Sequence[int]:
     """This rank's part of a copy. Each pod has a whole one, so going back crosses no spine."""
+    if slices:
+        return 0, 1 + rank % slices
     ranks = plan.pod(rank).ranks
     return range(ranks.index(rank) % shared, shared, len(ranks))
 

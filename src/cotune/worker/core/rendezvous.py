@@ -139,7 +139,8 @@ class Rendezvous:
         if begin.carried:
             holders = self._inventory.holders(begin.carried, self._may_stay_apart(begin))
         carried = {pod: self.carried(begin, its.head) for pod, its in plan.pods.items()}
-        givers = [sources(plan, index, ranks) for index, ranks in enumerate(holders)]
+        slices = self._inventory.slices and len(holders) - 2  # A checkpoint may be of another mesh.
+        givers = [sources(plan, index, ranks, slices) for index, ranks in enumerate(holders)]
         doors = heirs({rank: answer.ports.door for rank, answer in answers.items()}, self.pods)
         lacking = self._inventory.lacking_own_part(begin.carried)
         landing = self._inventory.landing if self._inventory.is_live(begin.carried) else set()

@@ -31,7 +31,7 @@ class Opening:
     def __init__(self, context: Context) -> None:
         self._placement, self._trainer = context.placement, context.trainer
         self._holdings, self._recorder = context.holdings, context.recorder
-        self._has_rank_state = context.has_rank_state
+        self._has_rank_state, self._slices = context.has_rank_state, context.slices
         self.relay = Relay(context, self._holdings.room)
         # The trainer has been told to load another state, and is waiting for so many shards of it.
         self._restoring, self._awaited = False, 0
@@ -69,7 +69,13 @@ class Opening:
             return await self._lend(index, carried.position, stays_apart)
 
         by_rank = [start.saved_parts] * self._placement.workers
-        self.relay.start((*start.sources, start.landing, *by_rank), read, stored, pacer)
+        self.relay.start(
+            (*start.sources, start.landing, *by_rank),
+            read,
+            stored,
+            pacer,
+            self._slices and pieces - 2,
+        )
         await catch_up(landing.unpack(await self.relay.get(pieces)) if start.lands else None)
         live, is_live = self._holdings.live, carried and carried.shards is None
         holds_it = carried and is_live and live and live.position == carried.position
@@ -80,7 +86,7 @@ class Opening:
         if carried and unites and not any(start.sources):
             await self.record_pod_weights(carried.position)
         resumed.set()
-        if holds_it and not (unites or any(start.sources)):
+        if holds_it and (self._slices or not (unites or any(start.sources))):
             return digest
         self._own_shards = await self._find_own_parts(start)
         if isinstance(self._trainer, Streams):
@@ -138,7 +144,10 @@ class Opening:
         live, shared = holdings.live, count - isinstance(self._trainer, HasOwnPart)
         assert live
         holdings.drop_copy()
-        for index in (*copied_shards(plan, self._placement.rank, shared), *range(shared, count)):
+        for index in (
+            *copied_shards(plan, self._placement.rank, shared, self._slices),
+            *range(shared, count),
+        ):
             shard = b"".join(await self._lend(index, live.position, live.apart))
             await holdings.add_to_copy(live, index, shard)
 

@@ -20,6 +20,7 @@ from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Listener, dial
 from cotune.transport.tls import Session
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Source
+from cotune.worker.core.slices import is_slice
 from cotune.worker.recovery.room import Room
 from cotune.worker.trainer import Blob
 
@@ -48,6 +49,8 @@ class Relay:
         self._turn = asyncio.Semaphore(_SHARDS_AT_ONCE)
         # One write over the spine at a time, or all gifts would find the same room.
         self._writing = asyncio.Lock()
+        # A pod's head holds one other worker's slice at a time.
+        self._passing = asyncio.Lock()
         self._fetches: dict[int, asyncio.Task[Sequence[Blob]]] = {}
         self._gifts: list[asyncio.Task[None]] = []
 
@@ -62,10 +65,12 @@ class Relay:
         read: Read,
         stored: Sequence[Shard],
         pacer: Pacer | None,
+        slices: int = 0,
     ) -> None:
         """`read` gives a shard that has no source. `stored` is given if that is from the store."""
         self._sources, self._read, self._stored = sources, read, stored
         self._pacer, self._meter = pacer, pacer and Meter(pacer)
+        self._slices = slices
         self._started.set()
 
     async def get(self, index: int) -> Blob:
@@ -73,6 +78,8 @@ class Relay:
         return parts[0] if len(parts) == 1 else b"".join(parts)
 
     async def _parts(self, index: int) -> Sequence[Blob]:
+        if is_slice(index, self._slices):  # None is kept, as no worker has room for all.
+            return await self._fetch(index)
         if index not in self._fetches:
             self._fetches[index] = self._tasks.start(self._fetch(index))
         # Others may be waiting for the same fetch.
@@ -87,6 +94,8 @@ class Relay:
 
     async def _fetch(self, index: int) -> Sequence[Blob]:
         source = self._sources[index]
+        if is_slice(index, self._slices) and self._stored and not self._placement.is_far_from_store:
+            source = None
         deadline = self._loop.time() + self._placement.patience
         while source:
             with contextlib.suppress(OSError):
@@ -134,8 +143,13 @@ class Relay:
         number = session.identity.removesuffix(_FAR)
         if not (number.isdecimal() and int(number) < len(self._sources)):
             return
-        parts = await self._parts(int(number))
-        pacer, meter = (self._pacer, self._meter) if number != session.identity else (None, None)
+        index, is_far = int(number), number != session.identity
+        passes_on = is_slice(index, self._slices) and (self._stored or self._sources[index])
+        async with self._passing if passes_on and not is_far else contextlib.nullcontext():
+            await self._send(session, await self._parts(index), is_far)
+
+    async def _send(self, session: Session, parts: Sequence[Blob], is_far: bool) -> None:
+        pacer, meter = (self._pacer, self._meter) if is_far else (None, None)
         if pacer:  # Or after a flood it would stay quiet for about as long again.
             tcp.tune(session.socket)
         sealer = Sealer(session.sending_key)

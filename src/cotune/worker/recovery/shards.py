@@ -11,6 +11,7 @@ from cotune.storage.checkpoints import Pacer, Store
 from cotune.worker.context import Context
 from cotune.worker.core.handover import uploaders
 from cotune.worker.core.round_messages import OwnPart, Start, Uploaded
+from cotune.worker.core.slices import can_make
 from cotune.worker.recovery.saved_parts import SavedParts
 from cotune.worker.recovery.uploader import Uploader, Weighted, open_store
 from cotune.worker.trainer import ChecksState, HasOwnPart, HasPodShard, Unsavable
@@ -40,7 +41,7 @@ class Shards:
         self._gathered: dict[tuple[int, int], dict[int, bytes]] = {}
         self._plan, self._store_pod = plan, self._placement.store_pod
         self._weight = download_weight(plan, self._placement.rank, self._store_pod)
-        self._parts = parts
+        self._parts, self._slices = parts, context.slices
         parts.allowance.follow(pacer and Weighted(pacer, self._weight))
         self._checks = self._trainer if isinstance(self._trainer, ChecksState) else None
         # The rank that is to make shard 0, if one has been chosen.
@@ -77,6 +78,20 @@ class Shards:
         trainer, rank, ranks = self._trainer, self._placement.rank, self._uploaders(apart, chosen)
         count, make = trainer.shards - isinstance(trainer, HasOwnPart), trainer.snapshot
         mine = [index for index in range(count) if ranks[index * len(ranks) // count] == rank]
+        if self._slices:
+            able = [
+                *ranks,
+                *uploaders(self._plan, self._store_pod),
+                *filter(self._plan.share, self._plan.ranks),
+            ]
+            makers = [
+                next((it for it in able if can_make(it, n, self._slices)), None)
+                for n in range(count)
+            ]
+            mine = [index for index, maker in enumerate(makers) if maker == rank]
+            if mine and None in makers:
+                why = "no worker that holds one of its slices can reach a store inside its pod"
+                return self.uploader.report(Uploaded(*position, mine[0], None, why))
         heads: list[int] = []
         if apart and isinstance(trainer, HasPodShard):
             make, pods = trainer.snapshot_apart, sorted(self._plan.pods.items())
