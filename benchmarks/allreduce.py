@@ -64,6 +64,9 @@ class Worker:
     def on_message(self, peer, message):
         pass
 
+    def on_quiet(self, peer):
+        pass
+
     def on_break(self, peer):
         pass
 

@@ -56,6 +56,9 @@ class Gateway:
     def on_message(self, peer, message):
         pass
 
+    def on_quiet(self, peer):
+        pass
+
     def on_break(self, peer):
         pass
 

@@ -130,6 +130,8 @@ class Exchange:
         peers = plan.peers(self.rank) if plan.shards > 1 else plan.tree_peers(self.rank)
         for peer in sorted(addresses.keys() & peers):
             Link(self._network, self, self._directory[addresses[peer]])
+        for peer in sorted(plan.peers(self.rank) - peers):  # Nothing would be sent to these.
+            self._events.on_link(peer)
         self.process.after(SILENCE_S, self._listen_for_silence)
 
     @property
@@ -233,7 +235,7 @@ class Exchange:
                     self._silent.add(peer)
                     self._events.on_break(peer)
                     self.trouble(peer, "it is silent")
-                elif peer in self._silent and self._has_posted:
+                elif peer in self._silent:
                     self._silent.remove(peer)
                     self._events.on_link(peer)
             self.process.after(SILENCE_S, self._listen_for_silence)

@@ -51,6 +51,16 @@ class Model(Toy):
         self.on_waking: dict[float, Position] = {}
         self._began, self.has_joined = 0.0, False
         self.cannot_load = self._crashes = self.has_stepped = False
+        self._hangs_until = 0.0
+
+    @property
+    def is_in_step(self) -> bool:
+        """A step that is only long stands for an evaluation."""
+        return self._world.loop.time() < self._hangs_until
+
+    async def _hang(self) -> None:
+        if self.is_in_step:
+            await asyncio.sleep(self._hangs_until - self._world.loop.time())
 
     def crash(self) -> None:
         """The script raises in its next step."""
@@ -82,6 +92,9 @@ class Model(Toy):
         if self._crashes:
             raise ScriptError(BUG)
         world.front = max(world.front, (self.configuration.generation, step))
+        if self.rank in world.hangs:
+            self._hangs_until = world.loop.time() + world.hangs.pop(self.rank)
+        await self._hang()
         seconds = world.long_steps.pop((self.rank, step), world.step_s)
         seconds *= self._weight(self.rank) / (self.rank % 4 + 1) * world.slowness.get(self.rank, 1)
         await asyncio.sleep(seconds * world.random.uniform(0.5, 1.5))
@@ -91,6 +104,10 @@ class Model(Toy):
         await asyncio.sleep(self._world.network.delay())
         self.applied = self.configuration.generation, self.state.step + 1
         return await super().apply(commit)
+
+    async def offer_start(self) -> bytes | None:
+        await self._hang()
+        return await super().offer_start()
 
     async def snapshot(self, shard: int) -> bytes:
         await asyncio.sleep(self._world.network.delay())

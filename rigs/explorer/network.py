@@ -10,7 +10,7 @@ from typing import Any, Protocol
 
 from cotune.core.tickets import Address
 from cotune.transport import ChannelClosed
-from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S
+from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Reply
 from rigs.explorer.loop import CURRENT, Process, VirtualLoop
 
 CONTROLLER, STORE = "controller", "store"
@@ -106,6 +106,17 @@ class Network:
         self.connections.append(ours)
         server.process.after(0, server.accept, theirs)
         return ours
+
+    async def probe(self, address: Address, timeout: float, dscp: int = 0) -> Reply:
+        """A paused process's kernel answers too."""
+        server, deadline = self._servers[address], self.loop.time() + timeout
+        nodes = CURRENT.get().node, server.process.node
+        await asyncio.sleep(self.delay())
+        while not (self.is_open(*nodes) and self.is_open(*reversed(nodes))):
+            if self.loop.time() >= deadline:
+                return "silent"
+            await asyncio.sleep(timeout / 4)
+        return "listening" if server.process.alive and not server.closed else "vacant"
 
     def _is_silent(self, caller: Process, address: Address) -> bool:
         """A machine that is cut off refuses nothing, on any port."""

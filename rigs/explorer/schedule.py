@@ -132,6 +132,31 @@ class Faults:
         sides: dict[object, int] = {node: node % 2 for node in range(count)}
         self._cut(lambda source, target: {sides.get(source), sides.get(target)} == {0, 1})
 
+    def sever(self) -> None:
+        """What one machine or pod sends to another is lost, for long enough to be worked around."""
+        world, by_pod = self._world, self._random.random() < 0.5
+        ends = [self._a_rank(), self._random.randrange(len(world.pods))]
+        source, target = (
+            {
+                r
+                for r, pod in enumerate(world.pods)
+                if r == end or (by_pod and pod == world.pods[end])
+            }
+            for end in ends
+        )
+        world.network.cut(blocks := world.between(source, target))
+        world.at(10 + self._a_while(), world.network.heal, blocks)
+
+    def flap(self) -> None:
+        world, node = self._world, self._world.ranks[self._a_rank()].process.node
+        down_s, up_s = self._random.uniform(4, 9), self._random.uniform(0.5, 3)
+        for turn in range(3):
+            world.at(turn * (down_s + up_s), world.network.cut, blocks := lambda *it: node in it)
+            world.at(turn * (down_s + up_s) + down_s, world.network.heal, blocks)
+
+    def hang(self) -> None:
+        self._world.hangs[self._a_rank()] = self._random.uniform(15, 45)
+
     def reset(self) -> None:
         for connection in self._world.network.connections:
             if self._random.random() < 0.4:

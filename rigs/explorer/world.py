@@ -6,7 +6,7 @@ import contextlib
 import math
 import random
 from collections import Counter, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Hashable, Sequence
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
@@ -34,7 +34,7 @@ from rigs.explorer.cluster import Cluster, Folder, Relay, Store, Uplink
 from rigs.explorer.exchange import Exchange
 from rigs.explorer.loop import Process, VirtualLoop
 from rigs.explorer.model import StreamingModel
-from rigs.explorer.network import SPARE_PORTS_APART, Network
+from rigs.explorer.network import SPARE_PORTS_APART, Blocks, Network
 from rigs.explorer.rank_state import StatefulModel
 from rigs.toy import JOB, toy_spec
 
@@ -78,7 +78,7 @@ class Worker:
             pod=UNKNOWN_POD if self.mistake == "unknown pod" else world.pods[rank],
             lead=Address("lead", 1 + launch),
             spare_ports=tuple(1 + launch + n * SPARE_PORTS_APART for n in range(1, 8)),
-            host="worker",
+            host=f"worker {rank}",
             history=Path("in memory"),
             checkpoint_every=world.checkpoint_every,
             patience=PATIENCE_S,
@@ -212,6 +212,8 @@ class World:
         self.bad_batches: set[tuple[int, int]] = set()
         self.poison: dict[tuple[int, int], int] = {}
         self.long_steps: dict[tuple[int, int], float] = {}
+        # By rank, how long its next micro-batch hangs.
+        self.hangs: dict[int, float] = {}
         # When a fault last stood in the way of a checkpoint.
         self.hindered_at = -1.0
         # By step, the shares for which some pod has updated.
@@ -223,6 +225,14 @@ class World:
 
     def at(self, seconds: float, callback: Callable[..., object], *args: Any) -> None:
         Process(self.loop, None).after(seconds, callback, *args)
+
+    def between(self, sources: Collection[int], targets: Collection[int]) -> Blocks:
+        """What these ranks' machines send to those, whichever processes run on them."""
+
+        def rank(node: Hashable) -> int | None:
+            return self.workers[node].rank if isinstance(node, int) else None
+
+        return lambda source, target: rank(source) in sources and rank(target) in targets
 
     def start(self, rank: int) -> None:
         """A launcher starts nothing once some rank has ended well."""
@@ -356,6 +366,7 @@ class World:
             "membership.discovery.connect": self.network.connect,
             "recovery.opening.Relay": partial(Relay, self.network, []),
             "recovery.stash.Folder": partial(Folder, self.network, self.disks, {}),
+            "membership.discovery.probe": self.network.probe,
             "membership.discovery.serve": self.network.serve,
             "membership.controller_link.Uplink": uplinks,
             "recovery.uploader.Store": partial(Store, self.cluster),

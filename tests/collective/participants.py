@@ -35,6 +35,9 @@ class Member:
     def on_message(self, peer, message):
         self.messages.append((peer, message))
 
+    def on_quiet(self, peer):
+        pass
+
     def on_break(self, peer):
         pass
 

@@ -102,6 +102,9 @@ class Arrivals:
         elif ruling is Ruling.CONFLICT:
             self.object_to(peer, f"rank {label.origin} sent data under version {stamp.version}")
 
+    def on_quiet(self, peer: int) -> None:
+        self._events.on_quiet(peer)
+
     def on_break(self, peer: int, why: str) -> None:
         self._events.on_break(peer)
         self.object_to(peer, why)

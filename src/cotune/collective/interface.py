@@ -76,6 +76,9 @@ class Events(Protocol):
     def on_parcel(self, stamp: Stamp, label: Label, payload: memoryview) -> None:
         """What a peer has posted."""
 
+    def on_quiet(self, peer: int) -> None:
+        """Its heartbeats are overdue, though the connection stands."""
+
     def on_break(self, peer: int) -> None:
         """A connection has ended."""
 

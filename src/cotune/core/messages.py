@@ -73,6 +73,22 @@ class GenerationRequest(Struct, frozen=True):
     lost: LossCause | None = None
 
 
+StandstillCause = Literal["absent", "cut", "hung", "script", "loading", "saving", "exchange"]
+
+
+class Standstill(Struct, frozen=True):
+    """Why a job has taken no step for so long, as its lead sees it."""
+
+    # A `StandstillCause`, or one of a later release.
+    cause: str
+    why: str
+    seconds: float
+
+    @property
+    def is_fault(self) -> bool:
+        return self.cause in ("absent", "cut", "hung")
+
+
 class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     """From a lead to the controller."""
 
@@ -123,6 +139,7 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     epoch: float = 0.0
     # The store is too full for its snapshot.
     needs_room: bool = False
+    standstill: Standstill | None = None
 
 
 class Launches(Struct, frozen=True):

@@ -25,7 +25,7 @@ from cotune.transport.tls import Session
 # neither a long computation nor a low grant makes a peer silent. Silence is counted in ticks and
 # not by the clock, so a worker that was itself paused blames nobody.
 TICK_S = 1.0
-SILENT_TICKS = 7
+QUIET_TICKS, SILENT_TICKS = 4, 7
 
 _DIAL_TIMEOUT_S = 5.0
 _FIRST_REDIAL_S, _LAST_REDIAL_S = 0.02, 1.0
@@ -43,6 +43,9 @@ class MeshEvents(Protocol):
 
     def on_link(self, peer: int) -> None:
         """A connection has been made, or made again."""
+
+    def on_quiet(self, peer: int) -> None:
+        """Its heartbeats are overdue, though the connection stands."""
 
     def on_break(self, peer: int, why: str) -> None:
         """A connection has ended, and anything sent over it may be lost."""
@@ -121,6 +124,8 @@ class Link:
         self._silent_ticks = 0 if connection.heard else self._silent_ticks + 1
         idle = not connection.spoke and not len(self._outbox)
         connection.heard = connection.spoke = False
+        if self._silent_ticks == QUIET_TICKS:
+            self._events.on_quiet(self.peer)
         if self._silent_ticks >= SILENT_TICKS:
             self._break(connection, f"the peer was silent for {SILENT_TICKS * TICK_S:g} s")
         elif idle:

@@ -8,6 +8,7 @@ import random
 import socket
 import weakref
 from collections.abc import Callable
+from typing import Literal
 
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
@@ -22,6 +23,11 @@ MAX_STRANGERS = 512
 BACKLOG = 4096
 _ACCEPTS_PER_TURN = 16
 _OUT_OF_FILES_PAUSE_S = 0.1
+
+# A probe begins anew this often, as the kernel would repeat a lost packet only after a second.
+_PROBE_TRIES = 4
+
+Reply = Literal["listening", "vacant", "silent"]
 
 _log = logging.getLogger(__name__)
 _opened: weakref.WeakSet[socket.socket] = weakref.WeakSet()
@@ -58,6 +64,24 @@ async def _dial(address: Address, identity: str, key: Key, dscp: int) -> Session
         if isinstance(error, Refused):
             raise type(error)(f"cannot use {address}: {error}") from None
         raise
+
+
+async def probe(address: Address, timeout: float, dscp: int = 0) -> Reply:
+    """By TCP's handshake alone: its packets are small, and a busy process's kernel answers too."""
+    loop = asyncio.get_running_loop()
+    for _ in range(_PROBE_TRIES):
+        until = loop.time() + timeout / _PROBE_TRIES
+        try:
+            async with asyncio.timeout_at(until):
+                host = await resolve(address.host)
+                with _new_socket(host, dscp) as sock:
+                    await loop.sock_connect(sock, (host, address.port))
+                    return "listening"
+        except ConnectionRefusedError:
+            return "vacant"
+        except OSError:
+            await asyncio.sleep(until - loop.time())
+    return "silent"
 
 
 def anybody(_: str) -> bool:

@@ -19,6 +19,10 @@ class Parcels:
         # Some step of this generation has waited for parcels.
         self.in_use = False
 
+    @property
+    def is_awaited(self) -> bool:
+        return bool(self._awaited)
+
     def post(self, stamp: Stamp, parts: Iterable[tuple[Kind, int, Payload]]) -> None:
         """What this worker says for its pod: by kind and shard."""
         for kind, shard, payload in parts:

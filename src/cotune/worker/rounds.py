@@ -95,6 +95,7 @@ class Rounds:
         # Some link has failed since the last commit.
         self.troubled = False
         self._broken: set[int] = set()
+        self._unmade: set[int] = set()
         self._overdue: asyncio.TimerHandle | None = None
         self._placement = place = context.placement
         self._recorder, self._tasks = context.recorder, context.tasks
@@ -132,10 +133,8 @@ class Rounds:
         self.parcels = Parcels(self.exchange, plan, rank, self.stamp.step)
         self.machine = Machine(plan, rank, self._send)
         self._neighbours = children if parent is None else (parent, *children)
-        self._reach = reach = Reach(plan, rank)
-        self._overdue = self._loop.call_later(
-            SILENT_TICKS * TICK_S, lambda: self._perform([*reach.overdue()])
-        )
+        self._reach, self._unmade = Reach(plan, rank), plan.peers(rank)
+        self._overdue = self._loop.call_later(SILENT_TICKS * TICK_S, self._on_overdue)
         self.exchange.join(start.configuration.generation, plan, start.addresses)
         self._obey(self._round.obeyed)
 
@@ -147,6 +146,17 @@ class Rounds:
     @property
     def stamp(self) -> Stamp:
         return self._round.stamp
+
+    @property
+    def down(self) -> tuple[int, ...]:
+        return tuple(sorted(self._broken))
+
+    @property
+    def is_waiting(self) -> bool:
+        """For other workers."""
+        has_voted = self._verdict and not self._verdict.done()
+        # An attempt listens for other pods before the script has done its part.
+        return bool(has_voted or (self._overdue and not self._spec and self.parcels.is_awaited))
 
     def hears(self, rank: int) -> bool:
         return bool(self._overdue) and self._reach.hears(rank)
@@ -234,8 +244,19 @@ class Rounds:
         if self.parcels.in_use and not self._closed:
             self.worry()
 
+    def on_quiet(self, peer: int) -> None:
+        """So that a lost worker has missed its pings too by the time that its links break."""
+        self.worry()
+
+    def _on_overdue(self) -> None:
+        self._broken |= self._unmade
+        self._perform([*self._reach.overdue()])
+        if self._unmade:
+            self.worry()
+
     def on_link(self, peer: int) -> None:
         self._broken.discard(peer)
+        self._unmade.discard(peer)
         self.parcels.relink(peer)
         self.machine.relink(peer)
         self._perform([*self._reach.link(peer), *self._parts.relink(peer)])

@@ -23,6 +23,7 @@ from cotune.worker.core.ballots import NO_DIGEST
 from cotune.worker.core.heartbeat import Doubt
 from cotune.worker.core.round import TALLY_TYPE
 from cotune.worker.core.round_messages import (
+    Activity,
     Committed,
     Held,
     Orders,
@@ -50,6 +51,7 @@ from cotune.worker.trainer import (
     SendsAside,
     SharesWeights,
     Streams,
+    is_in_step,
 )
 
 # A roll call may overtake the last commit. Waiting for that is cheaper than fetching the state.
@@ -99,6 +101,16 @@ class Generation:
     def hears(self, rank: int) -> bool:
         """Whether a chain of the exchange's live links leads to it."""
         return self._rounds.hears(rank)
+
+    def doing(self) -> tuple[Activity, tuple[int, ...]]:
+        """What this worker is doing, and the peers to which it has no link."""
+        rounds, streaming = self._rounds, self._streaming
+        activity: Activity = "elsewhere" if self._holds_state else "loading"
+        if is_in_step(self._trainer):
+            activity = "computing"
+        elif not self.training or rounds.is_waiting or (streaming and streaming.in_pod.is_waiting):
+            activity = "waiting"
+        return activity, rounds.down
 
     def hold_back(self, is_so: bool) -> None:
         if self.training:

@@ -341,3 +341,8 @@ class ChecksState(Protocol):
 
     def check_loadable(self, shards: Sequence[bytes]) -> None:
         """From any thread. Raises an `InputError` if no launch could restore them on this rank."""
+
+
+def is_in_step(trainer: Trainer) -> bool:
+    """Whether its script has begun a step's micro-batches and not ended them, if it can tell."""
+    return getattr(trainer, "is_in_step", False)

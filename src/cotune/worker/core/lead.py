@@ -30,6 +30,7 @@ from cotune.core.messages import (
     TOKEN_BITS,
     GenerationRequest,
     Report,
+    Standstill,
     Update,
 )
 from cotune.core.tickets import Address
@@ -71,6 +72,7 @@ class Lead:
         self._phase: Literal["running", "between", "finished"] = "between"
         self._ending: Ending | None = None
         self._stopped = False
+        self._standstill: Standstill | None = None
         # The latest step that its workers have, and whether it offers to save that.
         self._holds: Position | None = None
         self._offers = saves
@@ -292,6 +294,7 @@ class Lead:
 
     def committed(self, now: float, measurement: Measurement) -> list[Work]:
         self._backlog.add(now, measurement)
+        self._standstill = None
         self._holds = measurement.generation, measurement.step
         snapshots = self._snapshots
         snapshots.committed_step = measurement.step
@@ -343,15 +346,18 @@ class Lead:
         self._backlog.rewind()
         return self._report(now)
 
-    def tick(self, now: float, whole: bool = True) -> list[Work]:
+    def tick(
+        self, now: float, whole: bool = True, standstill: Standstill | None = None
+    ) -> list[Work]:
         """Repeats whatever has gone unanswered. `whole`: no rank is known to be away."""
+        self._standstill = standstill
         waiting = self._request or self._missed or self._phase == "finished"
         unsent = self._backlog.unsent or self._snapshots.published
         if (waiting or unsent) and now - self._reported_at >= self._interval:
             return self._follow_ledger(now) or self._report(now)
         quiet_s = now - max(self._reported_at, self._kept_alive_at)
         is_stuck = self._phase == "running" and not whole
-        is_due = self._claim or (whole and self._phase == "running")
+        is_due = self._claim or standstill or (whole and self._phase == "running")
         if is_due and quiet_s >= KEEPALIVE_S and not unsent:
             # It must not hold back the report of the step under way.
             self._kept_alive_at = now
@@ -573,6 +579,7 @@ class Lead:
                     is_stuck=is_stuck,
                     deserted=self._search.deserted,
                     sighted=self._search.take_sighting(),
+                    standstill=self._standstill,
                 )
             )
         self._unanswered = 0

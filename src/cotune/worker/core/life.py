@@ -40,14 +40,16 @@ class Machine(Generic[State, Event]):
         self._state = self.table[self._state][event]
 
 
-StandingState = Literal["seeking", "waiting", "participating", "recalled"]
-StandingEvent = Literal["find lead", "lose lead", "roll call", "start"]
+StandingState = Literal["seeking", "waiting", "participating", "recalled", "hung"]
+StandingEvent = Literal["find lead", "lose lead", "roll call", "start", "hang", "recover"]
 STANDING: Table[StandingState, StandingEvent] = {
     "seeking": {"find lead": "waiting"},
     # Its lead has it in no generation, so another lead's may be using the job's grant.
     "waiting": {"roll call": "waiting", "start": "participating", "lose lead": "seeking"},
-    "participating": {"roll call": "recalled", "lose lead": "seeking"},
+    "participating": {"roll call": "recalled", "hang": "hung", "lose lead": "seeking"},
     "recalled": {"roll call": "recalled", "start": "participating", "lose lead": "seeking"},
+    # Its script is stuck, so it neither follows nor leads.
+    "hung": {"recover": "seeking"},
 }
 
 

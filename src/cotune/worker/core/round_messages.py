@@ -410,12 +410,26 @@ class Ping(Message, frozen=True):
     is_short: bool = False
 
 
+# elsewhere: its script has yet to ask for the step's micro-batches, or for its commit.
+Activity = Literal["waiting", "loading", "computing", "elsewhere"]
+
+
 class Pong(Message, frozen=True):
     nap: int = 0
     is_short: bool = False
+    # To the lead: what this rank is doing, and the peers to which it has no link.
+    activity: Activity = "waiting"
+    down: tuple[int, ...] = ()
 
 
-ToLead = Present | Given | Leaving | Uploaded | Finished | Stop | Ping | Pong
+class Probed(Message, frozen=True):
+    """Answers `Probe`, with the ranks whose doors it could not reach."""
+
+    survey: int
+    missed: tuple[int, ...]
+
+
+ToLead = Present | Given | Leaving | Uploaded | Finished | Stop | Ping | Pong | Probed
 
 
 # From the lead straight to a rank.
@@ -512,5 +526,16 @@ class Spare(Message, frozen=True):
     """Another process holds this rank, and answers."""
 
 
-_News = Setback | Ration | Spare | Released
+class Probe(Message, frozen=True):
+    """Try these doors, by rank."""
+
+    survey: int
+    doors: dict[int, Address]
+
+
+class Hung(Message, frozen=True):
+    """If your script is still in its micro-batches, stay away until it is out of them."""
+
+
+_News = Setback | Ration | Spare | Released | Probe | Hung
 FromLead = RollCall | Wanted | Start | _News | Finished | Stop | Ping | Pong

@@ -9,9 +9,10 @@ from collections.abc import Collection, Mapping
 
 from cotune.core.configuration import Position
 from cotune.core.jobs import StartCause
-from cotune.core.messages import ORIGIN
+from cotune.core.messages import ORIGIN, REDONE_STEPS
 from cotune.worker.core.life import Course, CourseEvent, Launch
 from cotune.worker.core.own_parts import Recovery
+from cotune.worker.core.probation import Probation
 from cotune.worker.core.round_messages import (
     Finished,
     FromLead,
@@ -80,6 +81,11 @@ class Roster:
         # By rank that is about to be ended, since when it waits for the job's state to be saved.
         self._leaving: dict[int, float] = {}
         self.course, self.launch = Course(), Launch()
+        # Ranks that are left out while the others suffice. Some have held the job up too often.
+        self.probation = Probation()
+        # Others cannot reach all the rest. By rank, until when a roll call waits for their answer.
+        self._apart: dict[int, float] = {}
+        self._unblamed: set[int] = set()
 
     @property
     def cause(self) -> StartCause:
@@ -116,7 +122,17 @@ class Roster:
     @property
     def joiners(self) -> set[int]:
         """They wait for the next generation."""
-        return self.connected - self._starts.keys() if self._starts else set()
+        if len(self._starts) in (0, self._workers):
+            return set()
+        return self.connected - self._starts.keys() - self._left_out
+
+    @property
+    def apart(self) -> set[int]:
+        return set(self._apart)
+
+    @property
+    def _left_out(self) -> set[int]:
+        return {*self._apart, *self.probation.waiting}
 
     @property
     def unheard(self) -> set[int]:
@@ -138,18 +154,47 @@ class Roster:
 
     def gathered(self, now: float) -> dict[int, Present] | None:
         """The next group's answers, once there is one and while no generation runs."""
-        absent = self._workers - len(self._present)
-        if self._starts or self.launch.ending or len(self._lost(now)) < absent:
+        if self._starts or self.launch.ending:
             return None
-        if self._is_waiting(now):
+        left_out, unanswered = self._left_out, self._workers - len(self._present)
+        if len(self._lost_at) + len(left_out) < unanswered or self._is_waiting(now):
             return None
-        entered = [its for its in self._present.values() if its.last_generation]
+        excused = self.lost(now) | {rank for rank in left_out if self._apart.get(rank, now) <= now}
+        if len(excused - self._present.keys()) < unanswered:
+            return None
+        answers = {rank: its for rank, its in sorted(self._present.items()) if rank not in left_out}
+        if self._can_begin(now, answers) and not self._lacks_steps(answers):
+            return answers
+        is_complete = left_out and len(self.lost(now)) >= unanswered
+        answers = dict(sorted(self._present.items()))
+        return answers if is_complete and self._can_begin(now, answers) else None
+
+    def _can_begin(self, now: float, answers: Mapping[int, Present]) -> bool:
+        entered = [its for its in answers.values() if its.last_generation]
         has_waited = now - max(self._lost_at.values(), default=now) >= self._restart_s
         may_go_back = has_waited or self.is_asked_to_save
         has_run = any(may_go_back or not its.was_fetching for its in entered)
-        if absent and not (has_run and self._suffice(now, self._present)):
-            return None
-        return dict(sorted(self._present.items()))
+        return len(answers) == self._workers or (has_run and self.suffice(now, answers))
+
+    def _lacks_steps(self, answers: Mapping[int, Present]) -> bool:
+        """Whether one that is left out holds steps that these could not simply do again."""
+        held = (its.live.progress for its in answers.values() if its.live)
+        generation, step = max(held, default=ORIGIN)
+        reach = generation, step + REDONE_STEPS * (not self.is_asked_to_save)
+        return any(its.live and its.live.progress > reach for its in self._present.values())
+
+    def set_apart(self, now: float, ranks: Collection[int], together: Collection[int]) -> None:
+        """Those that are `together` all reach each other, and `ranks` do not reach all of them."""
+        self._apart = {rank: until for rank, until in self._apart.items() if rank not in together}
+        for rank in ranks:
+            self._apart.setdefault(rank, now + LOST_AFTER_S)
+            if rank in self._starts:
+                self.probation.blame(now, rank)
+
+    def give_up(self, now: float, rank: int) -> None:
+        """Its process is known to be dead."""
+        if rank in self._lost_at:
+            self._lost_at[rank] = min(self._lost_at[rank], now)
 
     def wait_for(self, now: float, pods: Collection[Collection[int]], seconds: float) -> bool:
         """Holds the next group back if each of these groups has a rank that is only silent."""
@@ -198,6 +243,8 @@ class Roster:
         if before != hello.process:
             self._processes[rank] = hello.process
             self._displaced.setdefault(rank, set()).add(before)
+            self._apart.pop(rank, None)
+            self.probation.forget(rank)
         if not self._starts:
             return [(rank, self._call)]
         if rank in self._starts and not stays:
@@ -233,11 +280,18 @@ class Roster:
         self._lost_at[rank] = now + LOST_AFTER_S * (not silent)
         if not silent:
             self._senders.discard(rank)
+        elif rank in self._unblamed:
+            self._unblamed.remove(rank)
+            self.probation.blame(now, rank)
 
     def review(self, now: float) -> Mail:
         """Ends a generation that has lost a worker, if the others can go on."""
-        lost = sorted(self._lost(now) & self._starts.keys())
-        if lost and not self.launch.is_ending and self._suffice(now, self.connected):
+        lost = sorted(self.lost(now) & self._starts.keys())
+        if lost and not self.launch.is_ending and self.suffice(now, self.connected):
+            # Those that have fallen silent together are not all given up in the same tick.
+            self._unblamed = set(self._starts) - set(lost)
+            for rank in lost:
+                self.probation.blame(now, rank)
             return self.end_generation("lost-worker", f"ranks {lost} were lost")
         return []
 
@@ -245,7 +299,8 @@ class Roster:
         assert starts.keys() <= self._present.keys(), "a generation needs its workers' answers"
         self.course.on(purpose)
         self._starts, self._senders, self.recovery = starts, set(starts), Recovery()
-        self._awaited = {}
+        self._awaited, self._unblamed = {}, set()
+        self._apart = {rank: until for rank, until in self._apart.items() if rank not in starts}
         return [*(self.share(self._ration) if self._ration.share < 1 else ()), *starts.items()]
 
     def ration(self, share: float) -> Mail:
@@ -281,10 +336,10 @@ class Roster:
         is_known = hello.rank in self._starts and self._processes[hello.rank] == hello.process
         return is_known and (hello.call == self.call or self.launch.is_closed)
 
-    def _lost(self, now: float) -> set[int]:
+    def lost(self, now: float) -> set[int]:
         return {rank for rank, at in self._lost_at.items() if at <= now}
 
-    def _suffice(self, now: float, participants: Collection[int]) -> bool:
+    def suffice(self, now: float, participants: Collection[int]) -> bool:
         if len(participants) >= self.least or not self.is_asked_to_save:
             return len(participants) >= self.least
         return self.is_unopposed(participants) or self.leaving_for(now) >= MINORITY_WAITS_S

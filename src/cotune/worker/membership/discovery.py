@@ -17,8 +17,9 @@ from cotune.core.tickets import Address, Ticket
 from cotune.transport import Channel, Refused, Server, connect, serve
 from cotune.transport.channel import Handler
 from cotune.transport.hosts import EVERYWHERE
-from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, PortInUse
-from cotune.worker.core.round_messages import Hello, Source, Start, Whereabouts
+from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, PortInUse, Reply, probe
+from cotune.worker.core.round_messages import Hello, Probe, Probed, Source, Start, Whereabouts
+from cotune.worker.core.survey import PROBE_S
 from cotune.worker.placement import Placement
 
 # A program that is not cotune may never answer, nor may a lost machine.
@@ -128,6 +129,17 @@ async def try_door(ticket: Ticket, door: Address, asks_recipe: bool = False) -> 
     async with asyncio.timeout(_PROBE_S):
         channel = await connect(door, ticket.job, ticket.key, dscp=ticket.dscp)
         return await _greet(channel, Whereabouts(0, door, "waits", asks_recipe=asks_recipe))
+
+
+async def probe_door(placement: Placement, door: Address) -> Reply:
+    return await probe(seen_from(placement.lead, door), PROBE_S, placement.ticket.dscp)
+
+
+async def probe_doors(placement: Placement, order: Probe) -> Probed:
+    ranks = [rank for rank in order.doors if rank != placement.rank]
+    replies = await asyncio.gather(*(probe_door(placement, order.doors[rank]) for rank in ranks))
+    missed = (rank for rank, reply in zip(ranks, replies, strict=True) if reply != "listening")
+    return Probed(order.survey, tuple(missed))
 
 
 async def _greet(channel: Channel, own: Whereabouts) -> Whereabouts:

@@ -17,12 +17,14 @@ from cotune.worker.core.round_messages import (
     Ping,
     Pong,
     Present,
+    Probed,
     Spare,
     Stop,
     ToLead,
     Uploaded,
 )
 from cotune.worker.core.round_roster import Mail, Roster
+from cotune.worker.membership.watchdog import Watchdog
 
 # How long a lead that is done waits for the last ranks to hear of it.
 FAREWELL_S = 10.0
@@ -44,7 +46,9 @@ class Gathering:
         on_uploaded: Callable[[Uploaded], None],
         on_failed: Callable[[Stop], None],
         hears: Callable[[int], bool],
+        watchdog: Watchdog,
     ) -> None:
+        self._watchdog = watchdog
         self._roster, self._own_rank, self._hears = roster, own_rank, hears
         self._on_change, self._on_uploaded, self._on_failed = on_change, on_uploaded, on_failed
         self._clock = asyncio.get_running_loop().time
@@ -127,6 +131,9 @@ class Gathering:
         self._pulses[rank] = Pulse(lambda: self._hears(rank))
         self._to_see_off.add(rank)
         self.post(self._roster.hello(hello))
+        if rank in (probation := self._roster.probation).waiting:
+            words = "rank %d has held the job up before, so must first stay in touch for %g s"
+            _log.warning(words, rank, probation.wait_s(rank))
         self._on_change()
         why = "it sent a malformed message"
         try:
@@ -140,6 +147,7 @@ class Gathering:
         finally:
             if self._channels.get(rank) is channel:
                 self._drop(rank, why)
+                self._watchdog.hung_up(rank)
 
     def _drop(self, rank: int, why: str, silent: bool = False) -> Channel:
         if not self._roster.launch.ending:
@@ -183,7 +191,10 @@ class Gathering:
                 if nap:
                     self._asking[rank] = nap
                     self._vouch(ask=True)
+            case Probed():
+                self._watchdog.hear(rank, message)
             case Pong(nap):
+                self._watchdog.hear(rank, message)
                 self._settle_ping(rank)
                 if nap:
                     self._vouched[rank] = nap

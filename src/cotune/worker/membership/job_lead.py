@@ -40,7 +40,7 @@ from cotune.worker.core.round_messages import (
     Stop,
     Uploaded,
 )
-from cotune.worker.core.round_roster import RESTART_S, Roster
+from cotune.worker.core.round_roster import RESTART_S, Mail, Roster
 from cotune.worker.core.round_uploads import Uploads
 from cotune.worker.core.solo_lead import SoloLead
 from cotune.worker.core.spine_wait import SpineWait
@@ -51,6 +51,7 @@ from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.shutdown import Shutdown
 from cotune.worker.membership.vacancy import landmarks
 from cotune.worker.membership.vetting import Vetting
+from cotune.worker.membership.watchdog import Watchdog
 from cotune.worker.trainer import Applied, HasOwnPart, Resizes, ShowsSteps
 
 # How often a job that cannot go on says what it is waiting for.
@@ -95,9 +96,13 @@ class JobLead:
             restart_s=min(RESTART_S, place.patience / 2),
         )
         self._course, self._launch = self._roster.course, self._roster.launch
-        self._gathering = Gathering(
-            self._roster, place.rank, self._review, self._on_uploaded, self._on_failed, hears
+        if last and last.participants[0] != place.rank:
+            self._roster.probation.blame(self._clock(), last.participants[0])
+        self._watchdog = Watchdog(
+            context, self._roster, last, self._post, self._set_aside, self._review
         )
+        listeners = self._review, self._on_uploaded, self._on_failed
+        self._gathering = Gathering(self._roster, place.rank, *listeners, hears, self._watchdog)
         self._shutdown = Shutdown(
             context, self._lead, self._roster, self._gathering, self._perform, self._review
         )
@@ -148,6 +153,11 @@ class JobLead:
         return self._launch.is_ending
 
     @property
+    def is_outnumbered(self) -> bool:
+        """More of the workers could train under another lead."""
+        return self._watchdog.is_outnumbered and self._launch.state == "going"
+
+    @property
     def holds_up_save(self) -> bool:
         """Its own worker is still fetching the state, so one that has it should lead."""
         is_fetching = self.running and self._placement.rank in self._fetching
@@ -176,6 +186,13 @@ class JobLead:
             self._roster.end_job(Stop("its lead has given way"))  # Nobody is told so.
             self._gathering.close()
             await self._controller.close()
+
+    def _post(self, mail: Mail) -> None:
+        self._gathering.post(mail)
+
+    def _set_aside(self, why: str) -> None:
+        if not self._controller.lacks_leader:  # Or no other generation could begin.
+            self._end_generation("lost-worker", why)
 
     def _on_failed(self, failure: Stop) -> None:
         self._shutdown.on_failed(failure)
@@ -257,12 +274,14 @@ class JobLead:
                 self._course.regroup("rejoined", "the optimizer needs one model")
         if self.running and applied.finished:
             self._course.on("finish")
+            self._roster.probation.pardon(now, range(self._placement.workers))  # All get the end.
         self._reached = applied.reached
         self._wants_proof = applied.signals.unproven and not applied.finished
         self._shutdown.has_veterans = True
         measurement = steering.measure(now, self._vote, setting, step_s, update_s, applied.signals)
         measurement = replace(measurement, paused_s=self._pauses.take(now, time.process_time()))
         self._recorder.measured(measurement)
+        self._watchdog.step(step_s, self._vote.compute_s)
         if self._rendezvous and (hint := self._spine_wait.hint(self._rendezvous.spec, measurement)):
             _log.warning("%s", hint)
         if isinstance(self._trainer, ShowsSteps):
@@ -468,6 +487,8 @@ class JobLead:
         _log.log(level, words, generation, step, len(rendezvous.participants), roster.why)
         if begin.given_up:
             _log.warning("%s", begin.given_up.told(step + 1))
+        self._watchdog.enter(rendezvous)
+        roster.probation.pardon(self._clock(), rendezvous.answers)
         roster.ration(self._controller.share())
         self._gathering.post(roster.start(rendezvous.starts(roster.call, begin), purpose))
         self._review_uploads()
@@ -519,6 +540,7 @@ class JobLead:
                 doubt if roster.may_lose_some or doubt is Doubt.TROUBLE else Doubt.NONE
             )
             self._gathering.post(roster.ration(self._controller.share()))
+            self._watchdog.tick()
             self._review()
 
     async def _keep_time(self) -> None:
@@ -527,8 +549,9 @@ class JobLead:
             await asyncio.sleep(self._placement.ticket.control_interval)
             now, roster = self._clock(), self._roster
             missing = roster.missing(now)
+            self._perform(self._lead.tick(now, not missing, self._watchdog.standstill()))
+            missing = missing or self._watchdog.parted
             self._whole_at = self._whole_at if missing else now
-            self._perform(self._lead.tick(now, not missing))
             if now - self._closed_at > patience:
                 why = f"no controller acknowledged step {self._last_step} in {patience:g} s"
                 if self._lead.checkpoint_step >= self._last_step:

@@ -21,10 +21,12 @@ from cotune.worker.core.round_messages import (
     Given,
     Held,
     Hello,
+    Hung,
     Leaving,
     Ping,
     Pong,
     Present,
+    Probe,
     Ration,
     Released,
     RollCall,
@@ -36,12 +38,13 @@ from cotune.worker.core.round_messages import (
     Wanted,
 )
 from cotune.worker.membership.departure import Departure
-from cotune.worker.membership.discovery import as_seen_from_here
+from cotune.worker.membership.discovery import as_seen_from_here, probe_doors
 from cotune.worker.membership.notice import Notice
 from cotune.worker.membership.succession import Succession
 from cotune.worker.recovery.saved_parts import SavedParts
 from cotune.worker.recovery.uploader import Uploader
 from cotune.worker.steps import Generation
+from cotune.worker.trainer import is_in_step
 
 _LOOK_AGAIN_S = 1.0
 # For a lead that has failed to close its door.
@@ -60,7 +63,13 @@ class Member:
         self._saved_parts = SavedParts(context, self._uploader)
         self._standing, self._exit = Standing(), Exit()
         self._succession = Succession(
-            context, hello.fingerprint, self._exit, self._doubt, self._hears, self._on_resigned
+            context,
+            hello.fingerprint,
+            self._standing,
+            self._exit,
+            self._doubt,
+            self._hears,
+            self._on_resigned,
         )
         self._channel: Channel | None = None
         self._pulse, self._doubting = Pulse(self._succession.hears_lead), asyncio.Event()
@@ -149,10 +158,20 @@ class Member:
             self._channel = None
             if self._standing.allows("lose lead"):
                 self._standing.on("lose lead")
+            elif self._standing.state == "hung":
+                await self._sit_out()
             self._doubting.set()
             self._channel = await self._succession.reach()
             ending = await self._follow(self._channel) if self._channel else self._give_up()
         return ending
+
+    async def _sit_out(self) -> None:
+        _log.warning("rank %d is set aside until its micro-batch ends", self._placement.rank)
+        await self._succession.resign()
+        self._on_resigned()
+        while is_in_step(self._context.trainer):
+            await asyncio.sleep(TICK_S)
+        self._standing.on("recover")
 
     async def _save_after(self, failure: Stop) -> Stop:
         """The lead has failed. This worker leaves as for a signal, and in the same time."""
@@ -247,7 +266,14 @@ class Member:
                         return self._inherited
                 case Ping(nap, is_short):
                     self._lacks_ranks = is_short
-                    self._send(Pong(nap))
+                    doing = self._generation.doing() if self._generation else ()
+                    self._send(Pong(nap, False, *doing))
+                case Probe():
+                    self._context.tasks.start(self._probe(order))
+                case Hung() if self._standing.allows("hang") and is_in_step(self._context.trainer):
+                    self._standing.on("hang")
+                    channel.close()
+                    return None
                 case Pong(nap, is_short):
                     self._lacks_ranks = is_short
                     if nap > self._naps_cleared:
@@ -260,6 +286,11 @@ class Member:
                     return Finished()
                 case Finished() | Stop():
                     return order
+
+    async def _probe(self, order: Probe) -> None:
+        channel, answer = self._channel, await probe_doors(self._placement, order)
+        if channel is self._channel:
+            self._send(answer)
 
     def _is_for_others(self, stop: Stop) -> bool:
         return (stop.is_fenced and not self._start) or (stop.is_newcomers and not self._is_new)

@@ -13,7 +13,8 @@ from cotune.core.tickets import Address
 from cotune.transport import Channel
 from cotune.worker.context import Context
 from cotune.worker.core.heartbeat import Doubt
-from cotune.worker.core.life import Exit
+from cotune.worker.core.life import Exit, Standing
+from cotune.worker.core.probation import wait_after
 from cotune.worker.core.round_messages import Hello, Start, Whereabouts
 from cotune.worker.membership.discovery import Door
 from cotune.worker.membership.inquiry import Inquiry
@@ -26,7 +27,7 @@ _LONGEST_PAUSE_S = 1.0
 _LOOK_AROUND_S = 1.0
 # How long a worker whose rank a new process has taken stays away, to save what it holds.
 _APART_S = 30.0
-# How long one that has held up a save lets the others find another lead.
+# How long one that has held up its job lets the others find another lead.
 _ABSTAINS_S = 10.0
 # A worker that finds no heir leads itself after this, and a second more for every eight workers.
 _STRANDED_S, _WORKERS_A_SECOND = 2.0, 8
@@ -41,6 +42,7 @@ class Succession:
         self,
         context: Context,
         fingerprint: int,
+        standing: Standing,
         exit: Exit,
         doubt: Callable[[], Doubt],
         hears: Callable[[int], bool],
@@ -48,7 +50,7 @@ class Succession:
     ) -> None:
         self._context, self._placement = context, context.placement
         self._fingerprint, self._doubt, self._on_resigned = fingerprint, doubt, on_resigned
-        self._hears, self._exit = hears, exit
+        self._hears, self._standing, self._exit = hears, standing, exit
         recipe = context.trainer.recipe if isinstance(context.trainer, HasRecipe) else bytes
         self.door = Door(context.placement, self._whereabouts, self._attend, recipe)
         self.lead: JobLead | None = None
@@ -63,6 +65,8 @@ class Succession:
         self._apart: tuple[Address | None, float] = None, -math.inf
         # Until when it leaves the lead to others.
         self._abstains = -math.inf
+        # How often it has made way for a larger group, and when it may again.
+        self._made_way, self._may_make_way_at = 0, -math.inf
         self._inquiry: asyncio.Task[None] | None = None
 
     @contextlib.asynccontextmanager
@@ -149,6 +153,8 @@ class Succession:
             return replace(own, role="leads", lead=(rank, door), running=self.lead.running)
         if self._followed:
             return replace(own, role="follows", lead=self._followed)
+        if self._standing.state == "hung":
+            return own
         may_lead = self._is_stranded or self._shunned
         is_heir = rank == 0 or (self._start and (rank in self._start.heirs or may_lead))
         return replace(own, role="seeks") if is_heir and self._clock() > self._abstains else own
@@ -169,11 +175,20 @@ class Succession:
         )
         self._context.tasks.start(self._lead_until_outdone(self.lead))
 
+    def _makes_way(self, lead: JobLead) -> bool:
+        """Ever more seldom, as it cannot know that those who are away all reach each other."""
+        if not lead.is_outnumbered or self._clock() < self._may_make_way_at:
+            return False
+        _log.warning("rank %d leaves the lead to one that more can reach", self._placement.rank)
+        self._made_way += 1
+        self._may_make_way_at = self._clock() + wait_after(self._made_way + 2)
+        return True
+
     async def _lead_until_outdone(self, lead: JobLead) -> None:
         chosen = None
         while not (chosen and chosen.role == "leads" and chosen.door != self.door.address):
             await asyncio.sleep(_LOOK_AROUND_S)
-            if self.lead is lead and lead.holds_up_save:
+            if self.lead is lead and (lead.holds_up_save or self._makes_way(lead)):
                 self._abstains = self._clock() + _ABSTAINS_S
                 return await self.resign()
             chosen = await self.door.choose(skip=lead.connected, shunned=self._shunned)

@@ -1,0 +1,212 @@
+"""The lead's watch on its job's progress. It sets aside the workers that are in the way of that."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Collection, Iterable
+
+from cotune.core.messages import Standstill
+from cotune.worker.context import Context
+from cotune.worker.core.heartbeat import TICK_S
+from cotune.worker.core.pod_state import wait_s
+from cotune.worker.core.rendezvous import Rendezvous
+from cotune.worker.core.round_messages import Hung, Ping, Pong, Probed, Start
+from cotune.worker.core.round_roster import Mail, Roster
+from cotune.worker.core.standstill import DEAD_LINK_S, Progress, listed
+from cotune.worker.core.survey import Site, Survey, largest_group
+from cotune.worker.membership.discovery import probe_door
+
+# Between pings to those that wait to come back, or to all if the job stands still.
+_PING_S = 2.5 * TICK_S
+# Between surveys that change nothing.
+_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 1.0, 20.0
+# For a launcher to end the other workers too, if one's death is going to make it.
+_LAUNCHER_S = 0.2
+
+_log = logging.getLogger(__name__)
+
+
+class Watchdog:
+    """`last` began this worker's last generation. `end_generation` takes the reason."""
+
+    def __init__(
+        self,
+        context: Context,
+        roster: Roster,
+        last: Start | None,
+        post: Callable[[Mail], None],
+        end_generation: Callable[[str], None],
+        review: Callable[[], None],
+    ) -> None:
+        self._placement, self._tasks, self._roster = context.placement, context.tasks, roster
+        self._holdings = context.holdings
+        self._post, self._end_generation, self._review = post, end_generation, review
+        self._clock = asyncio.get_running_loop().time
+        self._progress = Progress(self._clock())
+        self._sites = _known_sites(last) if last else {}
+        # Those that had the state as the generation began, until all are known to have it.
+        self._holders: set[int] = set()
+        self._survey: Survey | None = None
+        self._surveyed = roster.call, set[int]()
+        self._surveys, self._pause_s = 0, _FIRST_PAUSE_S
+        self._survey_at = self._ping_at = self._clock()
+        # More of the workers could train under another lead.
+        self.is_outnumbered = False
+
+    @property
+    def parted(self) -> list[int]:
+        """The ranks whose links have long been down."""
+        links = self._progress.links_down(self._clock() - DEAD_LINK_S)
+        return sorted({rank for link in links for rank in link}) if self._roster.running else []
+
+    def enter(self, rendezvous: Rendezvous) -> None:
+        held = {rank: its.live.progress for rank, its in rendezvous.answers.items() if its.live}
+        newest = max(held.values(), default=None)
+        self._holders = {rank for rank, progress in held.items() if progress == newest}
+        self._note_sites()
+        self._progress.forget()
+        self._pause_s, self._survey_at = _FIRST_PAUSE_S, self._clock() + _FIRST_PAUSE_S
+        self.is_outnumbered = False
+
+    def step(self, step_s: float, compute_s: float) -> None:
+        self._holders = set()
+        self._progress.step(self._clock(), step_s, compute_s)
+
+    def hear(self, rank: int, message: Pong | Probed) -> None:
+        now, progress = self._clock(), self._progress
+        if isinstance(message, Probed):
+            if self._survey:
+                self._survey.hear(rank, message)
+                self._advance_survey(now)
+        elif rank in self._roster.participants:
+            if message.down and not progress.links_down(now):
+                self._pause_s, self._survey_at = _FIRST_PAUSE_S, now
+            progress.hear(now, rank, message)
+        else:
+            self._roster.probation.hear(now, rank)
+
+    def hung_up(self, rank: int) -> None:
+        roster = self._roster
+        if rank in roster.participants and roster.may_lose_some and not roster.launch.is_ending:
+            self._tasks.start(self._see_if_dead(rank))
+
+    def tick(self) -> None:
+        now, roster = self._clock(), self._roster
+        if roster.launch.is_ending:
+            return
+        if now >= self._ping_at:
+            self._ping_at = now + _PING_S
+            ranks = roster.participants if self._progress.is_still(now) else ()
+            self._post([(rank, Ping()) for rank in (*ranks, *roster.probation.waiting)])
+        self._advance_survey(now)
+        hung = self._progress.hung(now, roster.participants)
+        if hung and self._is_enough(set(roster.participants) - hung):
+            _log.warning("ranks %s hang in their micro-batches, and are set aside", listed(hung))
+            self._progress.forget()
+            for rank in hung:
+                roster.probation.blame(now, rank)
+            self._post([(rank, Hung()) for rank in hung])
+
+    def standstill(self) -> Standstill | None:
+        now, roster, progress = self._clock(), self._roster, self._progress
+        if roster.launch.is_ending or not progress.is_still(now):
+            return None
+        if missing := roster.missing(now):
+            why = f"ranks {listed(missing)} are away, and it needs {roster.least} workers"
+            return progress.standstill(now, "absent", why)
+        if roster.course.state in ("saving", "storing"):
+            return progress.standstill(now, "saving", "it waits for its last step to be saved")
+        if roster.running:
+            return progress.diagnose(now)
+        if roster.gathered(now):
+            return None  # The controller knows why it has yet to answer.
+        why = (
+            f"ranks {listed(roster.connected - roster.answers.keys())} have yet to leave their step"
+        )
+        return progress.standstill(now, "hung", why)
+
+    async def _see_if_dead(self, rank: int) -> None:
+        """Nothing listens at a dead worker's door, so there is no need to wait for its call."""
+        await asyncio.sleep(_LAUNCHER_S)
+        if await probe_door(self._placement, self._sites[rank].door) == "vacant":
+            self._roster.give_up(self._clock(), rank)
+            self._review()
+
+    def _note_sites(self) -> None:
+        answers = self._roster.answers.items()
+        self._sites |= {rank: Site(its.pod, its.ports.door) for rank, its in answers}
+
+    def _advance_survey(self, now: float) -> None:
+        roster, survey = self._roster, self._survey
+        if survey and survey.is_over(now):
+            self._survey = None
+            if self._surveyed == (roster.call, roster.connected) and not roster.launch.is_ending:
+                self._survey_at = now + self._pause_s
+                self._pause_s = min(2 * self._pause_s, _LONGEST_PAUSE_S)
+                self._conclude(now, survey)
+        elif not survey and now >= self._survey_at and roster.may_lose_some:
+            self._begin_survey(now)
+
+    def _begin_survey(self, now: float) -> None:
+        roster, own = self._roster, self._placement.rank
+        suspects = (roster.lost(now) | roster.apart) & self._sites.keys()
+        if self._is_cut(now):
+            suspects = set(self._sites)
+        if not (suspects and own in self._sites):
+            return
+        self._note_sites()
+        self._surveys, self._surveyed = self._surveys + 1, (roster.call, roster.connected)
+        sites = {own: self._sites[own]} | self._sites
+        self._survey = Survey(now, self._surveys, sites, roster.connected, suspects)
+        self._post([*self._survey.questions()])
+
+    def _is_cut(self, since: float) -> bool:
+        """Some link has been down since then, though the lead is in touch with both its ends."""
+        if not (self._roster.running and (links := self._progress.links_down(since))):
+            return False
+        return any(map(self._roster.connected.issuperset, links))
+
+    def _conclude(self, now: float, survey: Survey) -> None:
+        roster, own = self._roster, self._placement.rank
+        cuts = survey.cuts(self._progress.links_down(now - DEAD_LINK_S))
+        alive, connected, inside = survey.alive, roster.connected, set(roster.participants)
+
+        def largest(ranks: Iterable[int]) -> set[int]:
+            """Between equals, the one that changes least."""
+            each = self._placement.workers + 1
+            return largest_group({rank: each + (rank in inside) for rank in sorted(ranks)}, cuts)
+
+        kept = largest(alive & connected - cuts.get(own, frozenset()))
+        best = largest(alive - set(roster.probation.waiting))
+        is_better = own not in best and len(best) > len(kept) and bool(best & connected)
+        # One that is away though the lead reaches its machine would not come under another either.
+        is_better &= len(best & (connected | cuts.get(own, frozenset()))) > len(kept)
+        self.is_outnumbered = is_better and self._is_enough(best)
+        apart = (connected & self._sites.keys()) - kept
+        if not (dropped := apart & inside):
+            roster.set_apart(now, apart, kept)
+        elif (self._is_cut(survey.began) or len(kept) > len(inside)) and self._is_enough(kept):
+            roster.set_apart(now, apart, kept)
+            why = f"ranks {listed(dropped)} cannot reach all of the others, and are set aside"
+            self._end_generation(why)
+
+    def _is_enough(self, ranks: Collection[int]) -> bool:
+        """Whether the job should go on with these alone, sooner than wait for the others."""
+        now, live = self._clock(), self._holdings.live
+        pods = {self._sites[rank].pod for rank in ranks}
+        would_go_back = bool(live and not pods.issuperset(live.pods))
+        has_waited = now - self._progress.stepped_at > wait_s(self._placement.checkpoint_every)
+        has_state = not self._holders or not self._holders.isdisjoint(ranks)
+        return self._roster.suffice(now, ranks) and has_state and (has_waited or not would_go_back)
+
+
+def _known_sites(start: Start) -> dict[int, Site]:
+    """A new lead knows only the heirs' doors. Each stands for the next ranks of its pod too."""
+    sites: dict[int, Site] = {}
+    by_pod: dict[int, Site] = {}
+    for rank in sorted(start.participants):
+        pod = start.pods[rank]
+        if rank in start.heirs:
+            by_pod[pod] = Site(pod, start.heirs[rank])
+        if pod in by_pod:
+            sites[rank] = by_pod[pod]
+    return sites

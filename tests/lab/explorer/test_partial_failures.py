@@ -1,0 +1,138 @@
+"""Cuts, flapping links and hung scripts that last. The job must train on without their healing."""
+
+import random
+from itertools import combinations, pairwise, permutations
+
+import pytest
+
+from cotune.history.events import Regrouped, RoundApplied, StepMeasured
+from rigs.explorer.schedule import judge
+from rigs.explorer.world import World
+from tests.lab.explorer.test_losses import streaming
+from tests.lab.explorer.test_stories import calm, cut_off, finish, no_trials  # noqa: F401
+
+
+def in_pods(pods, steps, seed=0, quorum=0.5, **options):
+    world = World(seed, pods, steps, **options)
+    world.quorum, world.network.latency, world.network.straggle = quorum, 0.002, 0
+    return world
+
+
+def training(world, since, until):
+    return {each.rank for each in world.of(RoundApplied) if since < each.at < until}
+
+
+def steps(world, since, until):
+    return sum(since < each.at < until for each in world.of(StepMeasured))
+
+
+def longest_wait(world):
+    return max(later.at - earlier.at for earlier, later in pairwise(world.of(StepMeasured)))
+
+
+def sever(world, pairs, since, until):
+    for sources, targets in pairs:
+        world.at(since, world.network.cut, blocks := world.between(sources, targets))
+        world.at(until, world.network.heal, blocks)
+
+
+def cut_at_random(seed):
+    """Returns the world, and the size of the largest set with no cut inside it."""
+    draw = random.Random(seed)
+    ranks = range(draw.randint(3, 7))
+    pods, quorum = sorted(draw.randrange(4) for _ in ranks), draw.choice([0.5, 0.6])
+    world = in_pods(pods, 120, seed, quorum, step_s=1, checkpoint_every=20)
+    cuts = draw.sample([*permutations(ranks, 2)], draw.randint(1, len(ranks)))
+    sever(world, [({source}, {target}) for source, target in cuts], 3, 55)
+    groups = (group for size in ranks for group in combinations(ranks, size + 1))
+    return world, max(len(it) for it in groups if not any(map({*it}.issuperset, cuts)))
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_under_any_cuts_the_largest_set_that_can_exchange_trains_on(seed):
+    world, largest = cut_at_random(seed)
+    finish(world)
+    if largest >= world.quorum * len(world.pods):
+        assert len(training(world, 45, 55)) >= largest
+    assert len(training(world, 100, 110)) == len(world.pods)
+
+
+@pytest.mark.parametrize("pods", [(1, 2), (0, 2), (2, 0)])
+def test_a_cut_between_two_pods_of_many_machines_costs_one_wait(pods):
+    world = in_pods([rank // 4 for rank in range(16)], 150, step_s=0.5)
+    sever(world, [[range(4 * pod, 4 * pod + 4) for pod in pods]], 3, 40)
+    finish(world)
+    assert len(training(world, 12, 40)) == 12 and longest_wait(world) < 9
+    assert [len(each.absent) for each in world.of(Regrouped)] == [4, 0]
+
+
+def test_a_lead_that_most_cannot_reach_makes_way():
+    world = in_pods([0, 1, 2, 3], 300, quorum=0.75)
+    sever(world, [({2, 3}, {0})], 3, 40)
+    finish(world)
+    assert training(world, 20, 40) == {1, 2, 3}
+
+
+def test_a_streaming_pod_is_waited_for_before_the_job_goes_back_without_it(monkeypatch):
+    streaming(monkeypatch)
+    world = in_pods([0, 1, 2, 3], 60, checkpoint_every=600)
+    world.streams = True
+    sever(world, [({1}, {2})], 3, 30)
+    finish(world)
+    assert not world.of(Regrouped)
+
+
+def test_a_job_that_needs_both_ends_of_a_cut_fails_in_the_end_and_is_saved():
+    world = in_pods([0, 1, 2], 300, quorum=1, checkpoint_every=600)
+    sever(world, [({1}, {2})], 3, 1000)
+    assert world.run(deadline=200)
+    assert all("[1, 2] have been out of reach" in str(each.error) for each in world.workers)
+    assert world.saved_step == max(each.stamp.step for each in world.of(RoundApplied))
+
+
+@pytest.mark.parametrize("rank", [0, 3])
+def test_a_flapping_worker_is_taken_back_once_and_then_only_when_it_is_steady(rank):
+    world = calm(steps=700)
+    for began in range(3, 100, 14):
+        cut_off(world, rank, began, 10)
+    finish(world)
+    assert [each.absent for each in world.of(Regrouped)] == [(rank,), (), (rank,), ()]
+    assert world.of(Regrouped)[-1].at > 97 + 15
+
+
+def test_the_wait_grows_with_each_failure():
+    world = calm(steps=500, step_s=1)
+    for began in range(3, 400, 100):
+        cut_off(world, 3, began, 10)
+    finish(world)
+    waits = [each.at % 100 - 13 for each in world.of(Regrouped) if not each.absent]
+    assert waits == pytest.approx([4, 19, 34, 64], abs=4)
+
+
+def test_one_that_waits_is_taken_back_at_once_if_the_job_needs_it():
+    world = calm(steps=200)
+    world.quorum = 0.75
+    for began in (3, 17):
+        cut_off(world, 3, began, 10)
+    world.at(31, world.kill, 2, 10)
+    finish(world)
+    assert training(world, 29, 31) == {0, 1, 2} and training(world, 33, 35) == {0, 1, 3}
+
+
+@pytest.mark.parametrize("streams", [False, True])
+@pytest.mark.parametrize("rank", [0, 3])
+def test_a_hung_worker_is_set_aside_until_it_has_recovered(monkeypatch, rank, streams):
+    world = streaming(monkeypatch, steps=400) if streams else calm(steps=400)
+    world.at(3, world.hangs.update, {rank: 70})
+    finish(world)
+    assert training(world, 30, 70) == {0, 1, 2, 3} - {rank} and longest_wait(world) < 27
+    assert [each.absent for each in world.of(Regrouped)] == [(rank,), ()]
+
+
+@pytest.mark.parametrize("ranks", [[3], [1, 2, 3]])
+def test_hung_workers_that_the_job_needs_are_waited_for(ranks):
+    world = calm()
+    world.quorum = 0.5 if len(ranks) > 1 else 1
+    world.at(3.01, world.hangs.update, dict.fromkeys(ranks, 50))
+    assert world.run() and judge(world) == []
+    assert not world.of(Regrouped)
