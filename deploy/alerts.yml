@@ -30,6 +30,12 @@ groups:
         annotations:
           summary: "{{ $labels.name }} has been waiting to start for ten minutes."
 
+      - alert: CotuneJobStalled
+        expr: max by (name, cause) (cotune_job_standstill_seconds{cause=~"absent|cut|hung"}) > 120
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.name }} has stood still for two minutes: {{ $labels.cause }}."
+
       - alert: CotuneJobStuck
         expr: >
           max by (name) (changes(cotune_job_step[15m])) == 0

@@ -77,7 +77,7 @@ class MemoryLedger:
         self.seats[number].put_nowait(term)
         return term
 
-    async def campaign(self, number):
+    async def campaign(self, number, objects_to):
         return await self.seats[number].get()
 
     async def close(self):

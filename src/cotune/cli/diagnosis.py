@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from cotune.cli.output import printable
 from cotune.controller.core.status import ENDED, Explanation, Suggestion
 from cotune.history.report.formats import duration, rate
 from cotune.history.report.savings import at_least
@@ -20,7 +21,9 @@ _WORTH_SAYING, _WORTH_SAYING_S = 0.1, 1.0
 
 def lines(explanation: Explanation) -> Iterator[str]:
     job, lately = explanation.job, explanation.lately
-    if explanation.overdue_s:
+    if still := job.standstill:
+        yield f"What holds it back: {printable(still.why)}."
+    elif explanation.overdue_s:
         yield f"What holds it back: it has reported no step for {duration(explanation.overdue_s)}."
     if not lately.seconds:
         return
@@ -30,7 +33,7 @@ def lines(explanation: Explanation) -> Iterator[str]:
     for name in ("faults", "setbacks"):
         shares[name] = job.totals.parts[name] / max(job.totals.seconds, lately.seconds)
     heading = "What held it back" if has_ended else "What holds it back"
-    heading = "Until then" if explanation.overdue_s else heading
+    heading = "Until then" if explanation.overdue_s or still else heading
     if (share := shares[worst := max(_HINDRANCES, key=shares.__getitem__)]) < _WORTH_SAYING:
         own = shares["compute"] + shares["update"]
         yield f"{heading}: nothing much. Its own computing takes {own:.0%} of its time."

@@ -95,6 +95,21 @@ def unpin(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) ->
 
 
 @app.command()
+def weigh(
+    job: JobName,
+    weight: Annotated[float | None, typer.Argument(show_default="its owner's")] = None,
+    folder: ClusterOption = None,
+    json: JsonFlag = False,
+) -> None:
+    """Set how much a job's time counts beside other jobs', whatever its owner gave."""
+    from cotune.controller.core.work import Weigh
+
+    _save(folder, Weigh(job, weight))
+    words = f"{job} has weight {weight:g}." if weight else f"{job} has its owner's weight."
+    _tell({"job": job, "weight": weight}, words, json)
+
+
+@app.command()
 def cancel(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """Stop a job for good. Its checkpoints are kept."""
     from cotune.controller.core.work import Cancel

@@ -23,6 +23,7 @@ _DEFERRED = "the change above reached the job after its step had begun, so it st
 _KINDS = {"generation": "start", "deferral": "put off"}
 _ADVICE = {
     "out-of-reach": "its lead or another rank is away; if it died, launch it again or cancel it",
+    "stalled": "it cannot do without the ranks in its notes; mend, replace or end them",
     "waiting-for-copy": "it starts once an earlier launch has stopped, or has long been silent",
     "waiting-for-cap": "it starts once other jobs have made room under a link's fleet_cap",
     "ledger-behind": "its lead has seen entries that the ledger has lost; see `cotune adopt`",
@@ -150,6 +151,8 @@ def _notes(job: JobStatus) -> str:
     notes = (
         job.state == "failed" and job.failure,
         job.state == "missed" and f"short of its target loss of {_number(job.target_loss)}",
+        (still := job.standstill) and f"no step for {still.seconds:.0f} s, as {still.why}",
+        job.weight != 1 and f"weight {job.weight:g}",
         job.mode != "full" and job.mode,
         job.advised and (would := savings.forecast(job.totals)) and f"tuning would save {would}",
         job.pinned and f"pinned at {job.pinned}",

@@ -9,7 +9,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from cotune.controller.core.work import Command
-from cotune.controller.requests import Answer, Deposed, MayNeedStore, Rejection, Request
+from cotune.controller.requests import Answer, AnyRequest, Deposed, MayNeedStore, Rejection
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.messages import OPERATOR, SILENCE_S, Presence, encode
 from cotune.core.tickets import Address, Credentials
@@ -45,7 +45,7 @@ class Operator(NamedTuple):
         except NoLeader as error:
             raise NoLeader(f"{error}; the command is unconfirmed, and safe to repeat") from None
 
-    async def ask(self, request: Request, kind: type[Value]) -> Value:
+    async def ask(self, request: AnyRequest, kind: type[Value]) -> Value:
         """Ask whichever replica leads, waiting out a failover. `kind` is the answer's type."""
         troubles = dict.fromkeys(self.replicas, "it did not answer")
         refusals: set[Address] = set()
@@ -73,7 +73,7 @@ class Operator(NamedTuple):
     async def _persist(
         self,
         address: Address,
-        request: Request,
+        request: AnyRequest,
         troubles: dict[Address, str],
         refusals: set[Address],
     ) -> Answer | Rejection:
@@ -100,7 +100,7 @@ def _describe(error: OSError) -> str:
 
 
 async def _converse(
-    channel: Channel, request: Request, note: Callable[[str], None]
+    channel: Channel, request: AnyRequest, note: Callable[[str], None]
 ) -> Answer | Rejection:
     """Send the request whenever this replica begins to lead."""
     asked_in: int | None = None

@@ -96,6 +96,12 @@ def _job_metrics(fleet: FleetStatus) -> Iterator[Metric]:
     for job in jobs:
         states.add_metric([job.name, job.state], 1)
     yield states
+    why = "Since its last step, by cause"
+    still = GaugeMetricFamily("cotune_job_standstill_seconds", why, labels=["name", "cause"])
+    for job in jobs:
+        if job.standstill:
+            still.add_metric([job.name, job.standstill.cause], job.standstill.seconds)
+    yield still
     yield from _gauges("job", "name", _JOB_GAUGES, {job.name: job for job in jobs})
     in_force = {job.name: job.current for job in jobs if job.current}
     yield from _gauges("job", "name", _CONFIGURATION_GAUGES, in_force)

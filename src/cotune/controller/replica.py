@@ -11,6 +11,7 @@ from pathlib import Path
 import structlog
 from prometheus_client.registry import Collector
 
+from cotune.controller.challenger import Challenger
 from cotune.controller.collector import Stores
 from cotune.controller.core.status import FleetStatus, fleet_status
 from cotune.controller.heap import keep_trimmed
@@ -43,6 +44,9 @@ class ReplicaPlan:
     secret: bytes
     fleet: FleetSpec
     ledger: LedgerAccess
+    # Where every replica is called, by number; and the pod of each training host, by name.
+    replicas: tuple[Address, ...] = ()
+    host_pods: dict[str, int] = field(default_factory=dict)
     # Metrics, status and the live report. None serves no HTTP.
     http: Address | None = None
     # Of every replica, so that the live report can follow the leader.
@@ -75,7 +79,8 @@ class _Replica:
         self._metrics = Metrics(self._status, lambda: self._server.refused if self._server else 0)
         if plan.more_metrics:
             self._metrics.registry.register(plan.more_metrics)
-        self._switchboard = Switchboard(plan.fleet, self._metrics.errors.labels("message").inc)
+        on_bad_message = self._metrics.errors.labels("message").inc
+        self._switchboard = Switchboard(plan.fleet, on_bad_message, plan.host_pods)
 
     async def run(self) -> None:
         plan = self._plan
@@ -101,8 +106,10 @@ class _Replica:
             _log.info("standing_by", listen=str(plan.listen))
             stack.callback(asyncio.create_task(self._switchboard.run()).cancel)
             stack.callback(asyncio.create_task(keep_trimmed()).cancel)
+            challenger = Challenger(self._switchboard, plan.replicas, issue(plan.secret, OPERATOR))
+            stack.callback(challenger.close)
             while True:
-                await self._lead(await ledger.campaign(plan.replica))
+                await self._lead(await ledger.campaign(plan.replica, challenger.objects_to))
 
     async def _lead(self, term: Term) -> None:
         plan, switchboard = self._plan, self._switchboard

@@ -28,8 +28,13 @@ class FindCheckpoint(Struct, frozen=True, tag=True):
     step: int | None = None
 
 
+class InTouch(Struct, frozen=True, tag=True):
+    """From a standby. Answered with the names of the jobs that answer the leader's heartbeats."""
+
+
 # A command is answered with None, once it is saved.
 Request: TypeAlias = Status | Explain | FindCheckpoint | Command
+AnyRequest: TypeAlias = Request | InTouch
 # For these the leader first looks in the store, which may take a while.
 NeedsStore: TypeAlias = FindCheckpoint | Adopt | Reserve | Seed
 MayNeedStore: TypeAlias = NeedsStore | Cancel | Delete

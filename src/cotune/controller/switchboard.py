@@ -1,7 +1,7 @@
 """A replica's callers: job leads, link monitors and operators. They outlast its terms."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from math import inf
@@ -14,13 +14,24 @@ from msgspec.structs import replace
 from cotune.controller.core.admission import report_fault
 from cotune.controller.core.work import Send
 from cotune.controller.leader import Leader, TermOver, now
-from cotune.controller.requests import Answer, Deposed, Rejection, Request
+from cotune.controller.requests import Answer, AnyRequest, Deposed, InTouch, Rejection
 from cotune.controller.slices import Slices
 from cotune.core import messages
 from cotune.core.configuration import Reason
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
-from cotune.core.messages import JOB, MONITOR, Presence, Reading, Report, Update, encode
+from cotune.core.messages import (
+    JOB,
+    MONITOR,
+    Locate,
+    Location,
+    Presence,
+    Reading,
+    Report,
+    Update,
+    decode_known,
+    encode,
+)
 from cotune.storage.checkpoints import StoreError
 from cotune.transport import Channel, ChannelClosed
 
@@ -35,9 +46,9 @@ _LEAST_COST = 0.001
 # Steady clocks drift apart by less than this.
 _CLOCK_DRIFT = 1e-3
 
-_FROM_LEAD = msgspec.msgpack.Decoder(Presence | Report)
+_FROM_LEAD = msgspec.msgpack.Decoder(Presence | Report | Locate)
 _FROM_MONITOR = msgspec.msgpack.Decoder(Presence | Reading)
-_FROM_OPERATOR = msgspec.msgpack.Decoder(Presence | Request)
+_FROM_OPERATOR = msgspec.msgpack.Decoder(Presence | AnyRequest)
 _log = structlog.get_logger()
 
 
@@ -54,6 +65,8 @@ class _Caller:
     # For a job: when each channel last answered a heartbeat, and its last report.
     answered_at: dict[Channel, float] = field(default_factory=dict)
     reports: dict[Channel, Report] = field(default_factory=dict)
+    # The channels whose last answer was that they hear no leader.
+    unled: set[Channel] = field(default_factory=set)
     # When its share of time will have paid for all that it has sent.
     paid_up_at: float = -inf
     # For a monitor: the least seen of our clock less its clock.
@@ -62,7 +75,13 @@ class _Caller:
 
 
 class Switchboard:
-    def __init__(self, fleet: FleetSpec, on_bad_message: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        fleet: FleetSpec,
+        on_bad_message: Callable[[], None],
+        host_pods: Mapping[str, int] | None = None,
+    ) -> None:
+        self._pods, self._host_pods = len(fleet.links), host_pods or {}
         self._interval = fleet.control_interval
         self._on_bad_message = on_bad_message
         self._bad_messages = 0
@@ -81,6 +100,20 @@ class Switchboard:
             for channel in caller.channels:
                 if send.is_for(caller.reports.get(channel)):
                     channel.send(message)
+
+    def in_touch(self) -> set[str]:
+        """The jobs that hear this replica, and are heard by it."""
+        return {job for job, _, _ in self._answering()}
+
+    def unled(self) -> set[str]:
+        """Those of them that hear no leader."""
+        return {job for job, caller, channels in self._answering() if channels <= caller.unled}
+
+    def _answering(self) -> Iterator[tuple[str, _Caller, set[Channel]]]:
+        since = now() - 2 * messages.HEARTBEAT_S
+        for identity, caller in self._callers.items():
+            if channels := {channel for channel, at in caller.answered_at.items() if at > since}:
+                yield identity.removeprefix(JOB), caller, channels
 
     async def run(self) -> None:
         """Send heartbeats, and hang up on the silent."""
@@ -118,6 +151,7 @@ class Switchboard:
         finally:
             del caller.channels[channel]
             caller.answered_at.pop(channel, None)
+            caller.unled.discard(channel)
             caller.reports.pop(channel, None)
             if self.leader and identity.startswith(JOB) and not caller.channels:
                 self.leader.disconnected(identity.removeprefix(JOB))
@@ -155,19 +189,25 @@ class Switchboard:
     def _from_lead(self, channel: Channel, caller: _Caller, data: bytes) -> None:
         job = channel.identity.removeprefix(JOB)
         try:
-            report = _FROM_LEAD.decode(data)
+            report = decode_known(_FROM_LEAD, data)
         except msgspec.DecodeError as error:
             _refuse(channel, f"it cannot be read: {error}")
         if isinstance(report, Presence):
             caller.answered_at[channel] = now()
-        elif self.leader:
+            (caller.unled.add if report.is_unled else caller.unled.discard)(channel)
+        elif isinstance(report, Locate):
+            known = {
+                name: self._host_pods[name] for name in report.names if name in self._host_pods
+            }
+            channel.send(encode(Location(self._pods, known)))
+        elif report and self.leader:
             if fault := report_fault(job, report):
                 _refuse(channel, fault)
             caller.reports[channel] = replace(report, measurements=(), checkpoint=None)
             self.leader.report(job, report)
 
     def _from_monitor(self, channel: Channel, caller: _Caller, data: bytes) -> None:
-        identity, reading = channel.identity, _FROM_MONITOR.decode(data)
+        identity, reading = channel.identity, decode_known(_FROM_MONITOR, data)
         if not isinstance(reading, Reading):
             return
         sample = reading.sample
@@ -184,12 +224,16 @@ class Switchboard:
             self.leader.link_sample(sample)
 
     async def _from_operator(self, channel: Channel, data: bytes) -> None:
-        request = _FROM_OPERATOR.decode(data)
+        request = decode_known(_FROM_OPERATOR, data)
         if isinstance(request, Presence):
             return
         reply: Answer | Rejection | Deposed = Deposed()
         try:
-            if self.leader:
+            if request is None:
+                reply = Rejection("the leader is of an earlier release, which lacks this command")
+            elif isinstance(request, InTouch):
+                reply = Answer(msgspec.Raw(encode(self.in_touch())))
+            elif self.leader:
                 reply = Answer(msgspec.Raw(encode(await self.leader.answer(request))))
         except StoreError as error:
             reply = Rejection(str(error), store_is_away=True)

@@ -16,6 +16,8 @@ Mode = Literal["observe", "rate-only", "full"]
 StartCause = Literal["first", "lost-worker", "rejoined", "pre-empted", "diverged", "undone"]
 
 DEFAULT_MAX_ACCUMULATION = 32
+# A job's weight is its priority on a link, so one without bounds could keep others off it.
+MAX_WEIGHT = 1000.0
 
 # Of a `Job`, by name.
 Options = dict[str, float]
@@ -206,6 +208,8 @@ class FleetSpec(Struct, frozen=True):
     store_pod: int | None = None
     # Older ended jobs are forgotten, and their checkpoints deleted. None keeps them all.
     ended_jobs_kept: int | None = None
+    # A higher weight that an owner gives counts as this.
+    max_weight: float = MAX_WEIGHT
 
     def links_used(self, pods: Iterable[int]) -> set[int]:
         """The pods whose links carry the rounds or the checkpoints of workers in these."""

@@ -2,10 +2,14 @@
 
 Each message states where its sender stands, not what just happened. So losing, repeating or
 reordering messages costs only time, and a new leader needs nothing but the ledger and one report.
+
+Replicas are upgraded under running jobs, so either end may be of a later release. It may add fields
+that have defaults, and kinds of message, and the other end ignores those. Any other change needs a
+new `PROTOCOL_VERSION`.
 """
 
 from math import inf
-from typing import Literal
+from typing import Literal, TypeVar, get_args
 
 import msgspec
 from msgspec import Struct
@@ -191,6 +195,20 @@ class Presence(Struct, frozen=True, tag=True):
     """Sent each way as a heartbeat. A replica that leads gives its term; later terms are larger."""
 
     term: int | None = None
+    # From a caller: it has long heard no leader.
+    is_unled: bool = False
+
+
+class Locate(Struct, frozen=True, tag=True):
+    """From a worker to any replica, with its host's names: its ticket may be older than its pod."""
+
+    names: tuple[str, ...]
+
+
+class Location(Struct, frozen=True, tag=True):
+    # How many pods there are; and of those names, the ones that the cluster file lists.
+    pods: int
+    host_pods: dict[str, int]
 
 
 class Reading(Struct, frozen=True, tag=True):
@@ -200,4 +218,20 @@ class Reading(Struct, frozen=True, tag=True):
     sample: LinkSample
 
 
+class _Tagged(Struct):
+    type: str
+
+
+Known = TypeVar("Known")
 encode = msgspec.msgpack.Encoder().encode
+
+
+def decode_known(decoder: "msgspec.msgpack.Decoder[Known]", data: bytes) -> Known | None:
+    """None for a kind of message that the decoder's union lacks, as a later release may send."""
+    try:
+        return decoder.decode(data)
+    except msgspec.ValidationError:
+        kind = msgspec.msgpack.decode(data, type=_Tagged).type
+        if kind in (each.__name__ for each in get_args(decoder.type)):
+            raise
+        return None

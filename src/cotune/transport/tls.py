@@ -18,6 +18,7 @@ import msgspec
 from cotune.core.errors import CotuneError
 from cotune.transport.certificates import Key, context, identity_in
 
+# Raised only for a change that the release before could not ignore, as it stops every job.
 PROTOCOL_VERSION = 4
 
 # Of a TLS record: its type, the two halves of its version, and its length.

@@ -29,7 +29,6 @@ _LONGEST_PAUSE_S = 0.5
 _REFUSED_PAUSE_S = 5.0
 
 _decoder = msgspec.msgpack.Decoder(Presence | Update)
-_HEARTBEAT = messages.encode(Presence())
 _log = logging.getLogger(__name__)
 
 
@@ -74,6 +73,10 @@ class Uplink:
         """No leader is heard, and one of the replicas that are silent might be leading."""
         since = max(self._led_at, min(self._heard_at.values(), default=inf))
         return time.monotonic() - since >= CUT_OFF_S
+
+    @property
+    def _is_unled(self) -> bool:
+        return time.monotonic() - self._led_at >= CUT_OFF_S
 
     def send(self, message: Report | Reading) -> None:
         """Never waits. With no leader, the message is dropped."""
@@ -124,16 +127,16 @@ class Uplink:
                 async with asyncio.timeout(SILENCE_S):
                     data = await channel.receive()
                 try:
-                    message = _decoder.decode(data)
+                    message = messages.decode_known(_decoder, data)
                 except msgspec.DecodeError as error:
                     _log.warning("a controller replica sent a malformed message: %s", error)
                     break
                 if isinstance(message, Presence):
-                    channel.send(_HEARTBEAT)
                     self._follow(channel, message.term)
                     self._heard_at[address] = now = time.monotonic()
                     self._led_at = now if channel is self._leader else self._led_at
-                elif channel is self._leader:
+                    channel.send(messages.encode(Presence(is_unled=self._is_unled)))
+                elif message and channel is self._leader:
                     self._on_update(message)
         except OSError:
             pass

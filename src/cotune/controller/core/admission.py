@@ -6,7 +6,7 @@ from math import inf
 from msgspec.structs import astuple
 
 from cotune.core.configuration import Setting
-from cotune.core.jobs import JobSpec
+from cotune.core.jobs import MAX_WEIGHT, JobSpec
 from cotune.core.measurements import Measurement
 from cotune.core.messages import MAX_DOORS, MAX_TEXT, MEASUREMENTS_PER_REPORT, Report
 
@@ -16,8 +16,6 @@ MAX_SHARDS = 1024
 MAX_ACCUMULATION = 4096
 MAX_WORKERS = 65_536
 MAX_GRADIENT_BYTES = 10**13
-# A job's weight is its priority on a link, so one without bounds could keep others off it.
-MAX_WEIGHT = 1000.0
 _LEAST_BITS = 1e-4
 _MAX_PODS = 1024
 _MAX_COUNT = 2**53
@@ -50,8 +48,8 @@ def spec_fault(job: str, spec: JobSpec, pods: Container[int]) -> str | None:
     costs = [spec.cores - 1, *(amount for cost in spec.costs for amount in astuple(cost))]
     if len(spec.costs) > _MAX_RUNGS or not all(0 <= amount < _MAX_COUNT for amount in costs):
         return "a job's cores, or the costs of its rungs, are out of range"
-    if not 1 / MAX_WEIGHT <= spec.weight <= MAX_WEIGHT:
-        return f"a job's weight is from {1 / MAX_WEIGHT:g} to {MAX_WEIGHT:g}"
+    if fault := weight_fault(spec.weight):
+        return fault
     if spec.gradient_bytes > MAX_GRADIENT_BYTES:
         return f"a job's gradient has at most {MAX_GRADIENT_BYTES:,} bytes"
     if spec.target_loss is not None and not -inf < spec.target_loss < inf:
@@ -61,6 +59,11 @@ def spec_fault(job: str, spec: JobSpec, pods: Container[int]) -> str | None:
     if len(spec.family or "") > MAX_TEXT:
         return f"a family's name has at most {MAX_TEXT} characters"
     return None
+
+
+def weight_fault(weight: float) -> str | None:
+    is_within = 1 / MAX_WEIGHT <= weight <= MAX_WEIGHT
+    return None if is_within else f"a job's weight is from {1 / MAX_WEIGHT:g} to {MAX_WEIGHT:g}"
 
 
 def report_fault(job: str, report: Report) -> str | None:
@@ -88,7 +91,10 @@ def report_fault(job: str, report: Report) -> str | None:
         counts += (saved.generation, saved.version, saved.effective_step)
         manifests += [entry.checkpoint] if entry.checkpoint else []
     counts += (manifest.step for manifest in manifests)
-    clocks = abs(report.clock), abs(report.epoch)
+    clocks = [abs(report.clock), abs(report.epoch)]
+    if standstill := report.standstill:
+        texts += standstill.cause, standstill.why
+        clocks.append(standstill.seconds)
     if not all(0 <= count < _MAX_COUNT for count in (*counts, *clocks)):
         return "a count is out of range"
     if any(len(text) > _MAX_REASON for text in texts):

@@ -5,15 +5,16 @@ from difflib import get_close_matches
 
 from msgspec.structs import replace
 
+from cotune.controller.core.admission import weight_fault
 from cotune.controller.core.job import Job
 from cotune.controller.core.records import JobRecord
-from cotune.controller.core.work import Adopt, Cancel, Pin, Release, Reserve, Seed
+from cotune.controller.core.work import Adopt, Cancel, Pin, Release, Reserve, Seed, Weigh
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 
 
 def apply_command(
-    now: float, job: Job, command: Pin | Cancel | Release | Reserve | Seed | Adopt
+    now: float, job: Job, command: Pin | Weigh | Cancel | Release | Reserve | Seed | Adopt
 ) -> None:
     """Raises `InputError`, having changed nothing, if the command cannot be obeyed."""
     match command:
@@ -57,6 +58,11 @@ def apply_command(
             if setting:
                 _require_offered(job, setting)
             job.pin(setting)
+        case Weigh(weight=weight):
+            _require_live(job)
+            if weight is not None and (fault := weight_fault(weight)):
+                raise InputError(fault)
+            job.weigh(weight)
 
 
 def require_at_rest(job: Job, is_owing: bool) -> None:

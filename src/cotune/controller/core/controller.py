@@ -34,6 +34,7 @@ from cotune.controller.core.work import (
     Seed,
     Send,
     StepDown,
+    Weigh,
     Work,
 )
 from cotune.controller.core.writer import Writer
@@ -269,6 +270,8 @@ class Controller:
         if findings:
             job.survey(findings)
         apply_command(now, job, command)
+        if isinstance(command, Weigh):
+            self.tuner.reweigh(now, job)
         self.jobs[job.name] = job
         job.commanded(command_id)
         job.propose(self.tuner.correction(now, job))

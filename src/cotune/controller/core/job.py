@@ -22,7 +22,7 @@ from cotune.core.configuration import Configuration, Grant, Position, Reason, Se
 from cotune.core.entries import EXITED, Ending, JobOutcome, Manifest
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
-from cotune.core.messages import ORIGIN, GenerationRequest, Launches, Report, Update
+from cotune.core.messages import ORIGIN, GenerationRequest, Launches, Report, Standstill, Update
 from cotune.tuning.policy import Decision, JobView
 
 # Until then, a lead that only seemed to have exited may still come back and go on.
@@ -49,6 +49,7 @@ class Job:
         self.observed = ORIGIN
         # The policy holds the job under `admitted`, or the job holds the policy's `memory`.
         self.admitted: JobSpec | None = None
+        self.admitted_weight = 1.0
         self.memory: bytes | None = None
         self.spoilage = Spoilage()
         self.counts_steps = False
@@ -57,7 +58,7 @@ class Job:
         # These go into the next record. Nothing undoes `cancelled`.
         self.confirmed = record.confirmed
         self.proven = record.proven
-        self.pinned = record.pinned
+        self.pinned, self.weight = record.pinned, record.weight
         self.cancelled = record.cancelled
         self.lapsed = record.lapsed
         self._silent_s = record.silent_s
@@ -76,6 +77,8 @@ class Job:
         self.progress = StepEstimate(now, control_interval)
         self.lease = Lease(now, control_interval, record.silent_s)
         self.testimony, self.holders = Testimony(), Holders(self.lease.silent_after_s / 2)
+        # What a lead last said to hold the job up, and when.
+        self._standstill: tuple[Standstill | None, float] = None, now
         # It has reported from the newest generation, and sent every measurement.
         self.in_touch = False
         self.ended_generation = 0
@@ -228,6 +231,11 @@ class Job:
         is_heard = self.lease.silence(now) < self.lease.silent_after_s / 2
         return bool(may_run and is_heard and self.latest.doors)
 
+    def standstill(self, now: float) -> Standstill | None:
+        said, at = self._standstill
+        is_fresh = now - at < self.lease.silent_after_s
+        return replace(said, seconds=said.seconds + now - at) if said and is_fresh else None
+
     def has_halved(self, now: float) -> bool:
         """The launch that another waits for is dead, or has left that one half of its share."""
         is_unanswered = self._has_silent_door and now - self._evicting_since >= ANSWER_S
@@ -299,6 +307,9 @@ class Job:
 
     def hear(self, now: float, report: Report) -> bool:
         """Note where the lead stands; return whether that may call for a write."""
+        # A lead that was left behind stands still, though the job may not.
+        if report.generation == self.generation or not self.trains_on(now):
+            self._standstill = report.standstill, now
         newest = self.newest
         if newest is None:
             return False
@@ -367,7 +378,7 @@ class Job:
         self.in_touch = False
 
     def disconnected(self) -> None:
-        self.in_touch = False
+        self.in_touch, self._standstill = False, (None, -inf)
         self._ask(None)
 
     def hung_up(self, now: float, last: Report, unnoticed_s: float) -> None:
@@ -424,6 +435,9 @@ class Job:
     def pin(self, setting: Setting | None) -> None:
         self.pinned = setting
 
+    def weigh(self, weight: float | None) -> None:
+        self.weight = weight
+
     def cancel(self) -> None:
         self.cancelled, self.rations = True, Rations(self.rations.share)
         self._ask(None)
@@ -436,8 +450,8 @@ class Job:
 
     # What the policy does.
 
-    def admit(self, spec: JobSpec) -> None:
-        self.admitted, self.memory = spec, None
+    def admit(self, spec: JobSpec, weight: float) -> None:
+        self.admitted, self.admitted_weight, self.memory = spec, weight, None
 
     def release(self, memory: bytes | None, observed: Position = ORIGIN) -> None:
         self.admitted, self.memory = None, memory
@@ -481,7 +495,7 @@ class Job:
                 record.pinned,
             )
             self.lapsed, self.concluded = record.lapsed, record.concluded
-            self.rations = record.rations
+            self.rations, self.weight = record.rations, record.weight
             self.cancelled |= record.cancelled
             if (theirs := self.findings.record) and theirs.account:
                 self.books.account = theirs.account
@@ -514,6 +528,7 @@ class Job:
             confirmed=self.confirmed,
             proven=self.proven,
             pinned=self.pinned,
+            weight=self.weight,
             cancelled=self.cancelled,
             lapsed=self.lapsed,
             silent_s=self._silent_s,

@@ -125,6 +125,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     own_steps: dict[int, int] = {}
     # The last generation that began by undoing a trial or a divergence.
     went_back: int = 0
+    # The operator's, in place of the owner's.
+    weight: float | None = None
 
     @property
     def is_live(self) -> bool:

@@ -17,11 +17,13 @@ from cotune.core.accounts import Account, Hold, Totals, is_overdue
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.entries import Entry, EntryKind, JobOutcome
 from cotune.core.jobs import Mode
+from cotune.core.messages import Standstill
 from cotune.core.odometer import Odometer, in_own_steps
 from cotune.tuning.policy import Assessment
 
 JobState = Literal[
     "running",
+    "stalled",
     "starting",
     "waiting-for-cap",
     "waiting-for-copy",
@@ -65,6 +67,10 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     totals: Totals
     # How often, by its last step, what a streaming pod had not landed could not be kept.
     dropped_distances: int = 0
+    # Why it takes no step, if its lead knows.
+    standstill: Standstill | None = None
+    # As the tuner counts it.
+    weight: float = 1.0
 
 
 class LinkStatus(Struct, frozen=True, kw_only=True):
@@ -188,6 +194,8 @@ def job_status(job: Job, now: float) -> JobStatus:
         advised=job.books.account.advised,
         totals=replace(job.books.account.totals),
         dropped_distances=job.books.account.dropped_distances,
+        standstill=job.standstill(now),
+        weight=job.admitted_weight,
     )
 
 
@@ -297,6 +305,8 @@ def _state(job: Job, now: float) -> JobState:
         return outcome
     if job.in_touch and not job.running:
         return "restarting"
+    if (standstill := job.standstill(now)) and standstill.is_fault:
+        return "stalled"
     silent = now - job.progress.heard_at > job.lease.silent_after_s
     return "running" if job.running and not silent else "out-of-reach"
 

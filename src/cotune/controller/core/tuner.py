@@ -63,6 +63,11 @@ class Tuner:
             self.policy.retire(now, job.name)
             self.has_lesson = True
 
+    def reweigh(self, now: float, job: Job) -> None:
+        if spec := job.admitted:
+            self.release(now, job)
+            self._admit(now, job, spec)
+
     def observe(self, now: float, job: Job, report: Report) -> None:
         if not job.admitted and job.live and job.latest.spec:
             self._admit(now, job, job.latest.spec)
@@ -135,8 +140,9 @@ class Tuner:
             job.propose(replace(decision, grant=decision.grant.lowered(ceiling)))
 
     def _admit(self, now: float, job: Job, spec: JobSpec) -> None:
-        self.policy.admit(now, spec, job.memory or None)
-        job.admit(spec)
+        weight = job.weight or min(spec.weight, self._fleet.max_weight)
+        self.policy.admit(now, replace(spec, weight=weight), job.memory or None)
+        job.admit(spec, weight)
 
 
 class _Views(Mapping[str, JobView]):

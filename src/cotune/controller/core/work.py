@@ -18,6 +18,13 @@ class Pin(Struct, frozen=True, tag=True):
     setting: Setting | None
 
 
+class Weigh(Struct, frozen=True, tag=True):
+    """Give a job this weight; None gives it back its owner's."""
+
+    job: str
+    weight: float | None
+
+
 class Cancel(Struct, frozen=True, tag=True):
     job: str
 
@@ -60,7 +67,7 @@ class Adopt(Struct, frozen=True, tag=True):
     step: int | None = None
 
 
-Command: TypeAlias = Pin | Cancel | Release | Delete | Freeze | Reserve | Seed | Adopt
+Command: TypeAlias = Pin | Weigh | Cancel | Release | Delete | Freeze | Reserve | Seed | Adopt
 
 
 class Send(Struct, frozen=True):

@@ -6,7 +6,8 @@ from typing import Annotated, Any, Literal, Self, get_args
 
 from pydantic import AfterValidator, ConfigDict, Field, StringConstraints, model_validator
 
-from cotune.controller.core.admission import MAX_ACCUMULATION, MAX_WEIGHT
+from cotune.controller.core.admission import MAX_ACCUMULATION
+from cotune.core.jobs import MAX_WEIGHT
 from cotune.core.inputs.files import (
     AnyCase,
     Bytes,

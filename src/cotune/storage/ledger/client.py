@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from typing import Any
 
 import grpc
@@ -16,7 +16,7 @@ from cotune.storage.ledger.members import (
     Point,
     prefix_end,
 )
-from cotune.storage.ledger.seat import DATA_PREFIX, data_key, read_seat
+from cotune.storage.ledger.seat import DATA_PREFIX, Seat, data_key, read_seat
 from cotune.storage.ledger.term import Term
 
 READ_TIMEOUT_S = 10.0
@@ -31,9 +31,11 @@ class Ledger:
     def __init__(self, access: LedgerAccess, nearest: int = 0) -> None:
         self._members = Members(access, nearest)
 
-    async def campaign(self, replica: int) -> Term:
+    async def campaign(
+        self, replica: int, objects_to: Callable[[Seat], bool] = lambda _: False
+    ) -> Term:
         """Stand by until this replica leads. The term's `values` are the whole ledger."""
-        return await campaign(self._members, replica)
+        return await campaign(self._members, replica, objects_to)
 
     async def leader(self, timeout: float = READ_TIMEOUT_S) -> int | None:
         """The replica that leads, or led last."""

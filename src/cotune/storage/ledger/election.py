@@ -3,11 +3,12 @@
 A leader that is killed, paused or cut off falls silent together with the etcd member beside it, and
 is replaced at once. One whose member still answers is more likely slow than gone, and gets longer.
 Only time in which the ledger works counts, so neither an election in etcd nor a stall of the whole
-machine deposes anybody.
+machine deposes anybody. A standby may also object to a leader that is well.
 """
 
 import asyncio
 import secrets
+from collections.abc import Callable
 
 from cotune.storage.ledger.members import Members
 from cotune.storage.ledger.seat import LEDGER_FORMAT, Seat, move_seat, read_seat
@@ -22,22 +23,27 @@ _DEFERENCE_S = 0.35
 _MEMBER_SILENT_S = 0.3
 
 
-async def campaign(members: Members, replica: int) -> Term:
+async def campaign(members: Members, replica: int, objects_to: Callable[[Seat], bool]) -> Term:
     while True:
-        old = await _await_vacancy(members, replica)
-        if term := await _take(members, old, replica):
+        old, is_held = await _await_vacancy(members, replica, objects_to)
+        if term := await _take(members, old, replica, is_held):
             return term
 
 
-async def _await_vacancy(members: Members, replica: int) -> Seat | None:
+async def _await_vacancy(
+    members: Members, replica: int, objects_to: Callable[[Seat], bool]
+) -> tuple[Seat | None, bool]:
+    """The seat to take, and whether its holder is still moving it."""
     seat = await read_seat(members)
     # A replica campaigns only when it does not lead, so its own name marks a term that is over.
     while seat is not None and seat.replica != replica:
+        if objects_to(seat):
+            return seat, True
         newer = await _await_heartbeat(members, replica, seat)
         if newer == seat:
             break
         seat = newer
-    return seat
+    return seat, False
 
 
 async def _await_heartbeat(members: Members, replica: int, seat: Seat) -> Seat | None:
@@ -70,11 +76,11 @@ async def _await_absence(members: Members, leader: int, replica: int) -> None:
         await asyncio.sleep(_DEFERENCE_S)
 
 
-async def _take(members: Members, old: Seat | None, replica: int) -> Term | None:
+async def _take(members: Members, old: Seat | None, replica: int, is_held: bool) -> Term | None:
     seat = Seat(LEDGER_FORMAT, replica, secrets.token_hex(8), sequence=0)
     try:
         async with asyncio.timeout(STEP_DOWN_S):
-            point, now = await move_seat(members, old, seat, {})
+            point, now = await move_seat(members, old, seat, {}, at_any_sequence=is_held)
             if now != seat:
                 return None
             # The last leader may have left a write unsaved; this saves all that came before.

@@ -43,6 +43,7 @@ async def move_seat(
     new: Seat,
     changes: Mapping[str, bytes | None],
     checksum: int = 0,
+    at_any_sequence: bool = False,
 ) -> tuple[Point, Seat | None]:
     """Write `new` and `changes` (None deletes) if the seat is `old`; return what it is now.
 
@@ -50,7 +51,7 @@ async def move_seat(
     """
     response = await members.transact(
         rpc.TxnRequest(
-            compare=[_seat_is(old)],
+            compare=_term_is(old) if old and at_any_sequence else [_seat_is(old)],
             success=[
                 _change(_SEAT_KEY, msgspec.json.encode(new)),
                 *(_change(DATA_PREFIX + key.encode(), value) for key, value in changes.items()),
@@ -71,6 +72,16 @@ def _seat_is(seat: Seat | None) -> Any:
     if seat is None:
         return rpc.Compare(key=_SEAT_KEY, target=rpc.Compare.VERSION, version=0)
     return rpc.Compare(key=_SEAT_KEY, target=rpc.Compare.VALUE, value=msgspec.json.encode(seat))
+
+
+def _term_is(seat: Seat) -> list[Any]:
+    """etcd orders values by their bytes, and a term's seats differ only in their last number."""
+    prefix = msgspec.json.encode(seat).rpartition(b":")[0]
+    bounds = (rpc.Compare.GREATER, prefix), (rpc.Compare.LESS, prefix + b"\xff")
+    return [
+        rpc.Compare(key=_SEAT_KEY, target=rpc.Compare.VALUE, result=result, value=value)
+        for result, value in bounds
+    ]
 
 
 def _change(key: bytes, value: bytes | None) -> Any:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 import msgspec
 
@@ -24,7 +24,6 @@ from cotune.worker.core.round_messages import (
     Uploaded,
 )
 from cotune.worker.core.round_roster import Mail, Roster
-from cotune.worker.membership.watchdog import Watchdog
 
 # How long a lead that is done waits for the last ranks to hear of it.
 FAREWELL_S = 10.0
@@ -46,11 +45,11 @@ class Gathering:
         on_uploaded: Callable[[Uploaded], None],
         on_failed: Callable[[Stop], None],
         hears: Callable[[int], bool],
-        watchdog: Watchdog,
     ) -> None:
-        self._watchdog = watchdog
         self._roster, self._own_rank, self._hears = roster, own_rank, hears
         self._on_change, self._on_uploaded, self._on_failed = on_change, on_uploaded, on_failed
+        self.on_answer: Callable[[int, Pong | Probed], None] = lambda *_: None
+        self.on_hang_up: Callable[[int], None] = lambda _: None
         self._clock = asyncio.get_running_loop().time
         self._takes_spares_at = self._clock() + SPARE_WAITS_S
         self._channels: dict[int, Channel] = {}
@@ -76,6 +75,10 @@ class Gathering:
                 self.post([(rank, Ping(is_short=is_short or self._pulses[rank].is_faint))])
             elif sign == "silent" and self._roster.may_lose_some:
                 self._drop(rank, "it is silent", silent=True).abort()
+
+    def ping(self, ranks: Collection[int]) -> None:
+        ping = Ping(is_short=bool(ranks) and self._is_short)
+        self.post([(rank, ping) for rank in ranks])
 
     def close(self) -> None:
         self._closed = True
@@ -147,7 +150,7 @@ class Gathering:
         finally:
             if self._channels.get(rank) is channel:
                 self._drop(rank, why)
-                self._watchdog.hung_up(rank)
+                self.on_hang_up(rank)
 
     def _drop(self, rank: int, why: str, silent: bool = False) -> Channel:
         if not self._roster.launch.ending:
@@ -162,7 +165,7 @@ class Gathering:
         if holder is None or self._processes[rank] == hello.process or self._roster.refusal(hello):
             return False
         settled = self._pings.setdefault(rank, asyncio.Event())
-        self.post([(rank, Ping())])
+        self.ping([rank])
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(HOLDER_SILENT_S):
                 await settled.wait()
@@ -192,9 +195,9 @@ class Gathering:
                     self._asking[rank] = nap
                     self._vouch(ask=True)
             case Probed():
-                self._watchdog.hear(rank, message)
+                self.on_answer(rank, message)
             case Pong(nap):
-                self._watchdog.hear(rank, message)
+                self.on_answer(rank, message)
                 self._settle_ping(rank)
                 if nap:
                     self._vouched[rank] = nap

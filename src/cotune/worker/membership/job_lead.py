@@ -40,7 +40,7 @@ from cotune.worker.core.round_messages import (
     Stop,
     Uploaded,
 )
-from cotune.worker.core.round_roster import RESTART_S, Mail, Roster
+from cotune.worker.core.round_roster import RESTART_S, Roster
 from cotune.worker.core.round_uploads import Uploads
 from cotune.worker.core.solo_lead import SoloLead
 from cotune.worker.core.spine_wait import SpineWait
@@ -98,11 +98,11 @@ class JobLead:
         self._course, self._launch = self._roster.course, self._roster.launch
         if last and last.participants[0] != place.rank:
             self._roster.probation.blame(self._clock(), last.participants[0])
-        self._watchdog = Watchdog(
-            context, self._roster, last, self._post, self._set_aside, self._review
-        )
         listeners = self._review, self._on_uploaded, self._on_failed
-        self._gathering = Gathering(self._roster, place.rank, *listeners, hears, self._watchdog)
+        self._gathering = Gathering(self._roster, place.rank, *listeners, hears)
+        self._watchdog = Watchdog(
+            context, self._roster, last, self._gathering, self._set_aside, self._review
+        )
         self._shutdown = Shutdown(
             context, self._lead, self._roster, self._gathering, self._perform, self._review
         )
@@ -186,9 +186,6 @@ class JobLead:
             self._roster.end_job(Stop("its lead has given way"))  # Nobody is told so.
             self._gathering.close()
             await self._controller.close()
-
-    def _post(self, mail: Mail) -> None:
-        self._gathering.post(mail)
 
     def _set_aside(self, why: str) -> None:
         if not self._controller.lacks_leader:  # Or no other generation could begin.

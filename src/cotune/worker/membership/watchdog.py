@@ -9,11 +9,12 @@ from cotune.worker.context import Context
 from cotune.worker.core.heartbeat import TICK_S
 from cotune.worker.core.pod_state import wait_s
 from cotune.worker.core.rendezvous import Rendezvous
-from cotune.worker.core.round_messages import Hung, Ping, Pong, Probed, Start
-from cotune.worker.core.round_roster import Mail, Roster
+from cotune.worker.core.round_messages import Hung, Pong, Probed, Start
+from cotune.worker.core.round_roster import Roster
 from cotune.worker.core.standstill import DEAD_LINK_S, Progress, listed
 from cotune.worker.core.survey import Site, Survey, largest_group
 from cotune.worker.membership.discovery import probe_door
+from cotune.worker.membership.gathering import Gathering
 
 # Between pings to those that wait to come back, or to all if the job stands still.
 _PING_S = 2.5 * TICK_S
@@ -33,13 +34,14 @@ class Watchdog:
         context: Context,
         roster: Roster,
         last: Start | None,
-        post: Callable[[Mail], None],
+        gathering: Gathering,
         end_generation: Callable[[str], None],
         review: Callable[[], None],
     ) -> None:
         self._placement, self._tasks, self._roster = context.placement, context.tasks, roster
         self._holdings = context.holdings
-        self._post, self._end_generation, self._review = post, end_generation, review
+        gathering.on_answer, gathering.on_hang_up = self._hear, self._on_hang_up
+        self._gathering, self._end_generation, self._review = gathering, end_generation, review
         self._clock = asyncio.get_running_loop().time
         self._progress = Progress(self._clock())
         self._sites = _known_sites(last) if last else {}
@@ -71,7 +73,7 @@ class Watchdog:
         self._holders = set()
         self._progress.step(self._clock(), step_s, compute_s)
 
-    def hear(self, rank: int, message: Pong | Probed) -> None:
+    def _hear(self, rank: int, message: Pong | Probed) -> None:
         now, progress = self._clock(), self._progress
         if isinstance(message, Probed):
             if self._survey:
@@ -84,7 +86,7 @@ class Watchdog:
         else:
             self._roster.probation.hear(now, rank)
 
-    def hung_up(self, rank: int) -> None:
+    def _on_hang_up(self, rank: int) -> None:
         roster = self._roster
         if rank in roster.participants and roster.may_lose_some and not roster.launch.is_ending:
             self._tasks.start(self._see_if_dead(rank))
@@ -96,7 +98,7 @@ class Watchdog:
         if now >= self._ping_at:
             self._ping_at = now + _PING_S
             ranks = roster.participants if self._progress.is_still(now) else ()
-            self._post([(rank, Ping()) for rank in (*ranks, *roster.probation.waiting)])
+            self._gathering.ping((*ranks, *roster.probation.waiting))
         self._advance_survey(now)
         hung = self._progress.hung(now, roster.participants)
         if hung and self._is_enough(set(roster.participants) - hung):
@@ -104,7 +106,7 @@ class Watchdog:
             self._progress.forget()
             for rank in hung:
                 roster.probation.blame(now, rank)
-            self._post([(rank, Hung()) for rank in hung])
+            self._gathering.post([(rank, Hung()) for rank in hung])
 
     def standstill(self) -> Standstill | None:
         now, roster, progress = self._clock(), self._roster, self._progress
@@ -157,7 +159,7 @@ class Watchdog:
         self._surveys, self._surveyed = self._surveys + 1, (roster.call, roster.connected)
         sites = {own: self._sites[own]} | self._sites
         self._survey = Survey(now, self._surveys, sites, roster.connected, suspects)
-        self._post([*self._survey.questions()])
+        self._gathering.post([*self._survey.questions()])
 
     def _is_cut(self, since: float) -> bool:
         """Some link has been down since then, though the lead is in touch with both its ends."""
