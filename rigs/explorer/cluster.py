@@ -243,6 +243,8 @@ class Uplink:
     def _tell_of_hang_up(self, leader: Replica) -> None:
         if self._last_report and leader is self._hung_up_on:
             leader.controller.hung_up(leader._now(), self._job, self._last_report)
+        elif self._last_report and self not in self._cluster.uplinks:
+            leader.controller.withdraw(self._job, self._last_report)
 
     def follow(self, leader: Replica) -> None:
         self._cluster.network.carry(CONTROLLER, self._process, self._connect, leader)

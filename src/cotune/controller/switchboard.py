@@ -49,6 +49,7 @@ _CLOCK_DRIFT = 1e-3
 _FROM_LEAD = msgspec.msgpack.Decoder(Presence | Report | Locate)
 _FROM_MONITOR = msgspec.msgpack.Decoder(Presence | Reading)
 _FROM_OPERATOR = msgspec.msgpack.Decoder(Presence | AnyRequest)
+_KINDS = Report | Locate | Reading | AnyRequest
 _log = structlog.get_logger()
 
 
@@ -166,6 +167,12 @@ class Switchboard:
             )
             if not any(called_again):
                 self.leader.hung_up(channel.identity.removeprefix(JOB), last)
+        elif (
+            self.leader
+            and last
+            and all(it.request != last.request for it in caller.reports.values())
+        ):
+            self.leader.controller.withdraw(channel.identity.removeprefix(JOB), last)
 
     async def _listen(self, channel: Channel, caller: _Caller) -> None:
         identity = channel.identity
@@ -189,7 +196,7 @@ class Switchboard:
     def _from_lead(self, channel: Channel, caller: _Caller, data: bytes) -> None:
         job = channel.identity.removeprefix(JOB)
         try:
-            report = decode_known(_FROM_LEAD, data)
+            report = decode_known(_FROM_LEAD, data, _KINDS)
         except msgspec.DecodeError as error:
             _refuse(channel, f"it cannot be read: {error}")
         if isinstance(report, Presence):
@@ -207,7 +214,7 @@ class Switchboard:
             self.leader.report(job, report)
 
     def _from_monitor(self, channel: Channel, caller: _Caller, data: bytes) -> None:
-        identity, reading = channel.identity, decode_known(_FROM_MONITOR, data)
+        identity, reading = channel.identity, decode_known(_FROM_MONITOR, data, _KINDS)
         if not isinstance(reading, Reading):
             return
         sample = reading.sample
@@ -224,7 +231,7 @@ class Switchboard:
             self.leader.link_sample(sample)
 
     async def _from_operator(self, channel: Channel, data: bytes) -> None:
-        request = decode_known(_FROM_OPERATOR, data)
+        request = decode_known(_FROM_OPERATOR, data, _KINDS)
         if isinstance(request, Presence):
             return
         reply: Answer | Rejection | Deposed = Deposed()

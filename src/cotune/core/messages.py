@@ -226,12 +226,14 @@ Known = TypeVar("Known")
 encode = msgspec.msgpack.Encoder().encode
 
 
-def decode_known(decoder: "msgspec.msgpack.Decoder[Known]", data: bytes) -> Known | None:
-    """None for a kind of message that the decoder's union lacks, as a later release may send."""
+def decode_known(
+    decoder: "msgspec.msgpack.Decoder[Known]", data: bytes, kinds: object = None
+) -> Known | None:
+    """None for a later release's message: one in neither the decoder's union nor `kinds`."""
     try:
         return decoder.decode(data)
     except msgspec.ValidationError:
         kind = msgspec.msgpack.decode(data, type=_Tagged).type
-        if kind in (each.__name__ for each in get_args(decoder.type)):
+        if kind in (each.__name__ for each in get_args(decoder.type) + get_args(kinds)):
             raise
         return None

@@ -5,9 +5,11 @@ from itertools import combinations, pairwise, permutations
 
 import pytest
 
+from cotune.controller.core.status import job_status
 from cotune.history.events import Regrouped, RoundApplied, StepMeasured
 from rigs.explorer.schedule import judge
 from rigs.explorer.world import World
+from rigs.toy import JOB
 from tests.lab.explorer.test_losses import streaming
 from tests.lab.explorer.test_stories import calm, cut_off, finish, no_trials  # noqa: F401
 
@@ -136,3 +138,27 @@ def test_hung_workers_that_the_job_needs_are_waited_for(ranks):
     world.at(3.01, world.hangs.update, dict.fromkeys(ranks, 50))
     assert world.run() and judge(world) == []
     assert not world.of(Regrouped)
+
+
+@pytest.mark.parametrize(
+    ("trouble", "state", "why"),
+    [
+        (lambda it: sever(it, [({1}, {2})], 0, 40), "stalled", "ranks [1] cannot reach ranks [2]"),
+        (lambda it: it.hangs.update({2: 40}), "stalled", "[2] have not finished their micro"),
+        (lambda it: it.kill(1, 40), "stalled", "ranks [1] are away, and it needs 3 workers"),
+        (lambda it: it.long_steps.update({(0, 20): 60}), "running", "ranks [0] is busy between"),
+    ],
+)
+def test_a_job_that_stands_still_says_why(trouble, state, why):
+    def look():
+        leader = world.cluster.leader
+        seen.append(job_status(leader.controller.jobs[JOB], leader._now()))
+
+    world, seen = in_pods([0, 1, 2], 500, quorum=1), []
+    world.at(3, trouble, world)
+    for moment in (2, 25, 100):
+        world.at(moment, look)
+    finish(world)
+    assert [each.state for each in seen] == ["running", state, "running"]
+    assert why in seen[1].standstill.why and seen[1].standstill.seconds == pytest.approx(21, abs=2)
+    assert not (seen[0].standstill or seen[2].standstill)

@@ -161,6 +161,11 @@ class Controller:
         if job := self.jobs.get(name):
             job.hung_up(now, last, self.links.unnoticed_exit_s(job))
 
+    def withdraw(self, name: str, last: Report) -> None:
+        """The connection that brought `last` has ended. If its lead lives, it will ask again."""
+        if job := self.jobs.get(name):
+            job.withdraw(last)
+
     def disconnected(self, name: str) -> None:
         """No lead of the job is connected any more."""
         if job := self.jobs.get(name):

@@ -381,13 +381,16 @@ class Job:
         self.in_touch, self._standstill = False, (None, -inf)
         self._ask(None)
 
+    def withdraw(self, last: Report) -> None:
+        if self.request and last.request and self.request.token == last.request.token:
+            self._ask(None)
+
     def hung_up(self, now: float, last: Report, unnoticed_s: float) -> None:
         """The process that sent `last` has exited. Its gateways may send on for `unnoticed_s`."""
         held_s = unnoticed_s if last.phase == "running" else 0.0
         self.holders.hung_up(now, last)
         token = last.request.token if last.request else None
-        if self.request and self.request.token == token:
-            self._ask(None)
+        self.withdraw(last)
         asked_for_it = last.request and token == self.latest.token
         if asked_for_it or self.generation in (last.generation, last.left):
             self.in_touch = False

@@ -7,7 +7,6 @@ from typing import Annotated, Any, Literal, Self, get_args
 from pydantic import AfterValidator, ConfigDict, Field, StringConstraints, model_validator
 
 from cotune.controller.core.admission import MAX_ACCUMULATION
-from cotune.core.jobs import MAX_WEIGHT
 from cotune.core.inputs.files import (
     AnyCase,
     Bytes,
@@ -21,6 +20,7 @@ from cotune.core.inputs.files import (
     Table,
 )
 from cotune.core.inputs.keys import MAX_PODS, Fraction, Index, Period
+from cotune.core.jobs import MAX_WEIGHT
 from cotune.lab.scenario.faults import Action, Direction, NodeKind
 
 MAX_JOBS = 10_000

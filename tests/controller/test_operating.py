@@ -1,0 +1,111 @@
+"""What keeps a cluster in service: a leader within reach, the reasons for a standstill, weights."""
+
+import asyncio
+import time
+
+import msgspec
+import pytest
+
+from cotune.cli.operate_views import show_explanation
+from cotune.controller.core.appeal import Appeals, reaches_more
+from cotune.controller.core.status import Explanation
+from cotune.controller.core.work import Weigh
+from cotune.controller.requests import Explain
+from cotune.core.errors import InputError
+from cotune.core.messages import Standstill
+from cotune.tuning.fixed import FixedPolicy
+from tests.controller.rig import Rig, synchronous, until
+from tests.controller.test_replica import metric
+
+
+@pytest.mark.parametrize(
+    ("own", "unled", "leaders", "takes_over"),
+    [
+        ("abc", "abc", "", True),
+        ("abcde", "ab", "cde", True),
+        ("a", "a", "", True),
+        ("abc", "a", "bc", False),
+        ("abc", "ab", "abc", False),
+        ("ab", "ab", "cd", False),
+    ],
+)
+def test_a_standby_takes_over_only_for_more_jobs_and_never_for_one_among_others(
+    own, unled, leaders, takes_over
+):
+    assert reaches_more({*own}, {*unled}, {*leaders}) == takes_over
+
+
+def test_jobs_that_keep_complaining_move_the_leader_ever_more_seldom():
+    appeals, wins = Appeals(), []
+    for now in range(3600):
+        if appeals.is_open(now):
+            appeals.won(now)
+            wins.append(now)
+    assert wins[:4] == [0, 10, 30, 70] and wins[-1] - wins[-2] == 600
+
+
+@pytest.mark.parametrize(("cause", "state"), [("cut", "stalled"), ("script", "running")])
+@synchronous
+async def test_a_standstill_shows_in_status_explain_and_metrics_until_the_next_step(
+    capsys, cause, state
+):
+    async def shown(is_so=True):
+        return bool((await rig.status()).jobs[0].standstill) == is_so
+
+    async with Rig() as rig:
+        job = await rig.start()
+        tick, standstill = job.lead.tick, Standstill(cause, "ranks [1] are the reason", 12.0)
+        job.commit, job.lead.tick = list, lambda now: tick(now, True, standstill)
+        job.lead.tick(0)
+        job.do(job.lead.connected(time.monotonic()))
+        await until(shown)
+        show_explanation(await rig.operator.ask(Explain("job"), Explanation))
+        out = capsys.readouterr().out
+        assert f"job: {state} at" in out and "holds it back: ranks [1] are the reason" in out
+        assert (
+            await metric(rig, f'cotune_job_standstill_seconds{{cause="{cause}",name="job"}}') > 12
+        )
+        del job.commit, job.lead.tick
+        await until(lambda: shown(False))
+
+
+@synchronous
+async def test_the_operator_bounds_and_changes_a_weight_and_a_failover_keeps_it(monkeypatch):
+    def admit(policy, now, spec, memory, admit=FixedPolicy.admit):
+        given.append(spec.weight)
+        admit(policy, now, spec, memory)
+
+    async def weight():
+        assert (await rig.status()).jobs[0].weight == given[-1]
+        return given[-1]
+
+    monkeypatch.setattr(FixedPolicy, "admit", admit)
+    rig, given = Rig(), []
+    rig.fleet = msgspec.structs.replace(rig.fleet, max_weight=0.5)
+    async with rig:
+        await rig.start()
+        assert await weight() == 0.5
+        await rig.operator.command(Weigh("job", 8))
+        assert await weight() == 8
+        for wrong in (0, -1, 1e4, float("nan")):
+            with pytest.raises(InputError, match="weight is from"):
+                await rig.operator.command(Weigh("job", wrong))
+        rig.ledger.elect(1)
+        assert await weight() == 8
+        await rig.operator.command(Weigh("job", None))
+        assert await weight() == 0.5
+
+
+class Novelty(msgspec.Struct, tag=True):
+    size: int = 1
+
+
+@synchronous
+async def test_a_message_of_a_later_release_ends_no_job_and_such_a_command_is_refused():
+    async with Rig() as rig:
+        job = await rig.start()
+        job.uplink.send(Novelty())
+        with pytest.raises(InputError, match="earlier release"):
+            await rig.operator.command(Novelty())
+        await asyncio.sleep(0.2)
+        assert not job.stopped and await metric(rig, 'cotune_errors_total{where="message"}') == 0
