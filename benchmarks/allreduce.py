@@ -23,11 +23,10 @@ from math import inf
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from cotune.codecs.ladder import wire_bits
-from cotune.codecs.spec import CodecSpec
+from cotune.codecs.ladder import spec_of
 from cotune.collective import TreeExchange
 from cotune.collective.core.plan import Plan, spine_bytes
-from cotune.core.configuration import Grant, Stamp
+from cotune.core.configuration import Grant, Setting, Stamp
 from cotune.core.tickets import Ticket
 from cotune.lab.costs import WIRE_OVERHEAD
 from cotune.lab.testbed import sandbox
@@ -87,7 +86,7 @@ async def run_cotune(worker, case):
     for step in range(1, case.rounds + 1):
         await asyncio.to_thread(case.barrier.wait)
         began = time.monotonic()
-        attempt = exchange.begin(Stamp(1, step, 0, 1), CodecSpec.of_rung(case.bits))
+        attempt = exchange.begin(Stamp(1, step, 0, 1), spec_of(Setting(case.bits, 1)))
         attempt.ready(len(worker.shapes))
         report = await attempt.finished()
         ended = time.monotonic()
@@ -180,7 +179,7 @@ def measure(options):
         case = Case(options, hosts, workers, megabytes, bits)
         row = {"workers": workers, "megabytes": megabytes, "bits": bits or "gloo", **case.run()}
         if options.link:
-            sent = spine_bytes(megabytes * 1e6, wire_bits(bits or 32, case.shapes), options.pods)
+            sent = spine_bytes(megabytes * 1e6, bits or 32, options.pods)
             free = options.link * 1e6 / 8 * (1 - options.load)
             row |= {"spine_kb": sent / 1000, "link_limit_s": sent * WIRE_OVERHEAD / free}
         yield row

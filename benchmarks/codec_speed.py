@@ -19,10 +19,8 @@ import numpy as np
 
 from cotune.codecs import kernels, ladder
 from cotune.codecs.chunks import split
-from cotune.codecs.payloads import Format
-from cotune.codecs.probe import probe
-from cotune.codecs.spec import CodecSpec
 from cotune.codecs.streaming import Stream
+from cotune.core.configuration import Setting
 
 REPEATS = 7
 # On time, and late.
@@ -46,17 +44,17 @@ def seconds(work):
 def measure(bits, shapes, gradient):
     chunks, out = split(shapes), np.zeros_like(gradient)
     spans = [slice(chunk.start, chunk.stop) for chunk in chunks]
-    codecs = [Format(bits, chunk.shapes) for chunk in chunks]
-    coders = [ladder.coder(CodecSpec.of_rung(bits), chunk.shapes, 0) for chunk in chunks]
+    coders = [ladder.coder(ladder.spec_of(Setting(bits, 1)), chunk.shapes, 0) for chunk in chunks]
     payloads = {}
 
     def encode(step):
-        for codec, span in zip(codecs, spans, strict=True):
-            payloads[codec] = codec.write(0, gradient[span], gradient[span], step)[1]
+        for coder, span in zip(coders, spans, strict=True):
+            payloads[coder] = coder.encode(gradient[span], step)
+            coder.commit()
 
     def decode(_):
-        for codec, span in zip(codecs, spans, strict=True):
-            codec.add_up([payloads[codec]], out[span])
+        for coder, span in zip(coders, spans, strict=True):
+            coder.finish([payloads[coder]], out[span])
 
     def whole_round(step):
         for coder, span in zip(coders, spans, strict=True):
@@ -65,7 +63,7 @@ def measure(bits, shapes, gradient):
 
     works = {"encode": encode, "decode": decode, "round": whole_round}
     speeds = {name: gradient.nbytes / seconds(work) / 1e9 for name, work in works.items()}
-    return {"bits": bits, "wire_bits": ladder.wire_bits(bits, shapes)} | speeds
+    return {"bits": bits, "sent_bits": 8 * sum(map(len, payloads.values())) / len(out)} | speeds
 
 
 def measure_streaming(values, tensors):
@@ -137,14 +135,13 @@ def main():
     result = {
         "native": kernels.NATIVE,
         "gradient_bytes": gradient.nbytes,
-        "probe_s": seconds(lambda step: probe(gradient, shapes, ladder.RUNGS, step)),
         # At 32 bits a payload is the gradient itself, so there is nothing to time.
         "rungs": [measure(bits, shapes, gradient) for bits in ladder.RUNGS[1:]],
     }
     if options.json:
         print(json.dumps(result))
         return
-    print(f"{gradient.nbytes / 1e6:.0f} MB; a probe takes {result['probe_s'] * 1e3:.1f} ms")
+    print(f"{gradient.nbytes / 1e6:.0f} MB")
     print_table(result["rungs"])
 
 

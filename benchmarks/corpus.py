@@ -208,7 +208,7 @@ def thinned(run: Run) -> Run:
         growth = 1.12 if row.step > run.steps[-1] / 3 else 1.35
         if not rows or row.step >= growth * rows[-1].step + 1 or row is run.rows[-1]:
             rows.append(row)
-    digits = (9, 5, 2, 2, 2, 2, 2)
+    digits = (9, 5, 2, 2, 2, 3)
     rounded = [
         Row(*(float(f"{x:.{d}g}") for x, d in zip(row, digits, strict=True))) for row in rows
     ]

@@ -27,9 +27,7 @@ from costs_probes import Probes, Quiet, as_table, typical
 from msgspec.structs import asdict
 from xxhash import xxh3_64_intdigest
 
-from cotune.codecs.ladder import RUNGS
-from cotune.codecs.rotated import MOST_BITS_WITH_FEEDBACK
-from cotune.codecs.spec import CodecSpec
+from cotune.codecs.ladder import RUNGS, spec_of
 from cotune.codecs.streaming import Piece, Stream
 from cotune.collective import TreeExchange, cores
 from cotune.collective.core.plan import Plan
@@ -37,7 +35,7 @@ from cotune.collective.memory import Scratch
 from cotune.core.configuration import LANDINGS, Grant, Setting, Stamp
 from cotune.core.labels import Kind
 from cotune.core.tickets import Ticket
-from cotune.lab.costs import StandIn, Way, best_way, cost_in, stream_cost
+from cotune.lab.costs import StandIn, round_cost, stream_cost
 from cotune.lab.hardware import transformer
 from cotune.worker.core.crossing import Parcel
 from cotune.worker.parcels import Parcels
@@ -86,14 +84,11 @@ class Worker(Quiet):
         sizes = tuple(sorted(map(trial.pod_of.count, range(options.pods))))
         self.result, rows = Scratch(len(self.gradient)).values, []
         for bits in [] if options.probe else [*options.bits] * trial.turns:
-            way = best_way(StandIn(self.gradient.nbytes, typical(probed)), bits, sizes)
-            if options.way:
-                way = Way(bits, options.way == "plain")
-            real_s = await self.time_rounds(way)
+            real_s = await self.time_rounds(spec_of(Setting(bits, 1)))
             probed += await self.probe(1)
             stand_in = StandIn(self.gradient.nbytes, typical(probed[-3:]))
-            model_s = cost_in(way, stand_in, sizes).least_s
-            row = {"bits": bits, "plain": way.plain, "real_s": real_s, "model_s": model_s}
+            model_s = round_cost(stand_in, bits, sizes).least_s
+            row = {"bits": bits, "real_s": real_s, "model_s": model_s}
             rows.append(row | {"real_over_model": real_s / model_s})
         for bits in [] if options.probe else [*options.streamed] * trial.turns:
             parts = Setting(bits, 1, landing=options.landing).parts()
@@ -130,13 +125,13 @@ class Worker(Quiet):
         if len(set(trial.digests)) > 1:
             raise RuntimeError("the workers' results differ")
 
-    async def time_rounds(self, way):
+    async def time_rounds(self, spec):
         # A rung with feedback makes one of its two buffers in each of its first rounds.
-        warm_ups, seconds = 1 + (way.bits <= MOST_BITS_WITH_FEEDBACK), []
+        warm_ups, seconds = 1 + spec.feedback, []
         async with self.joined() as exchange:
             for step in range(1, 1 + warm_ups + self.trial.rounds):
                 began = await self.meet()
-                attempt = exchange.begin(Stamp(1, step, 0, 1), CodecSpec.of_rung(way.bits))
+                attempt = exchange.begin(Stamp(1, step, 0, 1), spec)
                 attempt.ready(len(self.shapes))
                 await attempt.finished()
                 seconds.append(await self.meet() - began)
@@ -232,7 +227,6 @@ def main():
     add("--bits", type=float, nargs="*", default=RUNGS)
     add("--streamed", type=float, nargs="*", default=[2, 1, 0.35, 0.0625], help="bits")
     add("--landing", choices=LANDINGS, default="split")
-    add("--way", choices=["coded", "plain"], help="by default, as a job would choose")
     add("--probe", action="store_true", help="only print a scenario's [hardware] table")
     add("--json", action="store_true")
     options = parser.parse_args()

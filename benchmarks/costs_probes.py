@@ -15,28 +15,23 @@ import numpy as np
 from msgspec.structs import asdict
 
 from cotune.codecs.chunks import split
-from cotune.codecs.codec import Into
-from cotune.codecs.factored import Factored, Layout
-from cotune.codecs.rotated import Rotated
-from cotune.codecs.spec import BF16
+from cotune.codecs.ladder import coder
+from cotune.codecs.spec import BF16, CodecSpec, Form
 from cotune.collective import TreeExchange, cores
 from cotune.collective.core.plan import Plan
 from cotune.collective.interface import Arrays
-from cotune.core.configuration import Grant, Stamp
+from cotune.core.configuration import SAFE_BOUND, Grant, Stamp
 from cotune.core.labels import Kind, Label
 from cotune.core.tickets import Ticket
-from cotune.lab.hardware import FACTORING_FLOPS_PER_RANK, Hardware
+from cotune.lab.hardware import Hardware
 from cotune.transport.frames import Frame
 from cotune.transport.mesh import Mesh
 from cotune.transport.pacer import Pacer
 
 # Together they are far larger than a cache.
 BLOCKS, ROWS, COLUMNS = 24, 900, 1500
-FACTORS = Layout(ROWS, COLUMNS, rank=40, factor_bits=3)
 # For each, a worker has two jobs of coding, a frame out and a frame in.
 CRUMBS, CALLS_PER_CRUMB = 100, 4
-# Large enough that numpy lets go of the interpreter, as it does for real matrices.
-TINY_FACTORS = Layout(200, 120, rank=5, factor_bits=3)
 
 
 class Probes:
@@ -77,41 +72,14 @@ class Probes:
     async def hardware(self, own_cores):
         blocks, outs, size = self.blocks, self.outs, self.size
         pass_s = await self.on_blocks(lambda n: np.add(blocks[n], outs[n], out=outs[n])) / 3
-        flat = Rotated(ROWS * COLUMNS, 4)
-        payload = flat.encode(blocks[0], 0)
-        encode_s = await self.on_blocks(lambda n: flat.encode(blocks[n], n))
-        decode_s = await self.on_blocks(lambda n: flat.decode(payload, outs[n], Into.ADD))
+        spec = CodecSpec(Form.CAUTIOUS, SAFE_BOUND)
+        coders = [coder(spec, ((ROWS, COLUMNS),), 0) for _ in blocks]
+        payloads = [each.encode(block, 0) for each, block in zip(coders, blocks, strict=True)]
+        encode_s = await self.on_blocks(lambda n: coders[n].encode(blocks[n], 1))
+        decode_s = await self.on_blocks(lambda n: coders[n].finish(payloads[:2], outs[n])) / 2
         speeds = {"memory": size / pass_s, "encoding": size / encode_s, "decoding": size / decode_s}
-        speeds |= await self.low_rank(pass_s) | await self.links()
+        speeds |= await self.links()
         return Hardware(cores=own_cores, **speeds)
-
-    async def low_rank(self, pass_s):
-        """What the products, the passes and a tiny matrix's time leave is the factors' own."""
-        blocks, rank = self.blocks, FACTORS.rank
-        wide = blocks[0][: 4 * rank * ROWS].reshape(-1, ROWS)
-        product_s = await self.on_blocks(lambda n: wide @ blocks[n].reshape(ROWS, -1)) / 8
-        fixed_s = sum(await self.factored(TINY_FACTORS)) / 2
-        encode_s, decode_s = (each - fixed_s for each in await self.factored(FACTORS))
-        factors = 4 * BLOCKS * FACTORS.entries
-        factoring_s = encode_s - FACTORING_FLOPS_PER_RANK * product_s - 3 * pass_s
-        expanding_s = decode_s / 2 - 2 * product_s - pass_s
-        return {
-            "arithmetic": BLOCKS * ROWS * COLUMNS * rank / product_s,
-            "factoring": factors / max(factoring_s, encode_s / 20),
-            "expanding": factors / max(expanding_s, decode_s / 40),
-            "matrix_s": fixed_s / BLOCKS,
-        }
-
-    async def factored(self, layout):
-        """The times to encode, and to finish with two payloads."""
-        count = layout.rows * layout.columns
-        blocks, outs = ([each[:count] for each in arrays] for arrays in (self.blocks, self.outs))
-        codecs = [Factored(layout) for _ in blocks]
-        payloads = [codecs[0].encode(blocks[0], 0)] * 2
-        encode_s = await self.on_blocks(lambda n: codecs[n].encode(blocks[n], n))
-        return encode_s, await self.on_blocks(
-            lambda n: (codecs[n].add_up(payloads, outs[n]), codecs[n].follow(payloads))
-        )
 
     async def links(self):
         large = [block.data.cast("B") for block in self.blocks]

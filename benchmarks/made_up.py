@@ -111,24 +111,17 @@ def trap(draws: random.Random, grid: list[Setting]) -> Callable[[Setting], bool]
 
 
 def reporting(draws: random.Random):
-    """What workers would report of the critical batch, a rung and the slowdown. NaN is nothing."""
-    kind = draws.choice(("all", "all", "all", "older", "older", "loss only", "loss only", "wrong"))
+    """What workers would report of the critical batch and of a rung. NaN is nothing."""
+    kind = draws.choice(["all"] * 5 + ["loss only"] * 2 + ["wrong"])
     noise_off, error_off = log_uniform(draws, 0.5, 2), log_uniform(draws, 0.5, 2)
-    seen, offset = draws.uniform(0.7, 1.2), draws.gauss(0, 0.02)
     if kind == "wrong":
         noise_off, error_off = (log_uniform(draws, 5, 30) ** draws.choice((-1, 1)) for _ in "ab")
-        seen, offset = draws.choice(((0, 0), (0.25, 0), (1, 0.4), (math.nan, 0)))
-    if kind in ("older", "loss only"):
-        seen = math.nan
     if kind == "loss only":
         noise_off = error_off = math.nan
-    deviation = log_uniform(draws, 0.05, 0.5)
 
-    def report(setting: Setting, critical, slowdown):
+    def report(setting: Setting, critical):
         error = error_off * min(0.97, 0.9 * 3.2**-setting.bits) * (setting.bits < 32)
-        lossy = setting.gradient_bits < 16
-        told = (seen * np.log(slowdown) + offset) * lossy
-        return noise_off * critical, error, math.nan, told, deviation * lossy + 0 * seen
+        return noise_off * critical, error
 
     return report
 
@@ -165,18 +158,17 @@ def model(draws: random.Random) -> Model:
             np.interp(PROGRESS, (0, 0.4, 0.8, 1.2), [draws.gauss(0, 0.02) for _ in "abcd"])
         )
         steps = np.cumsum(scale * widths * slowdown * luck / gain(setting.accumulation))
-        reached, slope = PROGRESS, 1.0
+        reached = PROGRESS
         if levels_off(setting):
             # It nears its ceiling ever more slowly, and is recorded for three times as long.
             steps = 3 * steps
             reached = (np.maximum(3 * PROGRESS, 1e-9) ** -5 + ceiling**-5) ** -0.2
-            slope = np.maximum((reached / np.maximum(3 * PROGRESS, 1e-9)) ** 6, 0.05)
         losses, last = np.interp(reached, PROGRESS, shape), steps[-1]
         if diverges(setting):
             last = np.interp(cliff, PROGRESS, steps)
             losses = losses + warning * 0.3 * sigmoid((PROGRESS - cliff) / 0.01)
         listed = np.unique(np.round(last * np.linspace(0, 1, ROWS) ** 1.4))
-        columns = target + fall * losses, *report(setting, critical, slowdown / slope)
+        columns = target + fall * losses, *report(setting, critical)
         cells = (np.interp(listed, steps, np.broadcast_to(each, steps.shape)) for each in columns)
         rows = [Row(*row) for row in np.column_stack([listed, *cells]).tolist()]
         runs.append(Run.of(setting, rows, listed[-1] + 1 if diverges(setting) else math.inf))

@@ -2,21 +2,26 @@
 
 import numpy as np
 
-from cotune.codecs.ladder import coder
-from cotune.codecs.spec import CodecSpec
+from cotune.codecs.ladder import coder, spec_of
+from cotune.core.configuration import Setting
 
 SHAPES = ((96,), (96, 160), (7,), (3, 5), (128, 64))
 SIZE = 96 + 96 * 160 + 7 + 15 + 128 * 64
 
 
+def coder_at(bits, shapes=SHAPES, pod=0):
+    return coder(spec_of(Setting(bits, 1)), shapes, pod)
+
+
 class Pods:
     def __init__(self, bits, count=2, shapes=SHAPES):
-        self.coders = [coder(CodecSpec.of_rung(bits), shapes, pod) for pod in range(count)]
+        self.is_floating = bits >= 16
+        self.coders = [coder_at(bits, shapes, pod) for pod in range(count)]
 
     def round(self, sums, step, commit=True):
         """The result, after checking that all pods have the same bits."""
         payloads = [bytes(each.encode(sums[pod], step)) for pod, each in enumerate(self.coders)]
-        if sums.all():
+        if self.is_floating and sums.all():
             assert {len(payload) for payload in payloads} == {self.coders[0].size}
         if len(payloads) > 2:
             payloads = [bytes(self.coders[-1].merge(payloads))]

@@ -4,6 +4,7 @@ import pytest
 from cotune.collective import cores
 from cotune.collective.core.norms import survey
 from cotune.collective.costs import rung_costs
+from cotune.core.configuration import Setting
 
 
 @pytest.fixture(autouse=True)
@@ -28,7 +29,7 @@ def test_norms_and_digests_are_the_same_on_any_number_of_cores(monkeypatch):
     values = np.random.default_rng(0).standard_normal(5_000_011, np.float32)
 
     def measure():
-        norm, sketch = survey(values, 1, 7, cores.each)
+        norm, sketch = survey(values, Setting(1, 1), 7, cores.each)
         return norm, sketch.tobytes(), cores.digest([values.data.cast("B")])
 
     on_three = measure()

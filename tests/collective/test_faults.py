@@ -5,9 +5,10 @@ import time
 import numpy as np
 import pytest
 
-from cotune.codecs.spec import FP32, CodecSpec
+from cotune.codecs.ladder import spec_of
+from cotune.codecs.spec import FP32
 from cotune.collective.core.inbox import Inbox, Ruling
-from cotune.core.configuration import Grant, Stamp
+from cotune.core.configuration import Grant, Setting, Stamp
 from cotune.core.labels import Kind, Label
 from cotune.core.tickets import Address
 from cotune.transport import mesh, tcp
@@ -281,7 +282,7 @@ def test_a_result_of_the_wrong_size_fails_its_round_and_is_not_written(bits):
     async def run():
         async with participants([0, 0], SHAPES) as members:
             owner, other = (
-                member.exchange.begin(Stamp(1, 1, 0, 1), CodecSpec.of_rung(bits))
+                member.exchange.begin(Stamp(1, 1, 0, 1), spec_of(Setting(bits, 1)))
                 for member in members
             )
             owner.post.broadcast(Label(Kind.RESULT, 0, 0), b"8 bytes!", [1])

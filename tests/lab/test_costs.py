@@ -12,8 +12,8 @@ from cotune.codecs.chunks import split
 from cotune.collective.core.duties import assign
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Grant, Setting
-from cotune.lab.costs import StandIn, Way, checkpoint_cost, cost_in, load, round_cost, step_cost
-from cotune.lab.hardware import Hardware, passes
+from cotune.lab.costs import StandIn, checkpoint_cost, load, round_cost, step_cost
+from cotune.lab.hardware import Hardware
 from tests.collective.participants import participants
 
 MEGABYTE = ((512, 512),)
@@ -21,22 +21,32 @@ CODEC = Hardware(encoding=1e9, decoding=1e9)
 
 
 @pytest.mark.parametrize("pod_size", [16, 40, 128])
-@pytest.mark.parametrize(("bits", "up", "down"), [(32, 32, 32), (8, 8, 16), (0.25, 4, 0.5)])
-def test_the_bytes_of_a_round_are_what_the_plan_really_moves(pod_size, bits, up, down):
-    chunks = split(MEGABYTE * 1560)
-    size = 4 * chunks[-1].stop
-    plan, sent, received = Plan([0] * pod_size + [1] * pod_size, size), Counter(), Counter()
+@pytest.mark.parametrize("per_machine", [1, 8])
+@pytest.mark.parametrize(("bits", "in_pod"), [(32, 32), (8, 16), (0.25, 16)])
+def test_the_bytes_of_a_round_are_what_the_plan_really_moves(pod_size, per_machine, bits, in_pod):
+    matrices = MEGABYTE * 1560
+    chunks = split(matrices)
+    size, machines = 4 * chunks[-1].stop, [rank // per_machine for rank in range(2 * pod_size)]
+    plan = Plan([0] * pod_size + [1] * pod_size, size, machine_of=machines)
+    sent, received = Counter(), Counter()
+
+    def move(giver, taker, bits):
+        if machines[giver] != machines[taker]:
+            sent[giver] += bits
+            received[taker] += bits
+
     for rank in range(pod_size):
         for duty in assign(plan, rank, chunks):
-            sent[rank] += down * len(duty.children) + up * (duty.parent is not None)
-            received[rank] += up * len(duty.children) + down * (duty.parent is not None)
+            if duty.parent is not None:
+                move(rank, duty.parent, in_pod)
+                move(duty.parent, rank, in_pod)
     for chunk in range(len(chunks)):
         for rank, target in plan.owners(chunk), plan.owners(chunk)[::-1]:
             while rank != target:
-                sent[rank] += bits
-                received[rank := plan.next_hop(rank, target, chunk)] += bits
+                move(rank, rank := plan.next_hop(rank, target, chunk), bits)
     moved = max(*sent.values(), *received.values()) / 32 * size / len(chunks)
-    modelled = load(Way(bits), StandIn(size, matrices=MEGABYTE), pod_size, [pod_size] * 2)
+    stand_in = StandIn(size, Hardware(workers_per_machine=per_machine), MEGABYTE)
+    modelled = load(bits, stand_in, pod_size, [pod_size] * 2)
     assert modelled.moved_bytes == pytest.approx(moved, rel=0.005)
 
 
@@ -45,32 +55,17 @@ def test_the_bytes_of_a_round_are_what_the_plan_really_moves(pod_size, bits, up,
     [
         (32, [4, 4], 0),
         (8, [1], 0),
-        # Three quarters up and as many added; a quarter encoded; each payload decoded.
-        (8, [4], 0.75 + 0.75 + 0.25 + 1),
-        (8, [4, 4], 0.75 + 0.75 + 0.25 + 2),
-        # The owner also takes its payload from its residual.
-        (0.25, [4, 4], 0.75 + 0.75 + 0.5 + 2),
+        (8, [4], 0),
+        # An owner encodes its quarter, and decodes both pods' payloads of that.
+        (8, [4, 4], 0.25 + 0.5),
+        (0.25, [4, 4], 0.25 + 0.5),
         (8, [1, 1], 1 + 2),
     ],
 )
 def test_with_no_hardware_stated_every_pass_is_at_the_codec_speed(bits, pods, count):
     stand_in = StandIn(400 << 20, CODEC, MEGABYTE)
-    codec_s = cost_in(Way(bits), stand_in, tuple(pods)).codec_s
+    codec_s = round_cost(stand_in, bits, pods).codec_s
     assert codec_s == pytest.approx(count * (400 << 20) / 1e9)
-
-
-@pytest.mark.parametrize(("link", "count"), [(1e8, 3.75), (1e11, 0.75)])
-def test_where_links_outrun_the_codec_only_owners_code(link, count):
-    stand_in = StandIn(400 << 20, Hardware(link=link, encoding=1e9, decoding=1e9), MEGABYTE)
-    assert round_cost(stand_in, 8, [4, 4]).codec_s == pytest.approx(count * (400 << 20) / 1e9)
-
-
-def test_low_rank_costs_its_arithmetic_by_shape():
-    hardware = Hardware(arithmetic=1e9)
-    # At a quarter of a bit, with factors of 4 bits, the rank is a 32nd of the width.
-    for width in 512, 2048:
-        cost = passes(hardware, ((width, width),), 0.25)
-        assert cost[:2] == pytest.approx((8e-9 * width / 32, 2e-9 * width / 32))
 
 
 def test_overlap_hides_no_coding_that_needs_the_cores_which_compute():
@@ -119,7 +114,7 @@ def test_a_replay_reports_its_coding_and_only_the_crossing_that_outlasts_it(pod_
             return head, asyncio.get_running_loop().time() - began
 
     head, whole_s = asyncio.run(run())
-    assert head.codec_s >= cost.codec_s > 0.1
+    assert head.codec_s >= cost.codec_s and (cost.codec_s > 0.05) == bool(cost.spine_bytes)
     assert head.spine_s + head.codec_s <= whole_s
     assert (head.spine_s > 0.1) == bool(cost.spine_bytes)
 

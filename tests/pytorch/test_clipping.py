@@ -28,8 +28,8 @@ def steps(bits, clipping, all_sums):
     for step, sums in enumerate(all_sums):
         total = np.empty_like(sums[0])
         spine.add(sums, Setting(bits, 1), step, total)
-        sketch = sum(survey(each, bits, step)[1] for each in sums)
-        norm = clipping.apply(total.__imul__, 2, sketch, survey(total, bits, step))
+        sketch = sum(survey(each, Setting(bits, 1), step)[1] for each in sums)
+        norm = clipping.apply(total.__imul__, 2, sketch, survey(total, Setting(bits, 1), step))
         spine.scale_residuals(clipping.take_residual_share())
         yield norm, total
 
@@ -47,7 +47,7 @@ def test_the_norm_is_that_of_the_true_mean(bits, kind):
 def test_a_sum_that_no_codec_touched_has_its_exact_norm():
     total = gradient("noise", np.random.default_rng(0))
     exact = np.linalg.norm(total)
-    surveyed = survey(total, 0.25, 1)
+    surveyed = survey(total, Setting(0.25, 1), 1)
     assert Clipping(1).apply(total.__imul__, 1, surveyed.sketch, surveyed) == pytest.approx(exact)
     assert np.linalg.norm(total) == pytest.approx(1, rel=1e-5)
 

@@ -9,6 +9,7 @@ from torch.nn.functional import cross_entropy
 from torch.optim.lr_scheduler import OneCycleLR
 from torch.utils.data import DataLoader
 
+from cotune.core.configuration import SAFE_BITS
 from cotune.core.errors import InputError
 from cotune.torch import Job
 from cotune.torch.update.optimizers import holds_weights
@@ -132,9 +133,12 @@ class OwnRule(torch.optim.Optimizer):
 @pytest.mark.parametrize(
     ("kind", "options", "fewest"),
     [
-        (torch.optim.AdamW, {}, 16),
+        (torch.optim.AdamW, {}, SAFE_BITS),
+        (torch.optim.AdamW, {"tolerance": 0}, 16),
+        (torch.optim.AdamW, {"min_bits": 16}, 16),
+        (torch.optim.Rprop, {}, 16),
         (OwnRule, {}, 32),
-        (OwnRule, {"tolerance": 0.02}, 16),
+        (OwnRule, {"tolerance": 0.02}, 1.6),
         (OwnRule, {"min_bits": 8}, 8),
     ],
 )

@@ -114,7 +114,7 @@ def test_timing_tells_a_crossing_that_hides_behind_other_work_from_one_that_adds
 
 
 def test_a_rung_that_was_never_run_is_timed_by_what_workers_measured_of_its_coding():
-    costs = (RungCost(4.0, 8.0, 0.1, 0.0), RungCost(0.5, 8.0, 0.4, 0.0))
+    costs = (RungCost(4.0, 16.0, 0.0, 0.1), RungCost(0.5, 16.0, 0.0, 0.4))
     predicted = timed(Setting(4.0, 1), [(0.5, 0.0, 0.05, 0.5)], costs=costs)
     assert sum(predicted(Setting(0.5, 1))) == pytest.approx(1.2)
 

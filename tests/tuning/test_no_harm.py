@@ -12,7 +12,7 @@ from torch.optim.lr_scheduler import ConstantLR, CosineAnnealingLR, LambdaLR, Li
 from torch.utils.data import DataLoader
 
 from cotune.controller.core.work import Pin
-from cotune.core.configuration import Setting
+from cotune.core.configuration import SAFE_BITS, SAFE_BOUND, Setting
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.measurements import LinkSample, Measurement, Parts, Signals, Transfer
 from cotune.torch import Job
@@ -86,7 +86,7 @@ class Run:
         slowdown = self.slowdown and self.slowdown * (bits < 4)
         self.batches += accumulation * (not bad) * math.exp(-(slowdown or 0))
         loss = max(1 + 40 / (100 + self.batches) ** 0.5, floor) + self.random.gauss(0, 0.002)
-        signals = Signals(None) if bad else Signals(loss, 500.0, slowdown=slowdown, **self.seen)
+        signals = Signals(None) if bad else Signals(loss, 500.0, **self.seen)
         where = spec.name, ran.generation, self.job.step_number, ran.version, ran.setting
         transfers = (Transfer(0, sent, busy_s),) if sent else ()
         return Measurement(*where, compute_s + busy_s, compute_s, 0, transfers, signals, bad)
@@ -105,13 +105,49 @@ streaming_or_not = pytest.mark.parametrize("word", [{}, {"tolerance": 0.02}], id
 @streaming_or_not
 def test_a_finite_schedule_keeps_its_batch_and_streams_only_if_asked(schedule, target, word):
     run = Run(declared(accumulation=2, target_loss=target, **schedule, **word), CONGESTED_S)
-    assert set(run.train(40)) == {Setting(0.35, 2, landing="split") if word else Setting(16, 2)}
+    expected = Setting(0.35, 2, landing="split") if word else Setting(SAFE_BITS, 2)
+    assert set(run.train(40)) == {expected}
 
 
-@pytest.mark.parametrize(("word", "least"), [({}, 16), ({"tolerance": 0.02}, 0.35)])
+@pytest.mark.parametrize(("word", "least"), [({}, SAFE_BITS), ({"tolerance": 0.02}, 0.35)])
 def test_a_budget_far_beyond_the_target_is_still_a_budget(word, least):
     run = Run(declared(max_steps=10**6, target_loss=1e-6, **word), CONGESTED_S)
     assert min(each.bits for each in run.train(300)) == least
+
+
+def is_cautious(setting):
+    is_safe = setting.form == "cautious" and 0 < setting.bound <= SAFE_BOUND
+    return not setting.streams and (is_safe or setting.bits >= 16)
+
+
+@pytest.mark.parametrize("crossing_s", [0.1, CONGESTED_S, 1000 * CONGESTED_S])
+def test_a_default_job_never_streams_or_leaves_the_safe_bound_and_a_plateau_is_no_stall(crossing_s):
+    run = Run(declared(epochs=50), crossing_s)
+    settings = run.train(700, floor=4.0)
+    assert all(map(is_cautious, settings)) and settings[-1].form and not run.snapshots
+
+
+@pytest.mark.parametrize("pods", [2, 8])
+def test_no_evidence_takes_a_default_job_past_the_safe_bound(pods):
+    spec = declared(dict.fromkeys(range(pods), 1), epochs=50)
+    permitted = [each for each in spec.offered if spec.permits(each, "evidence")]
+    assert Setting(SAFE_BITS, 1) in permitted and all(map(is_cautious, permitted))
+
+
+@pytest.mark.parametrize(
+    ("kind", "fewest"), [("SGD", SAFE_BITS), ("Muon", SAFE_BITS), ("Adafactor", 16)]
+)
+def test_the_default_follows_what_the_optimizer_is_known_to_bear(monkeypatch, kind, fewest):
+    if not hasattr(torch.optim, kind):
+        pytest.skip(f"this PyTorch has no {kind}")
+    monkeypatch.setattr(torch.optim, "AdamW", getattr(torch.optim, kind))
+    spec = declared(epochs=50)
+    assert min(spec.harmless).bits == fewest and spec.whitens == (kind == "Muon")
+
+
+def test_one_switch_takes_the_cautious_form_out_of_the_default(monkeypatch):
+    monkeypatch.setattr("cotune.torch.limits.CAUTIOUS_BY_DEFAULT", False)
+    assert set(Run(declared(epochs=50), CONGESTED_S).train(10)) == {Setting(16, 1)}
 
 
 @pytest.mark.parametrize("word", [{}, {"min_bits": 1, "epochs": 50}], ids=list)
@@ -161,10 +197,13 @@ def test_a_schedule_or_an_end_that_the_script_keeps_to_itself_keeps_the_batch_to
         ({"min_bits": 0.5}, 0.5, 1),
         ({"min_bits": 0.125}, 0.125, 1),
         ({"min_bits": 4}, 4, 1),
-        ({"max_local_steps": 1}, 16, 1),
-        ({"max_local_steps": 16}, 16, 1),
-        ({"max_local_steps": 1, "tolerance": 0.02}, 16, 1),
-        ({"max_accumulation": 4}, 16, 4),
+        ({"max_local_steps": 1}, SAFE_BITS, 1),
+        ({"max_local_steps": 16}, SAFE_BITS, 1),
+        ({"max_local_steps": 1, "tolerance": 0.02}, 1.6, 1),
+        ({"max_local_steps": 1, "tolerance": 0.1}, 0.5, 1),
+        ({"tolerance": 0}, 16, 1),
+        ({"min_bits": 16}, 16, 1),
+        ({"max_accumulation": 4}, SAFE_BITS, 4),
         ({"max_accumulation": 4, "tolerance": 0.02}, 0.35, 4),
         ({"max_global_batch": 8, "tolerance": 0.02}, 0.35, 2),
     ],

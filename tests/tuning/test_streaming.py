@@ -6,7 +6,7 @@ import pytest
 import torch
 from msgspec.structs import replace
 
-from cotune.core.configuration import Setting
+from cotune.core.configuration import SAFE_BITS, Setting
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.measurements import LinkSample, Parts
 from cotune.lab.scenario.generator import indexed
@@ -50,7 +50,7 @@ def test_with_no_monitor_a_link_is_known_to_be_slow_by_its_capacity(idle_crossin
     assert opening(None, idle_crossing_s) == first
 
 
-@pytest.mark.parametrize(("pods", "bits"), [(2, 0.35), (3, 0.7), (4, 1), (5, 16), (8, 16)])
+@pytest.mark.parametrize(("pods", "bits"), [(2, 0.35), (3, 0.7), (4, 1), (5, 1.6), (8, 1.6)])
 def test_more_pods_need_more_bits_and_too_many_stay_one_model(pods, bits):
     setting = opening(0.9, 5.0, pods)
     assert (setting.bits, setting.streams) == (bits, pods <= 4)
@@ -61,7 +61,7 @@ class Signs(torch.optim.Optimizer):
         super().__init__(parameters, {"lr": 1e-3})
 
 
-@pytest.mark.parametrize(("pods", "bits"), [(2, 0.5), (3, 1), (4, 16)])
+@pytest.mark.parametrize(("pods", "bits"), [(2, 0.5), (3, 1), (4, 2)])
 def test_an_optimizer_that_is_not_pytorchs_own_needs_more_bits(monkeypatch, pods, bits):
     monkeypatch.setattr(torch.optim, "AdamW", Signs)
     setting = opening(0.9, 5.0, pods)
@@ -71,8 +71,9 @@ def test_an_optimizer_that_is_not_pytorchs_own_needs_more_bits(monkeypatch, pods
 def test_the_owners_limits_bound_or_forbid_streaming_at_the_opening_too():
     assert opening(0.9, 5.0, min_bits=1, tolerance=None) == Setting(1, 1, landing="split")
     assert opening(0.9, 5.0, min_bits=8) == Setting(8, 1)
-    assert opening(0.9, 5.0, max_local_steps=1) == Setting(16, 1)
-    assert opening(0.9, 5.0, tolerance=None) == Setting(16, 1)
+    assert opening(0.9, 5.0, max_local_steps=1) == Setting(1.6, 1)
+    assert opening(0.9, 5.0, tolerance=None) == Setting(SAFE_BITS, 1)
+    assert opening(0.9, 5.0, tolerance=0) == Setting(16, 1)
 
 
 class DearRun(Run):
@@ -114,7 +115,15 @@ def test_the_owners_terms_say_how_few_bits_a_scarce_link_may_be_given(terms, few
 
 def test_a_wider_tolerance_opens_no_lower_but_lets_more_pods_stream():
     assert opening(0.9, 5.0, tolerance=0.2) == FEWEST
-    assert opening(0.9, 5.0, pods=8, tolerance=0.05).streams
+    for tolerance, streams in (0.02, False), (0.05, True):
+        spec = declared(dict.fromkeys(range(8), 1), max_steps=300, tolerance=tolerance)
+        assert any(each.streams for each in spec.harmless) == streams
+
+
+@pytest.mark.parametrize("pods", [2, 3, 8, 24])
+@pytest.mark.parametrize(("load", "idle_crossing_s"), [(0.8, 0.05), (None, 1.5)])
+def test_a_job_with_no_option_opens_in_the_cautious_form(pods, load, idle_crossing_s):
+    assert opening(load, idle_crossing_s, pods, tolerance=None) == Setting(SAFE_BITS, 1)
 
 
 def test_the_time_left_is_to_the_held_out_target_and_not_to_that_training_loss():

@@ -85,9 +85,9 @@ def show_explanation(explanation: Explanation, is_range: bool = False) -> None:
         claims = savings.saved(job.totals) or savings.forecast(job.totals)
         _say("\n".join(["", *lines, *([savings.ASSUMPTIONS] if claims else [])]))
     if steps:
-        columns = ("steps", "gen", "loss", "setting", "learn. rate", "codec error", "skips")
+        columns = ("steps", "gen", "loss", "setting", "learn. rate", "bits sent", "added noise")
         shown = _SHOWN_STEPS if is_range else _SHOWN_NEWEST_STEPS
-        _table((*columns, "an update"), map(_steps_row, steps[-shown:]))
+        _table((*columns, "skips", "an update"), map(_steps_row, steps[-shown:]))
         if len(steps) > shown:
             _say(f"Steps from {steps[0].first} on are known; choose with --steps A:B, or --json.")
     else:
@@ -171,6 +171,7 @@ def _steps_row(steps: Steps) -> tuple[str, ...]:
         "nan" if steps.diverged else _number(steps.loss),
         str(steps.setting),
         _number(steps.learning_rate, "{:.3g}"),
+        _number(steps.sent_bits, "{:.3g}"),
         _number(steps.codec_error, "{:.2g}"),
         str(steps.skipped),
         f"{steps.step_s:.3g} s",

@@ -1,30 +1,14 @@
 """The hot loops: compiled where that was possible, and else their definition in numpy."""
 
-from cotune.codecs import reference
-
 try:
-    from cotune.codecs._native import decode, encode, fold
+    from cotune.codecs._fold import fold
 except ImportError:
-    from cotune.codecs.reference import decode, encode, fold
+    from cotune.codecs.fold import fold
 try:
     from cotune.codecs._sums import add_up, pack
 except ImportError:
     from cotune.codecs.sums import add_up, pack
-try:
-    from cotune.codecs._thin import coarsen, energies, unpack
-except ImportError:
-    from cotune.codecs.thin import coarsen, energies, unpack
 
-__all__ = [
-    "NATIVE",
-    "add_up",
-    "coarsen",
-    "decode",
-    "encode",
-    "energies",
-    "fold",
-    "pack",
-    "unpack",
-]
+__all__ = ["NATIVE", "add_up", "fold", "pack"]
 
-NATIVE = encode is not reference.encode
+NATIVE = fold.__module__ != "cotune.codecs.fold"

@@ -65,10 +65,6 @@ class Pattern:
         """Of live values."""
         return int(np.bitwise_count(self._live_bits()).sum())
 
-    @property
-    def live_shape(self) -> tuple[int, int]:
-        return len(self._live_rows), int(np.bitwise_count(self._columns).sum())
-
     def take(self, values: Floats) -> Floats:
         """The live ones, in order."""
         return self._in_runs(values).take(self._runs, axis=0).ravel()
@@ -96,31 +92,9 @@ class Pattern:
             places += ((rows - np.arange(len(rows))) * width)[places // width]
         return places
 
-    def dead_positions(self) -> NDArray[np.intp]:
-        """Its time grows with their number, and hardly with that of the live values."""
-        dead = self._holes | self._full_row & ~self._columns
-        dead[np.unpackbits(self._rows, count=len(dead)) == 0] = self._full_row
-        filled = np.flatnonzero(dead != 0)
-        which, bit = np.divmod(_places(dead.ravel()[filled]), 8)
-        row, byte = np.divmod(filled[which], dead.shape[1])
-        return np.asarray(row * self.shape[1] + 8 * byte + bit)
-
-    @np.errstate(invalid="ignore")
-    def mask(self, values: Floats) -> None:
-        """Zero all but the live values."""
-        matrix, live = values.reshape(self.shape), self._live_bits()
-        matrix[np.unpackbits(self._rows, count=self.shape[0]) == 0] = 0
-        gapped = np.bitwise_count(live).sum(axis=1) < self.shape[1]
-        rows = slice(None) if gapped.sum() == len(matrix) else self._live_rows[gapped]
-        matrix[rows] *= self._unpacked(live[gapped])
-
     @cached_property
     def _live_rows(self) -> NDArray[np.intp]:
         return _places(self._rows)
-
-    @cached_property
-    def _full_row(self) -> Bytes:
-        return np.packbits(np.ones(self.shape[1], bool))
 
     def _live_bits(self) -> Bytes:
         return ~self._holes[self._live_rows] & self._columns

@@ -5,6 +5,7 @@ from math import ceil, inf, log2, prod
 
 from msgspec import Struct
 
+from cotune.core.configuration import BOUNDED_RUNGS, FULL_BITS, HALF_BITS
 from cotune.core.gradients import Shapes
 
 
@@ -15,8 +16,6 @@ class Form(StrEnum):
     CAUTIOUS = "cautious"
     # Small values wait until they have added up. It takes fewer bits, and can harm.
     BOLD = "bold"
-    # The rotated and low-rank codecs, which send a fixed number of bits.
-    RUNG = "rung"
 
 
 class CodecSpec(Struct, frozen=True):
@@ -35,10 +34,6 @@ class CodecSpec(Struct, frozen=True):
         if len(given) != 1 or not 0 < given[0] < inf or (self.bound and not self.is_bounded):
             raise ValueError(f"{self} needs bits above 0 or, in a bounded form, a bound above 0")
 
-    @classmethod
-    def of_rung(cls, bits: float) -> "CodecSpec":
-        return cls(Form.FP32 if bits >= 32 else Form.BF16 if bits >= 16 else Form.RUNG, bits=bits)
-
     @property
     def is_bounded(self) -> bool:
         return self.form in (Form.CAUTIOUS, Form.BOLD)
@@ -51,7 +46,7 @@ class CodecSpec(Struct, frozen=True):
     @property
     def feedback(self) -> bool:
         """Whether a sender adds what one step's payload left out to the next step's values."""
-        return self.is_bounded or self.expected_bits <= 2
+        return self.is_bounded
 
     @property
     def expected_bits(self) -> float:
@@ -59,6 +54,9 @@ class CodecSpec(Struct, frozen=True):
         if self.bound is None:
             assert self.bits
             return self.bits
+        for bits, rule in BOUNDED_RUNGS.items():
+            if rule == (self.form, self.bound):
+                return bits
         if self.form is Form.CAUTIOUS:
             return 0.2 + log2(1.42 + 4.27 / self.bound**2) / 2
         return log2(1 + 4.27 / self.bound**2) / 2
@@ -71,4 +69,4 @@ class CodecSpec(Struct, frozen=True):
         return sum(4 * prod(shape) + 64 for shape in shapes) + 512
 
 
-FP32, BF16 = CodecSpec.of_rung(32.0), CodecSpec.of_rung(16.0)
+FP32, BF16 = CodecSpec(Form.FP32, bits=FULL_BITS), CodecSpec(Form.BF16, bits=HALF_BITS)

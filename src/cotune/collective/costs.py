@@ -10,8 +10,7 @@ from cotune.codecs import ladder
 from cotune.codecs.chunks import Chunk, split
 from cotune.codecs.interface import Coder
 from cotune.codecs.kernels import add_up
-from cotune.codecs.spec import CodecSpec
-from cotune.core.configuration import IN_POD_BITS
+from cotune.core.configuration import Setting, in_pod_bits
 from cotune.core.gradients import Floats, Shapes
 from cotune.core.jobs import RungCost
 
@@ -27,14 +26,16 @@ def rung_costs(shapes: Shapes, rungs: Iterable[float]) -> tuple[RungCost, ...]:
     if not chunks:
         return ()
     chunk = next(chunk for chunk, end in zip(chunks, ends, strict=True) if 2 * end >= ends[-1])
-    values = 1 + np.random.default_rng(0).random(_size(chunk), np.float32)
+    values = np.random.default_rng(0).standard_normal(_size(chunk), np.float32)
     tries = range(min(_MOST_TRIES, 1 + _SAMPLED_VALUES // len(values)))
-    costs = []
+    # A form takes about as long at any bound, so each is timed at its first rung.
+    costs, by_form = [], {}
     for bits in rungs:
-        coder = ladder.coder(CodecSpec.of_rung(bits), chunk.shapes, 0, typical=chunk.typical)
-        seconds = np.min([_time_round(coder, values, np.ones_like(values)) for _ in tries], axis=0)
-        each_s, shared_s = (seconds * ends[-1] / len(values)).tolist()
-        costs.append(RungCost(bits, max(bits, IN_POD_BITS), each_s, shared_s))
+        if (spec := ladder.spec_of(Setting(bits, 1))).form not in by_form:
+            coder, out = ladder.coder(spec, chunk.shapes, 0, typical=chunk.typical), values.copy()
+            seconds = np.min([_time_round(coder, values, out) for _ in tries], axis=0)
+            by_form[spec.form] = (seconds * ends[-1] / len(values)).tolist()
+        costs.append(RungCost(bits, in_pod_bits(bits), *by_form[spec.form]))
     return tuple(costs)
 
 

@@ -6,7 +6,7 @@ batches that its setting needs. Whichever is behind is taken to go on at its mea
 """
 
 from collections.abc import Iterable
-from math import exp, isfinite
+from math import isfinite
 from typing import NamedTuple
 
 from msgspec import Struct, field
@@ -58,9 +58,10 @@ class Totals(Struct):
     # A worker's micro-batches, and how many of them the owner's setting would not have needed.
     batches: float = 0.0
     extra_batches: float = 0.0
-    # The same two, in the steps whose harm the workers measured, and by that measurement.
-    measured_batches: float = 0.0
-    measured_extra_batches: float = 0.0
+    # The micro-batches under the bounded coder, and for each the bits sent and the noise added.
+    coded_batches: float = 0.0
+    coded_bits: float = 0.0
+    coded_noise: float = 0.0
     # Where clocks disagreed about a stop: how much longer than `faults_s` says it may have been.
     disputed_s: float = 0.0
     # The time whose rounds missed their own prediction, so that no time is claimed for it.
@@ -83,10 +84,12 @@ class Totals(Struct):
         return max(self.seconds - self.faults_s - self.setbacks_s - known_s, 0.0)
 
     @property
-    def harm(self) -> float | None:
-        """The share of batches more than exact steps would have needed, where that was measured."""
-        needed = self.measured_batches - self.measured_extra_batches
-        return self.measured_extra_batches / needed if needed > 0 else None
+    def sent_bits(self) -> float | None:
+        return self.coded_bits / self.coded_batches if self.coded_batches else None
+
+    @property
+    def added_noise(self) -> float | None:
+        return self.coded_noise / self.coded_batches if self.coded_noise else None
 
 
 def fleet_totals(jobs: Iterable[tuple[Totals, int]]) -> Totals:
@@ -260,9 +263,10 @@ class Account(Struct, omit_defaults=True):
         batches = step.setting.accumulation * updates
         totals.sent_bytes += sent
         totals.batches += batches
-        if (slowdown := step.signals.slowdown) is not None and abs(slowdown) < 100:
-            totals.measured_batches += batches
-            totals.measured_extra_batches += batches * (1 - exp(-slowdown))
+        if (bits := step.signals.sent_bits) is not None:
+            totals.coded_batches += batches
+            totals.coded_bits += batches * bits
+            totals.coded_noise += batches * (step.codec_error or 0.0)
         self.has_summed |= not step.setting.streams
         if self.quote and (self.has_summed or not step.signals.is_sparse):
             self._run(self.quote, step, seconds, sent, batches)

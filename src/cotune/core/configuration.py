@@ -38,17 +38,23 @@ _CALM_RATE, _LEAST_CALM_BITS, _CALM_ON_TIME_EVERY = 0.5, 0.3, 4
 #   cautious: each value's error is independent noise, and nothing arrives late
 #   bold: small values wait until they have added up, which takes fewer bits and can harm
 Form = Literal["", "cautious", "bold"]
-# The widest bound that a job gets without its owner's word. It is of the cautious form.
+# The widest bound that a job gets without its owner's word. It is that of a cautious rung below.
 SAFE_BOUND = 0.25
 # The rungs that fix the bound, and so the harm. Each is named by the bits that it usually takes.
 BOUNDED_RUNGS: dict[float, tuple[Form, float]] = {
-    5.3: ("cautious", SAFE_BOUND / 4),
-    3.3: ("cautious", SAFE_BOUND),
-    2.3: ("cautious", SAFE_BOUND * 2),
-    1.4: ("bold", 0.8),
+    3.3: ("cautious", 0.125),
+    2.4: ("cautious", 0.25),
+    1.6: ("cautious", 0.5),
+    0.9: ("bold", 0.8),
 }
+SAFE_BITS = next(bits for bits, rule in BOUNDED_RUNGS.items() if rule == ("cautious", SAFE_BOUND))
 # Any other rung fixes the bits, and the bound follows. The form is cautious from so many on.
-_LEAST_CAUTIOUS_BITS = 3.0
+_LEAST_CAUTIOUS_BITS = 1.5
+
+
+def in_pod_bits(rung: float) -> float:
+    """What moves between a pod's machines. Only the spine is worth coding for."""
+    return FULL_BITS if rung >= FULL_BITS else IN_POD_BITS
 
 
 class Setting(

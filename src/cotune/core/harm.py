@@ -5,8 +5,9 @@ from typing import NamedTuple
 
 from cotune.core.configuration import Setting
 
-# At 8 bits one large value drowns the rest of its block, and a model has ended 52% above DDP's.
-HARMLESS_BITS = 16.0
+# Whether a job with no option may take the cautious form, within `SAFE_BOUND`. If not, it keeps to
+# floats. journal/bounded-ladder.md has the evidence.
+CAUTIOUS_BY_DEFAULT = True
 # For a job that ends only at its target, which harm costs only time.
 MILD_BITS = 8.0
 # What an owner passes to let a job stream. A job that ends only at its target has it unasked.
@@ -30,6 +31,11 @@ def streaming_harm(bits: float, pods: float) -> float:
     return 0.006 * sqrt(pods / 2) / bits + 0.004 * max(pods - 2, 0)
 
 
+def summing_harm(bits: float, pods: float) -> float:
+    """The same for the bounded coder. More than two pods code each value a second time."""
+    return 0.02 * (1 if pods <= 2 else 2) / bits**2
+
+
 class Terms(NamedTuple):
     """What decides how few bits a job may send."""
 
@@ -37,17 +43,19 @@ class Terms(NamedTuple):
     has_stock_optimizer: bool = True
     tolerance: float = USUAL_TOLERANCE
     extra_training: float = 0.0
+    # They also allow coarse sums. A job that can make up for harm has those on trial instead.
+    cover_sums: bool = False
 
     @property
     def usual(self) -> "Terms":
         """Had its owner given the usual tolerance, and no more."""
-        return Terms(self.pods, self.has_stock_optimizer)
+        return self._replace(tolerance=USUAL_TOLERANCE, extra_training=0.0)
 
     def shortfall(self, setting: Setting) -> float:
         """The share of extra training that would bring a setting's harm within the tolerance."""
-        if not setting.streams:
+        if not self._cover(setting) or setting.has_safe_bound:
             return 0.0
-        harm = streaming_harm(setting.bits, self.pods)
+        harm = (streaming_harm if setting.streams else summing_harm)(setting.bits, self.pods)
         harm *= 1 if self.has_stock_optimizer else _OTHER_OPTIMIZER
         return _DATA_PER_LOSS * max(harm - _MARGIN * self.tolerance, 0.0)
 
@@ -56,9 +64,11 @@ class Terms(NamedTuple):
         return self.extra_training and min(self.shortfall(setting), self.extra_training)
 
     def allow(self, setting: Setting) -> bool:
-        """Whether they let a job stream so. They say nothing of a sum's bits, or of the batch."""
-        if not setting.streams:
+        """Whether they let a job stream or code so. They say nothing of floats, or the batch."""
+        if not (self._cover(setting) and (self.tolerance or self.extra_training)):
             return False
+        if not setting.streams:
+            return self.shortfall(setting) <= self.extra_training
         are_wide = self.tolerance > USUAL_TOLERANCE or self.extra_training > 0
         most_pods = _MEASURED_PODS if are_wide else _HARMLESS_PODS
         # With nothing on time, a stiff model can collapse.
@@ -70,3 +80,6 @@ class Terms(NamedTuple):
         percents = range(round(100 * USUAL_TOLERANCE), 101)
         wider = (self._replace(tolerance=percent / 100) for percent in percents)
         return next((terms.tolerance for terms in wider if terms.allow(setting)), None)
+
+    def _cover(self, setting: Setting) -> bool:
+        return setting.streams or (self.cover_sums and bool(setting.form))

@@ -7,8 +7,8 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cotune.core.configuration import FULL_BITS, Setting, Warrant
-from cotune.core.harm import HARMLESS_BITS, MILD_BITS, USUAL_TOLERANCE, Terms
+from cotune.core.configuration import FULL_BITS, HALF_BITS, Setting, Warrant
+from cotune.core.harm import MILD_BITS, USUAL_TOLERANCE, Terms
 
 Mode = Literal["observe", "rate-only", "full"]
 
@@ -33,7 +33,7 @@ class RungCost(Struct, frozen=True, array_like=True):
     bits: float
     # Bits a value of each partial sum, on its way up a pod's tree.
     partial_bits: float
-    # Coding that every worker does: its own partial sums, and the result.
+    # What every worker does: summing its shard, and gathering the result.
     each_s: float
     # Coding that a pod does once, shared among its workers: the payload, and its residual.
     shared_s: float
@@ -79,6 +79,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     has_stock_optimizer: bool = True
     # All pods are known to get the same kind of data. If not, only a pin makes the job stream.
     iid_data: bool = True
+    # Its optimizer may magnify a matrix's weak directions, so the coder must spare them.
+    whitens: bool = False
 
     @property
     def workers(self) -> int:
@@ -87,7 +89,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     @property
     def terms(self) -> Terms:
         pods = len(self.pod_sizes)
-        return Terms(pods, self.has_stock_optimizer, self.tolerance, self.extra_training)
+        allowance = self.tolerance, self.extra_training
+        return Terms(pods, self.has_stock_optimizer, *allowance, cover_sums=self.finite)
 
     @property
     def keeps_batch(self) -> bool:
@@ -144,10 +147,11 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         frees_batch: bool,
         local_steps: int = 1,
         is_exact: bool = False,
+        bears_noise: bool = False,
     ) -> "JobSpec":
         """With what is harmless. A limit that the owner gave is their word for all within it."""
         own = self.default
-        unasked = (FULL_BITS if is_exact else HARMLESS_BITS) if self.finite else MILD_BITS
+        unasked = (FULL_BITS if is_exact else HALF_BITS) if self.finite else MILD_BITS
         least = min(unasked, own.bits) if min_bits is None else min_bits
         # A count of local steps lowers a floor, but is no word for streaming.
         spread = 1 if self.finite and min_bits is None else local_steps
@@ -155,23 +159,23 @@ class JobSpec(Struct, frozen=True, kw_only=True):
             each
             for each in self.offered
             if each.bits * (spread if each.streams else 1) >= least
-            and (each.accumulation == own.accumulation or frees_batch)
+            or (bears_noise and each.has_safe_bound)
+            if (each.accumulation == own.accumulation or frees_batch)
             and (self.iid_data or not each.streams)
         )
         return replace(self, harmless=harmless, fixed_batch=not frees_batch)
 
     def placed(self, pod_sizes: dict[int, int]) -> "JobSpec":
-        """The job on these pods. Their number decides how few bits it may stream at.
+        """The job on these pods. Their number decides how few bits it may send.
 
-        One pod has no use for streaming, nor one worker for a codec.
+        One pod has no use for streaming or a bound, nor one worker for any codec.
         """
         spec = replace(self, pod_sizes=pod_sizes)
         if len(pod_sizes) <= 1:
-            return spec._at_full_bits(lambda setting: setting.streams or spec.workers == 1)
-        batches = {each.accumulation for each in self.harmless if self.iid_data}
-        mild = (
-            each for each in self.offered if each.accumulation in batches and spec.terms.allow(each)
-        )
+            return spec._at_full_bits(lambda it: it.streams or it.bound > 0 or spec.workers == 1)
+        batches = {each.accumulation for each in self.harmless}
+        usable = (each for each in self.offered if self.iid_data or not each.streams)
+        mild = (each for each in usable if each.accumulation in batches and spec.terms.allow(each))
         return replace(spec, harmless=tuple(dict.fromkeys((*self.harmless, *mild))))
 
     def as_one_model(self) -> "JobSpec":

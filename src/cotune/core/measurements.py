@@ -23,12 +23,12 @@ class Signals(Struct, frozen=True, array_like=True):
     loss: float | None
     # In units of the global batch at accumulation 1.
     noise_scale: float | None = None
-    # (bits, squared error over the gradient's squared norm), for the rungs probed in this step.
+    # (bits, the variance that coding adds to a value, over its own). Workers measure the rung that
+    # they run, and a replay gives every rung's.
     codec_errors: tuple[tuple[float, float], ...] = ()
     # By the schedule, without the factor for the batch.
     learning_rate: float | None = None
-    # As the workers measure it: the logarithm of the batches that this setting needs for some
-    # progress, over those that exact steps at the same accumulation would need.
+    # Only 0.4.0 and before gave this, and nothing reads it.
     slowdown: float | None = None
     # The steps that the owner's own loop would have made by now. A replay has no such loop.
     own_steps: float | None = None
@@ -47,6 +47,8 @@ class Signals(Struct, frozen=True, array_like=True):
     dropped_distances: int = 0
     # Of a streamed step: a sum would have left zeros out, and only a sum can show how many.
     is_sparse: bool = False
+    # Under the bounded coder: what a pod's payloads really took for each value.
+    sent_bits: float | None = None
 
 
 class Parts(Struct, frozen=True, array_like=True):
@@ -92,6 +94,10 @@ class Measurement(Struct, frozen=True, array_like=True):
     since_s: float | None = None
     # Since the generation's last step: the time in which the lead's process did not run.
     paused_s: float = 0.0
+
+    @property
+    def codec_error(self) -> float | None:
+        return dict(self.signals.codec_errors).get(self.setting.gradient_bits)
 
     @property
     def is_spoiled(self) -> bool:

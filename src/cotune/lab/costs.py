@@ -12,16 +12,13 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from cotune.codecs.ladder import partial_bits
-from cotune.codecs.rotated import MOST_BITS_WITH_FEEDBACK
 from cotune.codecs.streaming import layout, piece_bytes
 from cotune.collective.core.plan import BYTES_PER_GATEWAY, MAX_GATEWAYS, Plan, Pod, spine_bytes
-from cotune.core.configuration import FULL_BITS, IN_POD_BITS, Setting
+from cotune.core.configuration import IN_POD_BITS, Setting, in_pod_bits
 from cotune.core.gradients import Shapes
 from cotune.core.jobs import RungCost
 from cotune.lab.hardware import VALUE_BYTES, Hardware, chunk_values, passes, transformer
 from cotune.worker.core.handover import shard_count, uploaders
-from cotune.worker.core.pod_choice import LEAST_GRADIENT_BYTES, WORTHWHILE_SHARE
 
 # Bytes on a link for each byte of payload: packet headers at an MTU of 1500, frame headers, and
 # acknowledgements of the opposite flow. Grants and `Transfer.sent_bytes` count all of these.
@@ -51,6 +48,8 @@ class StandIn(Struct, frozen=True):
     overlap_s: float = 0.0
     # What the job's byte counts have been divided by. No time depends on it.
     scale: float = 1.0
+    # (rung, the bits a value that it really sends), where the recording tells.
+    sent_bits: tuple[tuple[float, float], ...] = ()
 
     @property
     def values(self) -> float:
@@ -59,6 +58,9 @@ class StandIn(Struct, frozen=True):
     @property
     def shapes(self) -> Shapes:
         return self.matrices or transformer(self.gradient_bytes * self.scale)
+
+    def bits_sent_at(self, rung: float) -> float:
+        return dict(self.sent_bits).get(rung, rung)
 
     def passes_s(self, count: float) -> float:
         return count * VALUE_BYTES * self.values / self.hardware.memory
@@ -86,9 +88,11 @@ class RoundCost(Struct, frozen=True):
 class Load(NamedTuple):
     """A round's work for the busiest worker of a pod."""
 
-    # Its own partial sums. They are all coded before anything else is.
-    first_s: float
+    # Summing its shard, and gathering the result.
+    adding_s: float
+    # Of the chunks that it owns, and of one of them.
     coding_s: float
+    chunk_s: float
     # Each way, in the trees and in relaying.
     moved_bytes: float
     # Of those, over the spine.
@@ -98,95 +102,69 @@ class Load(NamedTuple):
     calls: float
 
 
-class Way(NamedTuple):
-    """How a gradient is summed."""
-
-    bits: float
-    # Pods move fp32, and only owners code.
-    plain: bool = False
-
-
 def round_cost(stand_in: StandIn, bits: float, pod_sizes: Collection[int]) -> RoundCost:
-    sizes = tuple(sorted(pod_sizes))
-    return cost_in(best_way(stand_in, bits, sizes), stand_in, sizes)
-
-
-def best_way(stand_in: StandIn, bits: float, sizes: tuple[int, ...]) -> Way:
-    """The one that a real job's lead settles on, after its few steps of trial."""
-    coded, plain = Way(bits), Way(bits, plain=True)
-    if VALUE_BYTES * stand_in.values < LEAST_GRADIENT_BYTES or not 1 < len(sizes) < sum(sizes):
-        return coded
-    coded_s, plain_s = (cost_in(way, stand_in, sizes).least_s for way in (coded, plain))
-    return plain if max(plain_s, stand_in.overlap_s) < (1 - WORTHWHILE_SHARE) * coded_s else coded
+    return _round_cost(stand_in, bits, tuple(sorted(pod_sizes)))
 
 
 @cache
-def cost_in(way: Way, stand_in: StandIn, sizes: tuple[int, ...]) -> RoundCost:
+def _round_cost(stand_in: StandIn, bits: float, sizes: tuple[int, ...]) -> RoundCost:
     if sum(sizes) == 1:
         return RoundCost(0.0, 0, 0.0, 0.0, 0.0)
     hardware = stand_in.hardware
-    loads = [load(way, stand_in, size, sizes) for size in set(sizes)]
-    first_s, coding_s, moved, sealed, wave, calls = map(max, zip(*loads, strict=True))
+    loads = [load(bits, stand_in, size, sizes) for size in set(sizes)]
+    adding_s, coding_s, chunk_s, moved, sealed, wave, calls = map(max, zip(*loads, strict=True))
     link_s, sealed_s = moved / hardware.link, 2 * sealed / min(hardware.sealed, hardware.sockets)
     sockets_s = 2 * (moved - sealed) / hardware.sockets + sealed_s
     # A call holds the interpreter, so coding waits for it.
-    working_s = coding_s + calls * hardware.call_s
+    working_s = adding_s + coding_s + calls * hardware.call_s
     if hardware.cores:
         working_s += sockets_s * min(1.0, hardware.socket_cores / hardware.cores)
     moving_s, busiest_s = max(link_s, sockets_s), max(link_s, sockets_s, working_s)
     # The first wave of chunks has nothing to run beside, and nor has the last.
-    least_s = busiest_s + wave * max(moving_s + coding_s - busiest_s, 0.0)
-    end_s = wave * (least_s - first_s) / 2
+    least_s = busiest_s + wave * max(moving_s + adding_s + coding_s - busiest_s, 0.0)
+    end_s = max(wave * least_s, chunk_s) / 2
     # No overlap hides what it takes from the processor that computes.
     taken_s = working_s if hardware.cores else 0.0
     least_s = max(least_s, stand_in.overlap_s + taken_s)
-    crossing = spine_bytes(stand_in.gradient_bytes, way.bits, len(sizes))
-    return RoundCost(first_s + end_s, crossing, end_s, least_s, coding_s)
+    crossing = spine_bytes(stand_in.gradient_bytes, stand_in.bits_sent_at(bits), len(sizes))
+    return RoundCost(end_s, crossing, end_s, least_s, coding_s)
 
 
-def load(way: Way, stand_in: StandIn, size: int, sizes: Collection[int]) -> Load:
+def load(bits: float, stand_in: StandIn, size: int, sizes: Collection[int]) -> Load:
     """For a pod of `size` workers, in a job whose pods have `sizes`."""
-    values, pods, pod = stand_in.values, len(sizes), Pod(range(size))
+    values, pods, hardware = stand_in.values, len(sizes), stand_in.hardware
+    pod = Pod(range(size), [rank // hardware.workers_per_machine for rank in range(size)])
     chunks = max(1, round(values / chunk_values(stand_in.shapes, values)))
     groups, members = len(pod.groups), max(map(len, pod.groups))
     # The shares of the chunks that it sums for its group, and of those that it owns.
     summed, owned = (ceil(chunks / among) / chunks for among in (pod.lanes, pod.lanes * groups))
-    to_children = (members - 1) * summed + (groups - 1) * owned
     # With few chunks it also waits for a child's.
-    to_parent = 1 - chunks // size / chunks
-    bits, is_plain = way.bits, way.plain or way.bits >= FULL_BITS
-    up_bits, down_bits = (FULL_BITS, FULL_BITS) if is_plain else (partial_bits(bits), bits)
-    up, rung = (passes(stand_in.hardware, stand_in.shapes, each) for each in (up_bits, bits))
-    payloads = 2 if pods == 2 and not is_plain else 1
+    in_group, to_parent = summed, 1 - chunks // size / chunks
+    if shares_memory := len(pod.machine(pod.head)) > 1:
+        in_group, to_parent = 0.0, summed - owned
+    to_children = (members - 1) * in_group + (groups - 1) * owned
+    whole = values * in_pod_bits(bits) / 8
 
-    first_s = values * to_parent * up.encode_s
-    adding_s = values * to_children * up.decode_s
-    owning_s = values * (rung.encode_s + rung.feedback_s) + stand_in.passes_s(2)  # Is it finite?
-    if size > 1 and not is_plain:
-        adding_s += stand_in.passes_s(2) * summed
-    if pods > 2:
-        owning_s += values * (rung.decode_s + (rung.encode_s + rung.feedback_s) / pods)
-    # Two exact payloads are added in one pass.
-    decodes = (pods == 2) + (bits < FULL_BITS)
-    finishing_s = values * decodes * rung.decode_s * (owned if is_plain else 1)
-
-    partial, result = values * up_bits / 8, payloads * values * down_bits / 8
-
-    def moved(children: float) -> float:
-        return max(to_parent * partial + children * result, children * partial + to_parent * result)
+    rung = passes(hardware, bits)
+    owning_s = values * (rung.encode_s + 2 * rung.decode_s) * (pods > 1)
+    owning_s += values * rung.encode_s / pods * (pods > 2)
 
     gateways = min(MAX_GATEWAYS, *sizes, ceil(VALUE_BYTES * values / BYTES_PER_GATEWAY))
-    crossing = values * bits / 8 * 2 * (pods - 1) / pods
+    crossing = values * stand_in.bits_sent_at(bits) / 8 * 2 * (pods - 1) / pods
     # A gateway hands on what it does not own itself, and its own chunks may take another gateway.
     through_itself = gcd(pod.lanes * groups, gateways) / gateways
     relayed = crossing * (2 / gateways + (1 - 2 * through_itself) / (pod.lanes * groups))
+    if shares_memory:
+        relayed = crossing / gateways * (2 - 1 / groups)
     # Gateways are in the first group, which is never the larger.
-    at_gateway = moved(to_children - (members - len(pod.groups[0])) * summed) + relayed
-    frames = (to_parent + to_children) * (payloads + 1) + 2 * owned * (pods > 1)
+    moved = (to_parent + to_children) * whole
+    at_gateway = moved - (members - len(pod.groups[0])) * in_group * whole + relayed
+    frames = 2 * (to_parent + to_children) + 2 * owned * (pods > 1)
     return Load(
-        first_s,
-        first_s + adding_s + owned * owning_s + finishing_s,
-        max(moved(to_children), at_gateway),
+        stand_in.passes_s((3 + summed) if size > 1 else 1),
+        owned * owning_s,
+        owning_s / chunks,
+        max(moved, at_gateway),
         crossing / gateways,
         min(1.0, pod.lanes / chunks),
         chunks * (frames + 2),
@@ -217,7 +195,7 @@ class StepCost(NamedTuple):
 
 
 def step_cost(stand_in: StandIn, setting: Setting, pod_sizes: Collection[int]) -> StepCost:
-    looks_ahead = setting.gradient_bits <= MOST_BITS_WITH_FEEDBACK
+    looks_ahead = setting.form == "bold"
     update_s = stand_in.passes_s(UPDATE_PASSES + looks_ahead * LOOKAHEAD_PASSES)
     if not setting.streams:
         return StepCost(round_cost(stand_in, setting.bits, pod_sizes), update_s)
@@ -266,16 +244,11 @@ def stream_cost(
 @cache
 def rung_costs(stand_in: StandIn, rungs: tuple[float, ...]) -> tuple[RungCost, ...]:
     """What a real worker would time as it starts, for one core."""
-    hardware, costs = stand_in.hardware, []
-    values = stand_in.values * coding_cores(stand_in)
+    cores, costs = coding_cores(stand_in), []
     for bits in rungs:
-        up, rung = (passes(hardware, stand_in.shapes, each) for each in (partial_bits(bits), bits))
-        each_s, shared_s = up.encode_s + up.decode_s, rung.encode_s + rung.feedback_s
-        if bits < FULL_BITS:
-            each_s += 2 * rung.decode_s
-        else:
-            shared_s += rung.decode_s
-        costs.append(RungCost(bits, partial_bits(bits), values * each_s, values * shared_s))
+        rung = passes(stand_in.hardware, bits)
+        owning_s = cores * stand_in.values * (rung.encode_s + 2 * rung.decode_s)
+        costs.append(RungCost(bits, in_pod_bits(bits), stand_in.passes_s(4 * cores), owning_s))
     return tuple(costs)
 
 

@@ -27,6 +27,8 @@ class Gauges:
         self.setting: Setting | None = None
         self._sums = self._read_at = _Sums()
         self._means: dict[str, float] = {}
+        # Of the last step, if the bounded coder made its sum.
+        self._coding: dict[str, float] = {}
 
     def add(self, step: Measurement) -> None:
         assert step.parts
@@ -34,6 +36,8 @@ class Gauges:
         sent = sum(transfer.sent_bytes for transfer in step.transfers)
         added = 1, step.step_s, max(waiting_s, 0.0), step.parts.spine_s, sent
         self._sums = _Sums(*map(sum, zip(self._sums, added, strict=True)))
+        bits, noise = step.signals.sent_bits, step.codec_error or 0.0
+        self._coding = {} if bits is None else {"sent_bits": bits, "added_noise": noise}
 
     def read(self) -> dict[str, float]:
         """Means over the steps since the last reading, which stands if there have been none."""
@@ -45,5 +49,5 @@ class Gauges:
         if not (setting := self.setting):
             return {}
         knobs = {"bits": setting.step_bits, "accumulation": setting.accumulation}
-        gauges = {**knobs, "streaming": setting.streams, **self._means}
+        gauges = {**knobs, "streaming": setting.streams, **self._means, **self._coding}
         return {f"cotune/{name}": float(value) for name, value in gauges.items()}

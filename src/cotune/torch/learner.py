@@ -28,7 +28,6 @@ from cotune.torch.source import Batch, Sizes, Source
 from cotune.torch.tensors.buffers import Buffers, Offered, Value, refuse_differing
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.update.loss_scale import LossScale
-from cotune.torch.update.slowdown import SlowdownMeter
 from cotune.torch.update.statistics import Statistics
 from cotune.torch.update.tally import Tally, digits_agree, spread
 from cotune.torch.update.updater import Goal, StepResult, Updater, Updating, smooth_loss
@@ -61,7 +60,6 @@ class Offer(msgspec.Struct, omit_defaults=True):
 class Learner(Generic[Batch]):
     rank: int
     workers: int
-    rungs: Sequence[float]
     batches: Source[Batch]
     resizer: Sizes
     gradients: Gradients
@@ -93,7 +91,6 @@ class Learner(Generic[Batch]):
     _was_spoiled: bool = False
     _large_state: dict[str, int] = field(default_factory=dict)
     _budget: StepBudget = field(init=False)
-    meter: SlowdownMeter = field(init=False)
     replica: OptimizerReplica = field(init=False)
     # The step after which the generation began.
     _opened_at: int = 0
@@ -229,8 +226,8 @@ class Learner(Generic[Batch]):
         compute_s = self.resizer.compute_s = time.perf_counter() - started
         # Before the exchange, so that a codec's residual is never in another step's scale.
         self.gradients.end(unscale=1 / self.loss_scale.value)
-        step, bits = self.state.progress.step + 1, setting.gradient_bits
-        norm, norm_sketch = self.gradients.survey_local(bits, step)
+        step = self.state.progress.step + 1
+        norm, norm_sketch = self.gradients.survey_local(setting, step)
         finite = math.isfinite(loss) and math.isfinite(norm)
         sizes = self.outliers.measure(self.state.progress.gradient_baseline, norm, count * finite)
         tally = msgspec.structs.replace(
@@ -238,7 +235,6 @@ class Learner(Generic[Batch]):
             sizes=np.array(sizes, np.float32),
             sketch=self._statistics.sketch(count * finite, step, setting.streams),
             norm_sketch=norm_sketch,
-            sample=self.meter.sample(bits, count),
             replica=self.replica.vote(step - 1 - self._opened_at),
             used=self.gradients.used,
         )
@@ -247,12 +243,12 @@ class Learner(Generic[Batch]):
 
     def apply(self, commit: Commit, setting: Setting) -> Updating[tuple[StepResult, Signals]]:
         """Moves the model by the sum of all workers' gradients, or skips the step."""
-        tally, offer = Tally.unpack(commit.tally, setting.bits), Offer.unpack(commit.offer)
+        tally, offer = Tally.unpack(commit.tally, setting), Offer.unpack(commit.offer)
         self.check_agreement(tally, offer, len(self.assignment.participants))
         result = self.skipped_step(setting, commit.non_finite_ranks)
         if tally.count > 0 and not commit.non_finite_ranks:
             self.estimate_noise(tally)
-            self.updater.lookahead.watch(self.meter.compare(tally.sample, tally.count))
+            self.updater.lookahead.watch(tally.norm_sketch)
             with self.replica.over_update():
                 result = yield from self.updater.update(self.state.progress, tally, result)
         return self.conclude(result, tally, offer)
@@ -343,13 +339,10 @@ class Learner(Generic[Batch]):
             loss = tally.loss / tally.count if routine else None
             return Signals(loss, own_steps=own_steps, ends_sound=self._ends_sound(result, tally))
         held_out_loss, self.held_out_loss = self.held_out_loss, None
-        probes = self.leads and not result.setting.streams
         return Signals(
             loss=result.loss,
             noise_scale=self.state.progress.noise_scale,
-            codec_errors=self._statistics.codec_errors(result.step) if probes else (),
             learning_rate=None if math.isnan(result.lr) else result.lr,
-            slowdown=self.meter.read(result),
             own_steps=own_steps,
             rate_has_fallen=self.state.progress.rate_has_fallen,
             counts_steps=self.state.progress.counts_steps,
@@ -367,9 +360,8 @@ class Learner(Generic[Batch]):
         return (is_witnessed or is_one_off) and all(it.isfinite().all() for it in weights)
 
     def _forget_statistics(self) -> None:
-        self.meter = SlowdownMeter(self.updater)
         optimizer = self.updater.schedule.optimizer
-        self._statistics = Statistics(self.gradients, optimizer, self.rungs)
+        self._statistics = Statistics(self.gradients, optimizer)
 
     def offer_start(self) -> bytes | None:
         if not self.leads:

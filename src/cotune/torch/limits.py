@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from cotune.codecs.ladder import RUNGS
 from cotune.core.configuration import FULL_BITS, LANDINGS, Landing, Setting
 from cotune.core.errors import InputError
+from cotune.core.harm import CAUTIOUS_BY_DEFAULT
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, JobSpec, Mode
 
 STREAMED_BITS = (2.0, 1.0, 0.7, 0.5, 0.35, 0.25, 0.125, 0.0625)
@@ -70,7 +71,8 @@ class Limits:
         allowed = (way for way in ways if way.bits >= least)
         return tuple(replace(way, accumulation=n) for way in allowed for n in sorted(accumulations))
 
-    def vouch(self, spec: JobSpec, magnifies_rounding: bool = False) -> JobSpec:
+    def vouch(self, spec: JobSpec, bears_noise: bool = False) -> JobSpec:
+        """`bears_noise` is whether the cautious form is known not to harm its optimizer."""
         spec = _sendable(spec)
         frees_batch = self.max_accumulation is not None or self.max_global_batch is not None
         if self.extra_training and not spec.length:
@@ -83,8 +85,10 @@ class Limits:
             spec = replace(spec, tolerance=0.0)
         if self.tolerance is not None:
             spec = replace(spec, tolerance=float(self.tolerance))
-        is_exact = magnifies_rounding and not (spec.tolerance or spec.extra_training)
-        return spec.vouched(self.min_bits, frees_batch, self.max_local_steps or 1, is_exact)
+        is_exact = spec.whitens and not (spec.tolerance or spec.extra_training)
+        bears_noise &= CAUTIOUS_BY_DEFAULT and self.tolerance != 0
+        local_steps = self.max_local_steps or 1
+        return spec.vouched(self.min_bits, frees_batch, local_steps, is_exact, bears_noise)
 
     def length(
         self,

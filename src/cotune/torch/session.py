@@ -14,12 +14,12 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any, ClassVar, Generic
 
+import msgspec
 import torch
 from torch import nn
 from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 
-from cotune.codecs.ladder import wire_bits
 from cotune.collective import cores
 from cotune.collective.costs import rung_costs
 from cotune.core.configuration import FULL_BITS, Setting
@@ -56,7 +56,7 @@ from cotune.torch.support import (
 from cotune.torch.tensors.buffers import Buffers
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.update.loss_scale import LossScale
-from cotune.torch.update.optimizers import is_stock, may_magnify_rounding, may_stream
+from cotune.torch.update.optimizers import bears_noise, is_stock, may_magnify_rounding, may_stream
 from cotune.torch.update.rates import Rates, Scaling
 from cotune.torch.update.several import as_one, members
 from cotune.torch.update.updater import Goal, StepResult, Updater
@@ -191,7 +191,6 @@ class Session(Generic[Batch]):
         self._learner = Learner(
             rank=self.rank,
             workers=self.workers,
-            rungs=rungs if self._placement else (),
             batches=self.data,
             resizer=sizes,
             gradients=gradients,
@@ -232,7 +231,6 @@ class Session(Generic[Batch]):
             finite=has_budget or schedule.decays or target_loss is None,
             length=limits.length(max_samples, max_steps, epochs, self.data.per_epoch),
             gradient_bytes=gradients.local.nbytes,
-            wire_bits=tuple((bits, wire_bits(bits, gradients.shapes)) for bits in rungs),
             costs=rung_costs(gradients.shapes, rungs) if codes else (),
             cores=torch.get_num_threads(),
             target_loss=target_loss,
@@ -242,9 +240,10 @@ class Session(Generic[Batch]):
             mode=mode,
             has_stock_optimizer=is_stock(optimizer),
             iid_data=iid_data,
+            whitens=may_magnify_rounding(optimizer),
             target_is_held_out=held_out_target is not None,
         )
-        self._limits, self._spec = limits, limits.vouch(spec, may_magnify_rounding(optimizer))
+        self._limits, self._spec = limits, limits.vouch(spec, bears_noise(optimizer))
         if extra_training:
             # The data then passes sooner than the schedule, so the budget is counted in steps.
             goal = self._learner.goal
@@ -339,8 +338,9 @@ class Session(Generic[Batch]):
             self._step = self.step_type(learner, self._running, setting, self._on_commit)
             if not self.progress.finished:
                 return self._step
-            with self._step.update():  # An empty round ends it.
-                pass
+            with self._step.update() as has_gradients:  # An empty round ends it.
+                if has_gradients:
+                    learner.updater.step()
         if learner.state.refusal:
             raise learner.state.refusal
         return None
@@ -424,7 +424,8 @@ class Session(Generic[Batch]):
             return Alone(learner, default)
         optimizer = learner.updater.schedule.optimizer
         if may_magnify_rounding(optimizer):  # It may have been given a hook since the job was made.
-            self._spec = self._limits.vouch(self._spec, magnifies_rounding=True)
+            spec = msgspec.structs.replace(self._spec, whitens=True)
+            self._spec = self._limits.vouch(spec, bears_noise(optimizer))
         if not may_stream(optimizer):
             self._spec = self._spec.as_one_model()
         grace_s = self._launch.grace_s

@@ -180,7 +180,12 @@ class SearchPolicy:
         long_s = LONG_CROSSING_S if self._network.is_crowded(now, seat.uses) else interval_s
         # No shorter wait than an interval is worth a trial.
         quick_s = np.where(outlook.unproven, interval_s, long_s)
-        delay = np.log(np.maximum(pace * outlook.sent_bytes, quick_s) / long_s)
+        crossing_s = pace * outlook.sent_bytes
+        if crossing_s[belief.default] > long_s:
+            # A safe bound costs so little that any wait which it spares is worth it.
+            is_safe = np.array([each.has_safe_bound for each in grid.settings])
+            quick_s[is_safe & ~outlook.unproven] = min(LONG_CROSSING_S, long_s)
+        delay = np.log(np.maximum(crossing_s, quick_s) / long_s)
         distance = np.abs(grid.thrift - grid.thrift[belief.default]) @ (0.1, 10, 0)
         if delay[belief.default] and (streamed := _first_streamed(spec)):
             # Streaming has its own costs, and is not left lightly, so it must beat every rung.

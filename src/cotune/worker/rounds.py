@@ -74,6 +74,7 @@ def vote_of(stamp: Stamp, rank: int, own: Contribution, digest: int, report: Rep
         all_compute_s=own.compute_s,
         compute_and_spine_s=own.compute_s + report.spine_s,
         paces=((rank, own.pace),) if own.pace else (),
+        usage=report.usage,
     )
 
 

@@ -66,7 +66,7 @@ async def summed_step(
     digest: int,
 ) -> Decided:
     await broadcast_buffers(context, rounds, plan)
-    spec = spec_of(rounds.configuration.setting)
+    spec = spec_of(rounds.configuration.setting, context.spec.whitens)
     if isinstance(context.trainer, HasBf16Gradient):
         context.trainer.sums_in_bf16 = spec == BF16
     rounds.begin(spec, in_one_trip=True)

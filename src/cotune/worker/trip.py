@@ -57,6 +57,7 @@ class Trip:
             stamp=replace(held.stamp, attempt=attempt),
             result_finite=held.result_finite,
             codec_s=held.codec_s,
+            usage=held.usage,
             compute_and_spine_s=held.compute_and_spine_s,
         )
         return replace(self._commit, stamp=held.stamp, result_finite=held.result_finite)

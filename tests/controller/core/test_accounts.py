@@ -45,7 +45,7 @@ def test_a_saving_counts_the_extra_batches():
     assert totals.least_saved_s == pytest.approx(50 * 3 / 1.15 - 100)
     assert totals.most_saved_s == pytest.approx(100 * 4 * 1.15 - 100)
     assert (totals.saved_bytes, totals.extra_batches) == pytest.approx((80 * 400 - 10_000, 20))
-    assert totals.harm is None and totals.forecast_s == 0
+    assert totals.sent_bits is None and totals.forecast_s == 0
 
 
 def test_a_link_that_is_slower_than_predicted_does_not_turn_a_saving_into_a_loss():
@@ -85,12 +85,14 @@ def test_a_busy_spell_is_not_taken_to_last_for_as_long_as_the_slower_twin_would(
     assert run(account, range(51, 101)).saved_s == pytest.approx(2 * 80 * 3 - 100)
 
 
-def test_harm_is_what_workers_measured():
+def test_bits_and_noise_are_what_workers_measured_in_the_coded_steps():
     account = tuned()
-    run(account, range(1, 11))
-    assert run(account, range(11, 21), signals=Signals(1.0, slowdown=0.1)).harm == pytest.approx(
-        0.10517, 1e-4
-    )
+    assert savings.coding(run(account, range(1, 11))) == ""
+    bits = account.stay[0].bits
+    for steps, sent, noise in (range(11, 21), 3.0, 0.01), (range(21, 51), 1.0, 0.05):
+        signals = Signals(1.0, codec_errors=((bits, noise), (bits / 2, 9.0)), sent_bits=sent)
+        totals = run(account, steps, signals=signals)
+    assert savings.coding(totals) == "1.5 bits a value, adding 4.0% to a value's variance"
 
 
 @pytest.mark.parametrize("is_setback", [False, True])
@@ -234,11 +236,6 @@ def test_a_job_with_no_target_saves_all_of_the_time_that_its_steps_were_shorter(
     saved = (totals.least_saved_s, totals.saved_s, totals.most_saved_s)
     assert saved == pytest.approx([each - 53 for each in twin_s])
     assert savings.saved(totals) == "77 s to 2.7 min"
-
-
-def test_harm_within_the_tests_noise_is_not_given_as_a_figure():
-    totals = run(tuned(), range(1, 11), signals=Signals(1.0, slowdown=-0.036))
-    assert savings.harm(totals) == "under 6% more batches"
 
 
 def diagnosed(world):

@@ -5,6 +5,7 @@ import pytest
 
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
+from cotune.lab.costs import round_cost
 from cotune.lab.scenario.recording_csv import read_recording, write_recording
 from cotune.lab.scenario.replay import ComputeTimes, Replay
 from tests.lab.scenario.samples import RECORDING, sample
@@ -230,18 +231,18 @@ def test_a_step_waits_for_the_slower_of_two_workers(tmp_path):
     assert mean == pytest.approx(4 + 0.1 * math.sqrt(4) / math.sqrt(math.pi), abs=0.01)
 
 
-def test_a_rate_and_a_slowdown_are_reported_and_written_back(tmp_path):
+def test_a_rate_and_the_bits_really_sent_are_reported_and_written_back(tmp_path):
     recording = (
-        "bits,accumulation,step,loss,learning_rate,slowdown,slowdown_noise\n"
-        "32,1,1,3,0.01,,\n32,1,9,1,0.01,,\n1,1,1,3,0.02,-0.1,0\n1,1,9,1,0.02,0.4,0.3\n"
+        "bits,accumulation,step,loss,learning_rate,sent_bits\n"
+        "32,1,1,3,0.01,\n32,1,9,1,0.01,\n1,1,1,3,0.02,6\n1,1,9,1,0.02,1.5\n"
     )
     replay = replay_of(tmp_path, recording=recording)
     step(replay, PLAIN)
-    assert (replay.signals().learning_rate, replay.signals().slowdown) == (0.01, None)
+    assert (replay.signals().learning_rate, replay.signals().sent_bits) == (0.01, None)
     step(replay, STALLS)
-    slowdowns = [replay.signals().slowdown for _ in range(4000)]
-    assert statistics.fmean(slowdowns) == pytest.approx(0.4, abs=0.02)
-    assert statistics.stdev(slowdowns) == pytest.approx(0.3, rel=0.06)
+    stand_in = replay.job.stand_in
+    assert replay.signals().sent_bits == 2
+    assert round_cost(stand_in, 1, [1, 1]).spine_bytes == stand_in.gradient_bytes / 16
     write_recording(tmp_path / "copy.csv", replay.job.recording.runs)
     assert set((tmp_path / "copy.csv").read_text().split()) == set(recording.split())
 

@@ -158,4 +158,5 @@ def test_a_switch_takes_effect_in_the_next_step_and_both_pods_agree():
     switched.setting = Setting(0.5, 4)
     assert switched.step().samples_seen == pytest.approx(2.5 * steady.step().samples_seen)
     assert len({pod.learner.state.digest() for pod in switched.pods}) == 1
-    assert switched.codec_errors[0.5] > switched.codec_errors[8] > 0
+    assert dict(switched.signals.codec_errors)[0.5] > 0 < switched.signals.sent_bits < 16
+    assert steady.signals.sent_bits is None

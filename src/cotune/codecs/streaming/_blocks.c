@@ -1,6 +1,6 @@
 /* The passes over a shard. blocks.py states and explains them in numpy, and payload.py the entries.
  *
- * As in _native.c, both give the same bits on every processor. All memory is reached through the
+ * As in _fold.c, both give the same bits on every processor. All memory is reached through the
  * shard's table, so no position in an entry can lead outside a tensor.
  */
 #define Py_LIMITED_API 0x030B0000

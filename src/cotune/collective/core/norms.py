@@ -11,14 +11,18 @@ from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
+from cotune.codecs.fold import FOLDED
 from cotune.codecs.kernels import fold
-from cotune.codecs.reference import FOLDED
-from cotune.codecs.rotated import MOST_BITS_WITH_FEEDBACK
+from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats
 
 # The estimate's standard deviation is about 1 / sqrt(2 * BUCKETS) of the norm.
 BUCKETS = FOLDED
 VALUES_AT_ONCE = 1 << 21
+# So many steps in a row have the same signs, so that their sketches show how the gradient turns.
+SAME_SIGNS = 16
+# At rungs so fine, the result's own norm is as near as a sketch's would be.
+_FINE_BOUND, _FINE_BITS = 0.25, 8.0
 
 
 class Survey(NamedTuple):
@@ -32,13 +36,13 @@ class Sliced(Protocol):
     def __getitem__(self, span: slice, /) -> Floats: ...
 
 
-def sketch_length(bits: float) -> int:
-    """At higher rungs the result's own norm is nearer than a sketch's would be."""
-    return BUCKETS if bits <= MOST_BITS_WITH_FEEDBACK else 0
+def sketch_length(setting: Setting) -> int:
+    is_fine = setting.bound <= _FINE_BOUND if setting.bound else setting.bits >= _FINE_BITS
+    return BUCKETS if setting.form and not is_fine else 0
 
 
 def survey(
-    values: Sliced, bits: float, step: int, each: Callable[..., Iterable[Any]] = map
+    values: Sliced, setting: Setting, step: int, each: Callable[..., Iterable[Any]] = map
 ) -> Survey:
     """The norm and the sketch, in one pass over memory. `each` may map on several cores.
 
@@ -46,8 +50,8 @@ def survey(
     """
     starts = range(0, len(values), VALUES_AT_ONCE)
     seeds = [0] * len(starts)
-    if sketch_length(bits):
-        seeds = np.random.default_rng(step).integers(2**32, size=len(starts)).tolist()
+    if sketch_length(setting):
+        seeds = np.random.default_rng(step // SAME_SIGNS).integers(2**32, size=len(starts)).tolist()
 
     def folded(number: int) -> bytes:
         sums, start = np.zeros((2, BUCKETS), np.float32), starts[number]
@@ -58,7 +62,7 @@ def survey(
     sums = np.frombuffer(parts, np.float32).reshape(-1, 2, BUCKETS)
     with np.errstate(invalid="ignore", over="ignore"):
         squares, sketch = sums.sum(axis=0, dtype=np.float64)
-        return Survey(sqrt(squares.sum()), sketch[: sketch_length(bits)].astype(np.float32))
+        return Survey(sqrt(squares.sum()), sketch[: sketch_length(setting)].astype(np.float32))
 
 
 def true_norm(sketch: Floats, result_sketch: Floats, result_norm: float) -> float:

@@ -83,8 +83,9 @@ class Bookkeeper:
             account.stalled()
         account.add(step, ended_at)
         account.odometer.thin(checkpoint.step for checkpoint in checkpoints)
-        # The codecs' errors can be most of a step's size, and the trace has the one that is shown.
-        self.recent.append(replace(step, signals=replace(step.signals, codec_errors=())))
+        # A replay's errors of other rungs can be most of a step's size.
+        own = tuple(each for each in step.signals.codec_errors if each[0] == step.setting.bits)
+        self.recent.append(replace(step, signals=replace(step.signals, codec_errors=own)))
 
     def restarts(self, now: float, cause: StartCause, had_ended: bool) -> None:
         quote = self.account.quote

@@ -119,6 +119,7 @@ class Steps(Struct, frozen=True, kw_only=True):
     loss: float | None
     diverged: bool
     learning_rate: float | None
+    sent_bits: float | None = None
     codec_error: float | None
     skipped: int
     step_s: float
@@ -320,6 +321,7 @@ def _steps(span: Span, odometer: Odometer) -> Steps:
         loss=None if span.diverged else span.loss,
         diverged=span.diverged,
         learning_rate=span.learning_rate,
+        sent_bits=span.sent_bits,
         codec_error=span.codec_error,
         skipped=span.skipped,
         step_s=span.seconds / span.steps,

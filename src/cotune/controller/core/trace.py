@@ -46,6 +46,8 @@ class Span(Struct, array_like=True, gc=False):
     ended_at: float = 0.0
     # Its last few, if it has had more than one.
     several: tuple[Stay, ...] = ()
+    # The mean.
+    sent_bits: float | None = None
 
     @property
     def stays(self) -> tuple[Stay, ...]:
@@ -59,10 +61,8 @@ class Span(Struct, array_like=True, gc=False):
             stays += last, first, *rest
         self.several = tuple(stays[-_KEPT_STAYS:]) if len(stays) > 1 else ()
         steps = self.steps + later.steps
-        if self.loss is None:
-            self.loss = later.loss
-        elif later.loss is not None:
-            self.loss += (later.loss - self.loss) * later.steps / steps
+        self.loss = _towards(self.loss, later.loss, later.steps / steps)
+        self.sent_bits = _towards(self.sent_bits, later.sent_bits, later.steps / steps)
         if later.codec_error is not None:
             self.codec_error = max(later.codec_error, self.codec_error or 0.0)
         # A restart goes back, so a later step may have a lower number.
@@ -76,6 +76,12 @@ class Span(Struct, array_like=True, gc=False):
     @property
     def diverged(self) -> bool:
         return self.loss is not None and not isfinite(self.loss)
+
+
+def _towards(mean: float | None, later: float | None, share: float) -> float | None:
+    if mean is None or later is None:
+        return later if mean is None else mean
+    return mean + (later - mean) * share
 
 
 _pack = msgspec.msgpack.Encoder().encode
@@ -94,10 +100,6 @@ class Trace(Struct):
 
     def add(self, measurement: Measurement, ended_at: float = 0.0) -> None:
         m, signals = measurement, measurement.signals
-        bits, error = m.setting.bits, None
-        for probed, probed_error in signals.codec_errors:
-            if probed == bits:
-                error = probed_error
         self.append(
             Span(
                 m.generation,
@@ -107,10 +109,11 @@ class Trace(Struct):
                 m.setting,
                 signals.learning_rate,
                 signals.loss,
-                error,
+                m.codec_error,
                 int(m.skipped),
                 m.step_s,
                 ended_at,
+                sent_bits=signals.sent_bits,
             )
         )
 

@@ -16,8 +16,6 @@ _NOTHING_S = 0.05
 _NOTABLE = 0.05
 # The most by which two digits overstate a number.
 _ROUNDING_UP = 1.05
-# Workers' test is off by about this much where there is no harm.
-_HARM_NOISE = 0.06
 
 # Writes seconds, to so many digits.
 Span = Callable[[float, int], str]
@@ -67,12 +65,13 @@ def _range(guess: float, least: float, most: float, span: Span) -> str:
     return f"{low.removesuffix(' ' + high.partition(' ')[2])} to {high}"
 
 
-def harm(totals: Totals) -> str:
-    if totals.harm is None:
-        return "not measured"
-    if totals.harm < _HARM_NOISE:
-        return f"under {_HARM_NOISE:.0%} more batches"
-    return f"about {totals.harm:.0%} more batches"
+def coding(totals: Totals) -> str:
+    """What the bounded coder really sent, and the noise that the workers measured."""
+    if totals.sent_bits is None:
+        return ""
+    noise = totals.added_noise
+    added = f", adding {noise:.1%} to a value's variance" if noise else ""
+    return f"{totals.sent_bits:.3g} bits a value{added}"
 
 
 def job_lines(totals: Totals, own: Setting | None, advised: Setting | None) -> Iterator[str]:
@@ -88,9 +87,10 @@ def _lines(totals: Totals, span: Span, own: str, advised: str) -> Iterator[str]:
         return
     spent, sent = span(totals.seconds, 3), size(totals.sent_bytes)
     yield f"Spent {spent}: {time_by_part(totals)}. Sent {sent} over the spine."
+    if coded := coding(totals):
+        yield f"Coded sums took {coded}."
     if time := saved(totals, span):
         yield f"Saved against {own}, by estimate: {time}, and about {size(totals.saved_bytes)}."
-        yield f"Harm, by workers' test: {harm(totals)}. It cannot see a change in the final loss."
     if time := forecast(totals, span):
         less = size(totals.forecast_bytes)
         yield f"Forecast against {own}: {advised} would have saved {time}, and about {less}."

@@ -136,6 +136,10 @@ class _Loader:
         whole = job.recording
         in_one_pod = whole.in_one_pod if job.workers > 1 else whole.on_one_worker
         job = replace(job, recording=whole.across_pods if len(job.pods_used) > 1 else in_one_pod)
+        coded = [run for run in job.recording.runs if run.setting.form and run.sent_bits]
+        # Of each rung's run at the smallest batch.
+        sent_bits = {run.setting.bits: run.mean_sent_bits for run in reversed(coded)}
+        job = replace(job, stand_in=replace(job.stand_in, sent_bits=tuple(sent_bits.items())))
         if not job.offered:
             largest = job.max_accumulation or DEFAULT_MAX_ACCUMULATION
             limits = f"min_bits = {job.min_bits or 0:g} and max_accumulation = {largest}"
@@ -148,9 +152,7 @@ class _Loader:
 
     def _hardware(self, codec_speed: float | None) -> Hardware:
         stated = self._file.hardware.model_dump(exclude_none=True)
-        stated["call_s"], stated["matrix_s"] = stated.pop("call"), stated.pop("matrix")
-        if "gigaflops" in stated:
-            stated["arithmetic"] = 1e9 * stated.pop("gigaflops")
+        stated["call_s"] = stated.pop("call")
         if codec_speed:
             stated |= {"encoding": codec_speed, "decoding": codec_speed}
         return Hardware(link=self._network.worker_link, **stated)

@@ -4,8 +4,9 @@ import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from functools import cached_property
-from itertools import accumulate, zip_longest
+from itertools import accumulate, pairwise, zip_longest
 from operator import neg
+from statistics import fmean
 from typing import NamedTuple
 
 from msgspec import Struct, msgpack
@@ -21,8 +22,7 @@ class Row(NamedTuple):
     noise_scale: float = math.nan
     codec_error: float = math.nan
     learning_rate: float = math.nan
-    slowdown: float = math.nan
-    slowdown_noise: float = math.nan
+    sent_bits: float = math.nan
 
 
 class Run(Struct, frozen=True, dict=True):
@@ -34,10 +34,9 @@ class Run(Struct, frozen=True, dict=True):
     noise_scales: tuple[float, ...]
     codec_errors: tuple[float, ...]
     diverges_at: float = math.inf
-    # These may be empty. The last is the deviation of one report of the slowdown.
+    # These may be empty.
     learning_rates: tuple[float, ...] = ()
-    slowdowns: tuple[float, ...] = ()
-    slowdown_noises: tuple[float, ...] = ()
+    sent_bits: tuple[float, ...] = ()
 
     @classmethod
     def of(cls, setting: Setting, rows: Sequence[Row], diverges_at: float = math.inf) -> "Run":
@@ -50,8 +49,15 @@ class Run(Struct, frozen=True, dict=True):
     @cached_property
     def rows(self) -> list[Row]:
         always = self.steps, self.losses, self.noise_scales, self.codec_errors
-        optional = self.learning_rates, self.slowdowns, self.slowdown_noises
+        optional = self.learning_rates, self.sent_bits
         return list(map(Row._make, zip_longest(*always, *optional, fillvalue=math.nan)))
+
+    @cached_property
+    def mean_sent_bits(self) -> float:
+        """Over its steps. A row's figure is of those since the row before."""
+        ends = zip(pairwise((0.0, *self.steps)), self.sent_bits, strict=False)
+        known = [(bits, last - first) for (first, last), bits in ends if bits > 0 and last > first]
+        return fmean(*zip(*known, strict=True)) if known else self.setting.bits
 
     @cached_property
     def best_so_far(self) -> list[float]:
@@ -126,7 +132,7 @@ class Recording(Struct, frozen=True, dict=True):
         plain = self.in_one_pod.runs
         bits = max((run.setting.bits for run in plain), default=FULL_BITS)
         runs = (
-            replace(run, setting=replace(run.setting, bits=FULL_BITS))
+            replace(run, setting=Setting(FULL_BITS, run.setting.accumulation))
             for run in plain
             if run.setting.bits == bits
         )

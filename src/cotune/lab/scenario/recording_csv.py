@@ -25,7 +25,7 @@ MAX_TITLE_LINES = 50
 
 COLUMNS = ("bits", "accumulation", *Row._fields, "local_steps", "landing")
 REQUIRED_COLUMNS = COLUMNS[:4]
-NEVER_NEGATIVE = ("noise_scale", "codec_error", "learning_rate", "slowdown_noise")
+NEVER_NEGATIVE = ("noise_scale", "codec_error", "learning_rate", "sent_bits")
 SEPARATORS = ",;\t| "
 # Not a spreadsheet's #DIV/0! or #N/A, which stands for a number that is lost.
 COMMENT = re.compile(r"#(?![A-Z/0]+[!?]?$)|```")

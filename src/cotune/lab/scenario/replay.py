@@ -55,7 +55,6 @@ class Replay:
         # The signals change only from one row of the recording to the next.
         self._row: tuple[Setting, int] | None = None
         self._now = Row(0, math.nan)
-        self._slowdown_random = job_random(seed, job.name, "slowdown")
         self._codec_errors: list[tuple[float, float]] = []
         self._probed: dict[int, list[Run]] = {}
 
@@ -91,19 +90,14 @@ class Replay:
         self._look_up(setting)
         deviation, factors = next(self._draws)
         errors = zip(self._codec_errors, factors, strict=False)
+        is_coded = setting.form and len(self.job.pods_used) > 1
         return Signals(
             loss + deviation * self.job.loss_noise / math.sqrt(setting.accumulation),
             _or_absent(self._now.noise_scale * factors[-1]),
             tuple([(bits, error * factor) for (bits, error), factor in errors]),
             _or_absent(self._now.learning_rate),
-            self._slowdown(),
+            sent_bits=self.job.stand_in.bits_sent_at(setting.bits) if is_coded else None,
         )
-
-    def _slowdown(self) -> float | None:
-        mean, deviation = self._now.slowdown, self._now.slowdown_noise
-        if deviation > 0:
-            mean += deviation * self._slowdown_random.standard_normal()
-        return _or_absent(mean)
 
     def _look_up(self, setting: Setting) -> None:
         best = self.cursor.best_loss

@@ -84,19 +84,21 @@ class HardwareTable(Table):
     """`Hardware` explains them."""
 
     cores: Annotated[Number, Field(ge=0)] = 0.0
+    workers_per_machine: Annotated[Integer, Field(ge=1)] = 8
     encoding: Rate = 5e9
     decoding: Rate = 5e9
     memory: Rate | None = None
-    gigaflops: Positive | None = None
-    factoring: Rate | None = None
-    expanding: Rate | None = None
     sockets: Rate | None = None
     sealed: Rate | None = None
     socket_cores: Positive = 1.0
     call: Seconds = 0.0
-    matrix: Seconds = 0.0
     packing: Rate | None = None
     store: Rate | None = None
+    # These timed 0.4.0's low rank. Its files still load.
+    gigaflops: Positive | None = Field(default=None, exclude=True)
+    factoring: Rate | None = Field(default=None, exclude=True)
+    expanding: Rate | None = Field(default=None, exclude=True)
+    matrix: Seconds = Field(default=0.0, exclude=True)
 
 
 class BurstTable(Table):

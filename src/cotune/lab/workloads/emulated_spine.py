@@ -8,7 +8,7 @@ import numpy as np
 
 from cotune.codecs import ladder
 from cotune.codecs.chunks import Chunk, split
-from cotune.codecs.interface import Coder
+from cotune.codecs.interface import Coder, Usage
 from cotune.codecs.spec import CodecSpec
 from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats, Shapes
@@ -21,6 +21,8 @@ class EmulatedSpine:
         self, shapes: Shapes, pods: int = 2, map: Callable[..., Iterable[Any]] = map
     ) -> None:
         self._chunks, self._pods, self._map = split(shapes), pods, map
+        # As `JobSpec.whitens`.
+        self.whitened = False
         self._spec: CodecSpec | None = None
         # By chunk, then by pod.
         self._coders: list[list[Coder]] = [[] for _ in self._chunks]
@@ -35,7 +37,7 @@ class EmulatedSpine:
         finite: bool = True,
     ) -> None:
         """Unless the pods' parts and their sum are `finite`, the residuals stay as they were."""
-        if (spec := ladder.spec_of(setting)) != self._spec:
+        if (spec := ladder.spec_of(setting, self.whitened)) != self._spec:
             self._change_codec(spec)
 
         def add_chunk(chunk: Chunk, coders: list[Coder]) -> tuple[int, bool]:
@@ -55,6 +57,11 @@ class EmulatedSpine:
         if finite and all(are_finite):
             for coder in chain.from_iterable(self._coders):
                 coder.commit()
+
+    @property
+    def usage(self) -> Usage:
+        """Of the last sum."""
+        return Usage.total(coder.usage for coder in chain.from_iterable(self._coders))
 
     def take_sent_bits(self) -> float | None:
         """The mean for each value of the payloads that have crossed since the last call."""

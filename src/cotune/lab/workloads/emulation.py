@@ -13,7 +13,6 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
-from cotune.codecs import ladder
 from cotune.codecs.streaming import Piece, shard_count
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Signals
@@ -26,6 +25,7 @@ from cotune.torch.job import Step
 from cotune.torch.streaming.streamed import Streamed
 from cotune.torch.update.summed import apply_sum
 from cotune.torch.update.updater import StepResult, Updating
+from cotune.worker.core.measuring import with_usage
 from cotune.worker.core.steering import SETTLING_BITS
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
 
@@ -47,9 +47,6 @@ class EmulatedPod(Alone):
         with patch.dict(os.environ, launch | {"COTUNE_TICKET": "", "COTUNE_RESUME": ""}):
             self.script = Script(workload, seed, **options)
         self.learner = self._learner = self.script.job._learner
-        # A job with no ticket would probe no rung.
-        self.learner.rungs = ladder.RUNGS
-        self.learner._forget_statistics()
         self.streamed, self.drive = Streamed(self.learner, rank), self.learner.updater.drive
         self._hooks = ExitStack()
         self._hooks.enter_context(self.learner.gradients.collected_during_backward())
@@ -101,13 +98,13 @@ class EmulatedJob:
         self.model, self.optimizer = first.script.model, first.script.optimizer
         self.shapes = first.learner.gradients.shapes
         self.spine = EmulatedSpine(self.shapes, pods)
+        self.spine.whitened = first.script.job._spec.whitens
         self.steps, self._rate_share = 0, 1.0
         # The late pieces in flight; None while the pods hold one model.
         self._late: list[Piece] | None = None
         self._shares = dict.fromkeys(range(pods), 1 / pods)
-        # What the lead would report of the last step, and the latest error probed for each rung.
+        # What the lead would report of the last step.
         self.signals = Signals(None)
-        self.codec_errors: dict[float, float] = {}
         with first.turn():
             offer = first.learner.offer_start() or b""
         for pod in self.pods:
@@ -124,8 +121,8 @@ class EmulatedJob:
             pod.script.note(result)
         result, applied = outcomes[0]
         self.spine.scale_residuals(applied.residual_share)
-        self.signals, self._rate_share = applied.signals, applied.rate_share
-        self.codec_errors.update(self.signals.codec_errors)
+        self.signals = with_usage(applied.signals, self.setting, self.spine.usage)
+        self._rate_share = applied.rate_share
         return result
 
     def finish(self) -> None:

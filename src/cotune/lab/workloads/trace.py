@@ -76,17 +76,13 @@ def _is_past(trace: Trace, target: float) -> bool:
 
 
 def _row(job: EmulatedJob, loss: float, reports: Sequence[Signals]) -> Row:
-    bits = job.setting.bits
-    probed = [dict(each.codec_errors).get(bits) for each in reports if each.codec_errors]
-    slowdowns = [each.slowdown for each in reports if each.slowdown is not None]
     return Row(
         job.steps,
         loss,
         _mean(each.noise_scale for each in reports),
-        _mean(probed or [job.codec_errors.get(bits)]),
+        _mean(error for each in reports for _, error in each.codec_errors),
         _mean(each.learning_rate for each in reports),
-        _mean(slowdowns),
-        _deviation(slowdowns),
+        _mean(each.sent_bits for each in reports),
     )
 
 

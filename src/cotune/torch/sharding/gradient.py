@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from cotune.collective.core.norms import Survey, survey
+from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats
 from cotune.torch.sharding.group import MachineGroup
 from cotune.torch.tensors.flat import Copy, Packing
@@ -53,8 +54,8 @@ class SharedGradient:
     def take(self, indices: NDArray[np.int64], /) -> Floats:
         return to_array(self._sum[torch.from_numpy(indices)].float())
 
-    def survey(self, bits: float, step: int) -> Survey:
-        return survey(_Widened(self._sum), bits, step, self._group.spread)
+    def survey(self, setting: Setting, step: int) -> Survey:
+        return survey(_Widened(self._sum), setting, step, self._group.spread)
 
     def scale(self, factor: float, alone: Floats) -> tuple[Floats, Floats]:
         """The scaled sum, to read and to lend. A worker that is on its own puts it in `alone`."""

@@ -14,10 +14,10 @@ from typing import Any
 import msgspec
 from torch import Tensor
 
-from cotune.codecs.sparse import is_sparse
+from cotune.codecs.floating import is_sparse
 from cotune.codecs.streaming import Match, Piece, Stream
 from cotune.collective import cores
-from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats
 from cotune.torch.checkpoint.pod_shards import Pods
 from cotune.torch.learner import Learner, Offer
@@ -92,7 +92,7 @@ class Streamed:
         self, commit: Commit, setting: Setting, sending: Sending
     ) -> Updating[tuple[Contribution, list[Piece]]]:
         learner, gradients = self._learner, self._learner.gradients
-        tally, offer = Tally.unpack(commit.tally, FULL_BITS), Offer.unpack(commit.offer)
+        tally, offer = Tally.unpack(commit.tally, setting), Offer.unpack(commit.offer)
         learner.check_agreement(tally, offer, len(sending.ranks))
         self._is_alone, self._is_apart = len(sending.ranks) == 1, True
         gradients.take_pods_for_total()
@@ -352,7 +352,7 @@ class Streamed:
         self._readings = Readings(tally.sketch, sample)
         # A longer step would overshoot a bound.
         match = 1.0 if self._will_unite else self._match.rate(self._pod)
-        is_whole = not (learner.gradients.shared and learner.updater.lookahead.is_idle(FULL_BITS))
+        is_whole = not (learner.gradients.shared and learner.updater.lookahead.is_idle(False))
         learner.optimizer_part.begin_update(copies_state=is_whole)
         if is_whole:
             weights.begin_update()

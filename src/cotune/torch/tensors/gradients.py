@@ -20,6 +20,7 @@ from cotune.collective.core.layout import layout_of
 from cotune.collective.core.norms import Survey, survey
 from cotune.collective.interface import Arrays
 from cotune.collective.memory import Scratch
+from cotune.core.configuration import Setting
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.gradients import Floats, Shapes
 from cotune.torch.tensors.bf16_buffers import Bf16Buffers
@@ -38,7 +39,7 @@ class SharedSum(Protocol):
 
     def take(self, indices: NDArray[np.int64], /) -> Floats: ...
 
-    def survey(self, bits: float, step: int) -> Survey: ...
+    def survey(self, setting: Setting, step: int) -> Survey: ...
 
     def scale(self, factor: float, alone: Floats) -> tuple[Floats, Floats]: ...
 
@@ -186,11 +187,11 @@ class Gradients:
     def own(self) -> Floats | Bf16Buffers:
         return self.bf16 if self.is_halved else self.local
 
-    def survey_local(self, bits: float, step: int) -> Survey:
+    def survey_local(self, setting: Setting, step: int) -> Survey:
         """Once it is complete. If it is halved, the norm is rough and there is no sketch."""
         if self.is_halved:
             return Survey(float(torch.linalg.vector_norm(self.bf16.own)), np.empty(0, np.float32))
-        self._local_survey = survey(self.local, bits, step, cores.each)
+        self._local_survey = survey(self.local, setting, step, cores.each)
         return self._local_survey
 
     def share(self, shared: SharedSum | None) -> None:
@@ -216,12 +217,12 @@ class Gradients:
         else:
             torch.from_numpy(self.total).mul_(factor)
 
-    def survey_total(self, bits: float, step: int) -> Survey:
+    def survey_total(self, setting: Setting, step: int) -> Survey:
         if self.shared:
-            return self.shared.survey(bits, step)
+            return self.shared.survey(setting, step)
         if self.total is self.local and not self.is_halved:
             return self._local_survey
-        return survey(self.total, bits, step, cores.each)
+        return survey(self.total, setting, step, cores.each)
 
     def take_pods_for_total(self) -> None:
         """For a streamed step, which is halved unless this worker is alone in its pod."""

@@ -1,4 +1,4 @@
-"""Makes up for the delay of error feedback, by keeping the weights a little ahead.
+"""Makes up for the bold form's delay, by keeping the weights a little ahead.
 
 A direction that waits in a codec's residual reaches the optimizer late, and momentum makes it later
 still, so the weights overshoot and oscillate. As in Nesterov's method, gradients are therefore
@@ -19,7 +19,6 @@ import torch
 from torch import Tensor
 from torch.optim import Optimizer
 
-from cotune.codecs.rotated import MOST_BITS_WITH_FEEDBACK
 from cotune.core.gradients import Floats
 from cotune.torch.update.optimizers import is_stock
 
@@ -47,22 +46,22 @@ class Lookahead:
         """The share of the full offset that the weights have."""
         return self._reach if self._offsets else 0.0
 
-    def is_idle(self, bits: float) -> bool:
-        return bits > MOST_BITS_WITH_FEEDBACK and not self._offsets
+    def is_idle(self, is_delayed: bool) -> bool:
+        return not (is_delayed or self._offsets)
 
     @np.errstate(invalid="ignore")
     def watch(self, sample: Floats) -> None:
-        """Takes the same few values of each step's gradient, without any codec's error."""
+        """Takes a sketch of each step's gradient, without any codec's error."""
         last, new = self._last_sample, sample.astype(np.float64)
         # Not BLAS, as all workers must decide alike.
-        if self._reach and len(last):
+        if self._reach and len(last) == len(new):
             lengths = np.sqrt(np.sum(last * last) * np.sum(new * new))
             self._reach *= BACK_OFF if np.sum(last * new) < REVERSAL * lengths else 1
         self._last_sample = new
 
-    def step(self, bits: float) -> None:
-        """The optimizer's step, for a gradient that was summed at `bits`."""
-        looking_ahead = self._is_proportional and bits <= MOST_BITS_WITH_FEEDBACK
+    def step(self, is_delayed: bool) -> None:
+        """The optimizer's step, for a gradient of which part may have waited in a residual."""
+        looking_ahead = self._is_proportional and is_delayed
         self._reach = min(1.0, self._reach + 1 / GROWING_STEPS) if looking_ahead else 0.0
         moves, rates = [], []
         for group in self._optimizer.param_groups:

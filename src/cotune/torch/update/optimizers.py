@@ -15,6 +15,9 @@ from torch.optim.optimizer import (
 from cotune.torch.update.several import Optimizers, members
 
 _NORMALISING = optim.Adam, optim.AdamW, optim.Adamax, optim.NAdam, optim.RMSprop, optim.Adagrad
+# By the modules of their steps. Adafactor and Rprop have not been shown to.
+_BEAR_NOISE = {"adadelta", "adagrad", "adam", "adamax", "adamw", "asgd", "nadam", "radam"}
+_BEAR_NOISE |= {"rmsprop", "sgd", "_muon"}
 # Pooling serves a memory of 50 steps, and a longer one is slow to follow the gradient's size.
 _LONG_MEMORY = 0.98
 
@@ -33,6 +36,12 @@ def may_magnify_rounding(optimizer: Optimizer) -> bool:
     if isinstance(optimizer, Optimizers):
         return any(map(may_magnify_rounding, optimizer.members))
     return runs_unknown_code(optimizer) or _home_of_step(optimizer).endswith("muon")
+
+
+def bears_noise(optimizer: Optimizer) -> bool:
+    """Whether it is of a kind that the cautious form is known not to harm."""
+    homes = {_home_of_step(each).removeprefix("torch.optim.") for each in members(optimizer)}
+    return homes <= _BEAR_NOISE and not runs_unknown_code(optimizer)
 
 
 def runs_unknown_code(optimizer: Optimizer) -> bool:

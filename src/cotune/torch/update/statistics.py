@@ -1,20 +1,18 @@
 """What the tuner wants to know about each step's gradient, at a small part of a step's cost."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from itertools import pairwise
 
 import numpy as np
 import torch
 from torch.optim import Optimizer
 
-from cotune.codecs.probe import probe
 from cotune.collective.core.statistics import NoiseScale, NoiseSketch
 from cotune.core.gradients import Floats
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.memory import local, to_array
 
 REWEIGH_EVERY = 16
-PROBE_EVERY = 16
 # Keeps a coordinate that has had almost no gradient yet from outweighing all the others.
 SMALLEST_MOMENT_SHARE = 0.01
 
@@ -27,8 +25,8 @@ def streams_sketch(step: int) -> bool:
 class Statistics:
     """Build it anew after a restore, so that restarted and surviving workers agree."""
 
-    def __init__(self, gradients: Gradients, optimizer: Optimizer, rungs: Sequence[float]) -> None:
-        self._gradients, self._optimizer, self._rungs = gradients, optimizer, rungs
+    def __init__(self, gradients: Gradients, optimizer: Optimizer) -> None:
+        self._gradients, self._optimizer = gradients, optimizer
         self._sketch = NoiseSketch(len(gradients.local))
         self._noise_scale = NoiseScale()
         self._weights: Floats | None = None
@@ -44,11 +42,6 @@ class Statistics:
     def noise_scale(self, sketch: Floats) -> float | None:
         """In the units of the counts."""
         return self._noise_scale.update(sketch)
-
-    def codec_errors(self, step: int) -> tuple[tuple[float, float], ...]:
-        if len(self._rungs) < 2 or step % PROBE_EVERY != 1:
-            return ()
-        return probe(self._gradients.local, self._gradients.shapes, self._rungs, step)
 
     def _adam_weights(self) -> Floats | None:
         """Squares weighted by 1/sqrt(v) predict Adam's critical batch; plain ones fall short."""

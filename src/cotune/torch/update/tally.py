@@ -6,8 +6,8 @@ import numpy as np
 from msgspec import Struct
 
 from cotune.collective.core.norms import sketch_length
-from cotune.collective.core.shadow import sample_length
 from cotune.collective.core.statistics import SKETCH_LENGTH
+from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats
 from cotune.worker.core.outliers import Sums
 
@@ -40,7 +40,6 @@ class Tally(Struct, frozen=True):
     sizes: Floats = _NONE
     sketch: Floats = _NONE
     norm_sketch: Floats = _NONE
-    sample: Floats = _NONE
     # On the optimizer's state. It stays within a streaming pod.
     replica: Floats = _NONE
     # For each parameter, how many workers used it.
@@ -53,13 +52,12 @@ class Tally(Struct, frozen=True):
         return np.concatenate([sums, votes, self.fingerprint, self.sizes], dtype=np.float32)
 
     def pack(self) -> Floats:
-        vectors = self.sketch, self.norm_sketch, self.sample, self.replica, self.used
+        vectors = self.sketch, self.norm_sketch, self.replica, self.used
         return np.concatenate([self.counts(), *vectors], dtype=np.float32)
 
     @classmethod
-    def unpack(cls, values: Floats, bits: float) -> "Tally":
-        sketches = SKETCH_LENGTH, sketch_length(bits), sample_length(bits)
-        lengths = SCALARS, 2 * DIGITS, SIZES, *sketches, REPLICA_VOTE
+    def unpack(cls, values: Floats, setting: Setting) -> "Tally":
+        lengths = SCALARS, 2 * DIGITS, SIZES, SKETCH_LENGTH, sketch_length(setting), REPLICA_VOTE
         edges = pairwise([0, *accumulate(lengths), None])
         scalars, *vectors = (values[start:stop] for start, stop in edges)
         return cls(*scalars.tolist(), *vectors)

@@ -52,7 +52,7 @@ class StepResult:
     samples_seen: int
     # The mean over all workers; NaN unless the step was applied.
     loss: float = math.nan
-    # Of the mean gradient, before clipping. At 2 bits and below, or streaming, an estimate.
+    # Of the mean gradient, before clipping. At a wide bound, or streaming, an estimate.
     grad_norm: float = math.nan
     # The schedule's rate for the first parameter group, and the batch size's factor on it.
     lr: float = math.nan
@@ -93,7 +93,7 @@ class Updater:
     sharding: Sharding = field(init=False)
     lookahead: Lookahead = field(init=False)
     _has_stepped: bool = False
-    _bits: float = 0.0
+    _is_delayed: bool = False
 
     def __post_init__(self) -> None:
         self.sharding = Sharding(self.gradients, self.schedule.optimizer)
@@ -121,9 +121,9 @@ class Updater:
         gradient's size. One that is known to gets it back at full size, as its long memory would
         blur a changing match. A pod also has its own `count` to divide by, and `step_sharded`.
         """
-        scale, bits = self.gradients.scale_total, skipped.setting.gradient_bits
+        scale, self._is_delayed = self.gradients.scale_total, skipped.setting.form == "bold"
         count = (count or tally.count) * match
-        surveyed = self.gradients.survey_total(bits, skipped.step)
+        surveyed = self.gradients.survey_total(skipped.setting, skipped.step)
         then = match if match != 1 and ignores_scale(self.schedule.optimizer) else 1.0
         grad_norm = self.clipping.apply(scale, count, tally.norm_sketch, surveyed, then)
         if math.isinf(grad_norm):
@@ -131,7 +131,7 @@ class Updater:
         self.gradients.hand_to_optimizer(tally.used)
         self.before_update()
         with self.rates(progress, skipped.setting, match) as (lr, factor):
-            if self.lookahead.is_idle(bits) and (step_sharded or self.sharding.step)():
+            if self.lookahead.is_idle(self._is_delayed) and (step_sharded or self.sharding.step)():
                 self.has_bounded = False
             else:
                 yield from self._step(skipped.setting, skipped.step)
@@ -164,7 +164,7 @@ class Updater:
 
     def step(self) -> None:
         """In the pause of an `update`, unless the `script_steps`."""
-        self.lookahead.step(self._bits)
+        self.lookahead.step(self._is_delayed)
 
     def drive(self, work: Updating[T]) -> T:
         try:
@@ -176,7 +176,7 @@ class Updater:
 
     def _step(self, setting: Setting, step: int) -> Updating[None]:
         optimizer, weights = self.schedule.optimizer, self.gradients.parameters
-        self._bits, self.has_bounded = setting.gradient_bits, False
+        self.has_bounded = False
         is_checked = self.could_stream and (is_watched(step) or setting.streams)
         # A streaming pod's update may be skipped or taken back, which no such object would follow.
         read_state = self.scripts_state if self.script_steps and not self._has_stepped else int

@@ -14,7 +14,7 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 from msgspec import Struct, field
 
-from cotune.core.configuration import FULL_BITS, IN_POD_BITS
+from cotune.core.configuration import FULL_BITS, HALF_BITS, IN_POD_BITS, in_pod_bits
 from cotune.core.jobs import JobSpec, RungCost
 from cotune.core.measurements import Measurement, Parts
 from cotune.tuning.arrays import Grid, Mask, Reals
@@ -127,17 +127,17 @@ class Timing(Struct, array_like=True):
         sent = (sent * _between(self.overhead, rungs, 1.0))[grid.rung_of]
         coding_s = self._coding_s(spec, rungs)[grid.rung_of]
         pod_s = self._pod_s(spec, rungs)[grid.rung_of]
-        compute_s, update_s = self.compute_s(grid.accumulation), _or_zero(self.update_s)
+        make_up = [spec.terms.make_up(each) for each in grid.settings] if spec.extra_training else 0
+        compute_s = self.compute_s(grid.accumulation) * np.add(1, make_up)
+        update_s = _or_zero(self.update_s)
         slack_s, trip_s = map(_or_zero, self.slack_s)
         round_s = compute_s + update_s + pod_s + coding_s
         # With a negative slack, even the shortest crossing is waited for.
         own_s = np.maximum(compute_s + update_s - slack_s, 0.0)
         summed = Times(own_s, np.maximum(round_s - own_s, 0.0), sent)
-        make_up = [spec.terms.make_up(each) for each in grid.settings] if spec.extra_training else 0
         streamed = Times(
             np.full(len(grid), max(trip_s, 0.0)),
-            compute_s * np.add(1, make_up)
-            + np.maximum(self._streamed_s(spec) + _streaming_s(spec, grid.bits), 0.0),
+            compute_s + np.maximum(self._streamed_s(spec) + _streaming_s(spec, grid.bits), 0.0),
             spec.gradient_bytes * grid.bits / FULL_BITS * (len(spec.pod_sizes) - 1),
         )
         return Times(*np.where(grid.streams, streamed, summed))
@@ -190,24 +190,24 @@ class Timing(Struct, array_like=True):
         return float(_or_zero(self.update_s) + sum_s * (pod_size > 1))
 
     def _pod_s(self, spec: JobSpec, rungs: Reals) -> Reals:
-        """A pod whose time did not fall with the rung moves fp32 at all of them."""
+        """A pod whose time did not fall with the rung sums in shared memory."""
         if self.streamed_s.count and not self.pod_s and spec.workers > len(spec.pod_sizes):
             # It has only streamed, and a rung would sum in the same pods.
             return np.full(len(rungs), max(self.streamed_s.value - _or_zero(self.update_s), 0.0))
         coarsest, finest = min(self.pod_s, default=0), max(self.pod_s, default=0)
-        if coarsest < finest / 4 and self.pod_s[coarsest].value > 0.7 * self.pod_s[finest].value:
+        if coarsest < finest and self.pod_s[coarsest].value > 0.7 * self.pod_s[finest].value:
             return _between(self.pod_s, rungs, 0.0)
         return _scaled(self.pod_s, rungs, lambda bits: _pod_bits(spec, bits))
 
     def _coding_s(self, spec: JobSpec, rungs: Reals) -> Reals:
-        exact_pod_s = _or_zero(self.pod_s.get(FULL_BITS, Mean()))
-        timed = {cost.bits: _timed_s(spec, cost, exact_pod_s) for cost in spec.costs}
-        lossy = {bits: mean for bits, mean in self.coding_s.items() if bits < FULL_BITS}
-        if lossy:
-            guess = _scaled(lossy, rungs, lambda bits: timed.get(bits, 1.0) + 1e-9)
-        else:  # Some may hide behind the backward pass; the job will see.
-            guess = np.array([timed.get(bits, 0.0) for bits in rungs.tolist()])
-        return np.where(rungs < FULL_BITS, guess, _or_zero(self.coding_s.get(FULL_BITS, Mean())))
+        """Floats cost what they were seen to. Any coded rung shows what the others would."""
+        timed = {cost.bits: _owners_s(spec, cost) for cost in spec.costs}
+        coded = {bits: mean for bits, mean in self.coding_s.items() if bits < HALF_BITS}
+        # Some of what was timed may hide behind the backward pass; the job will see.
+        known = timed | {bits: mean.value for bits, mean in self.coding_s.items()}
+        alone = np.array([known.get(bits, 0.0) for bits in rungs.tolist()])
+        scaled = _scaled(coded, rungs, lambda bits: timed.get(bits, 1.0) + 1e-9)
+        return np.where((rungs < HALF_BITS) & bool(coded), scaled, alone)
 
 
 def is_free(round_s: Reals | float, work_s: Reals | float, is_at_recipe: Mask | bool) -> Mask:
@@ -223,19 +223,15 @@ def nominal_bytes(spec: JobSpec, bits: float) -> float:
     return spec.gradient_bytes * real_bits / FULL_BITS * 2 * (pods - 1) / pods
 
 
-def _timed_s(spec: JobSpec, cost: RungCost, exact_pod_s: float) -> float:
-    """Across pods a job may leave all coding to the owners, if moving fp32 inside costs it less."""
-    pod_size = min(spec.pod_sizes.values(), default=1)
-    coded_s = (cost.each_s + cost.shared_s / pod_size) / spec.cores
-    if len(spec.pod_sizes) == 1:
-        return coded_s
-    return min(coded_s, (cost.each_s + cost.shared_s) / pod_size / spec.cores + exact_pod_s)
+def _owners_s(spec: JobSpec, cost: RungCost) -> float:
+    """Each worker codes only the chunks that it owns."""
+    return cost.shared_s / min(spec.pod_sizes.values(), default=1) / spec.cores
 
 
 def _streaming_s(spec: JobSpec, bits: _Amount) -> _Amount:
     """A pod shares the coding of its own pieces, but each worker decodes every pod's."""
-    # At a rotated rung, a worker makes about four passes over the gradient.
-    passes = (cost.each_s / 4 for cost in spec.costs if 1 <= cost.bits < IN_POD_BITS)
+    # An owner makes three passes over its chunks: one to encode, and two to decode.
+    passes = (cost.shared_s / 3 for cost in spec.costs if cost.bits < HALF_BITS)
     coders = min([*spec.pod_sizes.values(), _MOST_CODERS])
     return (
         min(passes, default=0.0)
@@ -245,11 +241,8 @@ def _streaming_s(spec: JobSpec, bits: _Amount) -> _Amount:
 
 
 def _pod_bits(spec: JobSpec, bits: float) -> float:
-    """Bits a value that move inside a pod: partial sums up, and payloads down."""
-    if min(spec.pod_sizes.values(), default=1) == 1:
-        return 1.0  # Only the votes take time.
-    partial_bits = next((each.partial_bits for each in spec.costs if each.bits == bits), None)
-    return 1.0 if partial_bits is None else partial_bits + min(2 * bits, FULL_BITS)
+    """Bits a value that move inside a pod. In one of a single worker, only the votes take time."""
+    return in_pod_bits(bits) if min(spec.pod_sizes.values(), default=1) > 1 else 1.0
 
 
 def _add(means: dict[float, Mean], key: float, value: float) -> None:

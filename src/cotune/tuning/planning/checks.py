@@ -16,6 +16,8 @@ from cotune.tuning.planning.board import round_times
 
 # A family spends this share of its time on checks, and makes one in this much phase.
 _CHECK_SHARE, _CHECK_PHASE = 0.02, 1.5
+# In units of the time so far.
+_AHEAD = 1.0
 
 
 def due_check(belief: Belief, outlook: Outlook, costs: Reals) -> Check | None:
@@ -35,7 +37,10 @@ def due_check(belief: Belief, outlook: Outlook, costs: Reals) -> Check | None:
     # What it loses itself, and what its bytes cost the others.
     wasted_s = round_times(outlook, memory.timing.pace)[best] * np.expm1(extra[best].clip(0, 50))
     wanted = math.ceil(TRIAL_SHARE * memory.trace.progress * math.exp(outlook.log_rounds[best]))
-    affordable = _CHECK_SHARE * len(belief.family.histories) * memory.trained_s / (wasted_s + 1e-9)
+    # An early check can save the most, so it may also draw on some of the time that is left.
+    ahead = min(outlook.progress_left / memory.trace.progress, _AHEAD)
+    family_s = len(belief.family.histories) * memory.trained_s * (1 + ahead)
+    affordable = _CHECK_SHARE * family_s / (wasted_s + 1e-9)
     if affordable < FEWEST_ROUNDS:
         return None
     return Check(grid.settings[best], min(max(wanted, FEWEST_ROUNDS), int(affordable)))

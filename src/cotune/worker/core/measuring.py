@@ -2,6 +2,9 @@
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
+from cotune.codecs.interface import Usage
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Measurement, Parts, Signals, Transfer
 from cotune.worker.core.round_messages import Ready
@@ -21,11 +24,19 @@ def measure(
         vote.compute_s,
         vote.codec_s,
         _by_pod(vote.transfers),
-        signals,
+        with_usage(signals, setting, vote.usage),
         skipped=bool(vote.non_finite_ranks) or not vote.result_finite,
         attempts=stamp.attempt + 1,
         parts=parts,
     )
+
+
+def with_usage(signals: Signals, setting: Setting, usage: Usage) -> Signals:
+    """Adds what the bounded coder sent in all pods, and the noise that it measured."""
+    if not (setting.form and usage.values):
+        return signals
+    errors = ((setting.bits, usage.noise / usage.sampled),) if usage.sampled else ()
+    return replace(signals, sent_bits=8 * usage.sent_bytes / usage.values, codec_errors=errors)
 
 
 def _by_pod(transfers: Iterable[Transfer]) -> tuple[Transfer, ...]:

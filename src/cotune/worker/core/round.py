@@ -19,6 +19,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from cotune.codecs.interface import Usage
 from cotune.core.configuration import Configuration, Grant, Stamp
 from cotune.worker.core.round_messages import (
     Aborted,
@@ -239,4 +240,5 @@ def combine(votes: Sequence[Ready]) -> Ready:
         sum(vote.all_compute_s for vote in votes),
         max(vote.compute_and_spine_s for vote in votes),
         tuple(chain.from_iterable(vote.paces for vote in votes)),
+        Usage.total(vote.usage for vote in votes if vote.usage.values),
     )

@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from cotune.codecs.interface import Usage
 from cotune.core.configuration import Configuration, Grant, Position, Stamp
 from cotune.core.entries import Manifest, Shard
 from cotune.core.measurements import Measurement, Transfer
@@ -41,6 +42,8 @@ class Ready(Message, frozen=True):
     compute_and_spine_s: float = 0.0
     # In a timed step: each rank's seconds for one micro-batch.
     paces: tuple[tuple[int, float], ...] = ()
+    # Of the bounded coder, over the chunks that the subtree owns.
+    usage: Usage = Usage()
 
 
 class Objection(Message, frozen=True):

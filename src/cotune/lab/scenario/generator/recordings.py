@@ -76,7 +76,6 @@ def _with_signals_times(runs: Runs, noise: float, error: float) -> Runs:
             run,
             noise_scales=_times(run.noise_scales, noise),
             codec_errors=_times(run.codec_errors, error),
-            slowdowns=(),
         )
         for run in runs
     ]

@@ -1,0 +1,3 @@
+from cotune.core.gradients import Floats
+
+def fold(values: Floats, out: Floats, seed: int, /) -> None: ...

@@ -1,9 +1,0 @@
-import numpy as np
-from numpy.typing import NDArray
-
-from cotune.codecs.codec import Bytes
-from cotune.core.gradients import Floats
-
-def unpack(payload: Bytes, scales: Floats, out: Floats, bits: int, /) -> None: ...
-def coarsen(factors: Floats, width: int, /) -> None: ...
-def energies(factors: Floats, rows: int, out: NDArray[np.float64], /) -> None: ...
