@@ -13,10 +13,7 @@ loader = DataLoader(dataset, batch_size=16, shuffle=True)
 model = ByteModel()
 optimizer = torch.optim.AdamW(model.parameters(), lr=2e-3)
 scheduler = torch.optim.lr_scheduler.LinearLR(optimizer, 0.1, total_iters=20)
-# With a tolerance, pods may stream where the spine is slow.
-job = Job(
-    model, optimizer, loader, epochs=2, scheduler=scheduler, max_grad_norm=1.0, tolerance=0.02
-)
+job = Job(model, optimizer, loader, epochs=2, scheduler=scheduler, max_grad_norm=1.0)
 
 for step in job.steps():
     for inputs, labels in step:
