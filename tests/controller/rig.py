@@ -157,6 +157,7 @@ class Rig:
                 secret=SECRET,
                 fleet=self.fleet,
                 ledger=None,
+                host_pods={"new-host": 1},
                 http=http,
                 all_http=tuple(self.web),
                 http_credentials=self.http_credentials[number],

@@ -13,6 +13,8 @@ from cotune.controller.core.work import Weigh
 from cotune.controller.requests import Explain
 from cotune.core.errors import InputError
 from cotune.core.messages import Standstill
+from cotune.torch.launch import Launch
+from cotune.transport.uplink import locate
 from cotune.tuning.fixed import FixedPolicy
 from tests.controller.rig import Rig, synchronous, until
 from tests.controller.test_replica import metric
@@ -94,6 +96,26 @@ async def test_the_operator_bounds_and_changes_a_weight_and_a_failover_keeps_it(
         assert await weight() == 8
         await rig.operator.command(Weigh("job", None))
         assert await weight() == 0.5
+
+
+@synchronous
+async def test_a_host_that_is_newer_than_a_ticket_finds_its_pod(tmp_path, monkeypatch):
+    def pod_of(host, pods=2):
+        ticket = msgspec.structs.replace(rig.ticket("job"), pods=pods, host_pods={"old-host": 0})
+        (path := tmp_path / "ticket").write_bytes(msgspec.json.encode(ticket))
+        monkeypatch.setattr("socket.gethostname", lambda: host)
+        ranks = {"RANK": "0", "WORLD_SIZE": "2", "LOCAL_WORLD_SIZE": "1"}
+        return Launch.read(ranks | {"COTUNE_TICKET": str(path)}).placement(600).pod
+
+    async with Rig() as rig:
+        job = await rig.start()
+        assert await asyncio.to_thread(pod_of, "new-host.example") == 1
+        with pytest.raises(InputError, match="gives host stranger no pod"):
+            await asyncio.to_thread(pod_of, "stranger")
+        with pytest.raises(InputError, match="issue it again"):
+            await asyncio.to_thread(pod_of, "new-host", pods=1)
+        crowd = (locate(rig.ticket("job"), ("new-host",)) for _ in range(64))
+        assert await asyncio.gather(*crowd) == [1] * 64 and not job.stopped
 
 
 class Novelty(msgspec.Struct, tag=True):

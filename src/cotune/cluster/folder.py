@@ -170,6 +170,7 @@ def _fleet_keys(fleet: FleetSpec, buffer: float, protect_tenants: bool) -> dict[
         "policy": fleet.policy,
         "seed": fleet.seed,
         "ended_jobs_kept": fleet.ended_jobs_kept,
+        "max_weight": fleet.max_weight,
         "buffer": f"{buffer!r} s",
         "protect_tenants": protect_tenants,
     }

@@ -124,7 +124,7 @@ class Cluster:
             for number, pod in enumerate(self.file.pods)
         )
         fleet, checkpoints = self.file.fleet, self.file.checkpoints
-        store_pod = locate_store(checkpoints.pod, self._store_endpoints, self._host_pods)
+        store_pod = locate_store(checkpoints.pod, self._store_endpoints, self.host_pods)
         return FleetSpec(
             links,
             fleet.control_interval,
@@ -132,10 +132,11 @@ class Cluster:
             fleet.seed,
             store_pod=None if checkpoints.own_network else store_pod,
             ended_jobs_kept=fleet.ended_jobs_kept,
+            max_weight=fleet.max_weight,
         )
 
     @property
-    def _host_pods(self) -> dict[str, int]:
+    def host_pods(self) -> dict[str, int]:
         return {host: number for number, pod in enumerate(self.file.pods) for host in pod.hosts}
 
     @property
@@ -146,7 +147,7 @@ class Cluster:
 
     @property
     def store_members(self) -> tuple[Member, ...]:
-        host_pods, checkpoints, members = self._host_pods, self.file.checkpoints, []
+        host_pods, checkpoints, members = self.host_pods, self.file.checkpoints, []
         for number, table in enumerate(self.file.stores):
             said = table.pod, checkpoints.pod, host_pods.get(table.host, ELSEWHERE)
             pod = None if checkpoints.own_network else next(it for it in said if it is not None)
@@ -243,7 +244,7 @@ class Cluster:
             credentials=self.credentials(JOB + job),
             controllers=self.controllers,
             store=self.store_access(job, s3_key, JOB),
-            host_pods=self._host_pods,
+            host_pods=self.host_pods,
             pods=len(self.file.pods),
             control_interval=self.file.fleet.control_interval,
             spine_buffer=self.file.fleet.buffer,

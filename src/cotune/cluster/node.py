@@ -87,6 +87,8 @@ def _replica(cluster: Cluster, number: int, register: Register) -> Coroutine[Any
         secret=cluster.secret,
         fleet=cluster.fleet,
         ledger=cluster.ledger,
+        replicas=cluster.controllers,
+        host_pods=cluster.host_pods,
         http=table.web,
         all_http=tuple(each.web for each in cluster.file.controllers),
         http_credentials=cluster.web_certificates(number),

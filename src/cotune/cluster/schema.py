@@ -9,8 +9,9 @@ from urllib.parse import urlsplit
 from pydantic import AfterValidator, BeforeValidator, Field, StringConstraints, model_validator
 
 from cotune.cluster.programs import FETCHED_ETCD, LOWEST_ETCD
-from cotune.core.inputs.files import AnyCase, Integer, PositiveSeconds, Rate, Table
+from cotune.core.inputs.files import AnyCase, Integer, Number, PositiveSeconds, Rate, Table
 from cotune.core.inputs.keys import MAX_PODS, Fraction, Index, Period
+from cotune.core.jobs import MAX_WEIGHT
 from cotune.core.tickets import Address
 from cotune.transport.hosts import is_loopback
 
@@ -148,6 +149,7 @@ class FleetTable(Table):
     control_interval: Period = 1.0
     policy: Annotated[Text, AnyCase] = "joint"
     seed: Index = 0
+    max_weight: Annotated[Number, Field(ge=1 / MAX_WEIGHT, le=MAX_WEIGHT)] = MAX_WEIGHT
     ended_jobs_kept: Annotated[Integer, Field(ge=1)] | None = None
     buffer: PositiveSeconds = 0.01
     protect_tenants: bool = False

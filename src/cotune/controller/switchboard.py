@@ -82,7 +82,7 @@ class Switchboard:
         on_bad_message: Callable[[], None],
         host_pods: Mapping[str, int] | None = None,
     ) -> None:
-        self._pods, self._host_pods = len(fleet.links), host_pods or {}
+        self._host_pods = host_pods or {}
         self._interval = fleet.control_interval
         self._on_bad_message = on_bad_message
         self._bad_messages = 0
@@ -203,10 +203,8 @@ class Switchboard:
             caller.answered_at[channel] = now()
             (caller.unled.add if report.is_unled else caller.unled.discard)(channel)
         elif isinstance(report, Locate):
-            known = {
-                name: self._host_pods[name] for name in report.names if name in self._host_pods
-            }
-            channel.send(encode(Location(self._pods, known)))
+            pods = (self._host_pods[name] for name in report.names if name in self._host_pods)
+            channel.send(encode(Location(next(pods, None))))
         elif report and self.leader:
             if fault := report_fault(job, report):
                 _refuse(channel, fault)

@@ -206,9 +206,7 @@ class Locate(Struct, frozen=True, tag=True):
 
 
 class Location(Struct, frozen=True, tag=True):
-    # How many pods there are; and of those names, the ones that the cluster file lists.
-    pods: int
-    host_pods: dict[str, int]
+    pod: int | None
 
 
 class Reading(Struct, frozen=True, tag=True):

@@ -1,10 +1,12 @@
 """Where this process stands in its job, from the variables that torchrun or Slurm set."""
 
+import asyncio
 import logging
 import os
 import re
 import socket
 from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import cached_property
 from ipaddress import ip_address
@@ -16,6 +18,7 @@ from cotune.core.environment import is_disabled, ticket_path
 from cotune.core.errors import InputError
 from cotune.core.tickets import Address, Ticket, read_ticket
 from cotune.transport.hosts import EVERYWHERE, address_towards
+from cotune.transport.uplink import locate
 from cotune.worker.placement import GRACE_S, QUORUM, Placement
 
 # Below the kernel's ephemeral ports, and clear of PyTorch's usual 29500.
@@ -136,9 +139,15 @@ class Launch:
         if "COTUNE_POD" in self.environment:
             return _number(self.environment, "COTUNE_POD")
         host = socket.gethostname()
-        for name in (host, host.partition(".")[0]):
+        for name in (names := (host, host.partition(".")[0])):
             if name in ticket.host_pods:
                 return ticket.host_pods[name]
+        with ThreadPoolExecutor(1) as thread:  # A notebook's own thread has a loop already.
+            added_to = thread.submit(asyncio.run, locate(ticket, names)).result()
+        if added_to and ticket.pods == 1:  # Its ranks in the old pod would encrypt nothing.
+            raise InputError(f"the ticket predates the spine to host {host}: issue it again")
+        if added_to is not None:
+            return added_to
         # Inside a pod nothing is paced or encrypted, so none is assumed where a spine may be near.
         stays_here = self._is_surely_local and not (ticket.store and ticket.store.pod is not None)
         listed = set(ticket.host_pods.values())

@@ -5,6 +5,7 @@ failover waits for no timeout here, and sets off no stampede of new connections.
 """
 
 import asyncio
+import contextlib
 import logging
 import random
 import time
@@ -17,19 +18,58 @@ import msgspec
 
 from cotune.core import messages
 from cotune.core.backoff import pauses
-from cotune.core.messages import CUT_OFF_S, SILENCE_S, Presence, Reading, Report, Update
+from cotune.core.messages import (
+    CUT_OFF_S,
+    SILENCE_S,
+    Locate,
+    Location,
+    Presence,
+    Reading,
+    Report,
+    Update,
+)
 from cotune.core.tickets import Address, Ticket
 from cotune.transport.certificates import Key
-from cotune.transport.channel import Channel, connect
+from cotune.transport.channel import Channel, ChannelClosed, connect
 from cotune.transport.tls import Refused, Revoked
 
 _CONNECT_TIMEOUT_S = 3.0
+_LOCATING_S = 10.0
 _FIRST_PAUSE_S = 0.05
 _LONGEST_PAUSE_S = 0.5
 _REFUSED_PAUSE_S = 5.0
 
 _decoder = msgspec.msgpack.Decoder(Presence | Update)
+_location_decoder = msgspec.msgpack.Decoder(Location | Presence)
 _log = logging.getLogger(__name__)
+
+
+async def locate(ticket: Ticket, names: tuple[str, ...]) -> int | None:
+    """The pod of the host with these names. Replicas learn of a new one as each is restarted."""
+    identity, key = messages.JOB + ticket.job, ticket.credentials or ticket.key
+    randomness, question = random.SystemRandom(), messages.encode(Locate(names))
+    for address in randomness.sample(ticket.controllers, len(ticket.controllers)):
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(_LOCATING_S):
+                for pause_s in pauses(_FIRST_PAUSE_S, _LONGEST_PAUSE_S, randomness):
+                    channel = await connect(address, identity, key, dscp=ticket.dscp)
+                    if answer := await _ask_location(channel, question):
+                        break
+                    await asyncio.sleep(pause_s)
+            if answer and answer.pod is not None:
+                return answer.pod
+    return None
+
+
+async def _ask_location(channel: Channel, question: bytes) -> Location | None:
+    """None if it is hung up on, as when too many of a job's workers call at once."""
+    with contextlib.closing(channel), contextlib.suppress(ChannelClosed):
+        channel.send(question)
+        while True:
+            answer = messages.decode_known(_location_decoder, await channel.receive())
+            if isinstance(answer, Location):
+                return answer
+    return None
 
 
 class Uplink:

@@ -3,6 +3,8 @@
 import contextlib
 import random
 from collections.abc import Callable, Iterator
+from functools import cache
+from importlib import metadata
 
 import msgspec
 import xxhash
@@ -23,6 +25,8 @@ from cotune.worker.recovery.stash import Stash
 from cotune.worker.tasks import Tasks
 from cotune.worker.trainer import ChecksState, Trainer
 
+_version = cache(metadata.version)
+
 
 async def run_worker(
     placement: Placement,
@@ -40,7 +44,7 @@ async def run_worker(
     CONTROL_TRAFFIC.set(ControlTraffic())
     randomness, tasks = random.SystemRandom(), Tasks()
     agreed = (spec.name, spec.gradient_bytes, trainer.shapes, trainer.shards, trainer.elastic)
-    fingerprint = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(agreed))
+    fingerprint = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((_version("cotune"), *agreed)))
     hello = Hello(placement.rank, randomness.getrandbits(63), placement.workers, fingerprint)
     with contextlib.closing(Recorder(placement)) as recorder, _machine(placement, spec) as find:
         holdings = Holdings(Stash(placement, trainer if isinstance(trainer, ChecksState) else None))

@@ -222,7 +222,7 @@ class Roster:
                 f"but the job's lead counts {self._workers} workers"
             )
         if hello.fingerprint != self._fingerprint:
-            return Stop(f"rank {hello.rank} has another model or other settings than the lead")
+            return Stop(f"rank {hello.rank} has another model, settings or release than the lead")
         if hello.process in self._retired:
             return Stop(f"another process has taken over rank {hello.rank}")
         if self.launch.is_closed and not self._participates(hello):
