@@ -33,6 +33,7 @@ from cotune.lab.testbed import sandbox
 from cotune.lab.testbed.network import Network
 from cotune.lab.testbed.shaping import LinkShape
 from cotune.lab.testbed.tenants import Tenant
+from cotune.transport.segments import shared_zeros
 
 FORK = multiprocessing.get_context("fork")
 WARM_UPS = 2
@@ -57,7 +58,8 @@ def gradient_of(scale, values, zeros):
 class Worker:
     def __init__(self, rank, shapes, zeros):
         self.rank, self.shapes = rank, shapes
-        self.gradient = gradient_of(rank + 1, sum(int(np.prod(shape)) for shape in shapes), zeros)
+        self.gradient = shared_zeros(sum(int(np.prod(shape)) for shape in shapes))
+        self.gradient[:] = gradient_of(rank + 1, len(self.gradient), zeros)
         self.result = np.ones_like(self.gradient)
 
     def on_message(self, peer, message):
@@ -81,11 +83,13 @@ async def run_cotune(worker, case):
     exchange = TreeExchange(ticket, worker.rank, case.host(worker.rank), worker, worker)
     case.addresses[worker.rank] = exchange.address
     case.barrier.wait()
-    exchange.join(1, Plan(case.pod_of, worker.gradient.nbytes), dict(case.addresses))
+    machines = [rank // case.options.machine_size for rank in range(len(case.pod_of))]
+    plan = Plan(case.pod_of, worker.gradient.nbytes, machine_of=machines)
+    exchange.join(1, plan, dict(case.addresses))
     exchange.obey(Grant(inf, 0))
     for step in range(1, case.rounds + 1):
         await asyncio.to_thread(case.barrier.wait)
-        began = time.monotonic()
+        began, used = time.monotonic(), time.process_time()
         attempt = exchange.begin(Stamp(1, step, 0, 1), spec_of(Setting(case.bits, 1)))
         attempt.ready(len(worker.shapes))
         report = await attempt.finished()
@@ -93,7 +97,12 @@ async def run_cotune(worker, case):
         await asyncio.to_thread(case.barrier.wait)
         committing = time.monotonic()
         exchange.commit()
-        yield began, ended, report.codec_s + time.monotonic() - committing
+        yield (
+            began,
+            ended,
+            report.codec_s + time.monotonic() - committing,
+            time.process_time() - used,
+        )
     await asyncio.to_thread(case.barrier.wait)
     exchange.close()
 
@@ -110,9 +119,9 @@ async def run_gloo(worker, case):
     for _ in range(case.rounds):
         worker.result[:] = worker.gradient
         case.barrier.wait()
-        began = time.monotonic()
+        began, used = time.monotonic(), time.process_time()
         group.allreduce([torch.from_numpy(worker.result)]).wait()
-        yield began, time.monotonic(), 0.0
+        yield began, time.monotonic(), 0.0, time.process_time() - used
         case.barrier.wait()
 
 
@@ -140,12 +149,13 @@ class Case:
                 process.join()
         if len(set(digests)) != 1 or None in digests:
             raise SystemExit("the workers' results are wrong or differ")
-        began, ended, codec_s = np.array(rounds)[:, WARM_UPS:].transpose(2, 0, 1)
+        began, ended, codec_s, cpu_s = np.array(rounds)[:, WARM_UPS:].transpose(2, 0, 1)
         seconds = ended.max(axis=0) - began.min(axis=0)
         return {
             "median_s": statistics.median(seconds),
             "p99_s": np.quantile(seconds, 0.99),
             "codec_s": statistics.median(codec_s.max(axis=0)),
+            "cpu_s": statistics.median(cpu_s.mean(axis=0)),
             "peak_mb": max(peaks) / 1000,
         }
 
@@ -192,6 +202,7 @@ def main():
     add = parser.add_argument
     add("--workers", type=int, nargs="+", default=[4])
     add("--pods", type=int, default=2)
+    add("--machine-size", type=int, default=1, help="workers that share memory")
     add("--megabytes", type=float, nargs="+", default=[1, 16, 128])
     add("--bits", type=float, nargs="+", default=[32.0])
     add("--gloo", action=argparse.BooleanOptionalAction, default=True)

@@ -41,9 +41,9 @@ MODELS = [
 ]
 
 
-def run_schedule(has_rank_state, seed):
+def run_schedule(options, seed):
     try:
-        return explore(seed, has_rank_state=has_rank_state)
+        return explore(seed, has_rank_state=options.rank_state, shares_memory=options.machines)
     except Exception:
         return Outcome(seed, [f"crash: {traceback.format_exc()}"], Counter())
 
@@ -62,6 +62,7 @@ def main():
     )
     parser.add_argument("--schedules", type=int, default=10_000)
     parser.add_argument("--first", type=int, default=0, help="the first seed")
+    parser.add_argument("--machines", action="store_true", help="workers share memory")
     parser.add_argument("--rank-state", action="store_true", help="scripts pass `state`")
     parser.add_argument("--exhaustive", action="store_true")
     parser.add_argument("--processes", type=int, default=4)
@@ -76,7 +77,7 @@ def main():
         else:
             seeds = range(options.first, options.first + options.schedules)
             seen, breaches = Counter(), []
-            for outcome in pool.map(partial(run_schedule, options.rank_state), seeds, chunksize=25):
+            for outcome in pool.map(partial(run_schedule, options), seeds, chunksize=25):
                 seen += outcome.seen
                 breaches += [f"seed {outcome.seed}: {each}" for each in outcome.breaches[:1]]
             result = {

@@ -208,7 +208,7 @@ class Exchange:
     def hear(self, peer: int, message: bytes) -> None:
         self._events.on_message(peer, message)
 
-    def transmit(self, peer: int, stamp: Stamp, kind: Kind, values: Floats) -> None:
+    def transmit(self, peer: int, stamp: Stamp, kind: Kind, values: Any) -> None:
         frame = stamp, Label(kind, self.rank, peer), values
         link = self._links.get(peer)
         if link and link.is_up(self):
@@ -219,10 +219,13 @@ class Exchange:
     def receive(self, stamp: Stamp, label: Label, values: Floats) -> None:
         ruling = self.inbox.offer(stamp, label, values)
         if ruling is Ruling.ACCEPT:
-            assert self._attempt
-            self._attempt.merge(stamp, label, values)
+            self.accept(stamp, label, values)
         elif ruling is Ruling.CONFLICT:
             self.trouble(label.origin, f"it sent data of version {stamp.version}")
+
+    def accept(self, stamp: Stamp, label: Label, values: Any) -> None:
+        assert self._attempt
+        self._attempt.merge(stamp, label, values)
 
     def trouble(self, peer: int, why: str) -> None:
         if self._attempt:

@@ -196,6 +196,29 @@ class Faults:
 FAULTS = tuple(name for name in vars(Faults) if not name.startswith("_") and name != "fire")
 
 
+class MachineFaults(Faults):
+    """Where workers share memory."""
+
+    def kill_in_an_access(self) -> None:
+        self._world.ambushes.append(lambda worker: self._world.kill(worker.rank, self._a_while()))
+
+    def pause_in_an_access(self) -> None:
+        def pause(worker: Worker) -> None:
+            worker.process.pause()
+            self._world.at(2 * self._a_while(), worker.process.resume)
+
+        self._world.ambushes.append(pause)
+
+    def kill_machine(self) -> None:
+        world, one, delay = self._world, self._a_rank(), self._a_while()
+        for rank, worker in world.ranks.items():
+            if (world.pods[rank], worker.machine) == (world.pods[one], world.ranks[one].machine):
+                world.kill(rank, delay)
+
+
+MACHINE_FAULTS = tuple(name for name in vars(MachineFaults) if not name.startswith("_"))
+
+
 class Outcome(NamedTuple):
     seed: int
     # Each begins with the promise that was broken, or with "liveness" or "result".
@@ -209,6 +232,7 @@ def explore(
     workers: int | None = None,
     deadline: float = 600.0,
     has_rank_state: bool = False,
+    shares_memory: bool = False,
 ) -> Outcome:
     draw = random.Random(f"the job of schedule {seed}")
     workers = workers or draw.choice([2, 2, 3, 3, 4, 5, draw.randint(6, 16)])
@@ -224,9 +248,12 @@ def explore(
     # At the last, a summed step makes two trips at 32 bits, or at 16 too, unless pods are large.
     sizes = [8, 5_000_000, 50_000_000] if world.streams else [8, 12_000_000, 24_000_000]
     world.values = sizes[seed // 2 % 3]
-    injector = Faults(world)
+    injector = MachineFaults(world)
     # A few kinds at a time reach corners that a mix of all would keep leaving.
     kinds = draw.sample(faults, draw.randint(1, len(faults)))
+    if shares_memory:
+        world.machines = draw.choice([1, 1, 2])
+        kinds += MACHINE_FAULTS * (1 + len(kinds) // 6)
     span = 1.5 * steps * (step_s + 3 * world.network.latency)
     for _ in range(draw.randint(1, 14)):
         world.at(0.001 + draw.random() * span, injector.fire, draw.choice(kinds))
@@ -258,6 +285,8 @@ def judge(world: World, full_store: bool = False) -> list[str]:
         who, model = f"rank {worker.rank}", worker.model
         if model.wrong:
             breaches.append(f"result: {who} applied a wrong sum in step {model.wrong[0]}")
+        if worker.misread:
+            breaches.append(f"result: {who} merged misread memory in step {worker.misread[0]}")
         if model.dropped:
             breaches.append(f"result: {who} dropped {model.dropped[0]}")
         if model.twice:

@@ -13,6 +13,7 @@ from types import SimpleNamespace
 from typing import Any, TypeVar
 from unittest import mock
 
+from cotune.collective import OpenExchange
 from cotune.core.configuration import Position
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.messages import REDONE_STEPS
@@ -33,6 +34,7 @@ from cotune.worker.recovery.stash import Label
 from rigs.explorer.cluster import Cluster, Folder, Relay, Store, Uplink
 from rigs.explorer.exchange import Exchange
 from rigs.explorer.loop import Process, VirtualLoop
+from rigs.explorer.machines import Memory, NamedMachine, SharingExchange
 from rigs.explorer.model import StreamingModel
 from rigs.explorer.network import SPARE_PORTS_APART, Blocks, Network
 from rigs.explorer.rank_state import StatefulModel
@@ -60,7 +62,14 @@ class Worker:
         lives = 1 + sum(worker.rank == rank for worker in world.workers)
         self.mistake, self.born_at = world.mistakes.get((rank, lives)), world.loop.time()
         self.model.cannot_load = self.mistake == "failed load"
-        self._exchange = partial(Exchange, world.network, world.exchanges)
+        self._exchange: OpenExchange = partial(Exchange, world.network, world.exchanges)
+        self.machine = str(rank % world.machines) if world.machines else None
+        self.misread: list[int] = []
+        if self.machine:
+            memory = Memory(len(self.model.gradient), partial(world.on_access, self))
+            self._exchange = partial(SharingExchange, memory, world.network, world.exchanges)
+            self.misread = memory.misread
+            self.process.on_death.append(memory.free)
         self._world, self._notice = world, Notice(self._on_released)
         self._stays, self._signalled_at = False, 0.0
         self.unsaved = 0
@@ -84,6 +93,7 @@ class Worker:
             patience=PATIENCE_S,
             quorum=world.quorum,
             stash=Path(str(rank)),
+            machine=self.machine,
         )
         world.loop.create_task(self._run(world, placement), context=self.process.context)
 
@@ -202,6 +212,9 @@ class World:
         self.restarts_failed = self.streams = self.has_rank_state = False
         # What the job says that it has. This sets the numbers of gateways and shards.
         self.values = 8
+        # The most in each pod, if workers share memory; and faults that wait for an access to it.
+        self.machines = 0
+        self.ambushes: list[Callable[[Worker], None]] = []
         self.quorum, self.elastic = 0.5, True
         # By rank, and the number of its process: "unknown pod" or "failed load".
         self.mistakes: dict[tuple[int, int], str] = {}
@@ -233,6 +246,10 @@ class World:
             return self.workers[node].rank if isinstance(node, int) else None
 
         return lambda source, target: rank(source) in sources and rank(target) in targets
+
+    def on_access(self, worker: Worker) -> None:
+        if self.ambushes and self.ranks[worker.rank] is worker and self.random.random() < 0.3:
+            self.at(0, self.ambushes.pop(), worker)
 
     def start(self, rank: int) -> None:
         """A launcher starts nothing once some rank has ended well."""
@@ -376,6 +393,7 @@ class World:
             "recorder.time": self.loop,
             # It would look the made-up hosts up for real.
             "membership.vacancy._numeric": lambda host, _: host,
+            "run.MachineFinder": NamedMachine,
             "run.random": SimpleNamespace(SystemRandom=generator),
         }.items():
             stack.enter_context(mock.patch(f"cotune.worker.{name}", stand_in))

@@ -46,8 +46,8 @@ class Slots:
     def __init__(self, peers: Collection[int], gradient_bytes: int) -> None:
         self.peers = frozenset(peers)
         self._block_bytes = max(_LEAST_BLOCK_BYTES, gradient_bytes // 4)
-        self._stamped = Segment.create(8)
-        self._stamp, self._attempts = self._stamped.bytes.data.cast("q"), 0
+        stamped, self._attempts = Segment.create(8), 0
+        self._stamp, self._stamp_at = stamped.bytes.data.cast("q"), stamped.handle
         # Payloads lie end to end in these. The first is being filled, up to `_used`.
         self._blocks: list[Segment] = []
         self._filled: list[Segment] = []
@@ -70,6 +70,7 @@ class Slots:
     def close(self) -> None:
         self.end()
         self._blocks, self._opened = [], {}
+        self._stamp = memoryview(bytearray(8)).cast("q")
 
     def take(self, size: int) -> memoryview:
         """Memory that can be lent with no copy. It lasts until the attempt ends."""
@@ -90,7 +91,7 @@ class Slots:
             copy[: len(data)] = data
             place = locate(copy)
         assert place
-        return _encode(_Reference(self._stamped.handle, self._attempts, *place, len(data)))
+        return _encode(_Reference(self._stamp_at, self._attempts, *place, len(data)))
 
     def borrow(self, peer: int, reference: memoryview) -> memoryview:
         """Call `check` after reading it."""
