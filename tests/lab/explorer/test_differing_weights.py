@@ -73,6 +73,14 @@ def test_they_are_neither_saved_nor_stashed(monkeypatch, caplog, way, rank, away
     assert "a launch that finds" not in caplog.text
 
 
+@pytest.mark.parametrize("pods", [(0, 1), (0, 1, 1)])
+@pytest.mark.parametrize("seed", range(3))
+def test_nor_by_the_bad_ranks_pod_once_the_leads_has_left(monkeypatch, pods, seed):
+    world = spoiled(monkeypatch, ONE_TRIP, len(pods) - 1, pods)
+    world.random.seed(seed)
+    assert_starts_anew(world)
+
+
 @WAYS
 @pytest.mark.parametrize(
     ("pods", "is_written"), [((0, 0, 0, 1), False), ((0, 0, 1), True), ((0, 0), True)]
