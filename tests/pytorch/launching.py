@@ -18,6 +18,7 @@ from rigs.ports import free_port
 _context = multiprocessing.get_context("forkserver")
 # It also imports those of these that the tests have.
 _IMPORTED = "pytest", "lightning.pytorch", "transformers.trainer", "peft"
+_IMPORTED += "torch.distributed.fsdp", "torch.distributed.optim"
 
 
 def agreed_port():
@@ -34,7 +35,7 @@ class Launcher:
     def __init__(self, folder, engine, workers=2, ticket=None):
         # A cluster has two pods.
         self.workers, self._pods = workers, 2 if ticket else workers
-        path = folder / "ticket.json"
+        self.job, path = ticket and ticket.job, folder / "ticket.json"
         path.write_bytes(msgspec.json.encode(ticket or Ticket(job="job", key=os.urandom(32))))
         self.environment = {
             "WORLD_SIZE": workers,
@@ -49,6 +50,8 @@ class Launcher:
 
     def start(self, rank, train, *arguments):
         environment = {**self.environment, "RANK": rank, "COTUNE_POD": rank % self._pods}
+        if size := environment.get("POD_SIZE"):  # A mesh has each pod's ranks in a row.
+            environment["COTUNE_POD"] = rank // size
         imported = [name for name in _IMPORTED if name in sys.modules]
         _context.set_forkserver_preload(["torch._dynamo", "cotune.torch", *imported])
         ours, theirs = _context.Pipe(duplex=False)

@@ -4,16 +4,19 @@ import os
 import signal
 import time
 from itertools import islice
+from unittest.mock import patch
 
 import numpy as np
 import pytest
 import torch
+import torch.distributed as dist
 from torch import nn
 from torch.nn.functional import cross_entropy
 from torch.optim.lr_scheduler import CosineAnnealingLR
 
 from cotune.core.errors import CotuneError, InputError
-from cotune.torch import Job, Resumable, Session
+from cotune.torch import Job, Resumable, Session, paced_group
+from cotune.torch.rate_limiter import RateLimiter
 from tests.pytorch.killing import killed_and_relaunched, on_cluster, wait_until_saved
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import classifier, points, train, weights
@@ -240,3 +243,25 @@ def test_data_that_cannot_be_resumed_or_counted_is_refused(data, options, advice
     model = classifier()
     with pytest.raises(InputError, match=advice):
         Session(model, torch.optim.SGD(model.parameters(), 0.1), data, **options)
+
+
+def own_collectives():
+    stock = dict(vars(dist.ProcessGroup))
+    dist.init_process_group("gloo")
+    model, group, paid = classifier(), paced_group(), []
+    session = Session(model, torch.optim.SGD(model.parameters(), 0.1), max_steps=1)
+    for step in session.steps():
+        with patch.object(RateLimiter, "pay", lambda _, size: paid.append(size)):
+            dist.all_reduce(total := torch.ones(10_000), group=group)
+            dist.all_gather_object(ranks := [None] * 2, session.rank, group)
+        for _ in step:
+            (loss := model(torch.ones(8)).sum()).backward()
+            step.record(loss)
+        with step.update():
+            pass
+    return total.sum().item(), ranks, sum(paid), stock == dict(vars(dist.ProcessGroup))
+
+
+def test_its_own_collectives_are_paced_with_nothing_patched(tmp_path):
+    for total, ranks, paid, is_stock in Launcher(tmp_path, "cotune").run(own_collectives):
+        assert (total, ranks, is_stock) == (20_000, [0, 1], True) and paid > 40_000

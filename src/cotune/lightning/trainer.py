@@ -18,6 +18,7 @@ from lightning.pytorch.callbacks import (
 from lightning.pytorch.strategies import (
     DDPStrategy,
     DeepSpeedStrategy,
+    ModelParallelStrategy,
     SingleDeviceStrategy,
 )
 from lightning.pytorch.trainer.connectors.checkpoint_connector import _CheckpointConnector
@@ -66,7 +67,7 @@ class Trainer(pl.Trainer):
             return
         seal_own_groups()
         strategy = self.strategy
-        is_whole = isinstance(strategy, DDPStrategy | SingleDeviceStrategy)
+        is_whole = isinstance(strategy, DDPStrategy | SingleDeviceStrategy | ModelParallelStrategy)
         is_sharded = not is_whole or isinstance(strategy, DeepSpeedStrategy)
         refuse(type(strategy).__name__, is_sharded, WHOLE_MODEL)
         vars(strategy).update(configure_ddp=_leave_bare, setup=partial(_set_up, strategy))
@@ -135,6 +136,9 @@ def _refuse_unsupported(trainer: Any) -> None:
         for hook in "pre_backward", "backward", "post_backward", "optimizer_step":
             name = f"overriding {hook} in {type(part).__name__}"
             refuse(name, has_own_hook([part], hook, "lightning"), updates)
+    if isinstance(strategy, ModelParallelStrategy):
+        is_split = strategy.device_mesh["tensor_parallel"].size() > 1
+        refuse("tensor parallelism", is_split, "pass tensor_parallel_size=1")
     if isinstance(strategy, DDPStrategy):
         bare = "the job exchanges the gradients, so the model is not wrapped in DDP"
         for hook in "configure_ddp", "_setup_model":

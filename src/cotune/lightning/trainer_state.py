@@ -11,6 +11,7 @@ from typing import Any
 
 import torch
 from lightning.pytorch.callbacks import EarlyStopping
+from lightning.pytorch.strategies import ModelParallelStrategy, Strategy
 from lightning.pytorch.trainer import call
 from torch import Tensor
 
@@ -149,6 +150,11 @@ class SavedTrainerState:
         trainer = self._trainer
         dump = trainer._checkpoint_connector.dump_checkpoint
         with ExitStack() as stack:
+            if isinstance(strategy := trainer.strategy, ModelParallelStrategy):
+                # Its own may gather the model, and steps an optimizer that has no state yet.
+                names = "lightning_module_state_dict", "optimizer_state"
+                plain = {name: partial(getattr(Strategy, name), strategy) for name in names}
+                stack.enter_context(swapped(strategy, **plain))
             for owner, state in self._noted:
                 stack.enter_context(swapped(owner, state_dict=partial(copy, state)))
             try:

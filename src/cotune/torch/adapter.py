@@ -33,7 +33,7 @@ from cotune.torch.meeting import Meeting
 from cotune.torch.peers import Peers, interruptible_collectives
 from cotune.torch.update.updater import StepResult
 
-WHOLE_MODEL = "every worker must hold the whole model"
+WHOLE_MODEL = "every worker must hold the whole model, unless the script calls `fully_shard` on it"
 # The trainer's own process group cannot go on without a member.
 DEFAULTS = {"quorum": 1.0}
 
@@ -154,13 +154,14 @@ class TrainerAdapter(Job[Any]):
         assert self._step
         if not math.isfinite(booked):
             booked = self.progress.loss_sum / (self.progress.loss_weight or 1) * count
-        if self._step.trial:  # It runs the pass itself.
+        if self._step.trial or self.is_sharded:  # The job does not see this pass's own gradient.
             loss, weight = loss * weight, 1
         with self._learner.gradients.weighing(weight):
             self._step.backward(_BookedAs.apply(loss, booked), count=count)  # type: ignore[no-untyped-call]
 
     def pass_over(self, count: float) -> None:
         """A micro-batch with no backward pass still has its share in the stock trainer's mean."""
+        refuse("a batch with no backward pass", self.is_sharded, "its sharded pod waits for that")
         nothing = torch.zeros((), requires_grad=True)
         if isinstance(self._running, OnDDP):  # It exchanges only once some gradient has come.
             nothing = 0 * self._learner.gradients.parameters[0].sum()
@@ -185,7 +186,11 @@ class TrainerAdapter(Job[Any]):
             raise InputError("resume from COTUNE_RESUME or from the trainer's checkpoint, not both")
         if isinstance(self._running, Tuned):
             self._running.join()
-        if not self.progress.step and self.workers > 1 and dist.is_initialized():
+        if (
+            not (self.progress.step or self.is_sharded)
+            and self.workers > 1
+            and dist.is_initialized()
+        ):
             self._share_weights()
 
     def _share_weights(self) -> None:

@@ -12,7 +12,7 @@ import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from datetime import timedelta
-from functools import reduce
+from functools import partial, reduce
 from typing import Any, ClassVar
 
 import numpy as np
@@ -23,7 +23,8 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
-from cotune.core.tickets import Ticket, derive_key
+from cotune.core.environment import ticket_path
+from cotune.core.tickets import Ticket, derive_key, read_ticket
 from cotune.torch.rate_limiter import MESSAGE_BYTES, RateLimiter, no_gateway
 from cotune.torch.tensors.memory import raw
 
@@ -74,10 +75,35 @@ def seal_groups(ticket: Ticket) -> None:
     """Call on all ranks, between the same collectives. It holds until the process ends."""
     if ticket.pods == 1:
         return
+    for name, method in _sealed_methods(ticket).items():
+        setattr(dist.ProcessGroup, name, method)
+
+
+def paced_group() -> dist.ProcessGroup | None:
+    """A group of all ranks for a session's script, whose traffic is encrypted and within the grant.
+
+    Call it on all ranks together, after `init_process_group`. With no ticket it is the default one.
+    """
+    world, path = dist.group.WORLD, ticket_path(os.environ)
+    if not (world and path) or (ticket := read_ticket(path)).pods == 1:
+        return world
+    methods = {
+        name: staticmethod(partial(it, world)) for name, it in _sealed_methods(ticket).items()
+    }
+    kind = type(dist.ProcessGroup)("PacedGroup", (dist.ProcessGroup,), methods)  # type: ignore[misc]
+    dist.Backend.register_backend(
+        "cotune", lambda _, rank, size, __: kind(rank, size), devices=["cpu"]
+    )
+    return dist.new_group(backend="cotune")  # type: ignore[no-any-return]
+
+
+def _sealed_methods(ticket: Ticket) -> dict[str, Callable[..., Any]]:
     cipher = AESGCM(derive_key(ticket.key, "torch groups"))
 
     def method(name: str, own: str) -> Callable[..., Any]:
         def call(group: dist.ProcessGroup, *arguments: Any, **options: Any) -> Any:
+            if _is_inside_pod(group):
+                return _STOCK[name].__get__(group)(*arguments, **options)
             caller = sys._getframe(1).f_globals.get("__name__", "")
             if caller != dist.all_reduce.__module__:
                 # PyTorch's own call on a group may pair with one from C++, as in DDP's `join`.
@@ -92,9 +118,18 @@ def seal_groups(ticket: Ticket) -> None:
 
         return call
 
-    for name in _STOCK:
-        if not (own := _OLDER_NAMES.get(name, name)).startswith("_") and hasattr(_Sealed, own):
-            setattr(dist.ProcessGroup, name, method(name, own))
+    names = {name: _OLDER_NAMES.get(name, name) for name in _STOCK}.items()
+    return {
+        name: method(name, own) for name, own in names if own[0] != "_" and hasattr(_Sealed, own)
+    }
+
+
+def _is_inside_pod(group: dist.ProcessGroup) -> bool:
+    """Only a running job knows its workers' pods."""
+    if not (limiter := RateLimiter.current):
+        return False
+    first, *others = dist.get_process_group_ranks(group)
+    return all(limiter.shares_pod(first, each) for each in others)
 
 
 def _in_full(method: str, given: Sequence[Any], named: dict[str, Any]) -> tuple[Any, ...]:

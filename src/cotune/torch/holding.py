@@ -19,7 +19,7 @@ from cotune.torch.checkpoint.state import Stateful
 from cotune.torch.checkpoint.trees import fingerprint
 from cotune.torch.learner import Learner
 from cotune.torch.tensors.hashes import Hashed
-from cotune.torch.tensors.memory import address
+from cotune.torch.tensors.memory import address, are_equal
 from cotune.torch.update.optimizers import is_stock, tensors_in
 
 Options = Sequence[dict[str, Any]]
@@ -44,7 +44,7 @@ class Copies:
 
     @property
     def has_other_weights(self) -> bool:
-        return not all(map(torch.equal, self.weights, self.weights.values()))
+        return not all(map(are_equal, self.weights, self.weights.values()))
 
 
 class Holding:
@@ -86,7 +86,7 @@ class Holding:
         self._held, self._has_begun = before.before(now), True
         yield
         states = {name: it for name, it in now.states.items() if not is_same(it, self._now(name))}
-        weights = {it: old for it, old in now.weights.items() if not torch.equal(it, old)}
+        weights = {it: old for it, old in now.weights.items() if not are_equal(it, old)}
         self._held = before.before(Copies(states, weights, now.options))
 
     @contextmanager
@@ -183,7 +183,7 @@ class Holding:
         yield
         for weight, old in self._holds().weights.items():
             new = later[weight]
-            if not torch.equal(weight, old):  # A streaming job may have moved them meanwhile.
+            if not are_equal(weight, old):  # A streaming job may have moved them meanwhile.
                 new += weight.data - old
                 old.copy_(weight.data)
             weight.data.copy_(new)
@@ -306,7 +306,7 @@ class _Untrained:
         unmoved, self._unmoved, self.moves = self._unmoved, {}, True
         if not unmoved:
             return None
-        return {it: old for it, old in unmoved.items() if not torch.equal(it, old)}
+        return {it: old for it, old in unmoved.items() if not are_equal(it, old)}
 
     def state_dict(self) -> dict[str, bool]:
         return {"moves": self.moves}

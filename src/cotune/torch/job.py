@@ -56,7 +56,8 @@ class Step(SessionStep[Batch]):
         """`loss` is the sum, not the mean, over the micro-batch's `count` samples or tokens."""
         if self._weight != 1:
             loss, count = loss * self._weight, count * self._weight
-        counts = self.record(loss, count=count)
+        # A sharded pod's other workers wait for this pass.
+        counts = self.record(loss, count=count) or self._learner.gradients.pod_shards > 1
         if self.trial:
             return self.trial.backward(loss, float(count))
         if not counts or self._taken - len(self._loaded) - 1 in self._spent:

@@ -5,6 +5,7 @@ import math
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
+from itertools import filterfalse
 from typing import Any, Generic
 
 import msgspec
@@ -27,6 +28,7 @@ from cotune.torch.generators import States, mix
 from cotune.torch.source import Batch, Sizes, Source
 from cotune.torch.tensors.buffers import Buffers, Offered, Value, refuse_differing
 from cotune.torch.tensors.gradients import Gradients
+from cotune.torch.tensors.memory import is_sharded, local
 from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.statistics import Statistics
 from cotune.torch.update.tally import Tally, digits_agree, spread
@@ -97,10 +99,12 @@ class Learner(Generic[Batch]):
     gauges: Gauges = field(default_factory=Gauges)
 
     def __post_init__(self) -> None:
-        self.state.own["data"] = self.batches
+        self.state.own["data"], self.state.resize_data = self.batches, self.batches.resized
         self.assignment = Assignment(tuple(range(self.workers)))
         optimizer = self.updater.schedule.optimizer
-        self.replica = OptimizerReplica(optimizer, self.state.optimizer_state, self.workers)
+        self.replica = OptimizerReplica(
+            optimizer, self.state.optimizer_state, 1 if self.state.slices.count else self.workers
+        )
         self.state.own[OWN_NAME] = self.replica
         weights = *self.gradients.parameters, *self.gradients.frozen
         self.loss_scale.has_fp16 = any(each.dtype == torch.float16 for each in weights)
@@ -357,7 +361,7 @@ class Learner(Generic[Batch]):
         # With no other batch to compare, the weights have as much for them as any last step's.
         is_one_off = len(result.non_finite_ranks) == 1 and not self._was_spoiled
         weights = self.gradients.parameters
-        return (is_witnessed or is_one_off) and all(it.isfinite().all() for it in weights)
+        return (is_witnessed or is_one_off) and all(local(it).isfinite().all() for it in weights)
 
     def _forget_statistics(self) -> None:
         optimizer = self.updater.schedule.optimizer
@@ -366,7 +370,7 @@ class Learner(Generic[Batch]):
     def offer_start(self) -> bytes | None:
         if not self.leads:
             return None
-        frozen, batches = self.gradients.frozen, self.batches
+        frozen, batches = filterfalse(is_sharded, self.gradients.frozen), self.batches
         return Offer(
             self.buffers.offer_all(frozen), batches.offer(), batches.offer_doubted()
         ).pack()
@@ -389,7 +393,8 @@ class Learner(Generic[Batch]):
         progress.position = self.batches.seek(progress.epoch, progress.position)
 
     def offer_weights(self) -> None:
-        if self.leads:
+        shards = self.gradients.pod_shards
+        if self.rank // shards == self.assignment.participants[0] // shards:
             self.gradients.offer_weights()
         else:
             np.copyto(self.gradients.local, 0)

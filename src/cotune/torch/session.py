@@ -8,7 +8,7 @@ import math
 import os
 import time
 import warnings
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import replace
 from pathlib import Path
@@ -18,6 +18,7 @@ import msgspec
 import torch
 from torch import nn
 from torch.amp.grad_scaler import GradScaler
+from torch.distributed import ProcessGroup
 from torch.optim import Optimizer
 
 from cotune.collective import cores
@@ -34,6 +35,7 @@ from cotune.torch.checkpoint.boundary import StepBoundary
 from cotune.torch.checkpoint.optimizer_part import OptimizerPart
 from cotune.torch.checkpoint.parts import ModelPart, PassingBuffers
 from cotune.torch.checkpoint.recipe import Recipe
+from cotune.torch.checkpoint.slices import Slices
 from cotune.torch.checkpoint.state import Progress, Stateful, TrainingState
 from cotune.torch.checkpoint.trees import fingerprint
 from cotune.torch.engines.engine import Engine
@@ -42,6 +44,8 @@ from cotune.torch.engines.tuned import Tuned
 from cotune.torch.gauges import ScalarWriter
 from cotune.torch.generators import Generator
 from cotune.torch.holding import Holding
+from cotune.torch.hybrid.gradients import ShardGradients
+from cotune.torch.hybrid.pod import GroupOptions, ShardedPod, own_part_of, refuse_sharded_state
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
 from cotune.torch.limits import Limits, Pin, require_mode, require_positive
@@ -91,6 +95,7 @@ class Session(Generic[Batch]):
         optimizer: Optimizer | Sequence[Optimizer],
         data: Data[Batch] | Stateful | None = None,
         *,
+        pod_group: ProcessGroup | None = None,
         # When to end.
         target_loss: float | None = None,
         stop_at_target: bool = True,
@@ -123,8 +128,13 @@ class Session(Generic[Batch]):
         checkpoint_every: float = 600.0,
         quorum: float = QUORUM,
         resume: str | Path | None = None,
+        stage: str | None = None,
+        keep: Collection[str] = (),
     ) -> None:
         optimizer = as_one(optimizer)
+        self._pod = pod = ShardedPod.find(model, optimizer, pod_group)
+        # FSDP2 sums the pod's gradients inside each backward pass.
+        self.is_sharded = bool(pod and pod.shards_model)
         refuse_unsupported(model, optimizer)
         require_mode(mode)
         require_positive(int, max_samples=max_samples, epochs=epochs, accumulation=accumulation)
@@ -135,6 +145,10 @@ class Session(Generic[Batch]):
         require_positive(float, quorum=quorum)
         if not isinstance(iid_data, bool):
             raise InputError(f"iid_data is True or False, not {iid_data!r}")
+        if not (stage is None or (stage and isinstance(stage, str))):
+            raise InputError(f"stage is a name for this part of the training, not {stage!r}")
+        if keep and not stage:
+            raise InputError("keep says what a new stage takes from the last, so it needs `stage`")
         if quorum > 1:
             raise InputError(f"quorum is a share of the workers, at most 1, not {quorum!r}")
 
@@ -150,6 +164,8 @@ class Session(Generic[Batch]):
         self.rank, self.workers = launch.rank, launch.workers
         self._model = model
         self._placement = launch.placement(checkpoint_every, quorum)
+        if self._placement and pod:  # No machine has the whole state to stash.
+            self._placement = msgspec.structs.replace(self._placement, quorum=1.0, stash=None)
         self.ticket = self._placement.ticket if self._placement else None
         given = (state or {}).items()
         extra = {name: part for name, part in given if not isinstance(part, Generator)}
@@ -171,21 +187,31 @@ class Session(Generic[Batch]):
         offered = limits.offered()
         rungs = sorted({setting.bits for setting in offered if not setting.streams}, reverse=True)
 
-        gradients = Gradients(model, optimizer)
+        gradients = (
+            ShardGradients(model, optimizer, pod)
+            if pod and self.is_sharded
+            else Gradients(model, optimizer)
+        )
         own_batch = accumulation * (global_micro_batch or self.workers)
         schedule = self.make_rates(optimizer, lr_scaling, own_batch, bool(batch_size))
         has_budget = bool(epochs or max_samples or max_steps)
         counts = self.script_steps or (has_budget and self.shows_updates)
         loss_scale = LossScale(scaler)
+        if self.is_sharded:  # No worker has a gradient of its own, to scale or to judge.
+            loss_scale.is_given_sums, outlier_factor = False, math.inf
+            refuse_sharded_state((name, part.state_dict()) for name, part in extra.items())
         saved: dict[str, Stateful | None] = {
             "model": ModelPart(model),
             "scheduler": schedule.scheduler,
         }
-        optimizer_part = OptimizerPart(optimizer, model.parameters())
+        optimizer_part = OptimizerPart(own_part_of(optimizer), model.parameters())
         saved |= {"optimizer": optimizer_part, "scaler": loss_scale.scaler}
+        saved["optimizer options"] = (
+            GroupOptions(optimizer) if own_part_of(optimizer) is not optimizer else None
+        )
         parts = {name: part for name, part in saved.items() if part is not None}
         parts |= {f"shared {name}": part for name, part in (shared or {}).items()}
-        recipe = Recipe(schedule, identity, self.rank, self.workers)
+        recipe = Recipe(schedule, identity, self.rank, self.workers, stage)
         parts, extra = map(self.data.unsaved, (parts, extra))
         iid_data |= bool(pin) or min_bits is not None or is_iid
         self._learner = Learner(
@@ -215,6 +241,8 @@ class Session(Generic[Batch]):
                 self.rank,
                 recipe,
                 PassingBuffers(model, buffers.dynamic),
+                [keep] if isinstance(keep, str) else keep,
+                Slices(gradients.parameters, pod.place, pod.size) if pod else None,
             ),
             goal=Goal(target_loss, max_samples, epochs, stop_at_target, max_steps),
         )
@@ -230,7 +258,8 @@ class Session(Generic[Batch]):
             # With no target, the script ends the job by a count of its own.
             finite=has_budget or schedule.decays or target_loss is None,
             length=limits.length(max_samples, max_steps, epochs, self.data.per_epoch),
-            gradient_bytes=gradients.local.nbytes,
+            gradient_bytes=gradients.local.nbytes * gradients.pod_shards,
+            even_shares=bool(pod),
             costs=rung_costs(gradients.shapes, rungs) if codes else (),
             cores=torch.get_num_threads(),
             target_loss=target_loss,
@@ -253,7 +282,7 @@ class Session(Generic[Batch]):
                 goal = replace(goal, max_samples=None)
             self._learner.aim_for(replace(goal, max_steps=spec.length))
             self._learner.terms = self._spec.terms
-        if share_memory(gradients.parameters) or have_extremes(gradients.parameters):
+        if pod or share_memory(gradients.parameters) or have_extremes(gradients.parameters):
             self._spec = self._spec.as_one_model()
         would_stream = codes and (tolerance or extra_training) and self._spec.may_stream
         if would_stream and not iid_data and self.rank == 0:
@@ -301,7 +330,9 @@ class Session(Generic[Batch]):
         try:
             with ExitStack() as stack:
                 stack.callback(self.data.close)
-                self.data.start(self._learner.goal.epochs)
+                self.data.start(self._learner.goal.epochs, evenly=self.is_sharded)
+                if self._pod:
+                    stack.enter_context(self._pod.unreplicated())
                 stack.callback(self._learner.buffers.catch_up)
                 if self.workers > 1:
                     stack.enter_context(refusing_other_optimizers(self._learner.gradients.frozen))
@@ -418,7 +449,7 @@ class Session(Generic[Batch]):
         if self._placement is None and self.workers > 1:
             if not self._launch.disabled and self.rank == 0:
                 warnings.warn("COTUNE_TICKET is not set: training on plain DDP", stacklevel=5)
-            return OnDDP(learner, default, self._model, self._launch)
+            return OnDDP(learner, default, self._model, self._launch, self._pod)
         stack.enter_context(learner.gradients.collected_during_backward())
         if self._placement is None:
             return Alone(learner, default)
@@ -429,7 +460,9 @@ class Session(Generic[Batch]):
         if not may_stream(optimizer):
             self._spec = self._spec.as_one_model()
         grace_s = self._launch.grace_s
-        return Tuned(learner, self._placement, self._spec, grace_s, self._boundary, self.holding)
+        return Tuned(
+            learner, self._placement, self._spec, grace_s, self._boundary, self.holding, self._pod
+        )
 
     def _on_commit(self, result: StepResult) -> None:
         learner = self._learner

@@ -1,7 +1,7 @@
 """What a session asks of its data, and the plainest kind: data that the script reads by itself."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from copy import deepcopy
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar, runtime_checkable
 
@@ -11,6 +11,8 @@ from cotune.torch.generators import Generators, States, helpers_of, mix, parts_o
 
 Batch = TypeVar("Batch")
 Part = TypeVar("Part")
+
+RESPLIT = "Give the data a method resplit_state(states), which returns this rank's new state"
 
 
 class Worker(NamedTuple):
@@ -98,6 +100,10 @@ class Source(ABC, Generic[Batch]):
         """The script's objects, without any that this saves itself."""
         return dict(named)
 
+    def resized(self, own: Any, everyone: Iterable[Any]) -> Any:
+        """The state to load, if another number of workers saved theirs. `everyone` is by rank."""
+        return own
+
     def backup(self, anew: bool) -> Mapping[str, Any] | None:
         """With it a replacement could go on with this rank's data. None if the last still does."""
         return None
@@ -122,8 +128,8 @@ class Source(ABC, Generic[Batch]):
         """By rank, micro-batches a step or their sizes; empty if alike. Call it before `seek`."""
         return
 
-    def start(self, epochs: int | None) -> None:
-        """Refuses data that could not be resumed in a job of so many epochs."""
+    def start(self, epochs: int | None, evenly: bool) -> None:
+        """Refuses data that could not be resumed over so many epochs, or be shared `evenly`."""
         return
 
     def close(self) -> None:
@@ -237,12 +243,18 @@ class OwnData(Source[None]):
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
         if state and (state["reader"] is None) != (self._reader is None):
             raise InputError("the checkpoint is of other data: only one of the two has a reader")
-        if state and self._reader is not None and (was := state["place"][1]) != self.workers:
-            raise InputError(
-                f"the checkpoint holds the readers of {was} workers, and the job now has "
-                f"{self.workers}"
-            )
         self._loaded = state
+
+    def resized(self, own: Any, everyone: Iterable[Any]) -> Any:
+        if self._reader is None or own["reader"] is None:
+            return own
+        workers = own["place"][1]
+        if not hasattr(self._reader, "resplit_state"):
+            raise InputError(
+                f"the checkpoint has the readers of {workers} workers, not {self.workers}. "
+                f"{RESPLIT}, or begin a new `stage`"
+            )
+        return {**own, "reader": self._reader.resplit_state([it["reader"] for it in everyone])}
 
     def _take_up(self, saved: Mapping[str, Any], position: int) -> None:
         if self._reader is not None:

@@ -16,9 +16,7 @@ DTYPES = (torch.float32, torch.bfloat16, torch.float16)
 REFUSED = {
     "DistributedDataParallel": "pass the bare model, as the job exchanges the gradients itself",
     "DataParallel": "pass the bare model, and run one process for each device",
-    "FullyShardedDataParallel": "every worker must hold the whole model",
-    "FSDPModule": "every worker must hold the whole model",
-    "DTensor": "every worker must hold the whole model",
+    "FullyShardedDataParallel": "use `fully_shard`, inside each pod",
     "SyncBatchNorm": "it makes exchanges of its own; use BatchNorm or GroupNorm",
     "UninitializedParameter": "run one forward pass first, so that lazy modules have shapes",
     "AcceleratedOptimizer": "pass the optimizer as it was before `accelerator.prepare`",
@@ -28,8 +26,7 @@ REFUSED = {
     "Lomo": "it updates during the backward pass, before any exchange",
     "AdaLomo": "it updates during the backward pass, before any exchange",
     "SparseAdam": "gradients are exchanged dense; use Adam",
-    "ZeroRedundancyOptimizer": "every worker must hold the whole optimizer state",
-    "ReduceLROnPlateau": "it follows a metric, so step it yourself and name it in `state`",
+    "ReduceLROnPlateau": "it follows a metric, so step it yourself and name it in `shared`",
 }
 # The same, by module and class, where a script's own class may well have that name.
 _REFUSED_FROM = {

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Mapping
 from contextlib import ExitStack
+from functools import partial
 from typing import Any
 
 import transformers
@@ -20,6 +21,7 @@ from cotune.torch.adapter import (
     seal_own_groups,
     swapped,
 )
+from cotune.torch.tensors.memory import is_sharded
 from cotune.transformers.loop import Loop
 
 # The job's loop does the work of these, so an override would never be called.
@@ -65,6 +67,19 @@ class Trainer(transformers.Trainer):
             with swapped(handler, callbacks=loggers):
                 handler.on_log(self.args, self.state, self.control, self._loop.job.metrics())
 
+    def save_model(self, output_dir: str | None = None, *args: Any, **kwargs: Any) -> None:
+        """On the CPU, the stock trainer does not know that a sharded model must be gathered."""
+        whole: dict[str, Any] = {}
+        for name, value in self.model.state_dict().items() if self._is_sharded else ():
+            value = value.full_tensor() if is_sharded(value) else value
+            whole |= {name: value} if self.args.should_save else {}
+        with swapped(self, **{"_save": partial(self._save, state_dict=whole)} if whole else {}):
+            super().save_model(output_dir, *args, **kwargs)
+
+    @property
+    def _is_sharded(self) -> bool:
+        return is_asked_for() and hasattr(self.model, "reshard")
+
     def _inner_training_loop(self, batch_size: int | None = None, **kwargs: Any) -> Any:
         self.job, self._ignore_keys = None, kwargs.get("ignore_keys_for_eval")
         try:
@@ -104,6 +119,12 @@ class Trainer(transformers.Trainer):
         refuse("DeepSpeed", self.is_deepspeed_enabled, WHOLE_MODEL)
         refuse("FSDP", self.is_fsdp_enabled or self.is_fsdp_xla_enabled, WHOLE_MODEL)
         refuse("parallelism_config", args.parallelism_config, WHOLE_MODEL)
+        saves = self._is_sharded and args.save_strategy != "no"
+        refuse(
+            "a sharded model's save_strategy",
+            saves,
+            'pass "no", as the cluster has its checkpoints',
+        )
         refuse("hyperparameter_search", self.state.is_hyper_param_search, one_run)
         refuse("auto_find_batch_size", args.auto_find_batch_size, one_run)
         refuse("split_batches", self.accelerator.split_batches, "give the batch of one worker")

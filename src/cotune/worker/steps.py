@@ -48,6 +48,7 @@ from cotune.worker.trainer import (
     Assignment,
     Contribution,
     HasOwnPart,
+    HasSlices,
     SendsAside,
     SharesWeights,
     Streams,
@@ -131,7 +132,9 @@ class Generation:
     ) -> None:
         """`lead` is given on the worker that leads."""
         size = self._context.spec.gradient_bytes
-        plan = self._plan = Plan(start.pods, size, start.participants, start.machines)
+        plan = self._plan = Plan(
+            start.pods, size, start.participants, start.machines, self._context.slices
+        )
         self._lead, rank = lead, self._placement.rank
         self._holdings.neighbours = (plan.vote_parent(rank), *plan.vote_children(rank))
         self._rounds.join(start, plan, lead.decide if lead else None)
@@ -148,6 +151,8 @@ class Generation:
             lead.relay_cuts(self._rounds.cut)
         self._control_traffic.pay_with(self._rounds.exchange.pacer)
         self.training = self._context.tasks.start(self._train(start, self._shards))
+        if isinstance(trainer := self._trainer, HasSlices):
+            self.training.add_done_callback(lambda _: trainer.leave(start.configuration.generation))
 
     async def wind_down(self, committed: Position | None) -> None:
         """Stops training, but never in the middle of an update. None: no lead has called."""

@@ -316,6 +316,16 @@ class HasRankState(Protocol):
 
 
 @runtime_checkable
+class HasSlices(Protocol):
+    """A trainer whose workers each hold a slice of the state, as in `worker.core.slices`."""
+
+    slices: int
+
+    def leave(self, generation: int) -> None:
+        """This worker does no more of that generation's steps."""
+
+
+@runtime_checkable
 class HasRecipe(Protocol):
     """A trainer that refuses another script's checkpoint. Neither call waits for the script."""
 

@@ -94,7 +94,8 @@ class Plan:
     """`pod_of` gives each rank's pod. `gradient_bytes` is the size in fp32.
 
     `ranks` are those that take part, by default all. The first is the lead. Workers of one pod
-    share memory if they are equal in `machine_of`; by default none do.
+    share memory if they are equal in `machine_of`; by default none do. A worker with one of a
+    checkpoint's `slices` must be able to upload it, so a pod has at least so many gateways.
     """
 
     def __init__(
@@ -103,6 +104,7 @@ class Plan:
         gradient_bytes: int,
         ranks: Sequence[int] = (),
         machine_of: Sequence[int] = (),
+        slices: int = 0,
     ) -> None:
         self.pod_of, self.gradient_bytes = tuple(pod_of), gradient_bytes
         self.ranks = tuple(ranks or range(len(pod_of)))
@@ -114,7 +116,9 @@ class Plan:
         }
         smallest = min(len(pod.ranks) for pod in self.pods.values())
         wanted = max(1, ceil(gradient_bytes / BYTES_PER_GATEWAY))
-        self.gateways_per_pod = min(wanted, MAX_GATEWAYS, smallest) if len(self.pods) > 1 else 1
+        usual = min(wanted, MAX_GATEWAYS, smallest) if len(self.pods) > 1 else 1
+        self._senders = max(usual, slices)
+        self.gateways_per_pod = min(self._senders, smallest)
         # Of a streaming pod's weights.
         self.shards = shard_count(gradient_bytes // 4)
 
@@ -127,8 +131,7 @@ class Plan:
 
     def share(self, rank: int) -> float | None:
         """The part of the job's grant that `rank` may use; None if it stays inside its pod."""
-        is_gateway = rank in self.gateways(self.pod_of[rank])
-        return 1 / self.gateways_per_pod if is_gateway else None
+        return 1 / self._senders if rank in self.pod(rank).ranks[: self._senders] else None
 
     def counterparts(self, rank: int) -> tuple[int, ...]:
         """The gateways of other pods that `rank` talks to."""

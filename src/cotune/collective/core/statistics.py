@@ -37,7 +37,7 @@ def noise_of(apart: ArrayLike, together: ArrayLike, workers: float) -> NDArray[n
 
 def contributors(tally: Floats) -> int:
     """How many workers had a sample, given the sum of their tallies, or none of it."""
-    return int(tally[BUCKETS + 2 : SKETCH_LENGTH].sum())
+    return round(float(tally[BUCKETS + 2 : SKETCH_LENGTH].sum()))
 
 
 class Sampled(Protocol):
@@ -88,7 +88,7 @@ class NoiseScale:
         """The noise scale in samples, given the sum of a step's tallies. It needs two workers."""
         buckets = tally[:BUCKETS].astype(np.float64)
         apart, count, workers = map(float, tally[BUCKETS:SKETCH_LENGTH])
-        if workers < 2 or not np.isfinite(tally[:SKETCH_LENGTH]).all():
+        if workers < 1.5 or not np.isfinite(tally[:SKETCH_LENGTH]).all():
             return None
         # Not BLAS: the estimate can set a learning rate, so all workers need the same bits.
         together = fsum((buckets * buckets).tolist()) / count

@@ -74,6 +74,6 @@ class DataIdentity(Identity):
             if now != was and (was, now) != resized and not has_moved:
                 raise InputError(
                     f"the checkpoint may be of another recipe: the dataset{where} has changed. If "
-                    'it is the same data, say so by naming it: pass data_id="NAME". If not, load '
-                    "the weights from an export, and train under a new job name"
+                    'it is the same data, say so by naming it: pass data_id="NAME". If not, begin '
+                    'a new stage from its weights: pass stage="NAME"'
                 )

@@ -65,10 +65,10 @@ class OwnState:
             if misfits := _misfits(tree, mine) & self.objects.keys():
                 raise refuse_differing_state(misfits)
             if "trail" in mine and mine.get("interrupted"):
-                return shared | self._caught_up(mine, _first_part(parts, step)), mine
+                return shared | self._caught_up(mine, first_part(parts, step)), mine
             return shared | self._copies(mine), mine
         # A backup holds a rank's data alone, so the rest comes from another.
-        other = _first_part(parts, step)
+        other = first_part(parts, step)
         rest = other.get("own", {})
         if backup := mine.get("own"):
             rest = rest | {"data": backup["data"] | {"later": rest.get("data"), "step": step}}
@@ -146,6 +146,16 @@ def refuse_differing_state(names: Iterable[str]) -> InputError:
     )
 
 
+def data_of_all(parts: Parts, step: int, workers: int) -> Iterator[Any]:
+    for rank in range(workers):
+        if "digests" not in (its := _tree_of(parts.get((step, rank)))):
+            raise InputError(
+                f"the checkpoint lacks the state of rank {rank}'s data, so that cannot be split "
+                f"anew. Launch {workers} workers once more; or for an export, copy all ranks' files"
+            )
+        yield its["own"]["data"]
+
+
 def is_whole(part: bytes) -> bool:
     """False for a backup."""
     return "digests" in _tree_of(part)
@@ -155,7 +165,7 @@ def _tree_of(part: bytes | None) -> Any:
     return snapshots.unpack([part])[0] if part else {}
 
 
-def _first_part(parts: Parts, step: int) -> Any:
+def first_part(parts: Parts, step: int) -> Any:
     """The lowest rank's part, unless its script was interrupted and another's was not."""
 
     def whole() -> Iterator[Any]:

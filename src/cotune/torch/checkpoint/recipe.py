@@ -22,9 +22,13 @@ Facts = dict[str, str]
 
 
 class Recipe:
-    def __init__(self, schedule: Rates, data: Identity, rank: int, workers: int) -> None:
+    def __init__(
+        self, schedule: Rates, data: Identity, rank: int, workers: int, stage: str | None = None
+    ) -> None:
         self.schedule, self._data, self._place = schedule, data, (rank, workers)
         self.workers, self._functions = workers, dict(schedule.functions)
+        # The job's stages so far, of which the last is this launch's. The first needs no name.
+        self.stages = [stage] if stage else []
         # No state dict holds a function.
         self._numbers = {
             f"{name}'s numbers": as_text(numbers_in(each)) for name, each in self._functions.items()
@@ -50,6 +54,7 @@ class Recipe:
             "place": self._place,
             "facts": facts,
             "forms": self._forms,
+            "stages": self.stages,
         } | self._data.state_dict()
 
     def digest(self, model: nn.Module, max_grad_norm: float | None) -> str:
@@ -60,9 +65,25 @@ class Recipe:
         facts = shapes, sorted(self._opening.items()), rates, self.schedule.own_batch, size
         return xxhash.xxh3_64_hexdigest(as_text((*facts, max_grad_norm)).encode())
 
+    def begins_stage(self, saved: Mapping[str, Any]) -> bool:
+        """Whether the checkpoint is from before this launch's stage."""
+        stages, own = saved.get("stages", []), self.stages[-1:]
+        if own and own[0] not in stages:
+            return True
+        if stages[-1:] != own:
+            raise InputError(
+                f"the job has gone on to its stage {stages[-1]!r}: launch that, or fork from before"
+            )
+        return False
+
+    def require_same_optimizer(self, saved: Mapping[str, Any]) -> None:
+        was, now = _facts_in(saved)[0]["the optimizer"], self._opening["the optimizer"]
+        if was != now:
+            raise InputError(f"{now} cannot keep the state of {was}: leave it out of `keep`")
+
     def admit(self, saved: Mapping[str, Any], other_batch: bool) -> bool:
         """Refuses another recipe. True if the script has fitted its schedule to another batch."""
-        opening = self.vet(saved, other_batch)
+        opening, self.stages = self.vet(saved, other_batch), saved.get("stages", [])
         if opening is not None:
             self._opening = {name: opening.get(name, own) for name, own in self._opening.items()}
         return opening is None
@@ -86,8 +107,8 @@ class Recipe:
         refused += self._data.differences(saved)
         if refused:
             raise InputError(
-                f"the checkpoint is of another recipe: {refused[0]}. Undo that to resume; or load "
-                "the weights from an export, and train under a new job name"
+                f"the checkpoint is of another recipe: {refused[0]}. Undo that to resume; or, "
+                'to go on from its weights with this recipe, pass stage="NAME"'
             )
         self._data.refuse_doubt(saved)
         return None if refitted else opening

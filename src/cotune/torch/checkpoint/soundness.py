@@ -7,6 +7,8 @@ from typing import NamedTuple
 import torch
 from torch import Tensor
 
+from cotune.torch.tensors.memory import local
+
 # No training that works makes its largest weight this much larger between two surveys.
 _RUINOUS_GROWTH = 1e6
 # An update whose rate times gradient is below this cannot have done that, nor overflowed fp16.
@@ -55,7 +57,7 @@ class Soundness:
     @torch.no_grad()
     def _survey(self) -> _Survey:
         nans, infinities, largest = 0, 0, 0.0
-        for weight in filter(Tensor.numel, self._weights):
+        for weight in filter(Tensor.numel, map(local, self._weights)):
             low, high = map(float, weight.aminmax())
             if not math.isfinite(high - low):
                 nans += int(weight.isnan().sum())

@@ -2,7 +2,7 @@
 
 import logging
 import math
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal
 
@@ -13,11 +13,12 @@ from cotune.collective import cores
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.compiled import named_like
-from cotune.torch.checkpoint.own_state import OWN_EXTRA_BYTES, OwnState
+from cotune.torch.checkpoint.own_state import OWN_EXTRA_BYTES, OwnState, data_of_all, first_part
 from cotune.torch.checkpoint.own_state import Stateful as Stateful
 from cotune.torch.checkpoint.own_state import refuse_differing_state as refuse_differing_state
 from cotune.torch.checkpoint.pod_shards import PodShards
 from cotune.torch.checkpoint.recipe import Recipe
+from cotune.torch.checkpoint.slices import Slices
 from cotune.torch.checkpoint.spikes import SpikeDetector
 from cotune.torch.checkpoint.trees import with_factories
 from cotune.torch.tensors.hashes import Hashed, Spread
@@ -110,6 +111,8 @@ class TrainingState:
         rank: int,
         recipe: Recipe,
         buffers: Stateful,
+        keep: Collection[str] = (),
+        slices: Slices | None = None,
     ) -> None:
         if clash := extra.keys() & RESERVED:
             raise InputError(
@@ -130,6 +133,17 @@ class TrainingState:
         self.refusal: InputError | None = None
         # A fault cut a settling short here, so the script saw other weights than some ranks' did.
         self.saw_unsettled = False
+        names = {name.removeprefix("shared "): name for name in (*parts, *extra)}
+        if unknown := set(keep) - (names.keys() - {"scheduler"}):
+            raise InputError(
+                f"keep names {min(unknown)!r}, but takes only 'optimizer', 'scaler' and the "
+                "names in `state` and `shared`"
+            )
+        # What a new stage takes from the last one's checkpoint. All else goes back to `origin`.
+        self._kept = [names[name] for name in ("model", *keep)]
+        self.resize_data: Callable[[Any, Iterable[Any]], Any] = lambda own, _: own
+        self.origin: snapshots.Spilled | None = None
+        self.slices = slices or Slices(())
         self._recipe, self._buffers = recipe, buffers
         self._shapes = sorted(tuple(each.shape) for each in weights)
         snapshots.check_storable(self._tree())
@@ -163,10 +177,13 @@ class TrainingState:
     def pod_shard(self) -> bytes:
         return self.pod_shards.pack(self.progress.step, self._parts["optimizer"].state_dict())
 
+    def slice(self) -> bytes:
+        return self.slices.pack(self._tree())
+
     def lend(self, shard: int, shards: int, stream: object, apart: bool = False) -> list[Blob]:
         """`stream` is for a worker that joins a streaming pod, and `load` gives it back."""
         tree = self._tree() | ({"stream": stream} if stream else {})
-        tree |= self.pod_shards.header() if apart else {}
+        tree |= (self.pod_shards.header() if apart else {}) | self.slices.header(tree)
         if shard == 0:
             tree |= {"digests": self.extra.digests(), "interrupted": self.is_interrupted}
         return snapshots.parts(tree, shard, shards)
@@ -181,16 +198,15 @@ class TrainingState:
         facts["unsettled"] = self.saw_unsettled or self.awaits_script
         return snapshots.pack(facts | self.extra.saved(0 if self.awaits_script else room))
 
-    def pack(self, apart: bool = False) -> tuple[bytes, bytes]:
-        """A checkpoint with this rank's own part alone."""
-        own = self.own_part(room=math.inf)
-        return self.shared_shard(apart=apart), snapshots.bundle(
-            self.progress.step, {self._rank: own}
-        )
+    def pack(self, apart: bool = False) -> list[bytes]:
+        """A checkpoint with this rank's own part alone, and any slice of its own."""
+        own = snapshots.bundle(self.progress.step, {self._rank: self.own_part(room=math.inf)})
+        return [self.shared_shard(apart=apart), own, *([self.slice()] if self.slices.count else [])]
 
     def export(self, folder: Path) -> None:
         of_pods = {pods.first: self.pod_shard()} if (pods := self.pod_shards.pods()) else {}
-        shared, own = self.pack(apart=True)
+        shared, own, *sliced = self.pack(apart=True)
+        of_pods |= {self.slices.place: sliced[0]} if sliced else {}
         snapshots.write_folder(folder, shared, own, self.progress.step, self._rank, of_pods)
 
     def recipe(self) -> bytes:
@@ -202,6 +218,8 @@ class TrainingState:
     def vet(self, recipe: bytes) -> None:
         """From any thread. Refuses only what `load` would."""
         told = snapshots.unpack([recipe])[0]
+        if self._recipe.begins_stage(told["recipe"]):
+            return
         self._require_parts([*told["names"], *(f"shared {name}" for name in told["names"])])
         if told["shapes"] != self._shapes:
             raise InputError("the checkpoint does not fit the model: its weights have other shapes")
@@ -215,13 +233,16 @@ class TrainingState:
         return schedule_batch not in (0, self._recipe.schedule.own_batch)
 
     def load(self, shards: Sequence[Blob]) -> Any:
-        tree, own_parts = snapshots.unpack(shards)
+        tree, own_parts = self.slices.unpack(shards)
         unlanded = self.pod_shards.take(tree)
         progress = msgspec.convert(tree["progress"], Progress)
         # The remedy for large `state` that differs by rank is to pass it in `shared`.
         tree["parts"] = {f"shared {name}": its for name, its in tree["parts"].items()} | tree[
             "parts"
         ]
+        recipe = first_part(own_parts, progress.step).get("own", {}).get("recipe", {})
+        if self._recipe.begins_stage(recipe):
+            return self._begin_stage(tree, own_parts, recipe, unlanded)
         self._require_parts(tree["parts"])
         schedule = self._recipe.schedule
         other_batch = self._is_other_batch(progress.schedule_batch)
@@ -235,16 +256,13 @@ class TrainingState:
                 *(progress.own_steps, self._rank),
             )
         parts = {**self._parts, **{name: self.extra.objects[name] for name in extra}}
-        _load("model", parts.pop("model"), saved)
+        self._load("model", parts.pop("model"), saved)
         self.pod_shards.land(unlanded)
         refitted = "recipe" in own and self._recipe.admit(own["recipe"], other_batch)
         for name, part in parts.items():
-            if name in self.scripts_objects():
-                if self.awaits_script and progress.step == self.progress.step:
-                    continue
-                present = part.state_dict()
-                saved[name] = with_factories(named_like(saved[name], present), present)
-            _load(name, part, saved)
+            is_counting = self.awaits_script and progress.step == self.progress.step
+            if not (is_counting and name in self.scripts_objects()):
+                self._load(name, part, saved)
         self._buffers.load_state_dict(tree.get("buffers", {}))
         if "samples" not in tree["progress"]:  # Format 1, whose counts may be of tokens.
             in_batches = round(progress.batches_seen * schedule.own_batch)
@@ -259,10 +277,46 @@ class TrainingState:
             progress.first_offset = counted - progress.batches_seen * progress.first_scale
             progress.schedule_batch = schedule.own_batch
             progress.rate_cuts = schedule.replay(progress.batches_seen, progress.rate_cuts)
+        if recipe and (workers := recipe["place"][1]) != self._recipe.workers:
+            own["data"] = self.resize_data(
+                own["data"], data_of_all(own_parts, progress.step, workers)
+            )
         self.progress = progress
         for name, part in self.own.items():
             part.load_state_dict(own.get(name))
         return tree.get("stream")
+
+    def _begin_stage(self, tree: Any, own_parts: Any, recipe: Any, unlanded: Any) -> None:
+        if self.origin and self.progress.step:
+            self.load(self.origin.read())
+        parts, saved = {**self._parts, **self.extra.objects}, tree["parts"]
+        if missing := set(self._kept) - saved.keys():
+            raise InputError(f"the checkpoint has no {', '.join(sorted(missing))} to keep")
+        by_rank = {name: it for name, it in self.extra.objects.items() if name in self._kept}
+        saved |= OwnState(by_rank, self._rank, self._recipe.workers).choose(tree, own_parts)[0]
+        if "optimizer" in self._kept:
+            if recipe:
+                self._recipe.require_same_optimizer(recipe)
+            saved["optimizer"] = _with_options(saved["optimizer"], parts["optimizer"].state_dict())
+        for name in self._kept:
+            self._load(name, parts[name], saved)
+        self.pod_shards.land(unlanded)
+        self._buffers.load_state_dict(tree.get("buffers", {}))
+        self._recipe.stages = [*recipe.get("stages", ()), self._recipe.stages[-1]]
+
+    def _load(self, name: str, part: Stateful, saved: Mapping[str, Any]) -> None:
+        state = saved[name]
+        if name in self.scripts_objects():
+            present = part.state_dict()
+            state = with_factories(named_like(state, present), present)
+        try:
+            if self.slices.count and name != _TRAINERS:
+                state = self.slices.cut_like(
+                    state, None if name == "optimizer" else part.state_dict()
+                )
+            part.load_state_dict(state)
+        except (RuntimeError, ValueError, KeyError) as error:
+            raise InputError(f"the checkpoint does not fit the {name}: {error}") from None
 
     def digest(self, spread: Spread = cores.each) -> int:
         return self._weights.digest(spread)
@@ -274,8 +328,13 @@ class TrainingState:
         return {"progress": progress, "parts": parts, "buffers": self._buffers.state_dict()}
 
 
-def _load(name: str, part: Stateful, saved: Mapping[str, Any]) -> None:
-    try:
-        part.load_state_dict(saved[name])
-    except (RuntimeError, ValueError, KeyError) as error:
-        raise InputError(f"the checkpoint does not fit the {name}: {error}") from None
+def _with_options(saved: Mapping[str, Any], present: Mapping[str, Any]) -> dict[str, Any]:
+    """An optimizer's moments, with the rates and other options that this launch has set."""
+
+    def groups(state: Mapping[str, Any]) -> list[object]:
+        each = state.get("members", [state])
+        return [[group["params"] for group in it.get("param_groups", ())] for it in each]
+
+    if groups(saved) != groups(present):
+        raise InputError("the optimizer cannot be kept, as its parameter groups have changed")
+    return {**saved, **{key: present[key] for key in present.keys() & {"param_groups", "members"}}}

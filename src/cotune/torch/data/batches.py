@@ -22,7 +22,7 @@ from cotune.torch.data.order import SAMPLED_INDICES, Draws, Loaded
 from cotune.torch.data.reader import Reader
 from cotune.torch.data.refit import Refit, Split
 from cotune.torch.data.sameness import OTHER_DATA, UNSPLIT_DATA, digest_dataset, digest_whole
-from cotune.torch.data.stateful import PartStates
+from cotune.torch.data.stateful import Cursor, PartStates
 from cotune.torch.data.tape import Tape
 from cotune.torch.generators import States, mix, parts_of
 from cotune.torch.source import Batch, Part, Source, Worker
@@ -74,6 +74,7 @@ class Batches(Source[Batch]):
         is_split = self._splitter is not None or not self._indexed
         self._sharded = is_split if sharded is None else sharded
         self._dealt = not self._sharded and workers > 1
+        self._split = Split(self._indexed, self._sharded, self._splitter)
         self._guessed = sharded is None
         # It is taken to hold this worker's own part, unless it turns out to hold the lead's.
         self._doubted = anatomy.whole_loaders_within(parts) if self._guessed and workers > 1 else []
@@ -98,6 +99,8 @@ class Batches(Source[Batch]):
         # What a checkpoint gave. It waits for the first step, as the script may draw until then.
         self._loaded: Mapping[str, Any] | None = None
         self._loaded_is_own = False
+        # What `resized` gave, until a step has been done from it.
+        self._resized: Mapping[str, Any] | None = None
         # Of the open epoch: its order; the earliest position that it can still give; the offer
         # that it was opened with; and whether a step has been done in it.
         self._tape: Tape | None = None
@@ -177,15 +180,25 @@ class Batches(Source[Batch]):
     def unsaved(self, named: Mapping[str, Part]) -> dict[str, Part]:
         return self.reader.without_loader(named)
 
-    def start(self, epochs: int | None) -> None:
+    def start(self, epochs: int | None, evenly: bool) -> None:
         self.reader.refuse_unchecked(epochs)
+        if (
+            evenly
+            and self._dealt
+            and not self.reader.is_trainers
+            and (self.per_epoch is None or len(self._loader) % self.workers)
+        ):
+            raise InputError(
+                "a sharded model needs as many batches on every worker: use a DistributedSampler, "
+                f"or a loader whose length is a multiple of {self.workers}"
+            )
 
     def rewind(self) -> None:
         if self._loaded is None:
             self._loaded, self._loaded_is_own = self.state_dict(), True
 
     def step_done(self) -> None:
-        self._mark = self._opening = None
+        self._mark = self._opening = self._resized = None
         self._earliest, self._has_stepped = self._earliest + 1, True
         if self.reader.stateful:
             self.reader.stateful.keep_last(2 * self.workers if self._dealt else 1)
@@ -206,7 +219,12 @@ class Batches(Source[Batch]):
             packed = self._caught_up(self._loaded, position)
             self._mark = (lambda: packed) if self.keeps_marks and packed else None
             saved = Bookmark.unpack(packed) if packed else None
+            resized = self._resized = self._loaded if "anew" in self._loaded else None
+            if saved and resized:
+                saved.draws, saved.cursors, saved.set_by_script, position = None, {}, b"", 0
             position = self._take_up(saved, epoch, position)
+            if resized and resized["anew"] and self.reader.stateful:
+                self.reader.stateful.start = 0, Cursor(resized["anew"], {})
         before = None
         if self.keeps_marks and self._mark is None:
             self._mark = (before := self.bookmark()).freeze()
@@ -254,8 +272,8 @@ class Batches(Source[Batch]):
         return UNSPLIT_DATA if self._doubted else OTHER_DATA
 
     def state_dict(self) -> Mapping[str, Any]:
-        if self._loaded is not None:
-            return self._loaded
+        if held := self._loaded or self._resized:
+            return held
         return {"bookmark": (self._mark or self.bookmark().freeze())()}
 
     def bookmark(self) -> Bookmark:
@@ -268,6 +286,23 @@ class Batches(Source[Batch]):
             self._loading.processes if self._loading else Processes(),
             **self.reader.saved(self._draws),
         )
+
+    def resized(self, own: Any, everyone: Iterable[Any]) -> Any:
+        """Data that the script splits opens its epoch anew, from any state that it can give."""
+        if not (self._split.is_scripts and own["bookmark"]):
+            return own
+        if not (self.reader.stateful and hasattr(self._loader, "resplit_state")):
+            return {**own, "anew": b""} if self.reader.data_order == "any" else own
+        everyone = [*everyone]
+        marks = [Bookmark.unpack(each["bookmark"]).cursors for each in everyone]
+        if not all(marks):  # It has not been read yet.
+            return own
+        cursors = (
+            Cursor(it["anew"], {}) if "anew" in it else at[min(at)]
+            for it, at in zip(everyone, marks, strict=True)
+        )
+        state = self._loader.resplit_state([each.unpacked() for each in cursors])
+        return {**own, "anew": Cursor.of(state).state}
 
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
         self._loaded_is_own &= state == self._loaded
@@ -366,8 +401,7 @@ class Batches(Source[Batch]):
         self.reader.admit(mark)
         if position:
             assert mark.draws
-            split = Split(self._indexed, self._sharded, self._splitter)
-            self._refit = split.refit(mark.layout, self._layout, mark.draws, apart, position)
+            self._refit = self._split.refit(mark.layout, self._layout, mark.draws, apart, position)
         self._origins, self._draws = mark.origins, mark.draws
         self._generators.restore(mark.generators)
         return position

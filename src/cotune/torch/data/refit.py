@@ -13,6 +13,7 @@ from cotune.core.errors import InputError
 from cotune.torch.data.bookmark import Layout, refuse_mid_epoch
 from cotune.torch.data.order import Draws
 from cotune.torch.generators import Generators
+from cotune.torch.source import RESPLIT
 
 
 @dataclass(frozen=True)
@@ -23,6 +24,11 @@ class Split:
     is_sharded: bool
     splitter: DistributedSampler[Any] | None
 
+    @property
+    def is_scripts(self) -> bool:
+        """The job cannot tell which samples each worker gets."""
+        return self.is_sharded and not (self.splitter is not None and self.is_indexed)
+
     def refit(
         self, then: Layout, now: Layout, draws: Draws, apart: set[str], position: int
     ) -> "Refit | None":
@@ -32,9 +38,13 @@ class Split:
         if rebatched and not can_rebatch:
             raise refuse_mid_epoch(f"its batch size was {then.batch_size}, not {now.batch_size}")
         is_resplit = self.is_sharded and then.workers != now.workers
-        if self.is_sharded and not (self.splitter is not None and self.is_indexed):
+        if self.is_scripts:
             if is_resplit:
-                raise refuse_mid_epoch(f"split the data {then.workers} ways, not {now.workers}")
+                refusal = refuse_mid_epoch(f"split the data {then.workers} ways, not {now.workers}")
+                raise InputError(
+                    f'{refusal}, or pass data_order="any" to begin it anew. '
+                    f"{RESPLIT}, to go on exactly"
+                )
             if apart & draws.drawn_from:
                 raise refuse_mid_epoch(f"lacks rank {now.rank}'s order (export on every rank)")
         elif is_resplit and not now.batch_size:

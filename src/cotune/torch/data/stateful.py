@@ -68,6 +68,13 @@ class Cursor(msgspec.Struct):
     # Of what it gave. None if the epoch's first read drew no random number.
     digest: int | None = None
 
+    @classmethod
+    def of(cls, state: object) -> "Cursor":
+        return cls(snapshots.pack({"loader": state}), {})
+
+    def unpacked(self) -> Any:
+        return snapshots.unpack([self.state])[0]["loader"]
+
 
 class _Named:
     """Stands for the loader in the script's `state`, where releases up to 0.4.0 saved it."""
@@ -80,7 +87,7 @@ class _Named:
         return {}
 
     def load_state_dict(self, state: Any, /) -> None:
-        self.saved = Cursor(snapshots.pack({"loader": state}), {}) if state else self.saved
+        self.saved = Cursor.of(state) if state else self.saved
 
 
 class StatefulLoader:

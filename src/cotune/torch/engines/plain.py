@@ -17,9 +17,10 @@ from torch.nn.parallel import DistributedDataParallel
 
 from cotune.core.configuration import Setting
 from cotune.torch.checkpoint.trees import as_tensor
+from cotune.torch.hybrid.pod import ShardedPod
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
-from cotune.torch.tensors.memory import to_array, to_bytes
+from cotune.torch.tensors.memory import local, to_array, to_bytes
 from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker.trainer import Commit, Contribution
 
@@ -70,7 +71,12 @@ class Alone:
 
 class OnDDP(Alone):
     def __init__(
-        self, learner: Learner[Any], setting: Setting, model: nn.Module, launch: Launch
+        self,
+        learner: Learner[Any],
+        setting: Setting,
+        model: nn.Module,
+        launch: Launch,
+        pod: ShardedPod | None = None,
     ) -> None:
         super().__init__(learner, setting)
         self._owns_group = not dist.is_initialized()
@@ -80,12 +86,21 @@ class OnDDP(Alone):
             dist.init_process_group(
                 "gloo", store=store, rank=launch.rank, world_size=launch.workers
             )
-        # Wrapping gives every worker rank 0's weights.
-        parameters = _Parameters(learner.gradients.parameters)
-        self._ddp = DistributedDataParallel(parameters, find_unused_parameters=True)
-        for frozen in learner.gradients.frozen:
-            dist.broadcast(frozen.detach(), 0)
-        self._group = dist.group.WORLD
+        gradients, self._group = learner.gradients, dist.group.WORLD
+        # The workers that hold the same weights as this one.
+        self._replicas = pod.replicas() if pod and pod.shards_model else self._group
+        # DDP would hold the sum of the gradients in fp16, where only their mean fits. It also needs
+        # whole parameters, and a loss that passes through it.
+        self._sums_itself = any(it.dtype == torch.float16 for it in gradients.parameters)
+        self._sums_itself |= learner.updater.script_steps or self._replicas is not self._group
+        if not self._sums_itself:  # Wrapping gives every worker rank 0's weights.
+            parameters = _Parameters(gradients.parameters)
+            self._ddp = DistributedDataParallel(parameters, find_unused_parameters=True)
+        for weight in map(local, gradients.frozen + gradients.parameters * self._sums_itself):
+            whole = weight.detach().contiguous()
+            dist.broadcast(whole, learner.rank % gradients.pod_shards, self._replicas)
+            if not weight.is_contiguous() and all(weight.stride()):
+                weight.detach().copy_(whole)
         if self._owns_group:
             # On a cluster the script has no group unless it made one, so it has none here.
             dist.group.WORLD = None
@@ -96,9 +111,6 @@ class OnDDP(Alone):
         tables = (m for m in model.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag))
         self._sparse = [table.weight for table in tables if table.sparse]
         self._set_aside: dict[Tensor, Tensor | None] = {}
-        # DDP would hold the sum of the gradients in fp16, where only their mean fits.
-        self._sums_itself = any(it.dtype == torch.float16 for it in learner.gradients.parameters)
-        self._sums_itself |= learner.updater.script_steps  # Its loss never passes through DDP.
         self._hooks = ExitStack()
         if self._sums_itself:
             self._hooks.enter_context(learner.gradients.collected_during_backward())
@@ -139,14 +151,14 @@ class OnDDP(Alone):
     def commit(self, contribution: Contribution, setting: Setting) -> Updating[StepResult]:
         if self._sums_itself:
             own = torch.from_numpy(self._learner.gradients.local)
-            dist.all_reduce(own.div_(self._learner.workers), group=self._group)
+            dist.all_reduce(own.div_(self._learner.workers), group=self._replicas)
         return super().commit(contribution, setting)
 
     def close(self) -> None:
         self._hooks.close()
         # If DDP outlives the group, its destructor joins gloo's threads while it holds the GIL,
         # which they may need: a deadlock.
-        del self._ddp
+        vars(self).pop("_ddp", None)
         gc.collect()
         if self._owns_group:
             dist.group.WORLD = self._group

@@ -47,6 +47,8 @@ class Compute:
     assignment: Assignment
     ready: Callable[[int], None]
     answer: Future[Contribution]
+    # The pod's other workers make these passes, so this one must, even if they are cancelled.
+    is_binding: bool = False
 
 
 @dataclass(frozen=True)
@@ -100,8 +102,6 @@ class PostingTrainer:
         self.elastic, self._assignment = learner.batches.elastic, learner.assignment
         self.has_rank_state = bool(learner.state.extra.objects) or learner.batches.is_irreplaceable
         self._backup: bytes | None = None
-        # For a restart before the first checkpoint.
-        self._start: snapshots.Spilled | None = None
         self.soundness = Soundness(learner.gradients.parameters)
         # The step after which the generation began.
         self.opened_at = 0
@@ -132,10 +132,14 @@ class PostingTrainer:
         return self._learner.resizer.resizable
 
     def note_start(self) -> snapshots.Spilled:
-        if not self._start:
-            self._start = snapshots.Spilled(self._learner.state.pack())
+        """For a restart before the first checkpoint."""
+        if not (state := self._learner.state).origin:
+            state.origin = snapshots.Spilled(state.pack())
             self.soundness.trust()
-        return self._start
+        return state.origin
+
+    def close(self) -> None:
+        pass
 
     def assign(self, assignment: Assignment) -> None:
         self._assignment = assignment
@@ -310,7 +314,7 @@ class PostingTrainer:
     async def restore(self, fetch: Fetch | None, shards: int) -> int:
         packed: Sequence[Blob]
         of_pods, needed = self._learner.state.pod_shards, set(range(shards))
-        of_pods.wanted = None
+        of_pods.wanted, slices = None, self._learner.state.slices
         if fetch is None:
             packed = await asyncio.to_thread((await self._call(self.note_start)).read)
         else:
@@ -320,7 +324,10 @@ class PostingTrainer:
                     needed -= of_pods.choose(
                         await fetch(0), self._pod, set(self._assignment.by_pod())
                     )
-                packed = await asyncio.gather(*map(fetch, sorted(needed)))
+                count, wanted = slices.begin(await fetch(0))
+                for place in wanted:
+                    slices.add(await fetch(1 + place))
+                packed = await asyncio.gather(*map(fetch, sorted(needed - {*range(1, 1 + count)})))
             finally:
                 self._is_fetching = False
         # A commit that still waits must return first, or the script counts its step twice.

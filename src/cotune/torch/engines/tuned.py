@@ -29,6 +29,8 @@ from cotune.torch.engines.posting import (
 from cotune.torch.engines.preemption import Preemption
 from cotune.torch.engines.shared_loop import SharedLoop
 from cotune.torch.holding import Holding
+from cotune.torch.hybrid.pod import ShardedPod
+from cotune.torch.hybrid.trainer import SlicedTrainer
 from cotune.torch.learner import Learner
 from cotune.torch.peers import Peers
 from cotune.torch.rate_limiter import RateLimiter
@@ -70,9 +72,14 @@ class Tuned:
         grace_s: float,
         boundary: StepBoundary,
         holding: Holding,
+        pod: ShardedPod | None = None,
     ) -> None:
         self._learner, self._boundary, self._holding = learner, boundary, holding
-        self._trainer = trainer = PostingTrainer(learner, placement.pod)
+        self._trainer = trainer = (
+            SlicedTrainer(learner, placement, pod, self._fail)
+            if pod
+            else PostingTrainer(learner, placement.pod)
+        )
         learner.batches.keeps_marks, RateLimiter.current = True, trainer.limiter
         self._requests, self._streamed = trainer.requests, trainer.streamed
         self._unserved: Request | None = None
@@ -138,7 +145,7 @@ class Tuned:
                     return None
                 if isinstance(request, Call):
                     self._serve(request)
-                elif not request.answer.cancelled():
+                elif not request.answer.cancelled() or getattr(request, "is_binding", False):
                     assert isinstance(request, Compute)
                     self._computing, self._learner.assignment = request, request.assignment
                     return request.setting
@@ -279,14 +286,18 @@ class Tuned:
                     elif self._keeps_checkpoints:
                         error = self._leave_by_itself() or error
             if isinstance(error, Exception) and not preemption.pending:
-                self._loop.tell(lambda: self._notice.fail(error))
+                self._fail(error)
                 self._loop.join(CLOSING_S)
         finally:
             RateLimiter.current = None
             self._loop.cancel()
             self._loop.join(CLOSING_S)
+            self._trainer.close()
             preemption.disarm()
         preemption.deliver()
+
+    def _fail(self, error: Exception) -> None:
+        self._loop.tell(lambda: self._notice.fail(error))
 
     def _leave_by_itself(self) -> Unsound | None:
         """A script may leave over a high loss, and then no other rank is to save those weights."""

@@ -51,6 +51,9 @@ class Gradients:
     memory of `local`. With a `shared` sum, `total` is there only once it has been scaled.
     """
 
+    # The workers of a pod among which the script has sharded each gradient.
+    pod_shards = 1
+
     def __init__(self, model: nn.Module, optimizer: Optimizer) -> None:
         self._optimizer = optimizer
         self._trained = self._trained_now()
@@ -61,7 +64,7 @@ class Gradients:
         self._names = [name for name, _ in named]
         self.parameters = [parameter for _, parameter in named]
         self.frozen = [each for each in model.parameters() if each not in self._trained]
-        self.shapes: Shapes = tuple(tuple(local(p).shape) for p in self.parameters)
+        self.shapes = self._shapes()
         self.packing = Packing(self.parameters)
         self.shared: SharedSum | None = None
         self.bf16, self.is_halved = Bf16Buffers(self.shapes), False
@@ -338,6 +341,9 @@ class Gradients:
         for write, taken in (torch._foreach_copy_, first), (torch._foreach_add_, further):
             if taken:
                 write([self._own_views[index] for index in taken], list(taken.values()))
+
+    def _shapes(self) -> Shapes:
+        return tuple(tuple(local(each).shape) for each in self.parameters)
 
     def _trained_now(self) -> set[Tensor]:
         groups = self._optimizer.param_groups

@@ -5,6 +5,7 @@ the host unless it lies there as plain values.
 """
 
 import ctypes
+from collections.abc import Sequence
 from typing import Any
 
 import torch
@@ -19,6 +20,28 @@ PLAIN_TYPES = frozenset((Tensor, Parameter))
 def local(tensor: Tensor) -> Tensor:
     """A DTensor's shard on this worker, which shares its memory. Any other tensor as it is."""
     return tensor if type(tensor) in PLAIN_TYPES else getattr(tensor, "_local_tensor", tensor)
+
+
+def is_sharded(tensor: Tensor) -> bool:
+    return local(tensor) is not tensor
+
+
+def sharded_dim(tensor: Any) -> int:
+    return int(tensor.placements[-1].dim)
+
+
+def as_shard_of(like: Any, values: Tensor, shape: Sequence[int], dim: int | None = None) -> Tensor:
+    """A DTensor of that shape on the same mesh, with these very `values` on this worker."""
+    *outer, inner = like.placements
+    placements = *outer, inner if dim is None else type(inner)(dim)
+    whole = torch.empty(tuple(shape), device="meta")
+    layout = {"shape": whole.shape, "stride": whole.stride()}
+    return type(like).from_local(values, like.device_mesh, placements, **layout)  # type: ignore[no-any-return]
+
+
+def are_equal(one: Tensor, other: Tensor) -> bool:
+    """On this worker. `torch.equal` would ask the others."""
+    return torch.equal(local(one), local(other))
 
 
 def is_flat(tensor: Tensor) -> bool:

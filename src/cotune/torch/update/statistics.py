@@ -2,12 +2,13 @@
 
 from collections.abc import Mapping
 from itertools import pairwise
+from math import prod
 
 import numpy as np
 import torch
 from torch.optim import Optimizer
 
-from cotune.collective.core.statistics import NoiseScale, NoiseSketch
+from cotune.collective.core.statistics import BUCKETS, NoiseScale, NoiseSketch
 from cotune.core.gradients import Floats
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.memory import local, to_array
@@ -37,7 +38,9 @@ class Statistics:
             self._weights = self._adam_weights()
             self._is_weighed = bool(self._optimizer.state)
         count *= streams_sketch(step) or not streams
-        return self._sketch.tally(self._gradients.own, count, step, self._weights)
+        tally = self._sketch.tally(self._gradients.own, count, step, self._weights)
+        tally[BUCKETS::2] /= self._gradients.pod_shards  # A sharded pod counts as one worker.
+        return tally
 
     def noise_scale(self, sketch: Floats) -> float | None:
         """In the units of the counts."""
@@ -47,12 +50,14 @@ class Statistics:
         """Squares weighted by 1/sqrt(v) predict Adam's critical batch; plain ones fall short."""
         parameters, coordinates = self._gradients.parameters, self._sketch.coordinates
         moments = np.zeros(len(coordinates), np.float32)
-        starts = np.cumsum([0, *(local(parameter).numel() for parameter in parameters)])
+        starts = np.cumsum([0, *map(prod, self._gradients.shapes)])
         edges = np.searchsorted(coordinates, starts)
         places = torch.from_numpy(coordinates - np.repeat(starts[:-1], np.diff(edges)))
         for parameter, (first, last) in zip(parameters, pairwise(edges.tolist()), strict=True):
             state = self._optimizer.state.get(parameter)
             moment = state.get("exp_avg_sq") if isinstance(state, Mapping) else None
+            if self._gradients.pod_shards > 1:  # The rest is padding.
+                last = first + int((places[first:last] < local(parameter).numel()).sum())
             if first < last and moment is not None and moment.shape == parameter.shape:
                 moments[first:last] = to_array(local(moment).take(places[first:last]).float())
         roots = np.sqrt(moments)

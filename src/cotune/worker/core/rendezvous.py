@@ -64,7 +64,9 @@ class Rendezvous:
         # With the absent ranks, so that the tuner sees the same job through a fault.
         self.spec = spec.placed(dict(Counter(pod for pod in self.pods if pod != UNKNOWN_POD)))
         machines = _machines(answers, len(pods))
-        self.plan = Plan(self.pods, self.spec.gradient_bytes, self.participants, machines)
+        self.plan = Plan(
+            self.pods, self.spec.gradient_bytes, self.participants, machines, inventory.slices
+        )
 
     @property
     def held(self) -> tuple[Position | None, Position | None]:

@@ -75,7 +75,7 @@ class JobLead:
     ) -> None:
         place, self._trainer, self._recorder, self._tasks, self._randomness, *_ = context
         self._placement, self._holdings = place, context.holdings
-        self._has_rank_state = context.has_rank_state
+        self._has_rank_state, self._slices = context.has_rank_state, context.slices
         self._steering = Steering(context.spec, place.workers, self._trainer.elastic)
         self._resizes = self._trainer if isinstance(self._trainer, Resizes) else None
         self._clock, self._doubt = asyncio.get_running_loop().time, doubt
@@ -371,7 +371,7 @@ class JobLead:
         own_shard = isinstance(trainer, HasOwnPart)
         personal = own_shard and not trainer.elastic
         backups = *self._holdings.backups.values(), *recovery.parts
-        needs = own_shard, personal, backups, self._has_rank_state
+        needs = own_shard, personal, backups, self._has_rank_state, self._slices
         held = Inventory(answers, place.workers, trainer.shards, *needs)
         if held.wanted and (keeper := recovery.ask(held.keepers, place.pod)) is not None:
             self._gathering.post([(keeper, held.wanted)])
