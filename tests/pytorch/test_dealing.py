@@ -10,6 +10,7 @@ from torch.utils.data import DataLoader, DistributedSampler
 
 from cotune.torch.checkpoint.state import Progress
 from cotune.torch.data.batches import Batches
+from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.update.schedule import Schedule
 from cotune.torch.update.updater import Updater
 from tests.pytorch.toys import Line
@@ -77,9 +78,10 @@ def test_other_sizes_leave_each_pod_the_samples_that_it_had_in_each_step(kind, d
 @pytest.mark.parametrize("smaller_steps", [1, 2, 3])
 def test_an_epoch_is_as_many_of_the_owners_steps_however_many_were_smaller(smaller_steps):
     """Four workers with batches of 3. The rest of the epoch is spread over all of them."""
-    optimizer = torch.optim.SGD(Line().parameters())
+    optimizer = torch.optim.SGD((model := Line()).parameters())
     schedule = Schedule(optimizer, "none", WORKERS * SIZE, True)
-    updater, progress, left = Updater(None, schedule, None, WORKERS, 1), Progress(), 120
+    gradients = Gradients(model, optimizer)
+    updater, progress, left = Updater(gradients, schedule, None, WORKERS, 1), Progress(), 120
     while left:
         working = WORKERS - (progress.step < smaller_steps)
         samples = min(left, working * SIZE)

@@ -16,7 +16,8 @@ def path(optimizer, rungs):
     lookahead, visited = Lookahead(OPTIMIZERS[optimizer](weights)), []
     for step, bits in enumerate(rungs):
         weights.grad = torch.cos(torch.arange(5.0) + step)
-        lookahead.step(is_delayed=bits <= 2)
+        lookahead.plan(is_delayed=bits <= 2)
+        lookahead.step()
         visited.append(weights.detach().clone())
     return visited
 
@@ -41,7 +42,8 @@ def test_a_direction_that_is_stable_only_without_an_offset_stays_stable():
     for bits in [32] * 100 + [2] * 5 * GROWING_STEPS:
         weights.grad = 2 * weights.detach() + 0.01 * torch.randn(8, generator=noise)
         lookahead.watch(weights.grad.numpy())
-        lookahead.step(is_delayed=bits <= 2)
+        lookahead.plan(is_delayed=bits <= 2)
+        lookahead.step()
         sizes.append(float(weights.detach().norm()))
     assert max(sizes[100:]) < 10 * max(sizes[90:100])
     assert 0 < lookahead.reach < 0.2
@@ -75,7 +77,8 @@ def test_a_bound_that_the_optimizers_step_enforces_holds(project, by):
     lookahead = Lookahead(optimizer)
     for step, bits in enumerate([0.25] * 20 + [32] * 2):
         weights.grad = torch.cos(torch.arange(50.0) + step / 5).relu() - step % 2
-        lookahead.step(is_delayed=bits <= 2)
+        lookahead.plan(is_delayed=bits <= 2)
+        lookahead.step()
         project(projected := weights.detach().clone())
         torch.testing.assert_close(weights.detach(), projected, rtol=0, atol=1e-7)
         assert optimizer.param_groups[0]["lr"] == 0.1
@@ -96,11 +99,13 @@ def test_a_weight_that_the_optimizer_leaves_alone_stays_where_it_is(why, bits):
     weights = torch.zeros(4, requires_grad=True)
     optimizer = Lazy([weights], lr=0.1)
     lookahead, weights.grad = Lookahead(optimizer), torch.ones(4)
-    lookahead.step(0.25)
+    lookahead.plan(0.25)
+    lookahead.step()
     before = weights.detach().clone()
     weights.grad = None if why == "no gradient" else torch.tensor([0.0, 0, 1, 1])
     optimizer.param_groups[0]["lr"] = 0.1 * (why != "no rate")
-    lookahead.step(is_delayed=bits <= 2)
+    lookahead.plan(is_delayed=bits <= 2)
+    lookahead.step()
     assert (weights == before).tolist() == [True, True] + 2 * [why != "lazy rows"]
 
 

@@ -5,6 +5,7 @@ exact, in any precision and with any workers.
 """
 
 import os
+import pickle
 import signal
 import time
 from collections import Counter
@@ -29,6 +30,8 @@ from tests.pytorch.launching import Launcher
 
 SHAPES = (601, 700), (3,), (), (0, 4), (300_001,), (500, 613), (17, 5)
 EXACT, HALVED, STREAMED = (32, 1), (16, 1), (8, 1, "on-time")
+# Its lookahead is not PyTorch's. But the votes compare the sharded weights with the whole ones.
+BOLD = (0.9, 1)
 STEPS, RATE = 6, 2**-6
 
 
@@ -117,6 +120,25 @@ def is_unshardable_at_times(step, model, optimizer, kept):
         model[0].data = model[0].data.contiguous()
 
 
+def writes_through_a_view(step, model, optimizer, kept):
+    view = kept.setdefault("view", model[0].detach().numpy())
+    assert (view == model[0].detach().numpy()).all()
+    view[300, step] = step
+
+
+def forks(step, model, optimizer, kept):
+    """The child reads the state three steps later, as one that saves it might."""
+    if step == 2:
+        before, (reader, kept["writer"]) = state_of(model, optimizer), os.pipe()
+        if not (child := os.fork()):
+            os.read(reader, 1)
+            os._exit(pickle.dumps(before) != pickle.dumps(state_of(model, optimizer)))
+        kept["child"] = child
+    if step == 5:
+        os.write(kept["writer"], b"!")
+        assert os.waitpid(kept["child"], 0)[1] == 0
+
+
 class Subclass(optim.AdamW):
     pass
 
@@ -138,6 +160,10 @@ CASES = {
     "16 bits": (ADAMW, HALVED, None, STEPS),
     "edited state": (ADAMW, EXACT, edits_state, STEPS),
     "edited weights": (ADAMW, EXACT, edits_weights, STEPS),
+    "view": (ADAMW, EXACT, writes_through_a_view, STEPS),
+    "fork": (ADAMW, EXACT, forks, STEPS),
+    "streamed fork": (ADAMW, STREAMED, forks, STEPS),
+    "lookahead": (ADAMW, BOLD, None, STEPS),
     "unshardable at times": (optim.AdamW, EXACT, is_unshardable_at_times, STEPS - 2),
     "subclass": (Subclass, HALVED, None, 0),
     "streamed": (ADAMW, STREAMED, None, STEPS),
@@ -162,7 +188,8 @@ def all_cases(ports):
         os.environ["COTUNE_PORT"] = str(port)
         _, state = train(make_optimizer, pin, between)
         try:
-            assert_like_plain(state, plain(make_optimizer, STEPS, between), pin)
+            if pin != BOLD:
+                assert_like_plain(state, plain(make_optimizer, STEPS, between), pin)
             outcomes[name] = commits[name]
         except AssertionError as error:
             outcomes[name] = str(error)

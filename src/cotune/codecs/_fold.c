@@ -12,6 +12,7 @@ enum { LANES = 8, ROWS = 32, BLOCK = LANES * ROWS, FOLDED = 4 * BLOCK };
 
 typedef float Floats __attribute__((vector_size(4 * LANES)));
 typedef uint32_t Words __attribute__((vector_size(4 * LANES)));
+typedef uint16_t __attribute__((aligned(1), may_alias)) Half;
 
 #define INLINE static inline __attribute__((always_inline))
 #define UNROLL _Pragma("GCC unroll 32")
@@ -36,14 +37,21 @@ INLINE Floats flip(Floats row, Words signs, int index) {
 }
 
 FOR_EACH_PROCESSOR
-static void fold_blocks(const char *values, size_t count, char *out, uint32_t seed) {
+static void fold_blocks(const char *values, size_t count, size_t width, char *out, uint32_t seed) {
     Floats sums[2][FOLDED / LANES] = {0};
     for (size_t block = 0; block * BLOCK < count; block++) {
-        const char *whole = values + block * BLOCK * sizeof(float);
+        const char *whole = values + block * BLOCK * width;
         size_t left = count - block * BLOCK, first = block * ROWS % (FOLDED / LANES);
         char padded[BLOCK * sizeof(float)];
         if (left < BLOCK)
-            whole = memcpy(memset(padded, 0, sizeof padded), whole, left * sizeof(float));
+            whole = memcpy(memset(padded, 0, sizeof padded), whole, left * width);
+        else /* Shared memory has small pages, at whose ends the processor stops fetching ahead. */
+            for (size_t at = 0; at < BLOCK * width; at += 64) __builtin_prefetch(whole + 4096 + at);
+        uint32_t widened[BLOCK];
+        if (width == 2) {
+            for (int i = 0; i < BLOCK; i++) widened[i] = (uint32_t)((const Half *)whole)[i] << 16;
+            whole = (const char *)widened;
+        }
         Words signs = random_signs(seed, block);
         UNROLL for (int i = 0; i < ROWS; i++) {
             Floats row;
@@ -62,7 +70,8 @@ static PyObject *fold(PyObject *Py_UNUSED(module), PyObject *args) {
     int valid = out.len == 2 * FOLDED * sizeof(float);
     if (valid) {
         Py_BEGIN_ALLOW_THREADS
-        fold_blocks(values.buf, values.len / sizeof(float), out.buf, seed);
+        size_t width = values.itemsize == 2 ? 2 : sizeof(float);
+        fold_blocks(values.buf, values.len / width, width, out.buf, seed);
         Py_END_ALLOW_THREADS
     } else {
         PyErr_Format(PyExc_ValueError, "%zd bytes are not two rows of sums", out.len);

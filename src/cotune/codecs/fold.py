@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cotune.core.gradients import Floats
+from cotune.core.gradients import Floats, Values
 
 LANES, ROWS = 8, 32
 BLOCK = LANES * ROWS
@@ -10,8 +10,10 @@ FOLDED = 4 * BLOCK
 
 
 @np.errstate(all="ignore")
-def fold(values: Floats, out: Floats, seed: int, /) -> None:
+def fold(values: Values, out: Floats, seed: int, /) -> None:
     """Adds rows of `FOLDED` values in order: squared into `out[0]`, with signs into `out[1]`."""
+    if values.itemsize == 2:  # bfloat16
+        values = (values.astype(np.uint32) << np.uint32(16)).view(np.float32)
     rows = np.pad(values, (0, -len(values) % FOLDED)).reshape(-1, FOLDED)
     out[0] = np.square(rows).sum(axis=0)
     out[1] = (rows * _signs(seed, rows.size // BLOCK).reshape(rows.shape)).sum(axis=0, initial=0)

@@ -13,6 +13,7 @@ import mmap
 import os
 import secrets
 import weakref
+from functools import cache
 from typing import Any, NamedTuple, Self
 
 import numpy as np
@@ -23,11 +24,15 @@ _READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
 _PRIVATE = mmap.MAP_PRIVATE | _MAP_NORESERVE
 # The two bits above it say that the page is in memory, or swapped out.
 _OF_A_FILE_BIT = 61
+_MADV_HUGEPAGE, _MADV_POPULATE_READ, _MADV_POPULATE_WRITE, _HUGE_PAGE = 14, 22, 23, 1 << 21
+# MREMAP_MAYMOVE, _FIXED and _DONTUNMAP. The last leaves no gap that another thread could take.
+_MOVE_PAGES = 1 | 2 | 4
 
 # Python's `mmap` can neither replace a mapping in place, nor give up its copy of the descriptor.
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.restype = ctypes.c_ssize_t
 _libc.mmap.argtypes = ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long
+_libc.madvise.argtypes = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
 _libc.munmap.argtypes = ctypes.c_void_p, ctypes.c_size_t
 
 
@@ -48,6 +53,8 @@ class _Mapping(NamedTuple):
 
 # By address.
 _mappings: dict[int, _Mapping] = {}
+# The sizes of the windows that show a segment.
+_shown: dict[int, int] = {}
 
 
 class Segment:
@@ -99,13 +106,51 @@ class Window:
 
     def __init__(self, size: int) -> None:
         self._size = whole_pages(size)
-        self._address = _map(None, self._size, _READ_WRITE, _PRIVATE | mmap.MAP_ANONYMOUS, -1)
-        self.bytes = np.frombuffer(_viewed(self._address, self._size), np.uint8)
+        # The kernel aligns a mapping of whole huge pages. The second half is for `exchange`.
+        self._room = self._size + -self._size % _HUGE_PAGE
+        self._address = _map(None, 2 * self._room, 0, _PRIVATE | mmap.MAP_ANONYMOUS, -1)
+        self.bytes = np.frombuffer(_viewed(self._address, 2 * self._room), np.uint8, self._size)
+        self.clear()
+
+    def clear(self) -> None:
+        """It then shows zeros, in this process's own memory."""
+        flags = _PRIVATE | _MAP_FIXED | mmap.MAP_ANONYMOUS
+        _map(self._address, self._size, _READ_WRITE, flags, -1)
+        _libc.madvise(self._address, self._size, _MADV_HUGEPAGE)
+        _shown.pop(self._address, None)
 
     def show(self, segment: Segment, offset: int = 0) -> None:
         """Drops whatever was written. `offset` is in bytes, and a number of `whole_pages`."""
         source = segment.handle.descriptor, offset
         _map(self._address, self._size, _READ_WRITE, _PRIVATE | _MAP_FIXED, *source)
+        _shown[self._address] = self._size
+
+    def prefault(self) -> None:
+        """For one that is about to be read whole."""
+        _libc.madvise(self._address, self._size, _MADV_POPULATE_READ)
+
+    def keep(self) -> None:
+        """Copies what it shows, so that the segment may change."""
+        _keep(self._address)
+
+    def exchange(self, other: int) -> None:
+        """Swaps pages with the window of this size at that address. Neither may show a segment."""
+        own, spare = self._address, self._address + self._room
+        for source, target in (own, spare), (other, own), (spare, other):
+            _checked(_libc.mremap(source, self._size, self._size, _MOVE_PAGES, target))
+
+    @staticmethod
+    @cache
+    def can_exchange() -> bool:
+        """It needs Linux 5.7."""
+        try:
+            _libc.mremap.restype = ctypes.c_ssize_t
+            _libc.mremap.argtypes = ctypes.c_void_p, *[ctypes.c_size_t] * 3, ctypes.c_void_p
+            first, second = Window(1), Window(1)
+            first.exchange(second._address)
+        except (AttributeError, OSError):
+            return False
+        return True
 
     @property
     def is_unwritten(self) -> bool:
@@ -165,7 +210,21 @@ def _viewed(address: int, size: int) -> memoryview:
 def _unmap(address: int, size: int) -> None:
     if mapping := _mappings.pop(address, None):
         os.close(mapping.handle.descriptor)
+    _shown.pop(address, None)
     _libc.munmap(address, size)
+
+
+def _keep(address: int) -> None:
+    size = _shown.pop(address, 0)
+    if size and _libc.madvise(address, size, _MADV_POPULATE_WRITE):  # Before Linux 5.14.
+        pages = np.ctypeslib.as_array((ctypes.c_ubyte * size).from_address(address))
+        pages[:: mmap.PAGESIZE] |= 0
+
+
+def _keep_all() -> None:
+    """A child may save or evaluate what a window shows, and counts on a snapshot."""
+    for address in list(_shown):
+        _keep(address)
 
 
 def _make_private(address: int) -> None:
@@ -183,4 +242,4 @@ def _detach() -> None:
             _make_private(address)
 
 
-os.register_at_fork(after_in_child=_detach)
+os.register_at_fork(before=_keep_all, after_in_child=_detach)

@@ -7,14 +7,14 @@ sum of their gradients.
 
 from collections.abc import Callable, Iterable
 from math import fsum, sqrt
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from cotune.codecs.fold import FOLDED
 from cotune.codecs.kernels import fold
 from cotune.core.configuration import Setting
-from cotune.core.gradients import Floats
+from cotune.core.gradients import Floats, Values
 
 # The estimate's standard deviation is about 1 / sqrt(2 * BUCKETS) of the norm.
 BUCKETS = FOLDED
@@ -30,19 +30,13 @@ class Survey(NamedTuple):
     sketch: Floats
 
 
-class Sliced(Protocol):
-    def __len__(self) -> int: ...
-
-    def __getitem__(self, span: slice, /) -> Floats: ...
-
-
 def sketch_length(setting: Setting) -> int:
     is_fine = setting.bound <= _FINE_BOUND if setting.bound else setting.bits >= _FINE_BITS
     return BUCKETS if setting.form and not is_fine else 0
 
 
 def survey(
-    values: Sliced, setting: Setting, step: int, each: Callable[..., Iterable[Any]] = map
+    values: Values, setting: Setting, step: int, each: Callable[..., Iterable[Any]] = map
 ) -> Survey:
     """The norm and the sketch, in one pass over memory. `each` may map on several cores.
 

@@ -31,6 +31,10 @@ _STATE: dict[type, dict[str, str]] = {
 }
 
 
+def has_elementwise_type(optimizer: Optimizer) -> bool:
+    return type(optimizer) in _STATE
+
+
 def is_elementwise(optimizer: Optimizer) -> bool:
     """And nothing is missed if its own `step` is never called."""
     kind = type(optimizer)

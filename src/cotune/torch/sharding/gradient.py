@@ -1,33 +1,22 @@
 """The sum of the workers' gradients, of which a machine has one copy."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from cotune.codecs.chunks import Chunk
+from cotune.collective.core.layout import layout_of
 from cotune.collective.core.norms import Survey, survey
 from cotune.core.configuration import Setting
-from cotune.core.gradients import Floats
+from cotune.core.gradients import Floats, Values
 from cotune.torch.sharding.group import MachineGroup
 from cotune.torch.tensors.flat import Copy, Packing
 from cotune.torch.tensors.memory import address, to_array
+from cotune.torch.tensors.scaling import scale_into
 from cotune.transport.segments import Segment, Window
-
-# They stay in the cache between two passes.
-_SCALED_AT_ONCE = 1 << 17
-
-
-class _Widened:
-    def __init__(self, values: Tensor) -> None:
-        self._values = values
-
-    def __len__(self) -> int:
-        return len(self._values)
-
-    def __getitem__(self, span: slice) -> Floats:
-        return to_array(self._values[span].float())
 
 
 class SharedGradient:
@@ -43,19 +32,20 @@ class SharedGradient:
         # What a script may write to.
         self.shown: Floats = self._window.bytes.view(np.float32)[: packing.size]
         self._shown_at = (self.shown.ctypes.data + 4 * packing.starts).tolist()
-        starts = packing.starts.tolist()
-        self._spans = [(starts[n] + start, starts[n] + stop) for n, start, stop in group.shard]
+        self._spans = _spans(group.tiles)
         self.expect(in_bf16=False)
 
     def expect(self, in_bf16: bool) -> None:
-        halves = torch.from_numpy(self.in_bf16).view(torch.bfloat16)
-        self._sum = halves if in_bf16 else torch.from_numpy(self.in_fp32)
+        self._values: Values = self.in_bf16 if in_bf16 else self.in_fp32
+        self._sum = torch.from_numpy(self._values).view(
+            torch.bfloat16 if in_bf16 else torch.float32
+        )
 
     def take(self, indices: NDArray[np.int64], /) -> Floats:
         return to_array(self._sum[torch.from_numpy(indices)].float())
 
     def survey(self, setting: Setting, step: int) -> Survey:
-        return survey(_Widened(self._sum), setting, step, self._group.spread)
+        return survey(self._values, setting, step, self._group.spread)
 
     def scale(self, factor: float, alone: Floats) -> tuple[Floats, Floats]:
         """The scaled sum, to read and to lend. A worker that is on its own puts it in `alone`."""
@@ -64,7 +54,7 @@ class SharedGradient:
             if self._group.gather("scale"):
                 self._window.show(self._scaled)
                 return self.scaled.values, self.shown
-        self._scale(factor, [(0, len(alone))], alone)
+        self._scale(factor, _spans(layout_of(tuple(self._packing.shapes)).tiles), alone)
         return alone, alone
 
     def changed(self) -> dict[int, Tensor | None]:
@@ -75,12 +65,12 @@ class SharedGradient:
         at = self._shown_at
         return {n: it for n, it in gradients if it is None or it.is_sparse or address(it) != at[n]}
 
-    def _scale(self, factor: float, spans: Iterable[tuple[int, int]], into: Floats) -> None:
-        scaled = torch.from_numpy(into)
-        for start, stop in spans:
-            for at in range(start, stop, _SCALED_AT_ONCE):
-                span = slice(at, min(at + _SCALED_AT_ONCE, stop))
-                if self._sum.dtype == scaled.dtype:
-                    torch.mul(self._sum[span], factor, out=scaled[span])
-                else:
-                    scaled[span].copy_(self._sum[span]).mul_(factor)
+    def _scale(self, factor: float, spans: Sequence[slice], into: Floats) -> None:
+        targets, sources = (
+            [it[span] for span in spans] for it in (torch.from_numpy(into), self._sum)
+        )
+        scale_into(targets, sources, factor, past_cache=True)
+
+
+def _spans(tiles: Sequence[Chunk]) -> list[slice]:
+    return [slice(tile.start, tile.stop) for tile in tiles]

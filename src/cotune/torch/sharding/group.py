@@ -13,7 +13,7 @@ import numpy as np
 from cotune.collective import cores
 from cotune.collective.core.layout import Slice, layout_of
 from cotune.torch.tensors.flat import Copy, Packing, copy_bytes
-from cotune.transport.segments import Handle, Segment
+from cotune.transport.segments import Handle, Segment, whole_pages
 from cotune.worker.machine import Machine, MachineLost
 
 Item = TypeVar("Item")
@@ -36,7 +36,7 @@ class MachineGroup:
         self.packing, self.is_active, self._is_interrupted = packing, True, False
         self._index, self._size = machine.ranks.index(machine.rank), len(machine.ranks)
         layout = layout_of(tuple(packing.shapes))
-        tiles = layout.shard(machine.plan, machine.rank)
+        self.tiles = tiles = layout.shard(machine.plan, machine.rank)
         # This worker's part of the parameters.
         self.shard = _rounded((it for tile in tiles for it in layout.slices(tile)), packing)
         if self._index == 0:  # An empty parameter is in no tile, but its steps are counted.
@@ -95,9 +95,15 @@ class MachineGroup:
             self.leave()
         return segment if self.gather("allocated") else None
 
-    def allocate_copy(self) -> Copy | None:
-        segment = self.allocate(4 * self.packing.size)
-        return Copy(self.packing, segment.bytes.view(np.float32)) if segment else None
+    def allocate_copies(self, count: int) -> list[Copy]:
+        """Of the parameters; or none."""
+        each, copies = whole_pages(4 * self.packing.size), []
+        if segment := self.allocate(count * each):
+            for offset in range(0, count * each, each):
+                values = segment.bytes[offset:].view(np.float32)[: self.packing.size]
+                copies.append(Copy(self.packing, values))
+                copies[-1].source = segment, offset
+        return copies
 
     def leave(self) -> None:
         """The others' next call fails too."""

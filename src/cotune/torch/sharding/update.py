@@ -8,11 +8,13 @@ from cotune.collective import cores
 from cotune.torch.sharding.elementwise import is_elementwise
 from cotune.torch.sharding.gradient import SharedGradient
 from cotune.torch.sharding.group import MachineGroup
-from cotune.torch.sharding.optimizer import ShardedOptimizer, grouping
+from cotune.torch.sharding.optimizer import Grouping, ShardedOptimizer
 from cotune.torch.tensors.flat import Copy
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.hashes import Spread
+from cotune.torch.tensors.mapped import Mapped
 from cotune.torch.tensors.memory import PLAIN_TYPES
+from cotune.torch.update.lookahead import Lookahead
 from cotune.worker.machine import Machine
 
 # With fewer, the waits between the phases cost more than sharding saves.
@@ -25,6 +27,7 @@ class Sharding:
 
     def __init__(self, gradients: Gradients, optimizer: Optimizer) -> None:
         self._gradients, self._optimizer = gradients, optimizer
+        self.mapped = Mapped(gradients.packing)
         self._joined: tuple[Machine, asyncio.AbstractEventLoop] | None = None
         self.group: MachineGroup | None = None
         self._gradient: SharedGradient | None = None
@@ -47,16 +50,18 @@ class Sharding:
         if summed and scaled:
             self._gradient = SharedGradient(group, summed, scaled)
             self._gradients.share(self._gradient)
+            self.mapped.shows_shared = True
 
     def end(self) -> None:
         """The optimizer's state stays where it is, as no worker writes there again."""
         if self.group:
             self.group.leave()
         self._gradients.share(None)
-        self.group = None
+        self.group, self.mapped.shows_shared = None, False
         self._gradient = None
         self._sharded: ShardedOptimizer | None = None
-        self._weights: Copy | None = None
+        # A summed step fills the first, while the model may show the second.
+        self._weights: list[Copy] = []
         # A step has been taken, which the optimizer's state does not show yet.
         self.is_pending = False
         # For the hash after a summed step. It is shared out if the update was.
@@ -68,23 +73,30 @@ class Sharding:
         if self.group:
             self.group.require_equal(digest)
 
-    def step(self) -> bool:
+    def step(self, lookahead: Lookahead) -> bool:
         """In place of the optimizer's, for a summed step. If False, nothing has changed."""
-        if self.group and self._gradient and not self._weights:
-            self._weights = self.group.allocate_copy()
-        if not (self.group and self._weights and self.step_into(self._weights)):
+        if not (self.group and self._gradient) or lookahead.is_ending:
+            return False
+        self._weights = self._weights or self.group.allocate_copies(2)
+        ahead = lookahead if any(lookahead.updates.values()) else None
+        if not (self._weights and self.step_into(self._weights[0], ahead)):
             return False
         self.commit()
-        self._weights.write_parameters()
+        self.mapped.show(self._weights[0])
+        self._weights.reverse()
         self.spread = self.group.spread
         return True
 
-    def step_into(self, weights: Copy, stretch: float = 1.0) -> bool:
+    def step_into(self, weights: Copy, ahead: Lookahead | None = None) -> bool:
         """Leaves the model as it is, and the optimizer's state too until the `commit`."""
         if not (self.group and self.group.is_active and self._gradient):
             return False
-        sharded = self._planned(self.group)
-        has_stepped = bool(sharded and sharded.step(self._gradient, weights, stretch))
+        if weights not in self._weights:  # The job has begun to stream.
+            self._weights = []
+        sharded = self._planned(self.group, bool(ahead))
+        has_stepped = bool(
+            sharded and sharded.step(self._gradient, self.mapped.unwritten(), weights, ahead)
+        )
         self.is_pending = self.group.agree("step", has_stepped)
         return self.is_pending
 
@@ -93,13 +105,10 @@ class Sharding:
             self._sharded.commit()
         self.is_pending = False
 
-    def _planned(self, group: MachineGroup) -> ShardedOptimizer | None:
+    def _planned(self, group: MachineGroup, looks_ahead: bool) -> ShardedOptimizer | None:
         """A script may add a hook, or regroup its parameters, at any step."""
         optimizer = self._optimizer
-        groups = is_elementwise(optimizer) and grouping(optimizer, group.packing.parameters)
-        if not groups:
-            return None
-        if not (self._sharded and self._sharded.groups == groups):
-            segment = group.allocate(ShardedOptimizer.size(groups, group))
-            self._sharded = ShardedOptimizer(optimizer, groups, group, segment) if segment else None
-        return self._sharded
+        grouping = Grouping.of(optimizer, group, looks_ahead) if is_elementwise(optimizer) else None
+        if grouping and not (self._sharded and self._sharded.grouping == grouping):
+            self._sharded = ShardedOptimizer(optimizer, grouping, group)
+        return self._sharded if grouping else None

@@ -7,7 +7,6 @@ the script sees the same loss, data position and end on all ranks, as under a su
 import logging
 import math
 from collections.abc import Mapping
-from functools import partial
 from itertools import chain
 from typing import Any
 
@@ -164,7 +163,8 @@ class Streamed:
         def code(shard: int) -> list[Piece]:
             return stream.code(shard, None, sending.on_time_bits, 0, -self._step, settles=True)
 
-        stream.use(weights.shards(weights.committed))
+        # What the script has written replaces the pseudo-gradient.
+        stream.use(weights.shards(weights.agreed if self._find_writes() else weights.committed))
         pieces = chain.from_iterable(cores.each(code, sending.shards))
         return [with_metadata(piece, b"") for piece in pieces]
 
@@ -323,7 +323,7 @@ class Streamed:
 
     def _started(self) -> PodWeights:
         if not self._weights:
-            self._weights = weights = PodWeights(self._learner.gradients.packing)
+            self._weights = weights = PodWeights(self._sharding.mapped, bool(self._sharding.group))
             self._stream = Stream(weights.own.flat, weights.agreed.flat, self._pod)
             self._digest = self._learner.state.digest()
         return self._weights
@@ -352,15 +352,13 @@ class Streamed:
         self._readings = Readings(tally.sketch, sample)
         # A longer step would overshoot a bound.
         match = 1.0 if self._will_unite else self._match.rate(self._pod)
-        is_whole = not (learner.gradients.shared and learner.updater.lookahead.is_idle(False))
+        is_whole = not learner.gradients.shared
         learner.optimizer_part.begin_update(copies_state=is_whole)
         if is_whole:
             weights.begin_update()
 
         def step_sharded() -> bool:
-            if is_whole or weights.update_in_shards(
-                partial(self._sharding.step_into, stretch=match)
-            ):
+            if is_whole or weights.update_in_shards(self._sharding.step_into):
                 return not is_whole
             weights.begin_update()
             learner.optimizer_part.copy_state()
@@ -372,7 +370,7 @@ class Streamed:
         if result.applied and learner.updater.has_bounded:
             self._bounded = weights.held_whole()
         if (is_whole or result.applied) and not weights.is_updated:
-            weights.take_update(match)
+            weights.take_update(1.0 if learner.updater.matches_by_rate else match)
         return result
 
     def _code(self, sending: Sending, gradient: Floats | None, seed: int) -> list[Piece]:

@@ -1,7 +1,7 @@
 """A streaming worker's two sets of weights, and which of them its model holds.
 
-Both are in memory that the script cannot see, and are copied into the parameters in turn. So a view
-that the script takes is right at any time, and it may move a parameter's memory as it likes.
+They take turns at the parameters' addresses, by a change of pages or else by a copy. So a view that
+the script takes is right at any time, and it may move a parameter's memory as it likes.
 
 The workers of a machine can `share` them. Each change is then a phase that fills a free copy, as
 `cotune.torch.sharding` explains.
@@ -19,7 +19,8 @@ from cotune.codecs.streaming.stream import Move
 from cotune.collective import cores
 from cotune.torch.sharding.group import MachineGroup
 from cotune.torch.tensors import hashes
-from cotune.torch.tensors.flat import Copy, Packing
+from cotune.torch.tensors.flat import Copy
+from cotune.torch.tensors.mapped import Mapped
 from cotune.torch.tensors.memory import address
 
 # A mask of this size did no harm at a decay of 0.1. Ten times it raised the loss by 0.8%.
@@ -29,20 +30,24 @@ _LARGEST = 1e4
 class PodWeights:
     """Make it while all pods hold the same weights."""
 
-    def __init__(self, packing: Packing) -> None:
-        self._packing = packing
+    def __init__(self, mapped: Mapped, may_share: bool) -> None:
+        self._mapped, self._packing = mapped, (packing := mapped.packing)
         self._group: MachineGroup | None = None
         # `_before` has the own weights before the last update, so that it can be taken back.
         # Only shared weights use `_spare`.
         self.own, self.agreed, self._before, self._spare = (Copy(packing) for _ in range(4))
+        # The copy that is the model's own memory, if any is.
+        self._held: Copy | None = None
+        if not may_share and (copies := mapped.hold_own()):
+            self._held, _ = self.agreed, self.own = copies
         self._shards: dict[tuple[Copy, Copy], list[Shard]] = {}
         self.start_over()
 
     def start_over(self) -> None:
         """From what the model holds."""
         self.stop_sharing()
-        self.agreed.read_parameters()
-        self.own.read_parameters()
+        self._read(self.agreed)
+        self._read(self.own)
         self.holds_own = self._may_be_written = self.is_updated = False
 
     def share(self, group: MachineGroup | None) -> None:
@@ -50,20 +55,23 @@ class PodWeights:
         if not group or group is self._group:
             return
         self.stop_sharing()
+        self._check_model()
         old = self.own, self.agreed, self._before, self._spare
-        if not (segment := group.allocate(sum(each.values.nbytes for each in old))):
+        if not (new := group.allocate_copies(len(old))):
             return
-        new = [Copy(self._packing, it) for it in np.split(segment.bytes.view(np.float32), len(old))]
         for target, source in zip(new, old[: 2 + self.is_updated], strict=False):
             group.copy_shard(target, source)
         if group.gather("share weights"):
-            self._group, self._segment, self._shards = group, segment, {}
+            self._group, self._held, self._shards = group, None, {}
             self.own, self.agreed, self._before, self._spare = new
 
     def stop_sharing(self) -> None:
         if self._group:
             self._group.leave()
-            self._segment.make_private()
+            for copy in self.own, self.agreed, self._before, self._spare:
+                assert copy.source
+                copy.source[0].make_private()
+                copy.source = None
             self._group = None
 
     @property
@@ -73,6 +81,7 @@ class PodWeights:
 
     def shards(self, own: Copy, agreed: Copy | None = None) -> list[Shard]:
         """As the coder takes them."""
+        self._check_model()
         pair = own, agreed or self.agreed
         if pair not in self._shards:
             self._shards[pair] = lay_out(*(each.flat for each in pair))
@@ -88,6 +97,7 @@ class PodWeights:
 
     def hidden(self, with_update: bool = True) -> list[Tensor]:
         """All that the model does not hold whole between steps."""
+        self._check_model()
         pairs = zip(self._packing.parameters, self.agreed.shaped, strict=True)
         rounded = [agreed for parameter, agreed in pairs if parameter.dtype != torch.float32]
         if not with_update:
@@ -97,16 +107,17 @@ class PodWeights:
     @property
     def committed(self) -> Copy:
         """The own weights, without the update of a step that has not landed."""
+        self._check_model()
         return self._before if self.is_updated else self.own
 
     def use_own(self) -> None:
         if not self.holds_own:
             self.holds_own = self._may_be_written = True
-            self.own.write_parameters()
+            self._show(self.own)
 
     def show_agreed(self) -> None:
         self.holds_own = self._may_be_written = False
-        self.agreed.write_parameters()
+        self._show(self.agreed)
 
     def keep_writes(self) -> None:
         """Whatever the script has done to the own weights in a step that makes no update."""
@@ -153,6 +164,7 @@ class PodWeights:
 
     def adopt_agreed(self) -> None:
         """Drops what is left of the pseudo-gradient, and any update."""
+        self._check_model()
         self.is_updated, own = False, self._before
         if self._phase("commit", bool) and self._phase(
             "adopt", lambda group: group.copy_shard(own, self.agreed)
@@ -160,6 +172,27 @@ class PodWeights:
             self.own, self._before = own, self.own
         else:
             np.copyto(self.own.values, self.agreed.values)
+
+    def _show(self, copy: Copy) -> None:
+        self._check_model()
+        if not self._held:
+            self._mapped.show(copy, for_training=self.holds_own)
+        elif copy is not self._held:
+            self._mapped.exchange(copy)
+            self.own, self.agreed = self.agreed, self.own
+
+    def _read(self, copy: Copy) -> Copy:
+        self._check_model()
+        if copy is not self._held:
+            copy.read_parameters()
+        return copy
+
+    def _check_model(self) -> None:
+        """A script that has moved a parameter may do anything with the memory that it had."""
+        if self._held and not self._mapped.is_in_place:
+            self._held.renew()
+            self._held.read_parameters()
+            self._held, self._shards = None, {}
 
     def _phase(self, name: str, work: Callable[[MachineGroup], object]) -> bool:
         """False if this worker must do all of it, and from now on in its own memory."""
@@ -184,8 +217,8 @@ class PodWeights:
             self._spare = end
             return spare
         if stretch == 1 and self._packing.addresses() is not None:
-            end.read_parameters()
-            return end
+            return self._read(end)
+        self._check_model()
         with torch.no_grad():
             for held, old, new in zip(parameters, start.shaped, end.shaped, strict=True):
                 _follow(held, old, new, stretch)

@@ -1,4 +1,4 @@
-/* Copies many runs of bytes in one call. journal/sharded-update.md has what that gains. */
+/* Copies or scales many runs of values in one call. journal/sharded-update.md has what that gains. */
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
 #include <stdint.h>
@@ -7,7 +7,14 @@
 #include <emmintrin.h>
 #endif
 
-enum { LINE = 64, PAGE = 4096, PAGES_AT_ONCE = 4 };
+#define INLINE static inline __attribute__((always_inline))
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
+#define FOR_EACH_PROCESSOR __attribute__((target_clones("arch=x86-64-v4", "avx2", "default")))
+#else
+#define FOR_EACH_PROCESSOR
+#endif
+
+enum { LINE = 64, PAGE = 4096, PAGES_AT_ONCE = 4, BLOCK = 64, BLOCKS_IN_FP32 = 256 };
 
 typedef struct { int64_t target, source, size; } Run;
 
@@ -50,8 +57,85 @@ static PyObject *copy_runs(PyObject *Py_UNUSED(module), PyObject *args) {
     Py_RETURN_NONE;
 }
 
+typedef struct { int64_t target, source, addend, count; } Scaled;
+typedef struct { float factor; int source_width, target_width, past_cache; } Way;
+typedef union { float value; uint32_t word; } Float;
+
+INLINE uint16_t halved(float value) {
+    uint32_t word = (Float){value}.word, nearest = word + 0x7FFF + (word >> 16 & 1);
+    return (value != value ? 0x7FC00000u : nearest) >> 16;
+}
+
+INLINE void store(char *target, const void *block, size_t size, int past_cache) {
+#ifdef __SSE2__
+    if (past_cache) {
+        for (size_t part = 0; part < size / 16; part++)
+            _mm_stream_si128((__m128i *)target + part, _mm_loadu_si128((__m128i *)block + part));
+        return;
+    }
+#endif
+    memcpy(target, block, size);
+}
+
+INLINE void scale_block(Scaled run, Way way, size_t at, size_t count, float squares[BLOCK]) {
+    float values[BLOCK];
+    uint16_t halves[BLOCK];
+    const char *source = (char *)(intptr_t)run.source + at * way.source_width;
+    char *target = (char *)(intptr_t)run.target + at * way.target_width;
+    for (int line = 0; line < BLOCK * way.source_width; line += LINE)
+        __builtin_prefetch(source + PAGE + line, 0, 2);
+    if (way.source_width == 4)
+        for (size_t i = 0; i < count; i++) values[i] = way.factor * ((const float *)source)[i];
+    else
+        for (size_t i = 0; i < count; i++)
+            values[i] = way.factor * (Float){.word = (uint32_t)((uint16_t *)source)[i] << 16}.value;
+    if (run.addend)
+        for (size_t i = 0; i < count; i++) values[i] += ((float *)(intptr_t)run.addend)[at + i];
+    for (size_t i = 0; i < count; i++) squares[i] += values[i] * values[i];
+    if (way.target_width == 4) return store(target, values, 4 * count, way.past_cache);
+    for (size_t i = 0; i < count; i++) halves[i] = halved(values[i]);
+    store(target, halves, 2 * count, way.past_cache);
+}
+
+/* Returns the sum of the results' squares. */
+FOR_EACH_PROCESSOR static double scale_run(Scaled run, Way way) {
+    size_t count = run.count, at = -(uintptr_t)run.target % LINE / way.target_width;
+    Way at_edge = {way.factor, way.source_width, way.target_width, 0};
+    float squares[BLOCK] = {0};
+    double sum = 0;
+    scale_block(run, at_edge, 0, at = at < count ? at : count, squares);
+    for (size_t blocks = 1; at + BLOCK <= count; at += BLOCK, blocks++) {
+        scale_block(run, way, at, BLOCK, squares);
+        if (blocks % BLOCKS_IN_FP32 == 0)
+            for (int i = 0; i < BLOCK; i++) sum += squares[i], squares[i] = 0;
+    }
+    scale_block(run, at_edge, at, count - at, squares);
+    for (int i = 0; i < BLOCK; i++) sum += squares[i];
+    return sum;
+}
+
+static PyObject *scale_runs(PyObject *Py_UNUSED(module), PyObject *args) {
+    Py_buffer table, squares;
+    Way way;
+    if (!PyArg_ParseTuple(args, "y*f(ii)pw*", &table, &way.factor, &way.source_width,
+                          &way.target_width, &way.past_cache, &squares))
+        return NULL;
+    size_t runs = table.len / sizeof(Scaled), room = squares.len / sizeof(double);
+    Py_BEGIN_ALLOW_THREADS
+    for (size_t run = 0; run < runs && run < room; run++)
+        ((double *)squares.buf)[run] = scale_run(((Scaled *)table.buf)[run], way);
+#ifdef __SSE2__
+    _mm_sfence();
+#endif
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&table);
+    PyBuffer_Release(&squares);
+    Py_RETURN_NONE;
+}
+
 static PyMethodDef methods[] = {
     {"copy_runs", copy_runs, METH_VARARGS, "copy_runs(table, past_cache)"},
+    {"scale_runs", scale_runs, METH_VARARGS, "scale_runs(table, factor, widths, past_cache, out)"},
     {NULL, NULL, 0, NULL},
 };
 

@@ -15,6 +15,7 @@ from torch import Tensor
 from cotune.collective import cores
 from cotune.core.gradients import Floats
 from cotune.torch.tensors.memory import PLAIN_TYPES, is_flat
+from cotune.transport.segments import Segment
 
 try:
     from cotune.torch.tensors._copy import copy_runs
@@ -97,6 +98,8 @@ class Copy:
 
     def __init__(self, packing: Packing, memory: Floats | None = None) -> None:
         self._packing = packing
+        # Where it lies, while other workers share it.
+        self.source: tuple[Segment, int] | None = None
         self.values: Floats = _zeros(packing.size) if memory is None else memory
         self.address = self.values.ctypes.data
 
@@ -112,6 +115,10 @@ class Copy:
     def view(self, index: int) -> Tensor:
         """It has a storage of its own, so saving or sharing it leaves the others alone."""
         return torch.from_numpy(self.flat[index].reshape(self._packing.shapes[index]))
+
+    def renew(self) -> None:
+        """It is then zeros, in other memory."""
+        self.__dict__ = vars(Copy(self._packing))
 
     def read_parameters(self) -> None:
         packing = self._packing

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from itertools import chain
-from math import prod
+from math import prod, sqrt
 from typing import Protocol
 
 import numpy as np
@@ -17,7 +17,7 @@ from torch.optim import Optimizer
 from cotune.codecs.chunks import split_evenly
 from cotune.collective import cores
 from cotune.collective.core.layout import layout_of
-from cotune.collective.core.norms import Survey, survey
+from cotune.collective.core.norms import Survey, sketch_length, survey
 from cotune.collective.interface import Arrays
 from cotune.collective.memory import Scratch
 from cotune.core.configuration import Setting
@@ -26,6 +26,7 @@ from cotune.core.gradients import Floats, Shapes
 from cotune.torch.tensors.bf16_buffers import Bf16Buffers
 from cotune.torch.tensors.flat import Packing
 from cotune.torch.tensors.memory import address, is_flat, local, shaped_like
+from cotune.torch.tensors.scaling import UNMEASURED, scale_into
 from cotune.torch.tensors.tripwire import Tripwire
 
 
@@ -79,6 +80,8 @@ class Gradients:
         # Where the exchange writes its sum.
         self.summed = self._lendable = self.total
         self.used = np.zeros(len(named), np.float32)
+        # Of each parameter's part of this worker's sum.
+        self._squares, self._is_large = np.zeros(len(named)), self._total_memory.is_large
         # What a gradient is multiplied by as it is taken.
         self.weight = 1.0
         self._in_step = self._in_backward = self._is_collected = False
@@ -132,7 +135,7 @@ class Gradients:
         self.total = self._lendable = self.summed
         if self.shared:
             self.shared.expect(in_bf16=False)
-        self.used[:] = self._final = 0
+        self.used[:] = self._squares[:] = self._final = 0
         self._waiting.clear()
         self._in_step = True
 
@@ -185,16 +188,19 @@ class Gradients:
         self._halve(slice(self._final, None))
         if unscale != 1:
             (self.bf16.own if self.is_halved else torch.from_numpy(self.local)).mul_(unscale)
+            self._squares[:] = UNMEASURED
 
     @property
     def own(self) -> Floats | Bf16Buffers:
         return self.bf16 if self.is_halved else self.local
 
     def survey_local(self, setting: Setting, step: int) -> Survey:
-        """Once it is complete. If it is halved, the norm is rough and there is no sketch."""
-        if self.is_halved:
-            return Survey(float(torch.linalg.vector_norm(self.bf16.own)), np.empty(0, np.float32))
-        self._local_survey = survey(self.local, setting, step, cores.each)
+        """Once it is complete."""
+        if sketch_length(setting) or (self._squares == UNMEASURED).any():
+            values = self.bf16.paired.gradient if self.is_halved else self.local
+            self._local_survey = survey(values, setting, step, cores.each)
+        else:
+            self._local_survey = Survey(sqrt(self._squares.sum()), np.empty(0, np.float32))
         return self._local_survey
 
     def share(self, shared: SharedSum | None) -> None:
@@ -237,7 +243,7 @@ class Gradients:
 
     @property
     def alternates(self) -> bool:
-        return not (self.shared or self._total_memory.is_large)
+        return not (self.shared or self._is_large)
 
     def alternate(self) -> None:
         """After a summed step, if it `alternates`: the next adds up where this one's sum is."""
@@ -320,7 +326,9 @@ class Gradients:
 
     def _halve(self, final: slice) -> None:
         if self._waits_in_fp32 and (bf16 := self._half_views[final]):
-            torch._foreach_copy_(bf16, self._own_views[final])
+            self._squares[final] = scale_into(
+                bf16, self._own_views[final], past_cache=self._is_large
+            )
 
     def _take(self, indices: Iterable[int]) -> None:
         first: dict[int, Tensor] = {}
@@ -331,16 +339,12 @@ class Gradients:
                 continue
             parameter.grad = None
             gradient = local(gradient.detach() if gradient.requires_grad else gradient)
-            if self.weight != 1:
-                gradient = gradient.float() * self.weight
-            if self.used[index]:
-                further[index] = gradient
-            else:
-                first[index] = gradient.to_dense() if gradient.is_sparse else gradient
-                self.used[index] = 1
-        for write, taken in (torch._foreach_copy_, first), (torch._foreach_add_, further):
-            if taken:
-                write([self._own_views[index] for index in taken], list(taken.values()))
+            (further if self.used[index] else first)[index] = gradient
+            self.used[index] = 1
+        for taken in filter(None, (first, further)):
+            views, adds = [self._own_views[index] for index in taken], taken is further
+            squares = scale_into(views, [*taken.values()], self.weight, adds, self._is_large)
+            self._squares[[*taken]] = squares
 
     def _shapes(self) -> Shapes:
         return tuple(tuple(local(each).shape) for each in self.parameters)

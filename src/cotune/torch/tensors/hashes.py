@@ -1,6 +1,7 @@
 """The hash of a model's weights, which every vote carries."""
 
 from collections.abc import Callable, Iterable, Sequence
+from itertools import compress
 from operator import attrgetter
 from typing import TypeAlias
 
@@ -8,7 +9,8 @@ from torch import Tensor
 from xxhash import xxh3_64, xxh3_64_intdigest
 
 from cotune.collective import cores
-from cotune.torch.tensors.flat import Places
+from cotune.torch.tensors import mapped
+from cotune.torch.tensors.flat import Ints, Places
 from cotune.torch.tensors.memory import is_flat, local, raw
 
 _GLIMPSED_TENSORS, _GLIMPSED_BYTES = 8, 4096
@@ -39,19 +41,41 @@ def digest(buffers: Iterable[memoryview], spread: Spread = cores.each) -> int:
 
 
 class Hashed:
-    """Viewing a small tensor's bytes costs more than hashing them, so the views are kept."""
+    """Viewing a small tensor's bytes costs more than hashing them, so the views are kept.
+
+    Weights in a window are not read again while the kernel shows that nothing has written there.
+    """
 
     def __init__(self, tensors: Sequence[Tensor]) -> None:
         self._tensors, self._places = tensors, Places(tensors)
         self._batches: list[_Batch] = []
         self._viewed_at: object = None
+        self._hashes: dict[int, bytes] = {}
+        self._mapped: mapped.Mapped | None = None
+        self._version: int | None = None
 
     def digest(self, spread: Spread = cores.each) -> int:
         if (addresses := self._places.addresses()) is None:
             return digest(map(raw, self._tensors), spread)
         if addresses is not self._viewed_at:
-            self._batches, self._viewed_at = _in_batches(map(raw, self._tensors)), addresses
-        return xxh3_64_intdigest(b"".join(spread(_hash, self._batches)))
+            self._view(addresses)
+        version = self._mapped.version() if self._mapped else None
+        # All workers must spread the same batches, and only some may have such a window.
+        is_same = version is not None and version == self._version and spread is cores.each
+        self._version = version
+        if stale := self._unmapped if is_same else range(len(self._batches)):
+            hashes = spread(_hash, [self._batches[number] for number in stale])
+            self._hashes |= zip(stale, hashes, strict=True)
+        return xxh3_64_intdigest(b"".join(self._hashes.values()))
+
+    def _view(self, addresses: Ints) -> None:
+        views = list(map(raw, self._tensors))
+        self._batches, self._viewed_at = _in_batches(views), addresses
+        self._hashes, self._version = {}, None
+        self._mapped, are_mapped = mapped.find(addresses) or (None, ())
+        inside = {id(view.obj) for view in compress(views, are_mapped)}
+        batches = enumerate(self._batches)
+        self._unmapped = [n for n, it in batches if not inside.issuperset(id(v.obj) for v in it)]
 
 
 def _in_batches(buffers: Iterable[memoryview]) -> list[_Batch]:

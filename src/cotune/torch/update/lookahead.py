@@ -28,6 +28,7 @@ LARGEST_MOMENTUM = 0.92
 GROWING_STEPS = 128
 # A gradient has turned round if its cosine with the last is below this. The offset then shrinks.
 REVERSAL, BACK_OFF = -0.5, 0.8
+OFFSET = "offset"
 
 
 class Lookahead:
@@ -37,17 +38,16 @@ class Lookahead:
         self._optimizer = optimizer
         # Only of PyTorch's own optimizers is it known that an update is proportional to the rate.
         self._is_proportional = is_stock(optimizer)
-        self._offsets: dict[Tensor, Tensor] = {}
+        self.state: dict[Tensor, dict[str, Tensor]] = {}
+        # For the coming step, by the number of each group that has a rate: how far ahead it goes.
+        self.updates: dict[int, float] = {}
         self._reach = 0.0
         self._last_sample = np.zeros(0)
 
     @property
     def reach(self) -> float:
         """The share of the full offset that the weights have."""
-        return self._reach if self._offsets else 0.0
-
-    def is_idle(self, is_delayed: bool) -> bool:
-        return not (is_delayed or self._offsets)
+        return self._reach if self.state else 0.0
 
     @np.errstate(invalid="ignore")
     def watch(self, sample: Floats) -> None:
@@ -59,19 +59,38 @@ class Lookahead:
             self._reach *= BACK_OFF if np.sum(last * new) < REVERSAL * lengths else 1
         self._last_sample = new
 
-    def step(self, is_delayed: bool) -> None:
-        """The optimizer's step, for a gradient of which part may have waited in a residual."""
+    def plan(self, is_delayed: bool) -> None:
+        """Before a step, for a gradient of which part may have waited in a residual."""
         looking_ahead = self._is_proportional and is_delayed
         self._reach = min(1.0, self._reach + 1 / GROWING_STEPS) if looking_ahead else 0.0
+        groups = enumerate(self._optimizer.param_groups if looking_ahead or self.state else ())
+        self.updates = {
+            n: self._reach and self._reach * _updates_ahead(it) for n, it in groups if it.get("lr")
+        }
+
+    def moves(self, group: int, parameter: Tensor) -> bool:
+        """Whether the step gives it a new offset, or takes its old one back."""
+        is_stepped = group in self.updates and parameter.grad is not None
+        return is_stepped and (bool(self.updates[group]) or parameter in self.state)
+
+    @property
+    def is_ending(self) -> bool:
+        """The step takes some offset back for good."""
+        groups, ending = (
+            self._optimizer.param_groups,
+            (n for n, it in self.updates.items() if not it),
+        )
+        return any(self.moves(n, each) for n in ending for each in groups[n]["params"])
+
+    def step(self) -> None:
+        """The optimizer's, as planned."""
         moves, rates = [], []
-        for group in self._optimizer.param_groups:
-            if not group.get("lr"):
-                continue
-            updates = self._reach * _updates_ahead(group) if looking_ahead else 0.0
+        for number, updates in self.updates.items():
+            group = self._optimizer.param_groups[number]
             moves += [
-                _Move(parameter, self._offsets.pop(parameter, None), updates)
+                Move(parameter, self.state.pop(parameter, {}).get(OFFSET), updates)
                 for parameter in group["params"]
-                if parameter.grad is not None and (updates or parameter in self._offsets)
+                if self.moves(number, parameter)
             ]
             if updates:
                 rates.append((group, group["lr"], group["lr"] * (1 + updates)))
@@ -88,10 +107,10 @@ class Lookahead:
         for move in moves:
             offset = move.finish(self._is_proportional)
             if offset is not None:
-                self._offsets[move.parameter] = offset
+                self.state[move.parameter] = {OFFSET: offset}
 
 
-class _Move:
+class Move:
     """One parameter through one step. Making it takes the last offset back."""
 
     @torch.no_grad()

@@ -10,7 +10,7 @@ import msgspec
 
 from cotune.core.configuration import Setting
 from cotune.torch.checkpoint.state import Progress
-from cotune.torch.sharding.elementwise import is_elementwise
+from cotune.torch.sharding.elementwise import has_elementwise_type, is_elementwise
 from cotune.torch.sharding.update import Sharding
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.update.clipping import Clipping
@@ -117,7 +117,7 @@ class Updater:
         """Returns `skipped`, with its norm, if the sum of finite gradients was not finite.
 
         A streaming pod's gradient is `match` times as large as the mean, by its noise. It is scaled
-        down, and the caller lengthens the step, which cancels unless the optimizer divides by the
+        down, and the step is made longer, which cancels unless the optimizer divides by the
         gradient's size. One that is known to gets it back at full size, as its long memory would
         blur a changing match. A pod also has its own `count` to divide by, and `step_sharded`.
         """
@@ -131,7 +131,8 @@ class Updater:
         self.gradients.hand_to_optimizer(tally.used)
         self.before_update()
         with self.rates(progress, skipped.setting, match) as (lr, factor):
-            if self.lookahead.is_idle(self._is_delayed) and (step_sharded or self.sharding.step)():
+            self.lookahead.plan(self._is_delayed)
+            if step_sharded() if step_sharded else self.sharding.step(self.lookahead):
                 self.has_bounded = False
             else:
                 yield from self._step(skipped.setting, skipped.step)
@@ -146,6 +147,11 @@ class Updater:
             lr_factor=factor,
         )
 
+    @property
+    def matches_by_rate(self) -> bool:
+        """Whether a higher rate lengthens a pod's step, which saves a pass over the weights."""
+        return not self.script_steps and has_elementwise_type(self.schedule.optimizer)
+
     @contextmanager
     def rates(
         self, progress: Progress, setting: Setting, match: float = 1.0
@@ -157,14 +163,17 @@ class Updater:
         factor = 1.0 if progress.writes_own_rate else factor
         is_counted = schedule.is_set_by_script or progress.writes_own_rate
         progress.counts_steps |= self.script_may_count and is_counted
-        with schedule.applied(progress.samples_seen - progress.extra_seen, factor, match) as lr:
+        longer = match if match != 1 and self.matches_by_rate else 1.0
+        with schedule.applied(
+            progress.samples_seen - progress.extra_seen, factor * longer, match
+        ) as lr:
             yield lr, factor
         progress.rate_has_fallen |= schedule.has_fallen
         progress.writes_own_rate |= schedule.was_written_in_step
 
     def step(self) -> None:
         """In the pause of an `update`, unless the `script_steps`."""
-        self.lookahead.step(self._is_delayed)
+        self.lookahead.step()
 
     def drive(self, work: Updating[T]) -> T:
         try:
