@@ -16,6 +16,7 @@ import statistics
 import sys
 import tempfile
 import time
+import warnings
 from pathlib import Path
 
 os.environ["OMP_NUM_THREADS"] = "1"
@@ -87,6 +88,7 @@ def tuned(options):
 
 def work(train, options, environment, results):
     os.environ |= {name: str(value) for name, value in environment.items()}
+    warnings.filterwarnings("ignore", "FSDP2-wrapped module")
     dist.init_process_group("gloo")
     marks = [(time.perf_counter(), time.process_time(), loss) for loss in train(options)]
     (began, spent, _), (ended, total, loss) = marks[WARM_UP - 1], marks[-1]

@@ -28,8 +28,13 @@ def wait_until_saved():
 
 def die_once_saved(step):
     """The job must save at its first chance, as with `checkpoint_every=0.01`."""
+    time.sleep(0.01)
     if step == KILLED_AT:
         wait_until_saved()
+        folder = Path(os.environ["COTUNE_HISTORY"]).parent
+        (folder / f"{os.environ['RANK']}.dying").touch()
+        while len([*folder.glob("*.dying")]) < int(os.environ["WORLD_SIZE"]):
+            time.sleep(0.01)
         os.kill(os.getpid(), signal.SIGKILL)
 
 

@@ -79,6 +79,11 @@ class Trainer(pl.Trainer):
         with ExitStack() as held:
             if isinstance(self.fit_loop, FitLoop):
                 self.fit_loop.held = held
+                # Before 2.6, Lightning has no such option, and loads any object.
+                vars(self._checkpoint_connector)["weights_only"] = kwargs.get("weights_only", False)
+                loads_late = self.training and self.strategy.restore_checkpoint_after_setup
+                why = "it would overwrite the cluster's checkpoint; load the weights yourself"
+                refuse("ckpt_path with this strategy", loads_late and kwargs.get("ckpt_path"), why)
             return super()._run(*args, **kwargs)
 
     @property
@@ -98,11 +103,6 @@ class Trainer(pl.Trainer):
 
 
 class _Checkpoints(_CheckpointConnector):
-    def resume_start(self, *args: Any, **kwargs: Any) -> None:
-        # Before 2.6, Lightning has no such option, and loads any object.
-        self.weights_only = kwargs.get("weights_only", False)
-        super().resume_start(*args, **kwargs)
-
     def restore_training_state(self) -> None:
         """The cluster's checkpoint outranks the script's, unless they are of the same step."""
         loop: Any = self.trainer.fit_loop

@@ -19,7 +19,7 @@ REFUSED = {
     "FullyShardedDataParallel": "use `fully_shard`, inside each pod",
     "SyncBatchNorm": "it makes exchanges of its own; use BatchNorm or GroupNorm",
     "UninitializedParameter": "run one forward pass first, so that lazy modules have shapes",
-    "AcceleratedOptimizer": "pass the optimizer as it was before `accelerator.prepare`",
+    "AcceleratedOptimizer": "import Accelerator from cotune.accelerate, which needs no Job",
     "AcceleratedScheduler": "pass the scheduler as it was before `accelerator.prepare`",
     "LBFGS": "it computes the loss again inside its step",
     "LayerWiseDummyOptimizer": "it updates during the backward pass, before any exchange",

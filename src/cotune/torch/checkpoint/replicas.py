@@ -96,8 +96,8 @@ class OptimizerReplica:
         if not are_equal:
             raise OptimizerDiffers(
                 f"{type(self._optimizer).__name__} is not supported: its state differs by rank, "
-                "and a checkpoint holds only one rank's; use an optimizer that keeps all of its "
-                "state on every worker"
+                "and a checkpoint holds only one rank's; shard it inside each pod, and pass that "
+                "process group as pod_group"
             )
 
 

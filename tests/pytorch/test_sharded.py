@@ -1,0 +1,136 @@
+"""FSDP2, and optimizers that shard their state, inside each of two pods."""
+
+import os
+import signal
+
+import numpy as np
+import pytest
+import safetensors.torch
+import torch
+
+from cotune.torch import Job
+from tests.pytorch import sharded
+from tests.pytorch.killing import kill, on_cluster
+from tests.pytorch.launching import Launcher
+from tests.pytorch.sharded import STEPS, run, stock
+from tests.pytorch.toys import points, train, weights
+
+
+def in_pods(launcher, workers, size):
+    launcher.workers = workers
+    launcher.environment |= {"WORLD_SIZE": workers, "POD_SIZE": size}
+    return launcher
+
+
+def assert_as_stock(ranks, first_step=lambda number: number == 1):
+    for found, results in ranks:
+        assert first_step(results[0].step) and results[-1].step == STEPS
+        np.testing.assert_array_equal(found, ranks[0][0])
+        np.testing.assert_allclose(found, stock(), atol=3e-6)
+
+
+@pytest.mark.parametrize(
+    ("sharding", "way"), [("hsdp", "job"), ("fsdp", "loop"), ("zero", "job"), ("turns", "loop")]
+)
+def test_it_equals_plain_pytorch_through_a_kill(issue_ticket, tmp_path, sharding, way):
+    launcher = in_pods(on_cluster(issue_ticket, tmp_path), 4, 2)
+    kill(launcher, run, sharding, way, {})
+    assert_as_stock(launcher.run(run, sharding, way, {}), lambda first: first > 1)
+
+
+@pytest.mark.parametrize("sharding", ["hsdp", "zero"])
+def test_switched_off_it_equals_plain_pytorch(tmp_path, sharding):
+    assert_as_stock(in_pods(Launcher(tmp_path, "ddp"), 4, 2).run(run, sharding, "job", {}))
+
+
+def test_a_checkpoint_resumes_on_other_meshes(cotune, issue_ticket, tmp_path):
+    launcher, folder = on_cluster(issue_ticket, tmp_path), tmp_path / "export"
+    for steps, sharding, workers, size in (5, "none", 2, 1), (10, "hsdp", 4, 4), (15, "hsdp", 4, 2):
+        found, results = in_pods(launcher, workers, size).run(
+            run, sharding, "job", {"max_steps": steps}
+        )[0]
+        assert len(results) == 5
+    cotune("export", launcher.job, folder)
+    model = sharded.network()
+    model.load_state_dict(safetensors.torch.load_file(folder / "model.safetensors"))
+    np.testing.assert_array_equal(weights(model), found)
+    assert_as_stock(in_pods(launcher, 2, 1).run(run, "none", "job", {}), lambda first: first == 16)
+
+
+def test_the_scripts_own_export_resumes(tmp_path):
+    folder = tmp_path / "export"
+    launcher = in_pods(Launcher(tmp_path, "cotune"), 4, 2)
+    launcher.run(run, "fsdp", "loop", {"max_steps": 7, "export": folder})
+    ranks = in_pods(launcher, 4, 4).run(run, "fsdp", "loop", {"resume": folder})
+    assert_as_stock(ranks, lambda first: first == 8)
+
+
+def preempt_one(step):
+    if step == 9 and os.environ["RANK"] == "3":
+        os.kill(os.getpid(), signal.SIGTERM)
+
+
+def test_a_signal_to_one_worker_saves_the_last_step(issue_ticket, tmp_path):
+    launcher = in_pods(on_cluster(issue_ticket, tmp_path), 4, 2)
+    workers = [launcher.start(rank, run, "hsdp", "job", {}, preempt_one) for rank in range(4)]
+    workers[3].process.join()
+    for worker in workers:
+        worker.kill()
+    assert_as_stock(launcher.run(run, "hsdp", "job", {}), lambda first: first >= 10)
+
+
+def kill_one(step):
+    if step == 9 and os.environ["RANK"] == "3":
+        os.kill(os.getpid(), signal.SIGKILL)
+
+
+def test_the_survivors_of_a_killed_worker_save_the_last_step(issue_ticket, tmp_path):
+    launcher = in_pods(on_cluster(issue_ticket, tmp_path), 4, 2)
+    workers = [launcher.start(rank, run, "hsdp", "job", {}, kill_one) for rank in range(4)]
+    for worker in workers[:3]:
+        with pytest.raises(RuntimeError):
+            worker.result()
+    for worker in workers:
+        worker.kill()
+    assert_as_stock(launcher.run(run, "hsdp", "job", {}), lambda first: first == 10)
+
+
+@pytest.mark.parametrize("bits", [16, 4])
+def test_pods_stay_equal_at_fewer_bits(tmp_path, bits):
+    ranks = in_pods(Launcher(tmp_path, "cotune"), 4, 2).run(run, "hsdp", "job", {"pin": (bits, 2)})
+    np.testing.assert_array_equal(ranks[0][0], ranks[3][0])
+    moved = np.linalg.norm(stock() - weights(sharded.network()))
+    assert 0 < np.linalg.norm(ranks[0][0] - stock()) < 0.2 * moved
+
+
+def across_pods():
+    os.environ["POD_SIZE"] = "2"
+    return run("hsdp", "job", {})
+
+
+def test_sharding_across_the_spine_is_refused(tmp_path):
+    with pytest.raises(RuntimeError, match="pod"):
+        Launcher(tmp_path, "cotune").run(across_pods)
+
+
+def writes_on_one_rank():
+    model = sharded.shard(sharded.network(), sharded.mesh_of_pods())
+    job = Job(model, torch.optim.SGD(model.parameters(), 0.1), points(96), epochs=2)
+
+    def write(result):
+        if result.step == 3 and job.rank == 3:
+            model[0].weight.data.add_(1)
+
+    train(job, model, write)
+
+
+def test_replicas_that_differ_stop_the_job(tmp_path):
+    with pytest.raises(RuntimeError, match="weights differ"):
+        in_pods(Launcher(tmp_path, "cotune"), 4, 2).run(writes_on_one_rank)
+
+
+def test_a_sharded_optimizer_needs_the_same_pods(tmp_path):
+    launcher, folder = in_pods(Launcher(tmp_path, "cotune"), 2, 2), tmp_path / "export"
+    launcher.run(run, "turns", "loop", {"max_steps": 2, "export": folder})
+    with pytest.raises(RuntimeError, match="only the same sharding"):
+        in_pods(launcher, 2, 1).run(run, "turns", "loop", {"resume": folder})
