@@ -71,3 +71,14 @@ def test_a_slow_worker_gets_its_share_back():
     assert timed(quotas, [1, 1, 1, 1], 6).of(4) == ()
     assert timed(quotas, [1, 1, 1, 9], 12).of(4)[3] == 0
     assert timed(quotas, [1, 1, 1], 200).of(4) == ()
+
+
+def test_a_far_slower_worker_is_given_nothing_and_tried_ever_more_seldom():
+    quotas, tried = Quotas(4, range(4), keeps_batch=True), []
+    for now in range(1000):
+        paces = {0: 0.1, 1: 0.1, 2: 0.1}
+        if not quotas.of(1):
+            paces[3] = 1.0
+            tried.append(now)
+        quotas.observe(now, paces.items(), 0.01)
+    assert tried == [0, 1, 2, 3, 4, 125, 366, 847]

@@ -63,6 +63,7 @@ class Channel:
         # Kept here so that a `receive` that is cancelled halfway loses nothing.
         self._plain = bytearray()
         self._traffic, self._counted = CONTROL_TRAFFIC.get(None), 0
+        self._header_bytes = 0
 
     @classmethod
     async def open(cls, session: Session) -> Self:
@@ -106,7 +107,8 @@ class Channel:
         if self._traffic:
             with contextlib.suppress(OSError):
                 counts = tcp.info(self._socket)
-                sent = counts.payload_bytes + counts.packets * tcp.header_bytes(self._socket)
+                self._header_bytes = self._header_bytes or tcp.header_bytes(self._socket)
+                sent = counts.payload_bytes + counts.packets * self._header_bytes
                 self._traffic.add(max(0, sent - self._counted))
                 self._counted = sent
 

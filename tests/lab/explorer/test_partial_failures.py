@@ -162,3 +162,11 @@ def test_a_job_that_stands_still_says_why(trouble, state, why):
     assert [each.state for each in seen] == ["running", state, "running"]
     assert why in seen[1].standstill.why and seen[1].standstill.seconds == pytest.approx(21, abs=2)
     assert not (seen[0].standstill or seen[2].standstill)
+
+
+def test_a_worker_that_is_still_set_aside_at_the_end_does_not_return_with_old_weights():
+    world = in_pods([0, 1, 2], 60)
+    sever(world, [({1}, {2})], 3, 1000)
+    assert world.run(deadline=100) and judge(world) == []
+    (error,) = [str(worker.error) for worker in world.workers if not worker.returned]
+    assert "already finished" in error

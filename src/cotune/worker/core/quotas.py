@@ -17,8 +17,9 @@ TIMED_EVERY_S = 1.0
 _TIMINGS = 5
 # Its time for a micro-batch over the usual worker's.
 _SLOW = 1.4
-# A slow worker that is given nothing cannot be timed, so it is tried again after this long.
-_BENCHED_S = 120.0
+# A slow worker that is given nothing cannot be timed, so it is tried again after this long, and
+# after twice as long each time that it is still slow.
+_BENCHED_S, _LONGEST_BENCHED_S = 120.0, 1800.0
 # Each change makes the workers' loader processes start again, so small ones are not made.
 _NOTABLE = 1.15
 # The batch is kept unless a smaller one is this much quicker.
@@ -51,6 +52,7 @@ class Quotas:
         # By slow rank: how many times slower, and when it was last timed.
         self.slowness: dict[int, float] = {}
         self._timed_at: dict[int, float] = {}
+        self._benched_s: dict[int, float] = {}
         self._asked_at = -inf
         self._by_accumulation: dict[tuple[int, bool], tuple[int, ...]] = {}
         self._sizes: dict[tuple[int, int, bool], tuple[int, ...]] = {}
@@ -93,17 +95,24 @@ class Quotas:
         if not by_rank:
             return
         usual = max(median_low(by_rank.values()), 1e-9)
-        slowness = {r: s for r, s in self.slowness.items() if now - self._timed_at[r] < _BENCHED_S}
+        slowness = {
+            r: s for r, s in self.slowness.items() if now - self._timed_at[r] < self._benched_s[r]
+        }
         for rank, pace in by_rank.items():
             ratios, self._timed_at[rank] = self._ratios[rank], now
             ratios.append(pace / usual if pace - usual > least_s else 1.0)
-            known, seen = slowness.get(rank), median(ratios)
-            has_moved = known and not known / _NOTABLE < seen < known * _NOTABLE
-            is_new = not known and len(ratios) == _TIMINGS and min(ratios) >= _SLOW
+            known = slowness.get(rank)
+            if not known and ratios[-1] < _SLOW:
+                self._benched_s.pop(rank, None)
+                continue
+            seen, is_steady = median(ratios), len(ratios) == _TIMINGS and min(ratios) >= _SLOW
             if known and seen < _SLOW / _NOTABLE:
                 del slowness[rank]
-            elif has_moved or is_new:
+            elif known and not known / _NOTABLE < seen < known * _NOTABLE:
                 slowness[rank] = seen
+            elif not known and is_steady:
+                wait_s = 2 * self._benched_s.get(rank, _BENCHED_S / 2)
+                slowness[rank], self._benched_s[rank] = seen, min(wait_s, _LONGEST_BENCHED_S)
         if slowness != self.slowness:
             self.slowness, self._by_accumulation, self._sizes = slowness, {}, {}
 

@@ -28,7 +28,8 @@ from cotune.worker.core.round_messages import (
 
 # A live worker whose connection was reset calls again well within this.
 LOST_AFTER_S = 1.0
-# For workers to find a lead that has only just begun to lead.
+# For workers to find a lead that has only just begun to lead. If the one before hung up, they have
+# all noticed at once, and get half as long. Either way it goes on while more of them keep coming.
 FINDING_S = 3.0
 # Too few to train may still save. But if the others are enough, they get this long to go on.
 MINORITY_WAITS_S = 10.0
@@ -68,7 +69,8 @@ class Roster:
         self._displaced: dict[int, set[int]] = {}
         self._retired: set[int] = set()
         # By rank that is not connected, when it counts as lost.
-        self._lost_at = {rank: now + FINDING_S * (rank not in gone) for rank in range(workers)}
+        self._lost_at = dict.fromkeys(range(workers), now)
+        self._sought, self._sought_until = set(range(workers)) - set(gone), now + FINDING_S
         self._present: dict[int, Present] = {}
         self.recovery = Recovery()
         # By rank of the group, while a generation runs.
@@ -125,6 +127,12 @@ class Roster:
         if len(self._starts) in (0, self._workers):
             return set()
         return self.connected - self._starts.keys() - self._left_out
+
+    @property
+    def unanswered(self) -> int:
+        """How many ranks are still expected to answer the roll call."""
+        expected = self._workers - len(self._lost_at) + len(self._sought)
+        return 0 if self._starts else expected - len(self._present)
 
     @property
     def apart(self) -> set[int]:
@@ -252,6 +260,15 @@ class Roster:
             return self.end_generation("lost-worker", f"rank {rank} {did}")
         return [(rank, self._ration), (rank, self._starts[rank])] if stays else []
 
+    def found(self, now: float, rank: int) -> None:
+        if rank in self._sought:
+            self._sought.remove(rank)
+            self._sought_until = max(self._sought_until, now + LOST_AFTER_S)
+
+    def hurry(self) -> None:
+        """The lead before this one has hung up."""
+        self._sought_until -= FINDING_S / 2
+
     def answer(self, rank: int, present: Present) -> None:
         if present.call != self.call or self._starts:
             return
@@ -299,7 +316,7 @@ class Roster:
         assert starts.keys() <= self._present.keys(), "a generation needs its workers' answers"
         self.course.on(purpose)
         self._starts, self._senders, self.recovery = starts, set(starts), Recovery()
-        self._awaited, self._unblamed = {}, set()
+        self._awaited, self._unblamed, self._sought = {}, set(), set()
         self._apart = {rank: until for rank, until in self._apart.items() if rank not in starts}
         return [*(self.share(self._ration) if self._ration.share < 1 else ()), *starts.items()]
 
@@ -326,7 +343,7 @@ class Roster:
         if self.launch.ending:
             return []
         self.launch.end(ending)
-        late = self.joiners if isinstance(ending, Finished) else set()
+        late = self.connected - self._starts.keys() if isinstance(ending, Finished) else set()
         return [(rank, TOO_LATE if rank in late else ending) for rank in self._processes]
 
     def share(self, news: Setback | Ration) -> Mail:
@@ -337,7 +354,8 @@ class Roster:
         return is_known and (hello.call == self.call or self.launch.is_closed)
 
     def lost(self, now: float) -> set[int]:
-        return {rank for rank, at in self._lost_at.items() if at <= now}
+        sought = self._sought if now < self._sought_until else ()
+        return {rank for rank, at in self._lost_at.items() if at <= now and rank not in sought}
 
     def suffice(self, now: float, participants: Collection[int]) -> bool:
         if len(participants) >= self.least or not self.is_asked_to_save:

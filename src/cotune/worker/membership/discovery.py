@@ -23,7 +23,7 @@ from cotune.worker.core.survey import PROBE_S
 from cotune.worker.placement import Placement
 
 # A program that is not cotune may never answer, nor may a lost machine.
-_PROBE_S = 1.0
+_PROBE_S, _SUSPECT_S = 1.0, 0.3
 # Rank 0 is nearly always on its first port, and the others may be other jobs'.
 _HEAD_START_S = 0.2
 
@@ -55,20 +55,31 @@ class Door:
         return server
 
     async def choose(
-        self, last: int = 0, skip: Collection[int] = (), shunned: Address | None = None
+        self,
+        last: int = 0,
+        skip: Collection[int] = (),
+        shunned: Address | None = None,
+        suspects: Collection[int] = (),
     ) -> Whereabouts | None:
         """Who leads, or is to; None if nobody that could has answered. `last` led before.
 
-        The one at the door `shunned` counts only if it is training.
+        The one at the door `shunned` counts only if it is training. `suspects` get little time.
         """
         ranks = [*dict.fromkeys([last, 0, *sorted(self.known)])]
         # One that is said to lead may share its rank with another process, or with this one.
         skip = {*skip, self._placement.rank} - {self._said_to_lead}
         ranks = [rank for rank in ranks if rank not in skip]
         found: list[Whereabouts | None] = []
+
+        async def ask(rank: int) -> Whereabouts | None:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_SUSPECT_S if rank in suspects else None):
+                    return await self._ask(rank)
+            return None
+
         # Most workers need only the first two, which keeps them from all asking all the heirs.
         for some in (ranks[:2], ranks[2:]) if self._own().role == "waits" else (ranks,):
-            found = found or [*filter(None, await asyncio.gather(*map(self._ask, some)))]
+            found = found or [*filter(None, await asyncio.gather(*map(ask, some)))]
             found = [each for each in found if each and each.role in ("leads", "seeks")]
             found = [each for each in found if each and (each.running or each.door != shunned)]
         return _best([*found, self._own()])

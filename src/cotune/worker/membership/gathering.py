@@ -32,6 +32,8 @@ HOLDER_SILENT_S = 3.0
 # For those that hold the job's state to find a new lead, before it takes a spare in their place.
 SPARE_WAITS_S = 5.0
 
+_FEW = 16
+
 _decode = msgspec.msgpack.Decoder(ToLead).decode
 _log = logging.getLogger(__name__)
 
@@ -62,12 +64,18 @@ class Gathering:
         self._vouched: dict[int, int] = {}
         self._asking: dict[int, int] = {}
         self._closed = False
+        # As `_is_short`, until a tick or a rank may have changed that.
+        self._was_short: bool | None = None
+        self._doubt = Doubt.NONE
         self._to_see_off: set[int] = set()
         self._ending, self._all_gone = asyncio.Event(), asyncio.Event()
 
     def probe(self, doubt: Doubt) -> None:
         """Call at each tick of a pulse. Hangs up on silent ranks, if it could do without them."""
         self._naps.count(self._clock())
+        before, self._doubt, self._was_short = self._doubt, doubt, None
+        if not (doubt or before):
+            return
         is_short = bool(doubt) and self._is_short
         for rank in self._channels.keys() - {self._own_rank}:
             sign = self._pulses[rank].tick(doubt)
@@ -75,6 +83,7 @@ class Gathering:
                 self.post([(rank, Ping(is_short=is_short or self._pulses[rank].is_faint))])
             elif sign == "silent" and self._roster.may_lose_some:
                 self._drop(rank, "it is silent", silent=True).abort()
+        self._was_short = None
 
     def ping(self, ranks: Collection[int]) -> None:
         ping = Ping(is_short=bool(ranks) and self._is_short)
@@ -133,11 +142,12 @@ class Gathering:
         self._channels[rank], self._processes[rank] = channel, hello.process
         self._pulses[rank] = Pulse(lambda: self._hears(rank))
         self._to_see_off.add(rank)
+        self._roster.found(self._clock(), rank)
         self.post(self._roster.hello(hello))
         if rank in (probation := self._roster.probation).waiting:
             words = "rank %d has held the job up before, so must first stay in touch for %g s"
             _log.warning(words, rank, probation.wait_s(rank))
-        self._on_change()
+        self._on_arrival()
         why = "it sent a malformed message"
         try:
             while True:
@@ -157,6 +167,7 @@ class Gathering:
             _log.warning("lost touch with rank %d: %s", rank, why)
         self._roster.disconnected(self._clock(), rank, silent)
         self._settle_ping(rank)
+        self._was_short = None
         return self._channels.pop(rank)
 
     async def _is_held_by_another(self, hello: Hello) -> bool:
@@ -176,17 +187,19 @@ class Gathering:
             settled.set()
 
     def _handle(self, rank: int, message: ToLead) -> None:
+        if self._pulses[rank].is_faint:
+            self._was_short = None
         self._pulses[rank].heard()
         match message:
             case Present():
                 self._roster.answer(rank, message)
-                self._on_change()
+                self._on_arrival()
             case Given():
                 self._roster.recovery.hear(rank, message)
                 self._on_change()
             case Leaving(is_so):
                 self._roster.note_leaving(self._clock(), rank, is_so)
-                self._on_change()
+                self._on_arrival()
             case Uploaded():
                 self._on_uploaded(message)
             case Ping(nap):
@@ -211,10 +224,19 @@ class Gathering:
 
     @property
     def _is_short(self) -> bool:
-        participants = self._roster.participants
-        return any(
-            rank not in self._channels or self._pulses[rank].is_faint for rank in participants
-        )
+        if not (participants := self._roster.participants):
+            return False
+        if self._was_short is None:
+            self._was_short = any(
+                rank not in self._channels or self._pulses[rank].is_faint for rank in participants
+            )
+        return self._was_short
+
+    def _on_arrival(self) -> None:
+        """A review goes through all answers, so while many are still to come the ticks will do."""
+        self._was_short = None
+        if self._roster.unanswered <= _FEW:
+            self._on_change()
 
     def _vouch(self, ask: bool) -> None:
         """The generation stands if all its group have answered since the lead itself last slept."""

@@ -499,6 +499,7 @@ class Member:
             if sign == "ping":
                 self._send(Ping())
             elif sign == "silent" and could and self._channel:
+                self._succession.note_silence()
                 self._channel.abort()
             self._lacks_ranks &= doubt is Doubt.TROUBLE
             if self._generation:

@@ -29,6 +29,8 @@ _LOOK_AROUND_S = 1.0
 _APART_S = 30.0
 # How long one that has held up its job lets the others find another lead.
 _ABSTAINS_S = 10.0
+# For this long after a lead has fallen silent, its machine is hardly waited for.
+_SUSPECTED_S = 4.0
 # A worker that finds no heir leads itself after this, and a second more for every eight workers.
 _STRANDED_S, _WORKERS_A_SECOND = 2.0, 8
 
@@ -63,6 +65,7 @@ class Succession:
         self._clock = asyncio.get_running_loop().time
         # The door of a lead that has no room for this worker, and until when it keeps away.
         self._apart: tuple[Address | None, float] = None, -math.inf
+        self._silent_at = -math.inf
         # Until when it leaves the lead to others.
         self._abstains = -math.inf
         # How often it has made way for a larger group, and when it may again.
@@ -92,6 +95,20 @@ class Succession:
         if self._inquiry:
             self._inquiry.cancel()
         self.door.known |= {rank: door for rank, door in start.heirs.items() if rank}
+
+    def note_silence(self) -> None:
+        """Of the lead that it follows."""
+        self._silent_at = self._clock()
+
+    @property
+    def _suspects(self) -> set[int]:
+        """The heirs that are most likely as silent as the lead."""
+        if not self._start or self._clock() - self._silent_at > _SUSPECTED_S:
+            return set()
+        heirs = self._start.heirs
+        host = heirs[self._last].host if self._last in heirs else None
+        near = {rank for rank, door in heirs.items() if door.host == host}
+        return {self._last, *near} | ({0} - heirs.keys())
 
     def stand_apart(self) -> None:
         """From the lead that it follows, whose group may lack this worker's steps."""
@@ -125,7 +142,7 @@ class Succession:
             chosen = (
                 self._whereabouts()
                 if self.lead
-                else await door.choose(self._last, shunned=self._shunned)
+                else await door.choose(self._last, shunned=self._shunned, suspects=self._suspects)
             )
             if chosen and chosen.door == self.door.address and not self.lead:
                 self._take_the_lead()
