@@ -9,7 +9,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from functools import cache
 
 from cotune.transport import tcp
-from cotune.transport.frames import BadFrame, Outbox, Reader
+from cotune.transport.frames import BadFrame, Outbox, Reader, Sink
 from cotune.transport.pacer import LARGEST_WRITE, Pacer
 from cotune.transport.sealing import Damaged, Opener, Sealer, overhead
 from cotune.transport.throttle import Throttle
@@ -32,7 +32,7 @@ os.register_at_fork(after_in_child=_sender.cache_clear)
 
 
 class Connection:
-    """Writes what is in `outbox`, and feeds `reader`.
+    """Writes what is in `outbox`, and feeds `reader`. Call `redirect` first.
 
     One that crosses the spine has a `pacer`, and is sealed. Inside a pod, records go as they are.
     `scratch` may be shared by all connections on one loop. `helped` allows a second thread.
@@ -45,15 +45,13 @@ class Connection:
         reader: Reader,
         scratch: memoryview,
         pacer: Pacer | None,
-        on_drained: Callable[[], None],
-        on_broken: Callable[[str], None],
         helped: bool,
     ) -> None:
         self._helped, self._awaited = helped, 1
         self._loop = asyncio.get_running_loop()
         sock = session.socket
-        self._socket, self._outbox, self.reader, self._scratch = sock, outbox, reader, scratch
-        self._pacer, self._on_drained, self._on_broken = pacer, on_drained, on_broken
+        self._socket, self.outbox, self.reader, self._scratch = sock, outbox, reader, scratch
+        self._pacer = pacer
         tcp.tune(sock)
         self._throttle = Throttle(sock, pacer, self.flush) if pacer else None
         self._sealer = Sealer(session.sending_key) if pacer else None
@@ -75,12 +73,12 @@ class Connection:
             return
         limit = LARGEST_WRITE
         if self._throttle:
-            if not (waiting := len(self._outbox)):
+            if not (waiting := len(self.outbox)):
                 self._throttle.idle()
             allowed = waiting and self._throttle.allowance(waiting + overhead(waiting))
             limit = allowed and allowed - overhead(min(allowed, waiting))
-        of_frames = self._outbox.frame_bytes > 0
-        pieces = self._outbox.take(limit) if limit else []
+        of_frames = self.outbox.frame_bytes > 0
+        pieces = self.outbox.take(limit) if limit else []
         if not pieces:
             return
         if self._sealer:
@@ -90,8 +88,18 @@ class Connection:
             self._throttle.wrote(sum(map(len, pieces)), of_frames)
         self._unsent = pieces
         self._write()
-        if of_frames and not self._outbox.frame_bytes:
+        if of_frames and not self.outbox.frame_bytes:
             self._on_drained()
+
+    def redirect(
+        self, sink: Sink, on_drained: Callable[[], None], on_broken: Callable[[str], None]
+    ) -> None:
+        self.reader.redirect(sink)
+        self._on_drained, self._on_broken = on_drained, on_broken
+
+    def drop_frames(self) -> None:
+        self.outbox.drop_all_frames()
+        self.release_memory()
 
     def release_memory(self) -> None:
         """Stop reading from payloads, which may now change."""
@@ -175,7 +183,7 @@ class Connection:
         self.spoke = True
         self._unsent = _after(self._unsent, sent)
         self._watch_for_room(bool(self._unsent))
-        if not self._unsent and len(self._outbox) and not self._flush_due:
+        if not self._unsent and len(self.outbox) and not self._flush_due:
             self._flush_due = True
             self._loop.call_soon(self._flush_again)
 
@@ -244,7 +252,7 @@ class Connection:
         # Reported on a later turn, so that no caller of `flush` finds its own state changed.
         if not self._closed:
             self._closed = True
-            self._loop.call_soon(self._on_broken, why)
+            self._loop.call_soon(lambda: self._on_broken(why))
 
 
 def _after(pieces: list[bytes | memoryview], size: int) -> list[bytes | memoryview]:

@@ -18,6 +18,7 @@ from cotune.core.labels import Kind, Label
 
 FORMAT = 1
 MAX_MESSAGE_BYTES = 1 << 20
+_MAX_CONTROL_BYTES = 100
 
 # A record's type in the top two bits, and its length in the rest.
 _PREFIX = struct.Struct("!I")
@@ -31,7 +32,8 @@ _MOST_PIECES = 256
 
 
 class Record(IntEnum):
-    HEARTBEAT = 0
+    # Of the connection itself. An empty one is a heartbeat.
+    CONTROL = 0
     MESSAGE = 1
     HEADER = 2
     BODY = 3
@@ -85,7 +87,11 @@ class Outbox:
         return len(self._urgent) + self.frame_bytes
 
     def add_heartbeat(self) -> None:
-        self._urgent += _prefix(Record.HEARTBEAT, 0)
+        self._urgent += _prefix(Record.CONTROL, 0)
+
+    def add_control(self, control: bytes) -> None:
+        """Its checksum has another seed, so that no damaged message passes for one."""
+        self._urgent += _sealed(Record.CONTROL, control, self._seed ^ 1)
 
     def add_message(self, message: bytes) -> None:
         if len(message) > MAX_MESSAGE_BYTES:
@@ -96,9 +102,18 @@ class Outbox:
         self._frames.append(frame)
         self.frame_bytes += _FRAME_OVERHEAD + len(frame.payload)
 
+    def add_frames_of(self, unused: "Outbox") -> None:
+        for frame in unused._frames:
+            self.add_frame(frame)
+
+    def drop_all_frames(self) -> None:
+        self._frames, self._offset, self.frame_bytes = deque(), None, 0
+
     def drop_frames(self) -> None:
         """All but parcels."""
-        if self._frames and not self._frames[0].label.kind.is_parcel:
+        if not self._frames:
+            return
+        if not self._frames[0].label.kind.is_parcel:
             self._offset = None
         self._frames = deque(frame for frame in self._frames if frame.label.kind.is_parcel)
         self.frame_bytes = sum(_FRAME_OVERHEAD + len(frame.payload) for frame in self._frames)
@@ -137,12 +152,14 @@ class Outbox:
 class Sink(Protocol):
     """Takes what a `Reader` has read and checked."""
 
-    def place(self, stamp: Stamp, label: Label, size: int) -> memoryview | None:
+    def place(self, stamp: Stamp, label: Label, size: int, /) -> memoryview | None:
         """Memory for a frame's payload, or None to skip it. May raise `BadFrame`."""
 
-    def on_frame(self, stamp: Stamp, label: Label, payload: memoryview) -> None: ...
+    def on_frame(self, stamp: Stamp, label: Label, payload: memoryview, /) -> None: ...
 
-    def on_message(self, message: bytes) -> None: ...
+    def on_message(self, message: bytes, /) -> None: ...
+
+    def on_control(self, control: bytes, /) -> None: ...
 
 
 class _Arriving(NamedTuple):
@@ -185,6 +202,10 @@ class Reader:
         if arriving is not None and arriving.stamp == stamp and not arriving.label.kind.is_parcel:
             self._arriving = None
 
+    def redirect(self, sink: Sink) -> None:
+        """From the next record on. A frame that has begun to arrive is skipped."""
+        self._sink, self._arriving = sink, None
+
     def feed(self, data: memoryview) -> None:
         if self._partial:
             data, self._partial = memoryview(self._partial + data), b""
@@ -217,6 +238,8 @@ class Reader:
             return 0
         if record == Record.MESSAGE:
             self._sink.on_message(bytes(self._unseal(data[_PREFIX.size : end])))
+        elif record == Record.CONTROL and length:
+            self._sink.on_control(bytes(self._unseal(data[_PREFIX.size : end], is_control=True)))
         elif record == Record.HEADER:
             self._begin_frame(self._unseal(data[_PREFIX.size : end]))
         return end
@@ -226,14 +249,16 @@ class Reader:
             allowed = length <= self._frame_left
         elif record == Record.MESSAGE:
             allowed = _SEAL.size <= length <= _SEAL.size + MAX_MESSAGE_BYTES
+        elif record == Record.CONTROL:
+            allowed = length <= _MAX_CONTROL_BYTES
         else:
-            allowed = length == (_HEADER.size + _SEAL.size if record == Record.HEADER else 0)
+            allowed = length == _HEADER.size + _SEAL.size
         if not allowed:
             raise BadFrame(f"a {Record(record).name.lower()} record cannot have {length} bytes")
 
-    def _unseal(self, sealed: memoryview) -> memoryview:
+    def _unseal(self, sealed: memoryview, is_control: bool = False) -> memoryview:
         content = sealed[: -_SEAL.size]
-        if _SEAL.pack(xxh32_intdigest(content, self._seed)) != sealed[-_SEAL.size :]:
+        if _SEAL.pack(xxh32_intdigest(content, self._seed ^ is_control)) != sealed[-_SEAL.size :]:
             raise BadFrame("a record fails its checksum")
         return content
 

@@ -17,6 +17,7 @@ from cotune.core.labels import Label
 from cotune.core.tickets import Address, Ticket
 from cotune.transport.connection import Connection
 from cotune.transport.frames import Frame, Outbox, Reader
+from cotune.transport.idle import IDLE_POOL, Ended, Idle, IdlePool, Resume, decode
 from cotune.transport.pacer import Pacer
 from cotune.transport.sockets import Listener, dial
 from cotune.transport.tls import Session
@@ -62,13 +63,18 @@ class Link:
         pacer: Pacer | None,
         events: MeshEvents,
         helped: bool,
+        pool: IdlePool | None,
     ) -> None:
         self.peer, self.pacer, self._helped = peer, pacer, helped
         self.connection: Connection | None = None
         self.down, self.drained = asyncio.Event(), asyncio.Event()
         self._seed, self._scratch, self._events = seed, scratch, events
         self._outbox = Outbox(seed, checked=not pacer)
-        self._silent_ticks = 0
+        # One that crosses the spine is closed, as its kernel may hold bytes of a grant that ends.
+        self._silent_ticks, self._pool = 0, None if pacer else pool
+        # The peer's, if this end is the one that calls.
+        self.host: str | None = None
+        self.resuming: Idle | None = None
         self.drained.set()
         # With these, a link is its reader's `Sink`.
         self.place = events.place
@@ -78,20 +84,19 @@ class Link:
     def attach(self, session: Session) -> None:
         self._break(self.connection, "the peer called again")
         reader = Reader(self._seed, self, checked=not self.pacer)
-
-        def on_broken(why: str) -> None:
-            self._break(connection, why)
-
-        self.connection = connection = Connection(
-            session,
-            self._outbox,
-            reader,
-            self._scratch,
-            self.pacer,
-            self.drained.set,
-            on_broken,
-            self._helped,
+        self._use(
+            Connection(session, self._outbox, reader, self._scratch, self.pacer, self._helped)
         )
+
+    def resume(self, connection: Connection) -> None:
+        """Takes over an earlier generation's connection."""
+        self._break(self.connection, "the peer called again")
+        connection.outbox.add_frames_of(self._outbox)
+        self._use(connection)
+
+    def _use(self, connection: Connection) -> None:
+        self.connection, self._outbox = connection, connection.outbox
+        connection.redirect(self, self.drained.set, partial(self._break, connection))
         self._silent_ticks = 0
         self.down.clear()
         self._events.on_link(self.peer)
@@ -132,16 +137,27 @@ class Link:
             self._outbox.add_heartbeat()
             connection.flush()
 
+    def on_control(self, control: bytes) -> None:
+        if isinstance(decode(control), Ended):
+            self._break(self.connection, "the peer left the generation", is_sound=True)
+
     def close(self) -> None:
-        if self.connection:
+        if self.resuming:
+            self.resuming.close()
+        if self.connection and self._pool:
+            self._pool.add(self.connection, self.peer, self.host)
+        elif self.connection:
             # Last messages may still leave, but not the bulk of an attempt under a grant now gone.
             self.connection.close(discard=not self.drained.is_set())
-            self.connection = None
+        self.connection = None
 
-    def _break(self, connection: Connection | None, why: str) -> None:
+    def _break(self, connection: Connection | None, why: str, is_sound: bool = False) -> None:
         if connection is None or connection is not self.connection:
             return
-        connection.close(discard=True)
+        if is_sound and self._pool:
+            self._pool.add(connection, self.peer, self.host)
+        else:
+            connection.close(discard=True)
         self.connection, self._outbox = None, Outbox(self._seed, checked=not self.pacer)
         self.down.set()
         self.drained.set()
@@ -160,12 +176,14 @@ class Mesh:
         self.links: dict[int, Link] = {}
         self._callers: dict[str, Link] | None = None
         # Peers that heard of the generation before this worker did.
-        self._early: list[Session] = []
+        self._early: list[Session | Idle] = []
         self._tasks: list[asyncio.Task[None]] = []
         self._listener = Listener(
             Address(host, 0), ticket.key, self._on_session, ticket.ports, ticket.dscp
         )
-        self.address = self._listener.address
+        self.address, self._pool = self._listener.address, IDLE_POOL.get()
+        if self._pool:
+            self._pool.listen(self.address.port, self._on_session)
 
     def join(
         self,
@@ -178,7 +196,7 @@ class Mesh:
         self._callers = {}
         for peer, pacer in pacers.items():
             link = self.links[peer] = Link(
-                peer, self.seed, scratch, pacer, self._events, self._helped
+                peer, self.seed, scratch, pacer, self._events, self._helped, self._pool
             )
             caller, callee = max(peer, self._rank), min(peer, self._rank)
             identity = f"generation {generation}, rank {caller} to {callee}"
@@ -190,24 +208,33 @@ class Mesh:
 
     def close(self) -> None:
         self._listener.close()
+        if self._pool:
+            self._pool.listeners.pop(self.address.port)
+            self._pool = None
         for task in self._tasks:
             task.cancel()
         for link in self.links.values():
             link.close()
         for session in self._early:
-            session.socket.close()
+            _hang_up(session)
 
-    def _on_session(self, session: Session) -> None:
+    def _on_session(self, session: Session | Idle) -> None:
         if self._callers is None:
             self._early.append(session)
-        elif link := self._callers.get(session.identity):
+        elif not (link := self._callers.get(session.identity)):
+            _hang_up(session)
+        elif isinstance(session, Session):
             link.attach(session)
-        else:
-            session.socket.close()
+        elif connection := session.answer():
+            link.resume(connection)
 
     async def _call(self, link: Link, address: Address, identity: str) -> None:
+        link.host = address.host
+        if self._pool and (idle := self._pool.find(link.peer, address)):
+            await _resume(link, idle, Resume(address.port, identity))
         while True:
-            link.attach(await self._reach(link.peer, address, identity))
+            if not link.connection:
+                link.attach(await self._reach(link.peer, address, identity))
             # A peer that answers and then hangs up is called no faster than one that is away.
             next_call = time.monotonic() + _LAST_REDIAL_S
             await link.down.wait()
@@ -235,3 +262,22 @@ class Mesh:
             await asyncio.sleep(TICK_S)
             for link in links:
                 link.tick()
+
+
+async def _resume(link: Link, idle: Idle, resume: Resume) -> None:
+    answered = asyncio.Event()
+
+    def on_answer(connection: Connection | None) -> None:
+        answered.set()
+        if connection:  # At once, as the peer's first messages may have come in the same read.
+            link.resume(connection)
+
+    timer = asyncio.get_running_loop().call_later(_DIAL_TIMEOUT_S, idle.close)
+    link.resuming = idle
+    idle.ask(resume, on_answer)
+    await answered.wait()
+    timer.cancel()
+
+
+def _hang_up(caller: Session | Idle) -> None:
+    (caller.socket if isinstance(caller, Session) else caller).close()

@@ -13,6 +13,7 @@ from cotune.collective import OpenExchange, TreeExchange
 from cotune.core.errors import InputError
 from cotune.core.jobs import JobSpec
 from cotune.transport.control_traffic import CONTROL_TRAFFIC, ControlTraffic
+from cotune.transport.idle import keeping_connections
 from cotune.transport.machines import MachineFinder
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Hello
@@ -46,7 +47,11 @@ async def run_worker(
     agreed = (spec.name, spec.gradient_bytes, trainer.shapes, trainer.shards, trainer.elastic)
     fingerprint = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((_version("cotune"), *agreed)))
     hello = Hello(placement.rank, randomness.getrandbits(63), placement.workers, fingerprint)
-    with contextlib.closing(Recorder(placement)) as recorder, _machine(placement, spec) as find:
+    with (
+        contextlib.closing(Recorder(placement)) as recorder,
+        _machine(placement, spec) as find,
+        keeping_connections(),
+    ):
         holdings = Holdings(Stash(placement, trainer if isinstance(trainer, ChecksState) else None))
         context = Context(
             placement, trainer, recorder, tasks, randomness, exchange, spec, holdings, find
