@@ -29,6 +29,7 @@ MACHINES = {
     "a machine a pod": ([0, 0, 0, 1, 1, 1], [0] * 6),
     "uneven machines": ([0] * 10 + [1] * 5, [0, 0, 0, 0, 1, 1, 1, 2, 3, 4, 5, 5, 6, 6, 6]),
     "interleaved machines": ([2, 0, 1] * 4, [0, 1] * 6),
+    "several levels": ([0] * 37 + [1] * 2, [rank // 2 for rank in range(39)]),
     "a crowded machine": ([0] * 19 + [1], [0] * 20),
 }
 ALL = {name: (pod_of, ()) for name, pod_of in LAYOUTS.items()} | MACHINES

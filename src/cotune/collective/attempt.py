@@ -52,9 +52,8 @@ class TreeAttempt:
         return self._seat.transfer()
 
     async def _drain_spine(self) -> None:
-        for link in self._seat.mesh.links.values():
-            if link.pacer:
-                await link.drained.wait()
+        for link in self._seat.mesh.far:
+            await link.drained.wait()
 
     def end(self) -> None:
         self._ended = True

@@ -130,8 +130,7 @@ class TreeExchange:
     def abort(self) -> None:
         if (attempt := self._arrivals.end()) is not None:
             attempt.end()
-            for link in self._mesh.links.values():
-                link.forget(attempt.stamp)
+            self._mesh.forget(attempt.stamp)
 
     def close(self) -> None:
         self._mesh.close()

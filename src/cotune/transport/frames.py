@@ -239,7 +239,8 @@ class Reader:
         if record == Record.MESSAGE:
             self._sink.on_message(bytes(self._unseal(data[_PREFIX.size : end])))
         elif record == Record.CONTROL and length:
-            self._sink.on_control(bytes(self._unseal(data[_PREFIX.size : end], is_control=True)))
+            control = bytes(self._unseal(data[_PREFIX.size : end], is_control=True))
+            self._sink.on_control(control)
         elif record == Record.HEADER:
             self._begin_frame(self._unseal(data[_PREFIX.size : end]))
         return end

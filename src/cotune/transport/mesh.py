@@ -64,6 +64,7 @@ class Link:
         events: MeshEvents,
         helped: bool,
         pool: IdlePool | None,
+        used: set["Link"],
     ) -> None:
         self.peer, self.pacer, self._helped = peer, pacer, helped
         self.connection: Connection | None = None
@@ -75,9 +76,9 @@ class Link:
         # The peer's, if this end is the one that calls.
         self.host: str | None = None
         self.resuming: Idle | None = None
+        self._used = used
         self.drained.set()
         # With these, a link is its reader's `Sink`.
-        self.place = events.place
         self.on_frame = partial(events.on_frame, peer)
         self.on_message = partial(events.on_message, peer)
 
@@ -102,12 +103,17 @@ class Link:
         self._events.on_link(self.peer)
         connection.flush()
 
+    def place(self, stamp: Stamp, label: Label, size: int) -> memoryview | None:
+        self._used.add(self)
+        return self._events.place(stamp, label, size)
+
     def send_message(self, message: bytes) -> None:
         if self.connection:
             self._outbox.add_message(message)
             self.connection.flush()
 
     def send_frame(self, frame: Frame) -> None:
+        self._used.add(self)
         self._outbox.add_frame(frame)
         self.drained.clear()
         if self.connection:
@@ -174,6 +180,10 @@ class Mesh:
         # Ties every checksum to the job.
         self.seed = xxh32_intdigest(ticket.job.encode())
         self.links: dict[int, Link] = {}
+        # Those that cross the spine.
+        self.far: list[Link] = []
+        # Those that have carried a frame since the last `forget`.
+        self._used: set[Link] = set()
         self._callers: dict[str, Link] | None = None
         # Peers that heard of the generation before this worker did.
         self._early: list[Session | Idle] = []
@@ -196,7 +206,7 @@ class Mesh:
         self._callers = {}
         for peer, pacer in pacers.items():
             link = self.links[peer] = Link(
-                peer, self.seed, scratch, pacer, self._events, self._helped, self._pool
+                peer, self.seed, scratch, pacer, self._events, self._helped, self._pool, self._used
             )
             caller, callee = max(peer, self._rank), min(peer, self._rank)
             identity = f"generation {generation}, rank {caller} to {callee}"
@@ -204,7 +214,12 @@ class Mesh:
                 self._callers[identity] = link
             else:
                 self._tasks.append(asyncio.create_task(self._call(link, addresses[peer], identity)))
+        self.far = [link for link in self.links.values() if link.pacer]
         self._tasks.append(asyncio.create_task(self._watch(self.links.values())))
+
+    def forget(self, stamp: Stamp) -> None:
+        while self._used:
+            self._used.pop().forget(stamp)
 
     def close(self) -> None:
         self._listener.close()

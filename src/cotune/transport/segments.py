@@ -182,7 +182,7 @@ def shared_zeros(count: int, dtype: DTypeLike = np.float32) -> NDArray[Any]:
 def locate(array: NDArray[Any]) -> tuple[Handle, int] | None:
     """The segment in which an array lies, and its offset there."""
     address = array.ctypes.data
-    for start, mapping in list(_mappings.items()):
+    for start, mapping in _mappings.copy().items():  # A finalizer may change it at any time.
         if start <= address < start + mapping.size:
             return mapping.handle, address - start
     return None

@@ -15,6 +15,8 @@ from cotune.codecs.streaming import shard_count
 from cotune.core.configuration import FULL_BITS
 
 MAX_GROUP = 16
+# With more groups than this, they sum in several levels, so that few report to any one worker.
+MAX_FLAT_GROUPS, DEEP_FAN_IN = 16, 4
 MAX_GATEWAYS = 4
 # Smaller gradients get fewer gateways, as a few packets on each of many flows suit TCP badly.
 BYTES_PER_GATEWAY = 8_000_000
@@ -39,6 +41,8 @@ class Pod:
         self.lanes = max([*map(len, shared), min(map(len, lone), default=1)])
         self._machines = {rank: group for group in shared for rank in group}
         self._groups = {rank: group for group in self.groups for rank in group}
+        self._numbers = {rank: n for n, group in enumerate(self.groups) for rank in group}
+        self._fan_in = MAX_FLAT_GROUPS if len(self.groups) <= MAX_FLAT_GROUPS else DEEP_FAN_IN
 
     @property
     def head(self) -> int:
@@ -53,20 +57,21 @@ class Pod:
         return self._summer(self.machine(rank), chunk)
 
     def owner(self, chunk: int) -> int:
-        return self._summer(self.groups[chunk // self.lanes % len(self.groups)], chunk)
+        return self._summer_at(0, chunk)
 
     def parent(self, rank: int, chunk: int) -> int | None:
-        if rank == (owner := self.owner(chunk)):
-            return None
-        summer = self._summer(self._groups[rank], chunk)
-        return owner if rank == summer else summer
+        if rank != (summer := self._summer(self._groups[rank], chunk)):
+            return summer
+        place = self._place(rank, chunk)
+        return self._summer_at((place - 1) // self._fan_in, chunk) if place else None
 
     def children(self, rank: int, chunk: int) -> tuple[int, ...]:
         group = self._groups[rank]
         if rank != self._summer(group, chunk):
             return ()
-        others = [self._summer(it, chunk) for it in self.groups] * (rank == self.owner(chunk))
-        return tuple(member for member in (*group, *others) if member != rank)
+        first = self._place(rank, chunk) * self._fan_in + 1
+        places = range(first, min(first + self._fan_in, len(self.groups)))
+        return *(it for it in group if it != rank), *(self._summer_at(it, chunk) for it in places)
 
     def neighbours(self, rank: int) -> set[int]:
         """Every worker next to `rank` in some chunk's tree."""
@@ -76,6 +81,13 @@ class Pod:
             for other in self.groups if lane < self.lanes else ():
                 found.update(other[lane : lane + 1] or other)
         return found - {rank}
+
+    def _place(self, rank: int, chunk: int) -> int:
+        """Of its group in the chunk's tree, level by level. The owner's is 0."""
+        return (self._numbers[rank] - chunk // self.lanes) % len(self.groups)
+
+    def _summer_at(self, place: int, chunk: int) -> int:
+        return self._summer(self.groups[(place + chunk // self.lanes) % len(self.groups)], chunk)
 
     def _summer(self, group: tuple[int, ...], chunk: int) -> int:
         turn, lane = divmod(chunk, self.lanes)
