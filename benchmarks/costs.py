@@ -37,6 +37,7 @@ from cotune.core.labels import Kind
 from cotune.core.tickets import Ticket
 from cotune.lab.costs import StandIn, round_cost, stream_cost
 from cotune.lab.hardware import transformer
+from cotune.torch.tensors import hashes
 from cotune.worker.core.crossing import Parcel
 from cotune.worker.parcels import Parcels
 
@@ -165,7 +166,7 @@ class Worker(Quiet):
         def land(due, leaving):
             stream.land(due, leaving, shares, cores.each)
             for weights in (self.result, own)[: len(pod.ranks)]:
-                cores.digest([weights.view(np.uint8).data])
+                hashes.digest([weights.view(np.uint8).data])
 
         coded = itertools.chain(*await asyncio.to_thread(cores.each, code, shards))
         kinds = {False: Kind.ON_TIME, True: Kind.LATE}

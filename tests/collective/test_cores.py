@@ -5,6 +5,7 @@ from cotune.collective import cores
 from cotune.collective.core.norms import survey
 from cotune.collective.costs import rung_costs
 from cotune.core.configuration import Setting
+from cotune.torch.tensors import hashes
 
 
 @pytest.fixture(autouse=True)
@@ -30,7 +31,7 @@ def test_norms_and_digests_are_the_same_on_any_number_of_cores(monkeypatch):
 
     def measure():
         norm, sketch = survey(values, Setting(1, 1), 7, cores.each)
-        return norm, sketch.tobytes(), cores.digest([values.data.cast("B")])
+        return norm, sketch.tobytes(), hashes.digest([values.data.cast("B")])
 
     on_three = measure()
     monkeypatch.setattr(cores, "_count", 1)

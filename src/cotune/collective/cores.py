@@ -8,14 +8,11 @@ from functools import cache, partial
 from threading import Lock
 from typing import TypeVar
 
-from xxhash import xxh3_64, xxh3_64_intdigest
-
 Item = TypeVar("Item")
 Returned = TypeVar("Returned")
 
 # In a burst. Jobs differ in size, so with fewer most cores would wait for the longest.
 _JOBS_FOR_EACH_CORE = 2
-_HASHED_AT_ONCE = 1 << 23
 _LEAST_HELPED_BYTES = 1 << 25
 
 _count = 1
@@ -92,35 +89,6 @@ def each(call: Callable[[Item], Returned], items: Iterable[Item]) -> list[Return
     """In the order of `items`, so that the number of cores never shows in a result."""
     items = list(items)
     return list((_threads(_count).map if _count > 1 and len(items) > 1 else map)(call, items))
-
-
-def digest(buffers: Iterable[memoryview]) -> int:
-    """A 64-bit hash of these bytes."""
-    return digest_batches(in_batches(buffers))
-
-
-def digest_batches(batches: list[list[memoryview]]) -> int:
-    return xxh3_64_intdigest(b"".join(each(_hash, batches)))
-
-
-def in_batches(buffers: Iterable[memoryview]) -> list[list[memoryview]]:
-    batches: list[list[memoryview]] = [[]]
-    size = 0
-    for buffer in buffers:
-        for start in range(0, len(buffer), _HASHED_AT_ONCE):
-            if size >= _HASHED_AT_ONCE:
-                batches.append([])
-                size = 0
-            batches[-1].append(buffer[start : start + _HASHED_AT_ONCE])
-            size += len(batches[-1][-1])
-    return batches
-
-
-def _hash(buffers: list[memoryview]) -> bytes:
-    hasher = xxh3_64()
-    for buffer in buffers:
-        hasher.update(buffer)
-    return hasher.digest()
 
 
 @cache

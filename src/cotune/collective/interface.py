@@ -50,9 +50,6 @@ class Arrays(Struct):
     gathers: bool = True
 
 
-Paired: TypeAlias = Arrays
-
-
 class Report(Struct, frozen=True):
     # Coding that the step waited for; not what ran while the gradient was still being computed.
     codec_s: float

@@ -287,17 +287,21 @@ class TrainerAdapter(Job[Any]):
         if self.held_out_target is not None and held_out_loss is not None:
             self.report(held_out_loss)
 
-    def before_updates(self, hook: Callable[[], object]) -> AbstractContextManager[None]:
+    def before_updates(
+        self, hook: Callable[[], object], after: Callable[[], object] = bool
+    ) -> AbstractContextManager[None]:
         """In here `hook` runs ahead of each update, once the gradients are the step's."""
 
         def with_own_gradients() -> None:
             # A hook may keep them, and the job writes the next step's into the same memory.
-            for parameter in self._learner.gradients.parameters:
+            # A shared sum sees to that by itself.
+            gradients = self._learner.gradients
+            for parameter in () if gradients.shared else gradients.parameters:
                 if parameter.grad is not None:
                     parameter.grad = parameter.grad.clone()
             hook()
 
-        return swapped(self._learner.updater, before_update=with_own_gradients)
+        return swapped(self._learner.updater, before_update=with_own_gradients, after_update=after)
 
     def fill_gradients(self, skipped: StepResult) -> None:
         """A stock trainer's hooks hear of every step, and may count on its gradients."""

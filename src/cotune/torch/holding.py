@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, S
 from contextlib import contextmanager
 from copy import copy, deepcopy
 from dataclasses import dataclass, field
+from operator import attrgetter
 from typing import Any
 
 import torch
@@ -15,6 +16,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from cotune.core.errors import CotuneError
+from cotune.torch.checkpoint.optimizer_undo import simple_state
 from cotune.torch.checkpoint.state import Stateful
 from cotune.torch.checkpoint.trees import fingerprint
 from cotune.torch.learner import Learner
@@ -169,7 +171,8 @@ class Holding:
 
     def _count_writes(self) -> int:
         """PyTorch counts each tensor's changes in place. A hash would read all the moments."""
-        return hash(tuple((id(it), it._version) for it in tensors_in(self._optimizer.state)))
+        held = simple_state(self._optimizer) or [*tensors_in(self._optimizer.state)]
+        return hash((*map(id, held), *map(attrgetter("_version"), held)))
 
     @contextmanager
     def earlier_weights(self) -> Iterator[None]:

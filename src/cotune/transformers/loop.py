@@ -344,13 +344,12 @@ class Loop:
     def _optimizer_events(self) -> Iterator[None]:
         # The scheduler watches accelerate's wrapper, but the job steps the optimizer inside it.
         self._trainer.optimizer._opt_called = True
-        with (
-            self.job.before_updates(lambda: self._tell("on_pre_optimizer_step")),
-            self._optimizer.register_step_post_hook(self._after_update),
+        with self.job.before_updates(
+            lambda: self._tell("on_pre_optimizer_step"), self._after_update
         ):
             yield
 
-    def _after_update(self, *_: Any) -> None:
+    def _after_update(self) -> None:
         """While the job streams, callbacks hear of it once the model holds the agreed weights."""
         if not self._streams:
             self._tell("on_optimizer_step")

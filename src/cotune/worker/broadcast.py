@@ -4,6 +4,7 @@ from typing import Protocol, runtime_checkable
 
 from cotune.collective.core.plan import Plan
 from cotune.core.labels import Kind, Label
+from cotune.worker.abilities import follows
 from cotune.worker.context import Context
 from cotune.worker.rounds import Rounds
 
@@ -22,7 +23,7 @@ class BroadcastsBuffers(Protocol):
 
 async def broadcast_buffers(context: Context, rounds: Rounds, plan: Plan) -> None:
     trainer, stamp = context.trainer, rounds.stamp
-    if not (isinstance(trainer, BroadcastsBuffers) and trainer.broadcasts_buffers):
+    if not (follows(trainer, BroadcastsBuffers) and trainer.broadcasts_buffers):
         return
     if context.placement.rank == plan.lead:
         rounds.parcels.post(stamp, [(Kind.BUFFERS, 0, await trainer.offer_buffers())])

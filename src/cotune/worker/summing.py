@@ -11,6 +11,7 @@ from cotune.codecs.spec import BF16
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Stamp
 from cotune.core.measurements import Transfer
+from cotune.worker.abilities import follows
 from cotune.worker.broadcast import broadcast_buffers
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Committed, Orders, OwnPart, Ready
@@ -52,7 +53,7 @@ async def contribute(
 
 
 def hand_up_backup(context: Context, rounds: Rounds) -> None:
-    if isinstance(context.trainer, HasOwnPart) and (content := context.trainer.backup()):
+    if follows(context.trainer, HasOwnPart) and (content := context.trainer.backup()):
         stamp, rank = rounds.stamp, context.placement.rank
         rounds.hand_up(OwnPart(stamp.generation, stamp.step, rank, content, True), rank)
 
@@ -67,7 +68,7 @@ async def summed_step(
 ) -> Decided:
     await broadcast_buffers(context, rounds, plan)
     spec = spec_of(rounds.configuration.setting, context.spec.whitens)
-    if isinstance(context.trainer, HasBf16Gradient):
+    if follows(context.trainer, HasBf16Gradient):
         context.trainer.sums_in_bf16 = spec == BF16
     rounds.begin(spec, in_one_trip=True)
     own = await contribute(context, rounds, assignment, orders, rounds.ready)

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from copy import deepcopy
 from itertools import chain
+from operator import attrgetter
 from typing import Any
 
 import torch
@@ -14,19 +15,25 @@ from cotune.torch.tensors.flat import Backup
 
 _CONSTANTS = frozenset((type(None), bool, int, float, str))
 _BY_PLACE = "params", "param_names"
+_LAYOUT = attrgetter("layout")
 
 
 def is_simple(optimizer: Optimizer) -> bool:
     """Whether an `Undo` would have all that its `state_dict` does, if that is PyTorch's."""
     if optimizer._optimizer_state_dict_pre_hooks or optimizer._optimizer_state_dict_post_hooks:
         return False
+    return simple_state(optimizer) is not None
+
+
+def simple_state(optimizer: Optimizer) -> list[Tensor] | None:
+    """The tensors of its state, if that holds only dense ones and constants."""
     states = optimizer.state.values()
     if not {dict}.issuperset(map(type, states)):
-        return False
-    held = [
-        it for it in chain.from_iterable(map(dict.values, states)) if type(it) not in _CONSTANTS
-    ]
-    return all([type(it) is Tensor and it.layout is torch.strided for it in held])  # noqa: C419
+        return None
+    values = chain.from_iterable(map(dict.values, states))
+    held = [each for each in values if type(each) not in _CONSTANTS]
+    are_tensors = {Tensor}.issuperset(map(type, held))
+    return held if are_tensors and {torch.strided}.issuperset(map(_LAYOUT, held)) else None
 
 
 class Undo:

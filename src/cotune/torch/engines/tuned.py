@@ -34,7 +34,7 @@ from cotune.torch.hybrid.trainer import SlicedTrainer
 from cotune.torch.learner import Learner
 from cotune.torch.peers import Peers
 from cotune.torch.rate_limiter import RateLimiter
-from cotune.torch.tensors.hashes import glimpse, signs_of_writes
+from cotune.torch.tensors.hashes import Glimpse
 from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker import run_worker
 from cotune.worker.membership.notice import Notice
@@ -87,6 +87,7 @@ class Tuned:
         # Of the weights that the script was given last. A streamed step takes only a glimpse.
         self._digest: int | None = None
         self._glimpse: int | None = None
+        self._few = Glimpse(learner.gradients.parameters)
         # Of the weights at the last commit, unless they have been hashed since.
         self._signs: int | None = None
         self._script_writes = False
@@ -167,7 +168,7 @@ class Tuned:
         """If not, a hash is saved. The step takes one anyway, which would show a write."""
         if self._script_writes or steps.bit_count() == 1:
             return True
-        return self._signs != signs_of_writes(self._learner.gradients.parameters)
+        return self._signs != self._few.signs_of_writes()
 
     def _note_write(self) -> None:
         """The step's hash has shown one, which may have come before the step."""
@@ -177,7 +178,7 @@ class Tuned:
 
     def _holds_its_weights(self) -> bool:
         if self._digest is None:
-            return self._glimpse in (None, glimpse(self._learner.gradients.parameters))
+            return self._glimpse in (None, self._few.digest())
         return self._digest == self._learner.state.digest()
 
     @property
@@ -191,7 +192,7 @@ class Tuned:
             self._digest = None
             if self._streamed.begin():
                 self._note_write()
-            self._glimpse = glimpse(self._learner.gradients.parameters)
+            self._glimpse = self._few.digest()
 
     def backward(self, loss: Tensor, last: bool) -> None:
         with self.backward_pass(last):
@@ -234,7 +235,7 @@ class Tuned:
             if result:
                 self._require_final_weights()
                 self._boundary.open()
-                self._signs = signs_of_writes(self._learner.gradients.parameters)
+                self._signs = self._few.signs_of_writes()
             self._learner.state.saw_unsettled = self._streamed.owes_settling
             if result and result.applied:
                 self._applied_steps += 1

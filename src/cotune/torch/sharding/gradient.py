@@ -28,10 +28,7 @@ class SharedGradient:
         self.in_fp32: Floats = summed.bytes.view(np.float32)
         self.in_bf16 = summed.bytes.view(np.uint16)[: packing.size]
         self.scaled = Copy(packing, scaled.bytes.view(np.float32))
-        self._window = Window(4 * packing.size)
-        # What a script may write to.
-        self.shown: Floats = self._window.bytes.view(np.float32)[: packing.size]
-        self._shown_at = (self.shown.ctypes.data + 4 * packing.starts).tolist()
+        self._renew_lent()
         self._spans = _spans(group.tiles)
         self.expect(in_bf16=False)
 
@@ -47,13 +44,14 @@ class SharedGradient:
     def survey(self, setting: Setting, step: int) -> Survey:
         return survey(self._values, setting, step, self._group.spread)
 
-    def scale(self, factor: float, alone: Floats) -> tuple[Floats, Floats]:
-        """The scaled sum, to read and to lend. A worker that is on its own puts it in `alone`."""
+    def scale(self, factor: float) -> tuple[Floats, Floats]:
+        """The scaled sum, to read, and to lend to the script."""
         if self._group.is_active:
             self._scale(factor, self._spans, self.scaled.values)
             if self._group.gather("scale"):
                 self._window.show(self._scaled)
-                return self.scaled.values, self.shown
+                return self.scaled.values, self._shown
+        alone = self._alone
         self._scale(factor, _spans(layout_of(tuple(self._packing.shapes)).tiles), alone)
         return alone, alone
 
@@ -64,6 +62,16 @@ class SharedGradient:
             return dict(gradients)
         at = self._shown_at
         return {n: it for n, it in gradients if it is None or it.is_sparse or address(it) != at[n]}
+
+    def give_up_lent(self) -> None:
+        self._window.keep()
+        self._renew_lent()
+
+    def _renew_lent(self) -> None:
+        size = self._packing.size
+        self._window, self._alone = Window(4 * size), np.empty(size, np.float32)
+        self._shown: Floats = self._window.bytes.view(np.float32)[:size]
+        self._shown_at = (self._shown.ctypes.data + 4 * self._packing.starts).tolist()
 
     def _scale(self, factor: float, spans: Sequence[slice], into: Floats) -> None:
         targets, sources = (

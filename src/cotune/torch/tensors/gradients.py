@@ -25,7 +25,7 @@ from cotune.core.errors import CotuneError, InputError
 from cotune.core.gradients import Floats, Shapes
 from cotune.torch.tensors.bf16_buffers import Bf16Buffers
 from cotune.torch.tensors.flat import Packing
-from cotune.torch.tensors.memory import address, is_flat, local, shaped_like
+from cotune.torch.tensors.memory import address, holders, is_flat, local, shaped_like
 from cotune.torch.tensors.scaling import UNMEASURED, scale_into
 from cotune.torch.tensors.tripwire import Tripwire
 
@@ -42,7 +42,9 @@ class SharedSum(Protocol):
 
     def survey(self, setting: Setting, step: int) -> Survey: ...
 
-    def scale(self, factor: float, alone: Floats) -> tuple[Floats, Floats]: ...
+    def scale(self, factor: float) -> tuple[Floats, Floats]: ...
+
+    def give_up_lent(self) -> None: ...
 
 
 class Gradients:
@@ -126,6 +128,7 @@ class Gradients:
             )
         for parameter in self.parameters:
             parameter.grad = None
+        self._leave_kept_gradients()
         # The activations are about to need it. Releasing `local` too made a step 4% longer.
         if not (halved and self._waits_in_fp32):
             self._total_memory.release()
@@ -222,7 +225,7 @@ class Gradients:
 
     def scale_total(self, factor: float) -> None:
         if self.shared:
-            self.total, self._lendable = self.shared.scale(factor, self.summed)
+            self.total, self._lendable = self.shared.scale(factor)
         else:
             torch.from_numpy(self.total).mul_(factor)
 
@@ -348,6 +351,14 @@ class Gradients:
 
     def _shapes(self) -> Shapes:
         return tuple(tuple(local(each).shape) for each in self.parameters)
+
+    def _leave_kept_gradients(self) -> None:
+        """A script that has kept a `.grad` of a shared sum keeps the memory too."""
+        if not (self.shared and (lent := self._lent.get(self._lendable.ctypes.data))):
+            return
+        if holders(lent[0]) > 1 + len(lent[1]):
+            self.shared.give_up_lent()
+            self._lent.clear()
 
     def _trained_now(self) -> set[Tensor]:
         groups = self._optimizer.param_groups

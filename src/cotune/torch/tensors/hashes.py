@@ -21,18 +21,23 @@ _Batch: TypeAlias = list[memoryview]
 Spread: TypeAlias = Callable[[Callable[[_Batch], bytes], Sequence[_Batch]], list[bytes]]
 
 
-def glimpse(tensors: Sequence[Tensor]) -> int:
+class Glimpse:
     """A hash of a little of a few, which shows a swap or a perturbation of the whole."""
-    seen = xxh3_64()
-    few = tensors[:: max(1, len(tensors) // _GLIMPSED_TENSORS)]
-    for tensor in filter(is_flat, map(local, few)):
-        seen.update(raw(tensor)[:_GLIMPSED_BYTES])
-    return seen.intdigest()
 
+    def __init__(self, tensors: Sequence[Tensor]) -> None:
+        self._tensors, self._few = tensors, tensors[:: max(1, len(tensors) // _GLIMPSED_TENSORS)]
+        self._places = Places(self._few)
+        self._viewed_at: object = None
 
-def signs_of_writes(tensors: Sequence[Tensor]) -> int:
-    """Most writes change this. One through `.data` to only a few values may not."""
-    return hash((glimpse(tensors), *map(attrgetter("_version"), tensors)))
+    def digest(self) -> int:
+        if (addresses := self._places.addresses()) is None or addresses is not self._viewed_at:
+            flat, self._viewed_at = filter(is_flat, map(local, self._few)), addresses
+            self._views = [raw(each)[:_GLIMPSED_BYTES] for each in flat]
+        return xxh3_64_intdigest(b"".join(self._views))
+
+    def signs_of_writes(self) -> int:
+        """Most writes change this. One through `.data` to only a few values may not."""
+        return hash((self.digest(), *map(attrgetter("_version"), self._tensors)))
 
 
 def digest(buffers: Iterable[memoryview], spread: Spread = cores.each) -> int:

@@ -7,11 +7,11 @@ import ctypes
 import weakref
 
 import numpy as np
-import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
 from cotune.torch.tensors.flat import Copy, Ints, Packing
+from cotune.torch.tensors.memory import holders
 from cotune.transport.segments import Window
 
 _in_use: "weakref.WeakSet[Mapped]" = weakref.WeakSet()
@@ -64,7 +64,7 @@ class Mapped:
     @property
     def is_in_place(self) -> bool:
         addresses = self.packing.addresses() if self._window else None
-        return addresses is not None and np.array_equal(addresses, self._addresses)
+        return addresses is not None and addresses.tobytes() == self._addresses.tobytes()
 
     def unwritten(self) -> Copy | None:
         """The shared copy that the model shows, unless the script may have changed a value."""
@@ -109,5 +109,4 @@ def find(addresses: Ints) -> tuple[Mapped, NDArray[np.bool_]] | None:
 def _can_move(parameter: Tensor) -> bool:
     """PyTorch lets no storage be resized that it has borrowed, or lent to numpy."""
     storage = parameter.untyped_storage()
-    has_views = torch._C._storage_Use_Count(storage._cdata) > 2
-    return storage.resizable() and not (has_views or storage.is_shared())
+    return storage.resizable() and holders(parameter) == 1 and not storage.is_shared()

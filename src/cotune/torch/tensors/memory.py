@@ -100,3 +100,9 @@ def shaped_like(parameter: Tensor, values: Tensor) -> Tensor:
     made = torch.empty_like(parameter, requires_grad=False)
     local(made).copy_(values)
     return made
+
+
+def holders(tensor: Tensor) -> int:
+    """How many tensors refer to its storage, itself included."""
+    held = storage(tensor)
+    return int(torch._C._storage_Use_Count(held._cdata)) - 1

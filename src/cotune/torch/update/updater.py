@@ -89,6 +89,7 @@ class Updater:
     has_bounded: bool = False
     # A trainer's hooks. They may write a rate, so they come before the job scales it.
     before_update: Callable[[], object] = bool
+    after_update: Callable[[], object] = bool
     clipping: Clipping = field(init=False)
     sharding: Sharding = field(init=False)
     lookahead: Lookahead = field(init=False)
@@ -136,6 +137,7 @@ class Updater:
                 self.has_bounded = False
             else:
                 yield from self._step(skipped.setting, skipped.step)
+            self.after_update()
         if self.script_steps or not is_elementwise(self.schedule.optimizer):
             self.gradients.take_back()
         return replace(
