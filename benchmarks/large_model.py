@@ -1,6 +1,6 @@
 """Does the coder harm a model of 100M values? It trains one to its end, with the pods emulated.
 
-    python benchmarks/large_model.py runs/large.jsonl exact cautious@0.5 --device cuda
+    python benchmarks/large_model.py runs/large.jsonl exact cautious@0.5
     python benchmarks/final_loss.py score runs/large.jsonl
 
 The model is a transformer on the bytes of PyTorch's source, under AdamW with clipping. The pods'
@@ -25,7 +25,7 @@ from cotune.lab.workloads.attention import Transformer
 from cotune.lab.workloads.emulated_spine import EmulatedSpine
 from cotune.lab.workloads.text import CONTEXT
 
-HELD_OUT, RATE, WARM_UP_STEPS = 8192, 6e-4, 60
+HELD_OUT, RATE, WARM_UP_STEPS = 1024, 3e-4, 30
 
 
 def windows() -> torch.Tensor:
@@ -77,13 +77,13 @@ def main(
     ways: list[str],
     seed: int = 100,
     pods: int = 2,
-    steps: int = 800,
-    batch: int = 256,
+    steps: int = 300,
+    batch: int = 16,
     width: int = 1024,
     layers: int = 8,
     device: str = "cpu",
 ) -> None:
-    torch.set_float32_matmul_precision("high")
+    torch.set_float32_matmul_precision("medium")
     data = windows().to(device)
     for way in ways:
         form, _, bound = way.partition("@")
