@@ -1,7 +1,12 @@
-"""How fast one core codes a gradient at each rung, in GB of fp32 values a second.
+"""The nanoseconds of one core that a sum takes for each value, at each rung.
 
-`encode` and `decode` are one payload's, chunk by chunk. `round` is all that one pod of two does in
-a step: add the residual, encode, decode and add both payloads, and take its own from the residual.
+    python benchmarks/codec_speed.py
+    python benchmarks/codec_speed.py --rank 24 --bits 2.4
+    python benchmarks/codec_speed.py --width 16 --layers 3750 --bits 2.4    # 30,000 tensors
+
+`encode` and `finish` are all that one pod of two does in a step: it codes its own gradient, and
+then decodes and adds both payloads. `copy` is a plain copy of the gradient. The gradients are
+noise, plus `--rank` directions that hold nine tenths of each matrix's energy.
 
 With `--streaming`: milliseconds for one core to code all shards of a model, and to land two pods'
 pieces, beside plain passes over the same memory. The best of the repeats counts.
@@ -11,18 +16,18 @@ import argparse
 import json
 import os
 import time
-from statistics import median
 
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 import numpy as np
 
-from cotune.codecs import kernels, ladder
+from cotune.codecs import ladder
+from cotune.codecs.bounded.kernels import BUILDS
 from cotune.codecs.chunks import split
 from cotune.codecs.streaming import Stream
 from cotune.core.configuration import Setting
 
-REPEATS = 7
+WARM_UP, REPEATS = 10, 8
 # On time, and late.
 STREAMED_BITS = [(0.06, 0), (0.5, 0), (0.06, 0.2), (4, 0)]
 
@@ -32,38 +37,37 @@ def transformer(width, layers):
     return tuple(each for shape in layer * layers for each in (shape, shape[:1]))
 
 
-def seconds(work):
-    times = []
-    for step in range(REPEATS):
-        began = time.perf_counter()
-        work(step)
-        times.append(time.perf_counter() - began)
-    return median(times)
+def gradient(shapes, rank, random):
+    parts = []
+    for shape in shapes:
+        parts.append(part := random.standard_normal(shape, np.float32))
+        if rank and len(shape) == 2:
+            left, right = (random.standard_normal((rank, side), np.float32) for side in shape)
+            part += left.T @ right * (9 / rank) ** 0.5
+    return np.concatenate(parts, axis=None)
 
 
-def measure(bits, shapes, gradient):
-    chunks, out = split(shapes), np.zeros_like(gradient)
-    spans = [slice(chunk.start, chunk.stop) for chunk in chunks]
-    coders = [ladder.coder(ladder.spec_of(Setting(bits, 1)), chunk.shapes, 0) for chunk in chunks]
-    payloads = {}
-
-    def encode(step):
-        for coder, span in zip(coders, spans, strict=True):
-            payloads[coder] = coder.encode(gradient[span], step)
+def measure(bits, shapes, gradients):
+    chunks, spec = split(shapes), ladder.spec_of(Setting(bits, 1))
+    coders = [ladder.coder(spec, it.shapes, 0, it.start, None, it.typical) for it in chunks]
+    out, last, steps = np.zeros_like(gradients[0]), {}, []
+    for step in range(WARM_UP + REPEATS):
+        values, spent = gradients[step % len(gradients)], np.zeros(3)
+        for coder, chunk in zip(coders, chunks, strict=True):
+            span, began = slice(chunk.start, chunk.stop), time.thread_time()
+            payload = coder.encode(values[span], step)
+            encoded = time.thread_time()
+            # The last step's payload stands for the other pod's.
+            coder.finish([payload, last.get(coder, payload)], out[span])
             coder.commit()
-
-    def decode(_):
-        for coder, span in zip(coders, spans, strict=True):
-            coder.finish([payloads[coder]], out[span])
-
-    def whole_round(step):
-        for coder, span in zip(coders, spans, strict=True):
-            coder.finish([coder.encode(gradient[span], step)] * 2, out[span])
-            coder.commit()
-
-    works = {"encode": encode, "decode": decode, "round": whole_round}
-    speeds = {name: gradient.nbytes / seconds(work) / 1e9 for name, work in works.items()}
-    return {"bits": bits, "sent_bits": 8 * sum(map(len, payloads.values())) / len(out)} | speeds
+            spent[:2] += encoded - began, time.thread_time() - encoded
+            last[coder] = payload
+        began = time.thread_time()
+        np.copyto(out, values)
+        spent[2] = time.thread_time() - began
+        steps.append(spent / len(out) * 1e9)
+    times = zip(("encode", "finish", "copy"), np.mean(steps[WARM_UP:], axis=0), strict=True)
+    return {"bits": bits, "sent_bits": 8 * sum(map(len, last.values())) / len(out)} | dict(times)
 
 
 def measure_streaming(values, tensors):
@@ -122,6 +126,8 @@ def main():
     parser.add_argument("--json", action="store_true")
     parser.add_argument("--width", type=int, default=512, help="of the transformer")
     parser.add_argument("--layers", type=int, default=8)
+    parser.add_argument("--rank", type=int, default=0)
+    parser.add_argument("--bits", type=float, nargs="+", default=[16, 4, 2.4, 1.6, 0.9, 0.125])
     parser.add_argument("--streaming", type=float, nargs="+", metavar="MILLIONS", help="of values")
     parser.add_argument("--tensors", type=int, default=50, help="of a streamed model")
     options = parser.parse_args()
@@ -131,17 +137,17 @@ def main():
         print(json.dumps(rows)) if options.json else print_table(rows)
         return
     shapes = transformer(options.width, options.layers)
-    gradient = np.random.default_rng(0).standard_normal(split(shapes)[-1].stop, np.float32)
+    random = np.random.default_rng(0)
+    gradients = [gradient(shapes, options.rank, random) for _ in range(WARM_UP)]
     result = {
-        "native": kernels.NATIVE,
-        "gradient_bytes": gradient.nbytes,
-        # At 32 bits a payload is the gradient itself, so there is nothing to time.
-        "rungs": [measure(bits, shapes, gradient) for bits in ladder.RUNGS[1:]],
+        "kernels": next(iter(BUILDS), "numpy"),
+        "gradient_bytes": gradients[0].nbytes,
+        "rungs": [measure(bits, shapes, gradients) for bits in options.bits],
     }
     if options.json:
         print(json.dumps(result))
         return
-    print(f"{gradient.nbytes / 1e6:.0f} MB")
+    print(f"{gradients[0].nbytes / 1e6:.0f} MB")
     print_table(result["rungs"])
 
 

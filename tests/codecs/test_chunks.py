@@ -37,3 +37,8 @@ def test_matrices_stay_whole_and_small_vectors_ride_along():
 
 def test_a_huge_matrix_is_cut_into_blocks_of_rows():
     assert [chunk.shapes for chunk in split(((4096, 2048),))] == [((2048, 2048),)] * 2
+
+
+def test_stacked_experts_are_matrices_of_their_own():
+    chunks = split(((8, 1024, 2048),))
+    assert [(chunk.shapes, chunk.typical) for chunk in chunks] == [(((1024, 2048),), 1 << 21)] * 8

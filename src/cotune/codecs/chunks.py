@@ -14,8 +14,10 @@ TARGET_VALUES = 1 << 18
 ENOUGH_CHUNKS = 256
 # Plain floats may be cut anywhere. A smaller chunk of them costs more in Python than in bytes.
 MOST_FLOATS = 1 << 20
-# Low rank gets more from its bytes the larger a matrix is, so one is cut only above this size.
+# Factors get more from their bytes the larger a matrix is, so one is cut only above this size.
 LARGEST_MATRIX_VALUES = 1 << 22
+# A tensor whose last two sides are both this long is a stack of matrices, such as experts.
+LEAST_STACKED_SIDE = 64
 
 
 class Chunk(Struct, frozen=True):
@@ -32,7 +34,7 @@ class Chunk(Struct, frozen=True):
 
 def typical_size(shapes: Shapes) -> int:
     """The size of the tensor that holds the model's middle value, with tensors in order of size."""
-    sizes = sorted(map(prod, shapes))
+    sizes = sorted(prod(each) for shape in shapes for each in _unstacked(shape))
     return sizes[bisect_left(list(accumulate(sizes)), sum(sizes) / 2)] if sizes else 0
 
 
@@ -50,7 +52,7 @@ def split(shapes: Shapes, target_values: int = 0) -> tuple[Chunk, ...]:
     typical = typical_size(shapes)
     gathered: list[tuple[int, ...]] = []
     for index, shape in enumerate(shapes):
-        for piece in _pieces(shape, target_values):
+        for piece in (it for each in _unstacked(shape) for it in _pieces(each, target_values)):
             size = prod(piece)
             filled = stop - start + size
             # Biases and norms ride along with a large neighbour, which saves them a frame.
@@ -84,6 +86,11 @@ def split_evenly(shapes: Shapes, most: int = MOST_FLOATS) -> tuple[Chunk, ...]:
                     chunks.append(Chunk(start, stop, tuple(gathered), index + 1))
                     start, gathered = stop, []
     return tuple(chunks)
+
+
+def _unstacked(shape: tuple[int, ...]) -> list[tuple[int, ...]]:
+    is_stack = len(shape) > 2 and min(shape[-2:]) >= LEAST_STACKED_SIDE
+    return [shape[-2:]] * prod(shape[:-2]) if is_stack else [shape]
 
 
 def _pieces(shape: tuple[int, ...], target_values: int) -> Iterator[tuple[int, ...]]:

@@ -5,8 +5,12 @@ from math import ceil, inf, log2, prod
 
 from msgspec import Struct
 
+from cotune.codecs.bounded.format import matrices
 from cotune.core.configuration import BOUNDED_RUNGS, FULL_BITS, HALF_BITS
 from cotune.core.gradients import Shapes
+
+# A vector gets a finer grid, and each tensor has a head.
+_MORE_BITS_IF_NARROW, _BITS_A_TENSOR = 3, 80
 
 
 class Form(StrEnum):
@@ -57,12 +61,15 @@ class CodecSpec(Struct, frozen=True):
         for bits, rule in BOUNDED_RUNGS.items():
             if rule == (self.form, self.bound):
                 return bits
-        if self.form is Form.CAUTIOUS:
-            return 0.2 + log2(1.42 + 4.27 / self.bound**2) / 2
-        return log2(1 + 4.27 / self.bound**2) / 2
+        # A curve through those rungs, whose bits are about the median of real models'.
+        return log2((3 if self.form is Form.CAUTIOUS else 1) + 1.5 / self.bound**2) / 2
 
     def expected_bytes(self, shapes: Shapes) -> int:
-        return ceil(self.expected_bits * sum(map(prod, shapes)) / 8)
+        bits = self.expected_bits * sum(map(prod, shapes))
+        if self.is_bounded:
+            narrow = sum(columns for rows, columns in matrices(shapes).tolist() if rows == 1)
+            bits += _MORE_BITS_IF_NARROW * narrow + _BITS_A_TENSOR * len(shapes)
+        return ceil(bits / 8)
 
     def largest_bytes(self, shapes: Shapes) -> int:
         """No payload of a chunk is longer, and a longer one is refused."""

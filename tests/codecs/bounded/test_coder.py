@@ -30,6 +30,12 @@ def each_kernel(request, monkeypatch):
             monkeypatch.setattr(kernels, stated.__name__, stated)
 
 
+@pytest.fixture
+def lenient(monkeypatch):
+    """A limit on noise that ordinary tensors stay under, so that their grids follow the bound."""
+    monkeypatch.setitem(rule.NOISE_SLACK, Form.CAUTIOUS, 2.0)
+
+
 def rms(values, axis=None):
     return np.sqrt(np.mean(np.square(values, dtype=np.float64), axis))
 
@@ -62,7 +68,16 @@ def test_a_value_that_stays_far_below_its_row_and_column_keeps_its_own_precision
     assert rms((errors / rms(sums, 0))[:, faint < 1]) < 0.35
 
 
-def test_strong_directions_save_bits_or_where_whitened_error():
+def test_a_clipped_spike_does_not_cost_such_a_value_its_precision():
+    pods, faint = Pods(CAUTIOUS), np.where(np.random.default_rng(0).random(SIZE) < 0.1, 1e-4, 1)
+    *sums, spike, after = np.array([gradient(step) * faint for step in range(12)], np.float32)
+    for values in *sums, 1000 * spike:
+        pods.round(values)
+    pods.coders[0].scale_residuals(1 / 1000)
+    assert rms(((pods.round(after) - after) / rms(sums, 0))[faint < 1]) < 0.35
+
+
+def test_strong_directions_save_bits_or_where_whitened_error(lenient):
     found = []
     for spec, rank in (CAUTIOUS, 0), (CAUTIOUS, 8), (WHITENED, 8):
         pods, steps = Pods(spec, shapes=SQUARE), [gradient(at, SQUARE, rank) for at in range(24)]
@@ -196,7 +211,7 @@ def test_usage_gives_the_bytes_sent_and_the_noise_added():
     assert Usage.total([first, merger]).values == 2 * out.size
 
 
-def test_a_tensor_with_too_much_noise_gets_a_finer_grid(monkeypatch):
+def test_a_tensor_with_too_much_noise_gets_a_finer_grid(monkeypatch, lenient):
     """With no cap on single values, a checkerboard hides its faint half from the scales."""
     monkeypatch.setattr(rule, "VALUE_CAP", 1e6)
     shapes, board = SQUARE * 2, np.where(np.indices(SQUARE[0]).sum(axis=0) % 2, 1, 0.2).ravel()
@@ -205,4 +220,4 @@ def test_a_tensor_with_too_much_noise_gets_a_finer_grid(monkeypatch):
         pods.round((gradient(step, shapes, 0, 0) * sizes).astype(np.float32))
         errors.append(rms(pods.residual().reshape(2, -1), 1))
     noisy, plain = errors[-1] / errors[0]
-    assert noisy < 0.6 < 0.8 < plain
+    assert noisy / plain < 0.6 < 0.8 < plain

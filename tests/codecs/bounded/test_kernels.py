@@ -62,9 +62,9 @@ def decoded_alike(shapes, payloads):
 
 
 @pytest.mark.parametrize("sender", KERNELS)
-def test_every_build_decodes_what_any_sent_to_the_same_bits(monkeypatch, sender):
+def test_every_build_decodes_what_any_sent_to_the_same_bits(monkeypatch, sender, cases=40):
     use(monkeypatch, sender)
-    for seed in range(40):
+    for seed in range(cases):
         pods, steps = odd_case(seed)
         sent, owed = [], 0
         for values in steps:

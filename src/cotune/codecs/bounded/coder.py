@@ -12,7 +12,7 @@ import numpy as np
 from xxhash import xxh3_64_intdigest, xxh32_intdigest
 
 from cotune.codecs.bounded import format, kernels, payload, records, rule
-from cotune.codecs.bounded.encoding import residuals
+from cotune.codecs.bounded.encoding import residuals, scale_last_step
 from cotune.codecs.bounded.packing import Sections
 from cotune.codecs.bounded.payload import Tag
 from cotune.codecs.bounded.records import Records, State
@@ -60,6 +60,7 @@ class Sender:
         self._memory: _Memory | None = None
         # The round in progress works in a second buffer, so that an abort loses nothing.
         self._spare: State | None = None
+        self._spare_is_last = False
         self._next: _Memory | None = None
         # Of the last payload, unless its round was abandoned.
         self.usage, self.sealed = Usage(), b""
@@ -87,10 +88,14 @@ class Sender:
         self.sealed, self.sections = b"", None
         if self._next and self._memory:
             self._memory, self._spare, self._next = self._next, self._memory.state, None
+            self._spare_is_last = True
 
     def scale_residuals(self, share: float) -> None:
         if self._memory:
             self._memory = self._memory._replace(share=self._memory.share * share)
+            # The optimizer never saw a clipped spike, so it must not count in the running sizes.
+            if share < rule.SPIKE_SHARE and self._spare_is_last and self._spare is not None:
+                scale_last_step(self._spare, self._memory.state, share)
 
     def _code(self, values: Floats, step: int) -> tuple[Tag, Payload]:
         spec, layout, tensors = self._spec, self._layout, len(self._layout.sides)
@@ -100,7 +105,7 @@ class Sender:
         seed, bound = xxh32_intdigest(struct.pack("<4q", *self._identity, step)), self._bound()
         survey = rule.survey(spec, bound, memory.steps, seed, memory.share)
         measured, outcomes = np.empty(tensors, records.MEASURED), np.empty(tensors, records.OUTCOME)
-        states = memory.state, self._spare
+        states, self._spare_is_last = (memory.state, self._spare), False
         tried = rule.ranks_to_try(spec, memory.ranks, memory.steps)
         work = kernels.measure(layout.sides, values, *states, survey, tried, measured)
         if work == records.NOT_FINITE:
@@ -118,7 +123,7 @@ class Sender:
         if spec.bits:
             sent_bits = 8 * (1 + len(body) + payload.CHECKSUM_BYTES) / layout.count
             fitted = spec, rule.next_bound(spec.form, bound, sent_bits, spec.bits)
-        tightness = rule.tightened(memory.tightness, bound, outcomes)
+        tightness = rule.tightened(spec.form, memory.tightness, bound, outcomes)
         ranks = np.where(measured["rows"], choices["rank"], memory.ranks)
         self._next = _Memory(self._spare, memory.steps + 1, 1.0, fitted, ranks, tightness, outcomes)
         self.usage = Usage(0, 0, 0, float(outcomes["noise"].sum()), int(outcomes["sampled"].sum()))

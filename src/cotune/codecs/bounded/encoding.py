@@ -62,6 +62,13 @@ def _squares(state: State) -> Doubles:
     return ((state & 0xFFFF).astype(np.int64) + _SQUARE_OFFSET << 45).view(np.float64)
 
 
+def scale_last_step(before: State, after: State, share: float) -> None:
+    """Keeps in `after` only what `share` of a step's gradient would have added to the squares."""
+    old, new = _squares(before), _squares(after)
+    kept = np.minimum(new, old + share**2 * (new - old))
+    after -= (after & 0xFFFF) - ((kept.view(np.int64) >> 45) - _SQUARE_OFFSET).astype(np.uint32)
+
+
 @np.errstate(all="ignore")
 def measure(
     sides: Ints,
@@ -113,8 +120,7 @@ def _measure(gradient: Floats, owed: Floats, state: State, survey: Survey, rank:
     by_row = np.minimum((now / by_column).mean(axis=1), survey.scale_cap**2 * running.mean(axis=1))
     centre = round(np.log2(by_row).mean())
     row_scales, column_scales = (
-        _levels(np.rint(side / survey.scale_step) * survey.scale_step)
-        for side in (np.log2(by_row) - centre, np.log2(capped))
+        _levels(np.rint(side)) for side in (np.log2(by_row) - centre, np.log2(capped))
     )
     scales = np.outer(format.scale_of(centre + row_scales), format.scale_of(column_scales))
     even = np.nan_to_num(owed / scales).clip(-1e6, 1e6)

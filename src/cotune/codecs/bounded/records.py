@@ -1,4 +1,4 @@
-"""What the sender's kernels and its rule tell each other. _encode.h has the same records."""
+"""What the sender's kernels and its rule tell each other. The compiled ones have them too."""
 
 from typing import Any, NamedTuple, TypeAlias
 
@@ -30,8 +30,6 @@ class Survey(NamedTuple):
     step_share: float
     # A row's or column's scale is at most this many times its running size.
     scale_cap: float
-    # Scales are multiples of this many half octaves.
-    scale_step: int
 
 
 # The live rows and columns, and the values that are not zero. `energy` is the sum of the scaled

@@ -14,15 +14,19 @@ from cotune.core.gradients import Floats
 
 # A running size is the root of a value's mean square over about so many steps.
 RUNNING_STEPS = 100
+# A step that is clipped to less than this share is taken out of them again.
+SPIKE_SHARE = 0.1
 # How many times its running size the scale may be: of a row or a column, and of one value.
 SCALE_CAP, VALUE_CAP = 1.0, 2.0
 # The bold form's scale includes what waits, which is many steps' gradient at a wide bound. Its
-# caps are wider by this factor for each unit of the bound's square.
+# caps are wider by this much for each unit of the bound's square, or marks would take its bits.
 BOLD_CAP_GROWTH = 3.0
 
 # A tensor smaller than the model's typical one, or than this, gets a finer grid: bits are cheap
 # there. The share of the grid is at least `FINEST_SHARE`, which is also that of a vector.
 LARGE, FINEST_SHARE = 1 << 18, 1 / 8
+# The grid is also finer by this power of the share of a tensor's values that are not zero.
+LIVE_POWER, LEAST_LIVE_SHARE = {Form.CAUTIOUS: 0.5, Form.BOLD: 0.75}, 1 / 16
 # On a finer grid than this, too many values would lie beyond the largest level.
 FINEST_GRID = 1 / 32
 WIDEST_BOUND = {Form.CAUTIOUS: 1.0, Form.BOLD: 5.0}
@@ -30,14 +34,11 @@ WIDEST_BOUND = {Form.CAUTIOUS: 1.0, Form.BOLD: 5.0}
 # so many more bits, up to twice as many.
 MERGED_BOUND_SHARE, MERGED_EXTRA_BITS = 0.5, 1.0
 
-# The share of the least-squares shrinkage that is applied. It offsets what the noise adds to
-# Adam's denominator.
-SHRINK = 0.5
 # The bold form's zero reaches this share of its grid.
 BOLD_ZERO = 0.8
 
-# The share of the residual that goes with each step.
-FEEDBACK = 1.0
+# The share of the residual that goes with each step. Half has less noise, and more delay.
+FEEDBACK = {Form.CAUTIOUS: 1.0, Form.BOLD: 0.5}
 
 MOST_RANK = 64
 # Each step tries so many more directions than the last one sent.
@@ -52,15 +53,15 @@ FACTOR_GRID = 0.8
 LEAST_FACTOR_BITS = 0.1
 
 # A tensor's grid is tightened while its noise is over this many times what the bound should give.
-NOISE_SLACK, TIGHTEST, LOOSENING = 2.0, 1 / 4, 1.05
+NOISE_SLACK = {Form.CAUTIOUS: 0.4, Form.BOLD: 2.0}
+TIGHTEST, LOOSENING = 1 / 4, 1.05
 
 
 def survey(spec: CodecSpec, bound: float, steps: int, seed: int, residual_share: float) -> Survey:
     step_share = 1 / min(steps + 1, RUNNING_STEPS)
-    scale_step = 1 if bound < 2 else 2
-    return Survey(
-        seed, residual_share, FEEDBACK, step_share, SCALE_CAP * _leeway(spec, bound), scale_step
-    )
+    scale_cap = SCALE_CAP * _leeway(spec, bound)
+    feedback = FEEDBACK[spec.form]
+    return Survey(seed, residual_share if feedback else 0, feedback, step_share, scale_cap)
 
 
 def merged_spec(spec: CodecSpec) -> CodecSpec:
@@ -121,12 +122,13 @@ def _choose_cautious(choices: Records, bounds: Floats, measured: Records, whiten
         grid = np.maximum(grid * np.sqrt(np.minimum(left, 1)), FINEST_GRID**2)
     choices["grid"], choices["rank"] = grid, rank
     choices["factor_grid"] = FACTOR_GRID * np.sqrt(12 * (left + grid**2 / 17))
-    choices["shrink"] = SHRINK * grid**2 / (grid**2 + 12 * left)
 
 
 def _choose_bold(choices: Records, bounds: Floats, measured: Records, last: Records) -> None:
     """A wide zero, with levels at the mean of their values, which keeps the gradient's variance."""
-    bounds = np.maximum(bounds, FINEST_GRID / 2)
+    # The bits are so steep in a wide bound that it must make up for the rounding of the scales.
+    sizes = np.sqrt(measured["energy"] / np.maximum(measured["rows"] * measured["columns"], 1))
+    bounds = np.maximum(bounds * sizes.clip(2**-0.25, 2**0.25), FINEST_GRID / 2)
     choices["grid"] = grid = np.maximum(np.minimum(2 * bounds, 1), bounds / BOLD_ZERO)
     choices["widening"] = bounds / grid - 0.5
     choices["shrink"] = (last["excess"] / (last["raised"] + 16)).clip(-0.5, 0.5)
@@ -138,16 +140,16 @@ def _choose_bold(choices: Records, bounds: Floats, measured: Records, last: Reco
     choices["factor_grid"] = cautious["factor_grid"]
 
 
-def live_shares(spec: CodecSpec, sizes: Ints, measured: Records) -> Floats | float:
-    """In the bold form a row that is seldom touched keeps its error for long, and costs little."""
-    if spec.form is Form.CAUTIOUS:
-        return 1.0
-    return np.asarray(np.maximum(measured["touched"] / sizes, 1 / 16) ** 0.75, np.float32)
+def live_shares(spec: CodecSpec, sizes: Ints, measured: Records) -> Floats:
+    """A row that is seldom touched keeps its error for long, and costs little."""
+    shares = np.maximum(measured["touched"] / sizes, LEAST_LIVE_SHARE)
+    return np.asarray(shares ** LIVE_POWER[spec.form], np.float32)
 
 
-def tightened(tightness: Floats, bound: float, outcomes: Records) -> Floats:
-    """An even error within the bound has a third of its square, and feedback doubles that."""
-    allowed = NOISE_SLACK * 2 / 3 * max(bound, FINEST_GRID) ** 2 * outcomes["sampled"]
+def tightened(form: Form, tightness: Floats, bound: float, outcomes: Records) -> Floats:
+    """An even error within the bound has a third of its square, and feedback adds to that."""
+    expected = max(bound, FINEST_GRID) ** 2 / 3 * 2 / (2 - FEEDBACK[form])
+    allowed = NOISE_SLACK[form] * expected * outcomes["sampled"]
     change = np.sqrt((allowed + 1e-9) / (outcomes["noise"] + 1e-9))
     return np.asarray((tightness * change.clip(0.5, LOOSENING)).clip(TIGHTEST, 1), np.float32)
 

@@ -46,7 +46,8 @@ static float *read_vector(Reader *reader, float *out, Size count, Size live, con
         scatter(spread_out, symbols, dead, count);
         symbols = spread_out;
     }
-    for (Size j = 0; j < count; j += LANES) FLOATS(out + j) = to_floats(levels_of(widen(symbols + j)));
+    for (Size j = 0; j < count; j += LANES)
+        FLOATS(out + j) = to_floats(levels_of(widen(symbols + j)));
     memset(out + count, 0, 4 * (padded(count) - count));
     drop_to(reader->arena, level);
     return out;
@@ -64,7 +65,8 @@ static uint8_t *read_dead(Reader *reader, Size count, int is_sent, int few, Size
         const uint8_t *listed = read_symbols(reader, read_number(reader, 1), count);
         for (Size j = 0; j < count; j++) dead[j] = !listed[j] == !few ? 0 : DEAD;
     }
-    if (!(*live = count - count_from(dead, count, 1))) fail(reader->arena, "a tensor has no live values");
+    if (!(*live = count - count_from(dead, count, 1)))
+        fail(reader->arena, "a tensor has no live values");
     return dead;
 }
 
@@ -93,9 +95,11 @@ static void read_head(Reader *reader, Head *head) {
     head->dead_columns =
         read_dead(reader, head->columns, is_matrix, flags & FEW_COLUMNS, &head->live_columns);
     Size rows = head->live_rows, stride = padded(head->columns);
-    float *by_row = take_matrix(arena, 1, rows).data, *by_column = take_matrix(arena, 1, stride).data;
+    float *by_row = take_matrix(arena, 1, rows).data,
+          *by_column = take_matrix(arena, 1, stride).data;
     head->row_scales = take(arena, 4 * rows), head->column_scales = take(arena, 4 * stride);
-    head->row_spreads = take(arena, 2 * rows), head->column_spreads = take_filled(arena, 2 * stride, 0);
+    head->row_spreads = take(arena, 2 * rows),
+    head->column_spreads = take_filled(arena, 2 * stride, 0);
     read_sides(reader, head, by_row, by_column);
     for (Size i = 0; i < rows; i++) head->row_scales[i] = scale_of(centre + (int)by_row[i]);
     for (Size j = 0; j < stride; j++) head->column_scales[j] = scale_of(by_column[j]);
@@ -125,7 +129,8 @@ static void gather(Reader *reader, uint8_t *symbols, uint8_t *classes, Size coun
 }
 
 /* The values in units of their scales, from their levels less the dither. */
-INLINE Floats placed(Floats rest, Ints marks, Floats product, float grid, float shrink, const int is_marked) {
+INLINE Floats placed(Floats rest, Ints marks, Floats product, float grid, float shrink,
+                     const int is_marked) {
     if (!is_marked) return product + (rest - shrink * within(rest, 1)) * grid;
     rest -= only(marks == 0, all(shrink)) * within(rest, 1);
     Floats grids = power_of_two(-between(marks - HOLE, 0, MOST_HALVINGS)) * grid;
@@ -169,7 +174,8 @@ INLINE void add_row(Reader *reader, const Head *head, Row row, float scale, floa
     }
 }
 
-static void add_tensor(Reader *reader, uint32_t seed, float *out, Size rows, Size columns, int adding) {
+static void add_tensor(Reader *reader, uint32_t seed, float *out, Size rows, Size columns,
+                       int adding) {
     Arena *arena = reader->arena;
     Head head = {.flags = read_number(reader, 1), .rows = rows, .columns = columns};
     if (head.flags) read_head(reader, &head);
@@ -178,7 +184,8 @@ static void add_tensor(Reader *reader, uint32_t seed, float *out, Size rows, Siz
     Size stride = padded(columns), tile = MIN(TILE_ROWS, head.live_rows), next = 0;
     Matrix product = take_matrix(arena, tile, columns);
     uint8_t *symbols = take(arena, tile * stride), *classes = take(arena, tile * stride);
-    uint8_t *marks = take_filled(arena, tile * stride, 0), *random = take_filled(arena, tile * stride, 0);
+    uint8_t *marks = take_filled(arena, tile * stride, 0),
+            *random = take_filled(arena, tile * stride, 0);
     for (Size i = 0; i < tile && head.live_columns < columns; i++)
         for (Size j = 0; j < columns; j++) marks[i * stride + j] = head.dead_columns[j] & HOLE;
     for (Size first = 0; first < head.live_rows; first += tile) {
@@ -193,7 +200,8 @@ static void add_tensor(Reader *reader, uint32_t seed, float *out, Size rows, Siz
                 scatter(marks + at, sent, head.dead_columns, columns);
             }
             int16_t spread = head.row_spreads[first + i];
-            fill_row_contexts(classes + at, spread, head.column_spreads, marks + at, random + at, stride);
+            fill_row_contexts(classes + at, spread, head.column_spreads, marks + at, random + at,
+                              stride);
             look_up_classes(classes + at, marks + at, head.dead_columns, stride);
         }
         gather(reader, symbols, classes, product.rows * stride);
@@ -217,7 +225,8 @@ static void add_payload(Arena *arena, const int64_t (*sides)[2], Size tensors, u
     if (next < packed->count) fail(arena, "it has too many sections");
     for (Size index = 0; index < tensors; out += sides[index][0] * sides[index][1], index++) {
         Level level = level_of(arena);
-        add_tensor(&reader, tensor_seed(seed, index), out, sides[index][0], sides[index][1], adding);
+        add_tensor(&reader, tensor_seed(seed, index), out, sides[index][0], sides[index][1],
+                   adding);
         drop_to(arena, level);
     }
     drop_to(arena, (Level){0});

@@ -23,7 +23,8 @@ typedef struct {
     uint32_t seed;
     /* The scaled values of the row at hand. */
     float *even;
-    /* By column: its scale; and, less the row's part, the least running square that needs no mark. */
+    /* By column: its scale; and, less the row's part, the least running square that needs no mark.
+     */
     float *scales;
     int32_t *least_codes;
     /* The sums of the sizes of what was rounded. */
@@ -65,10 +66,12 @@ static double sum_of(const uint8_t *symbols, Size count) {
 }
 
 /* Of `count` levels, the `live` ones. */
-static void write_vector(Writer *writer, const float *levels, Size count, Size live, const uint8_t *dead) {
+static void write_vector(Writer *writer, const float *levels, Size count, Size live,
+                         const uint8_t *dead) {
     Level level = level_of(writer->arena);
     uint8_t *symbols = take(writer->arena, count);
-    for (Size j = 0; j < count; j += LANES) narrow(symbols + j, symbols_of(nearest(FLOATS(levels + j))));
+    for (Size j = 0; j < count; j += LANES)
+        narrow(symbols + j, symbols_of(nearest(FLOATS(levels + j))));
     for (Size j = 0; live < count && j < count; j++) symbols[j] &= ~dead[j];
     double sum = sum_of(symbols, count);
     int index = sum ? class_of(sum / live) : UNSENT;
@@ -78,7 +81,8 @@ static void write_vector(Writer *writer, const float *levels, Size count, Size l
     drop_to(writer->arena, level);
 }
 
-static void write_sides(Writer *writer, const Tensor *tensor, const float *by_row, const float *by_column) {
+static void write_sides(Writer *writer, const Tensor *tensor, const float *by_row,
+                        const float *by_column) {
     write_vector(writer, by_row, tensor->live_rows, tensor->live_rows, NULL);
     write_vector(writer, by_column, tensor->columns, tensor->live_columns, tensor->dead_columns);
 }
@@ -120,11 +124,14 @@ INLINE Ints round_vector(Writer *writer, const Rounding *how, Values *v, Row row
         levels = nearest(flipped(size - how->widening, (Ints)rest & INT32_MIN));
         decoded = to_floats(levels);
     }
-    Floats sent = only(touched, placed(decoded, marks, v->product, how->grid, how->shrink, is_marked) * v->scales);
+    Floats sent = only(
+        touched, placed(decoded, marks, v->product, how->grid, how->shrink, is_marked) * v->scales);
     Floats owed = residuals(v->state) + v->fresh;
     Ints symbols = symbols_of(levels), escaped = size > (float)LARGEST_LEVEL - 1;
     if (is_marked) escaped |= marks == HOLE + MOST_HALVINGS;
-    if (__builtin_expect(is_marked ? any(escaped) : any_positive((Ints)size - (Ints)all(LARGEST_LEVEL - 1)), 0)) {
+    if (__builtin_expect(is_marked ? any(escaped)
+                                   : any_positive((Ints)size - (Ints)all(LARGEST_LEVEL - 1)),
+                         0)) {
         Stream *stream = writer->streams + ESCAPED;
         float lanes[LANES];
         int32_t chosen[LANES];
@@ -146,8 +153,8 @@ INLINE Ints round_vector(Writer *writer, const Rounding *how, Values *v, Row row
 }
 
 /* Rounds live row `i`, which lies at `place`. */
-INLINE void round_values(Writer *writer, const Tensor *tensor, Rounding *rounding, Row row, Size place,
-                         Size i, const int is_dithered, const int is_sampled) {
+INLINE void round_values(Writer *writer, const Tensor *tensor, Rounding *rounding, Row row,
+                         Size place, Size i, const int is_dithered, const int is_sampled) {
     const Size columns = tensor->columns, ahead = rows_ahead(columns);
     const float *gradient = tensor->gradient + place * columns;
     const int level = tensor->centre + tensor->row_scales[i];
@@ -172,7 +179,8 @@ INLINE void round_values(Writer *writer, const Tensor *tensor, Rounding *roundin
         store(states + j, (Floats)state, columns - j);
     }
     for (Size j = 0; j < columns && !rounding->is_marked; j += SPAN)
-        rounding->is_marked = (bytes_equal(tensor->dead_columns + j, 0) & ~bytes_equal(row.marks + j, 0)) != 0;
+        rounding->is_marked =
+            (bytes_equal(tensor->dead_columns + j, 0) & ~bytes_equal(row.marks + j, 0)) != 0;
     rounding->row_sizes[i] = total(v.sizes);
     if (is_sampled) {
         rounding->outcome.sampled += total(v.sampled), rounding->outcome.noise += total(v.noise);
@@ -183,7 +191,8 @@ INLINE void round_values(Writer *writer, const Tensor *tensor, Rounding *roundin
 /* Turns the sums of sizes into each row's and column's spread, and returns the tensor's. */
 static int find_spreads(const Tensor *tensor, Rounding *rounding, const uint8_t *symbols) {
     const int is_dithered = rounding->is_dithered;
-    const Size rows = tensor->live_rows, columns = tensor->live_columns, stride = tensor->even.stride;
+    const Size rows = tensor->live_rows, columns = tensor->live_columns,
+               stride = tensor->even.stride;
     float *by_row = rounding->row_sizes, *by_column = rounding->column_sizes;
     Floats sum = {0};
     for (Size i = 0; i < rows; i += LANES) sum += FLOATS(by_row + i);
@@ -201,7 +210,8 @@ static int find_spreads(const Tensor *tensor, Rounding *rounding, const uint8_t 
 }
 
 /* Sends each symbol to the stream of its class. */
-static void deal(Writer *writer, const Tensor *tensor, const Rounding *rounding, int spread, Row all_rows) {
+static void deal(Writer *writer, const Tensor *tensor, const Rounding *rounding, int spread,
+                 Row all_rows) {
     const Size stride = tensor->even.stride, tile = MIN(1 + 4096 / stride, tensor->live_rows);
     uint8_t *classes = take(writer->arena, tile * stride), *dead = tensor->dead_columns;
     int16_t *spreads = take_filled(writer->arena, 2 * stride, 0);
@@ -211,8 +221,10 @@ static void deal(Writer *writer, const Tensor *tensor, const Rounding *rounding,
         for (Size i = 0, at = first * stride; i < rows; i++, place++, at += stride) {
             uint8_t *out = classes + i * stride, *marks = all_rows.marks + at;
             while (tensor->dead_rows[place]) place++;
-            if (rounding->is_dithered) random_bytes(all_rows.random, rounding->seed, place, tensor->columns);
-            for (Size j = 0; j < stride; j += SPAN) fetch(marks + j + 4096), fetch(all_rows.symbols + at + j + 4096);
+            if (rounding->is_dithered)
+                random_bytes(all_rows.random, rounding->seed, place, tensor->columns);
+            for (Size j = 0; j < stride; j += SPAN)
+                fetch(marks + j + 4096), fetch(all_rows.symbols + at + j + 4096);
             int16_t row_spread = spread + rounding->row_sizes[first + i];
             fill_row_contexts(out, row_spread, spreads, marks, all_rows.random, stride);
             look_up_classes(out, marks, dead, stride);
@@ -221,7 +233,8 @@ static void deal(Writer *writer, const Tensor *tensor, const Rounding *rounding,
         int low, high;
         class_range(classes, rows * stride, &low, &high);
         for (int index = low; index <= high; index++)
-            write_chosen(writer, index, all_rows.symbols + first * stride, classes, index, rows * stride);
+            write_chosen(writer, index, all_rows.symbols + first * stride, classes, index,
+                         rows * stride);
     }
 }
 
@@ -246,11 +259,13 @@ static void write_head(Writer *writer, const Tensor *tensor, const Rounding *rou
         write_sides(writer, tensor, row_of(factors->left, k), row_of(factors->right, k));
 }
 
-static Outcome encode_tensor(Writer *writer, Tensor *tensor, const Survey *survey, Choice choice, uint32_t seed, int is_dithered) {
+static Outcome encode_tensor(Writer *writer, Tensor *tensor, const Survey *survey, Choice choice,
+                             uint32_t seed, int is_dithered) {
     Arena *arena = writer->arena;
     const Size rows = tensor->live_rows, stride = tensor->even.stride;
     tensor->directions.rows = fminf(fmaxf(choice.rank, 0), tensor->directions.rows);
-    Factors factors = fit(arena, tensor->even, tensor->directions, tensor->strengths, choice.factor_grid);
+    Factors factors =
+        fit(arena, tensor->even, tensor->directions, tensor->strengths, choice.factor_grid);
     Rounding how = {
         .grid = short_float(short_code(choice.grid)),
         .inverse_grid = 1 / short_float(short_code(choice.grid)),
@@ -274,16 +289,19 @@ static Outcome encode_tensor(Writer *writer, Tensor *tensor, const Survey *surve
     weigh_left(arena, &factors);
 
     Matrix product = take_matrix(arena, MIN(TILE_ROWS, rows), stride);
-    Row all_rows = {take(arena, rows * stride), take(arena, rows * stride), take_filled(arena, stride, 0), NULL};
+    Row all_rows = {take(arena, rows * stride), take(arena, rows * stride),
+                    take_filled(arena, stride, 0), NULL};
     Size sampled = seed % MIN(SAMPLE_STRIDE, rows);
     for (Size i = 0, place = 0, at = 0; i < rows; i++, place++, at += stride) {
         while (tensor->dead_rows[place]) place++;
-        if (i % TILE_ROWS == 0) product.rows = MIN(TILE_ROWS, rows - i), product_rows(product, &factors, i);
+        if (i % TILE_ROWS == 0)
+            product.rows = MIN(TILE_ROWS, rows - i), product_rows(product, &factors, i);
         Row row = {all_rows.symbols + at, all_rows.marks + at, all_rows.random,
                    row_of(product, i % TILE_ROWS)};
         scale_row(tensor, survey, place, i, how.even, 0);
         if (is_dithered) random_bytes(row.random, seed, place, tensor->columns);
-        if (i % SAMPLE_STRIDE == sampled) round_values(writer, tensor, &how, row, place, i, is_dithered, 1);
+        if (i % SAMPLE_STRIDE == sampled)
+            round_values(writer, tensor, &how, row, place, i, is_dithered, 1);
         else if (is_dithered) round_values(writer, tensor, &how, row, place, i, 1, 0);
         else round_values(writer, tensor, &how, row, place, i, 0, 0);
     }

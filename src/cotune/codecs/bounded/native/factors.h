@@ -27,21 +27,19 @@ static Matrix take_matrix(Arena *arena, Size rows, Size columns) {
 INLINE float *row_of(Matrix matrix, Size row) { return matrix.data + row * matrix.stride; }
 INLINE Strided by_rows(Matrix matrix) { return (Strided){matrix.data, matrix.stride, 1}; }
 
-INLINE void multiply_tile(float *out, Strided a, const float *b, Size stride, Size depth, int adding,
-                          const int rows, const int vectors) {
+INLINE void multiply_tile(float *out, Strided a, const float *b, Size stride, Size depth,
+                          int adding, const int rows, const int vectors) {
     Floats sums[TILE_ROWS][TILE_VECTORS];
-    UNROLL for (int i = 0; i < rows; i++)
-        UNROLL for (int j = 0; j < vectors; j++)
-            sums[i][j] = adding ? FLOATS(out + i * stride + j * LANES) : all(0);
+    UNROLL for (int i = 0; i < rows; i++) UNROLL for (int j = 0; j < vectors; j++) sums[i][j] =
+        adding ? FLOATS(out + i * stride + j * LANES) : all(0);
     for (Size k = 0; k < depth; k++, b += stride, a.data += a.depth_step) {
         Floats across[TILE_VECTORS];
         UNROLL for (int j = 0; j < vectors; j++) across[j] = FLOATS(b + j * LANES);
-        UNROLL for (int i = 0; i < rows; i++)
-            UNROLL for (int j = 0; j < vectors; j++)
-                sums[i][j] = fused(all(a.data[i * a.row_step]), across[j], sums[i][j]);
+        UNROLL for (int i = 0; i < rows; i++) UNROLL for (int j = 0; j < vectors; j++) sums[i][j] =
+            fused(all(a.data[i * a.row_step]), across[j], sums[i][j]);
     }
-    UNROLL for (int i = 0; i < rows; i++)
-        UNROLL for (int j = 0; j < vectors; j++) FLOATS(out + i * stride + j * LANES) = sums[i][j];
+    UNROLL for (int i = 0; i < rows; i++) UNROLL for (int j = 0; j < vectors; j++)
+        FLOATS(out + i * stride + j * LANES) = sums[i][j];
 }
 
 INLINE void multiply_rows(float *out, Strided a, Matrix b, int adding, const int rows) {
@@ -76,7 +74,8 @@ static Matrix project(Arena *arena, Size rows, Strided thin, Matrix tall) {
 static void transpose(Matrix out, Matrix in) {
     for (Size start = 0; start < in.rows; start += PAD)
         for (Size j = 0; j < out.rows; j++)
-            for (Size i = start; i < MIN(start + PAD, in.rows); i++) row_of(out, j)[i] = row_of(in, i)[j];
+            for (Size i = start; i < MIN(start + PAD, in.rows); i++)
+                row_of(out, j)[i] = row_of(in, i)[j];
 }
 
 static float energy_of(const float *values, Size count) {
@@ -94,8 +93,8 @@ static float peak_of(const float *values, Size count) {
 INLINE void dots(float *out, const float *row, const float *others, Size stride, const int count) {
     Floats sums[8] = {0};
     for (Size j = 0; j < stride; j += LANES)
-        UNROLL for (int k = 0; k < count; k++)
-            sums[k] = fused(FLOATS(row + j), FLOATS(others + k * stride + j), sums[k]);
+        UNROLL for (int k = 0; k < count; k++) sums[k] =
+            fused(FLOATS(row + j), FLOATS(others + k * stride + j), sums[k]);
     UNROLL for (int k = 0; k < count; k++) out[k] = total(sums[k]);
 }
 
@@ -104,8 +103,8 @@ INLINE void remove_parts(float *row, const float *others, Size stride, const int
     dots(parts, row, others, stride, count);
     for (Size j = 0; j < stride; j += LANES) {
         Floats rest = FLOATS(row + j);
-        UNROLL for (int k = 0; k < count; k++)
-            rest = fused(all(-parts[k]), FLOATS(others + k * stride + j), rest);
+        UNROLL for (int k = 0; k < count; k++) rest =
+            fused(all(-parts[k]), FLOATS(others + k * stride + j), rest);
         FLOATS(row + j) = rest;
     }
 }
@@ -141,19 +140,22 @@ INLINE void fold_row(float *out, Size period, const float *row, Size count) {
 }
 
 /* `tall` has the folded rows, and is overwritten. */
-static void find_directions(Arena *arena, Matrix even, Matrix tall, Matrix *found, float *strengths) {
+static void find_directions(Arena *arena, Matrix even, Matrix tall, Matrix *found,
+                            float *strengths) {
     /* Without some noise, the search would end at the first fold of dead columns. */
     Size rank = found->rows, count = tall.rows * tall.stride;
     uint8_t *random = take(arena, count);
     random_bytes(random, 1, 0, count);
-    for (Size j = 0; j < count; j += LANES) FLOATS(tall.data + j) += to_floats(widen(random + j) - 128) * START_NOISE;
+    for (Size j = 0; j < count; j += LANES)
+        FLOATS(tall.data + j) += to_floats(widen(random + j) - 128) * START_NOISE;
     Matrix right = project(arena, rank, (Strided){tall.data, 1, tall.stride}, even);
     found->rows = right.rows = orthonormalise(right);
     Matrix across = take_matrix(arena, even.stride, rank);
     transpose(across, right);
     multiply(tall, by_rows(even), across, 0);
     transpose(*found, tall);
-    for (Size k = 0; k < found->rows; k++) strengths[k] = energy_of(row_of(*found, k), found->stride);
+    for (Size k = 0; k < found->rows; k++)
+        strengths[k] = energy_of(row_of(*found, k), found->stride);
     found->rows = orthonormalise(*found);
     memset(strengths + found->rows, 0, 4 * (rank - found->rows));
 }
@@ -231,7 +233,8 @@ static Factors fit(Arena *arena, Matrix even, Matrix left, const float *strength
         inverses[k] = 1 / steps[k], widest = fmaxf(widest, steps[k]);
     }
     float reach = sqrtf(weighted_peak(left, steps) * weighted_peak(right, inverses));
-    float unit = short_float(fitted.unit = short_code(fmaxf(widest / LARGEST_WEIGHT, reach / 0x1p22f)));
+    float unit =
+        short_float(fitted.unit = short_code(fmaxf(widest / LARGEST_WEIGHT, reach / 0x1p22f)));
     for (Size k = 0; k < left.rows; k++) {
         fitted.weights[k] = fminf(fmaxf(ceilf(steps[k] / unit), 1), LARGEST_WEIGHT);
         round_row(right, k, fitted.weights[k] * unit);
@@ -241,7 +244,8 @@ static Factors fit(Arena *arena, Matrix even, Matrix left, const float *strength
 }
 
 static void weigh_left(Arena *arena, Factors *factors) {
-    Matrix left = factors->left, out = factors->weighed = take_matrix(arena, factors->rank, left.stride);
+    Matrix left = factors->left,
+           out = factors->weighed = take_matrix(arena, factors->rank, left.stride);
     for (Size k = 0; k < out.rows; k++)
         for (Size j = 0; j < out.stride; j += LANES)
             FLOATS(row_of(out, k) + j) = FLOATS(row_of(left, k) + j) * (float)factors->weights[k];
@@ -250,5 +254,6 @@ static void weigh_left(Arena *arena, Factors *factors) {
 /* Rows of the product from `first` on, once the left factor is weighed. They lack the unit. */
 INLINE void product_rows(Matrix out, const Factors *factors, Size first) {
     Matrix left = factors->weighed;
-    if (factors->rank) multiply(out, (Strided){left.data + first, 1, left.stride}, factors->right, 0);
+    if (factors->rank)
+        multiply(out, (Strided){left.data + first, 1, left.stride}, factors->right, 0);
 }

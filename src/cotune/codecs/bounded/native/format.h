@@ -6,15 +6,30 @@ enum { HOLE = 1, MOST_HALVINGS = 40, MOST_PREDICTED_HALVINGS = 2 };
 /* In working arrays, the mark of padding and of a column that is not live. */
 enum { DEAD = 255 };
 
-static const float CLASS_EDGES[] = {0.006f, 0.03f, 0.09f, 0.2f, 0.38f, 0.7f, 1.3f, 2.4f, 4.5f, 10, 24};
+static const float CLASS_EDGES[] = {0.006f, 0.03f, 0.09f, 0.2f, 0.38f, 0.7f,
+                                    1.3f,   2.4f,  4.5f,  10,   24};
 static const int64_t EXACT_PRODUCT = 1ll << 48;
 static uint8_t CONTEXTS[8 * SPREADS];
 
-INLINE float from_bits(uint32_t bits) { return (union { uint32_t u; float f; }){bits}.f; }
-INLINE uint32_t bits_of(float value) { return (union { float f; uint32_t u; }){value}.u; }
+INLINE float from_bits(uint32_t bits) {
+    return (union {
+               uint32_t u;
+               float f;
+           }){bits}
+        .f;
+}
+INLINE uint32_t bits_of(float value) {
+    return (union {
+               float f;
+               uint32_t u;
+           }){value}
+        .u;
+}
 INLINE float short_float(int code) { return from_bits((uint32_t)(code & 0x7FFF) << 16); }
 INLINE int short_code(float value) { return bits_of(value) >> 16; }
-INLINE uint32_t tensor_seed(uint32_t seed, Size index) { return seed + 0x632BE5ABu * (uint32_t)index; }
+INLINE uint32_t tensor_seed(uint32_t seed, Size index) {
+    return seed + 0x632BE5ABu * (uint32_t)index;
+}
 
 INLINE float scale_of(int half_octaves) {
     uint32_t root_of_two = half_octaves & 1 ? 0x3504F3 : 0;
@@ -46,7 +61,9 @@ INLINE void random_bytes(uint8_t *out, uint32_t seed, Size row, Size columns) {
     }
 }
 
-INLINE Floats dither_size(Ints random) { return fused(to_floats(random & 127), all(0x1p-8f), all(0x1p-9f)); }
+INLINE Floats dither_size(Ints random) {
+    return fused(to_floats(random & 127), all(0x1p-8f), all(0x1p-9f));
+}
 INLINE Ints dither_sign(Ints random) { return (Ints)((Words)random >> 7 << 31); }
 INLINE Ints symbols_of(Ints levels) { return (-levels * 2) ^ (-levels >> 31); }
 INLINE Ints levels_of(Ints symbols) { return -((symbols >> 1) ^ -(symbols & 1)); }

@@ -94,7 +94,7 @@ INLINE void narrow(void *at, Ints v) {
 INLINE uint64_t bytes_equal(const uint8_t *at, uint8_t to) {
     __m256i low = _mm256_loadu_si256((void *)at), high = _mm256_loadu_si256((void *)(at + 32));
     return (uint32_t)_mm256_movemask_epi8(_mm256_cmpeq_epi8(low, _mm256_set1_epi8(to)))
-        | (uint64_t)_mm256_movemask_epi8(_mm256_cmpeq_epi8(high, _mm256_set1_epi8(to))) << 32;
+           | (uint64_t)_mm256_movemask_epi8(_mm256_cmpeq_epi8(high, _mm256_set1_epi8(to))) << 32;
 }
 #else
 INLINE Ints either(Ints mask, Ints a, Ints b) { return (mask & a) | (~mask & b); }
@@ -153,7 +153,7 @@ INLINE void expand(uint8_t *to, const uint8_t *from, uint64_t chosen) {
 }
 
 INLINE void look_up(uint8_t *bytes, const uint8_t table[256]) {
-    UNROLL for (int i = 0; i < SPAN; i++) ((volatile uint8_t *)bytes)[i] = table[bytes[i]];
+    UNROLL for (int i = 0; i < SPAN; i++)((volatile uint8_t *)bytes)[i] = table[bytes[i]];
 }
 #endif
 
@@ -201,7 +201,9 @@ INLINE uint64_t float_mode(void) {
     __asm__ volatile("mrs %0, fpcr" : "=r"(mode));
     return mode;
 }
-INLINE void set_float_mode(uint64_t mode) { __asm__ volatile("msr fpcr, %0" ::"r"(mode) : "memory"); }
+INLINE void set_float_mode(uint64_t mode) {
+    __asm__ volatile("msr fpcr, %0" ::"r"(mode) : "memory");
+}
 INLINE uint64_t mode_for(Arithmetic wanted) { return wanted == IEEE ? 0 : 1 << 24; }
 #else
 #error "on other processors the numpy statement serves"

@@ -2,7 +2,6 @@
 typedef struct {
     uint32_t seed;
     float residual_share, feedback, step_share, scale_cap;
-    int scale_step;
 } Survey;
 
 typedef struct {
@@ -24,7 +23,8 @@ typedef struct {
     /* By row: the exponent of its unit, and its mean running square in that unit. */
     int *exponents;
     float *running_means;
-    /* By column: its weight in a row's mean square, and its inverse scale. Both are 0 if it is dead. */
+    /* By column: its weight in a row's mean square, and its inverse scale. Both are 0 if it is
+     * dead. */
     float *weights, *inverses;
     /* How many times its mean running square a row's squared scale may be. */
     float row_cap;
@@ -50,13 +50,14 @@ INLINE float rough_log2(float value) {
     return (int)(bits_of(value) >> 23) - 127 + fraction + 0.3466f * fraction * (1 - fraction);
 }
 
-INLINE float rounded_scale(float log_square, int step) {
-    float level = rintf(log_square / step) * step;
+INLINE float rounded_scale(float log_square) {
+    float level = rintf(log_square);
     return CLAMP(level, -LARGEST_LEVEL, LARGEST_LEVEL);
 }
 
 /* Writes a row's new running squares, and adds to the sums. Returns why it cannot, if so. */
-static int survey_row(Tensor *tensor, Size i, const uint32_t *before, const Survey *survey, Sums *sums) {
+static int survey_row(Tensor *tensor, Size i, const uint32_t *before, const Survey *survey,
+                      Sums *sums) {
     const Size columns = tensor->columns, ahead = rows_ahead(columns);
     const float *gradient = tensor->gradient + i * columns;
     uint32_t *after = tensor->state + i * columns;
@@ -68,7 +69,8 @@ static int survey_row(Tensor *tensor, Size i, const uint32_t *before, const Surv
         code_peak = most_ints(code_peak, state & 0xFFFF);
     }
     Ints root_peak = (code_peak << 15) + (127 - SQUARE_BIAS / 2) * (1 << 23);
-    int32_t top = largest(most_ints(peak, (Ints)(residuals(residual_peak) * survey->residual_share)));
+    int32_t top =
+        largest(most_ints(peak, (Ints)(residuals(residual_peak) * survey->residual_share)));
     if (top >= (int32_t)bits_of(LARGEST_VALUE) && largest(peak) >= (int32_t)bits_of(LARGEST_VALUE))
         return largest(peak) >= (int32_t)bits_of(INFINITY) ? NOT_FINITE : TOO_LARGE;
     /* The largest value becomes about 2^40, which leaves most room below it. */
@@ -130,11 +132,12 @@ static float scale_columns(Tensor *tensor, const Survey *survey, Sums *sums, Mea
         return 1;
     }
     Size live = tensor->live_columns = columns - count_from(tensor->dead_columns, columns, 1);
-    const float now_mean = total(now) / live + 1e-20f, running_mean = total(running) / live + 1e-20f;
+    const float now_mean = total(now) / live + 1e-20f,
+                running_mean = total(running) / live + 1e-20f;
     const float cap = survey->scale_cap * survey->scale_cap / running_mean;
     for (Size j = 0; j < stride; j++) {
         float square = sums->now_sums[j] / now_mean + 1e-36f, limit = cap * sums->running_sums[j];
-        int level = rounded_scale(rough_log2(MIN(square, limit)), survey->scale_step);
+        int level = rounded_scale(rough_log2(MIN(square, limit)));
         tensor->column_scales[j] = level;
         weights[j] = (sums->touched[j] != 0) / square;
         inverses[j] = (sums->touched[j] != 0) / scale_of(level);
@@ -158,10 +161,11 @@ INLINE void scale_row(Tensor *tensor, const Survey *survey, Size place, Size i, 
         FLOATS(even + j) = only(FLOATS(weights + j) != 0, owed);
         sum += owed * unit * FLOATS(weights + j) * (owed * unit);
     }
-    float square = total(sum) / tensor->live_columns, limit = tensor->row_cap * tensor->running_means[i];
+    float square = total(sum) / tensor->live_columns,
+          limit = tensor->row_cap * tensor->running_means[i];
     float log = rough_log2(MIN(square, limit)) + 2 * tensor->exponents[i];
     if (tensor->rows == 1) log = tensor->centre = rintf(log);
-    int level = tensor->row_scales[i] = rounded_scale(log - tensor->centre, survey->scale_step);
+    int level = tensor->row_scales[i] = rounded_scale(log - tensor->centre);
     float inverse = 1 / scale_of(tensor->centre + level);
     for (Size j = 0; j < stride; j += LANES)
         FLOATS(even + j) = within(FLOATS(even + j) * inverse * FLOATS(inverses + j), 1e6f);
@@ -182,15 +186,20 @@ static float scale_rows(Arena *arena, Tensor *tensor, const Survey *survey, Matr
     return energy * tensor->live_rows / count;
 }
 
-static int measure_tensor(Arena *arena, Tensor *tensor, const uint32_t *before, const Survey *survey,
-                          Size rank, Measured *measured) {
+static int measure_tensor(Arena *arena, Tensor *tensor, const uint32_t *before,
+                          const Survey *survey, Size rank, Measured *measured) {
     const Size rows = tensor->rows, columns = tensor->columns, stride = padded(columns);
     tensor->dead_rows = take_filled(arena, rows, DEAD);
     tensor->dead_columns = take_filled(arena, stride, DEAD);
     /* Rows a whole number of pages apart would stall one another's loads. */
     Matrix by_column = take_matrix(arena, 5, columns + (columns % 256 ? 0 : 13 * PAD));
-    Sums sums = {row_of(by_column, 0), row_of(by_column, 1), row_of(by_column, 2), row_of(by_column, 3),
-                 take_filled(arena, 4 * stride, 0), take(arena, stride), 0};
+    Sums sums = {row_of(by_column, 0),
+                 row_of(by_column, 1),
+                 row_of(by_column, 2),
+                 row_of(by_column, 3),
+                 take_filled(arena, 4 * stride, 0),
+                 take(arena, stride),
+                 0};
     tensor->exponents = take(arena, 4 * rows), tensor->running_means = take(arena, 4 * rows);
     for (Size i = 0; i < rows; i++) {
         int trouble = survey_row(tensor, i, before + i * columns, survey, &sums);
@@ -200,7 +209,8 @@ static int measure_tensor(Arena *arena, Tensor *tensor, const uint32_t *before, 
     tensor->centre = rint(sums.log_sum / tensor->live_rows);
     tensor->column_scales = row_of(by_column, 4);
     tensor->row_scales = take_matrix(arena, 1, tensor->live_rows).data;
-    tensor->row_cap = survey->scale_cap * survey->scale_cap * scale_columns(tensor, survey, &sums, measured);
+    tensor->row_cap =
+        survey->scale_cap * survey->scale_cap * scale_columns(tensor, survey, &sums, measured);
     Size live = tensor->live_rows;
     rank = CLAMP(MIN(rank, MIN(live, tensor->live_columns) / 2), 0, LARGEST_RANK);
     tensor->even = (Matrix){rank ? take(arena, 4 * live * stride) : NULL, live, stride};

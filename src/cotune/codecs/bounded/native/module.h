@@ -93,25 +93,28 @@ typedef struct {
 
 static void free_work(PyObject *capsule) {
     Work *work = PyCapsule_GetPointer(capsule, NAME);
-    Py_buffer *held[] = {&work->sides, &work->values, &work->before, &work->after,
+    Py_buffer *held[] = {&work->sides, &work->values,   &work->before,  &work->after,
                          &work->ranks, &work->measured, &work->choices, &work->outcomes};
-    for (size_t index = 0; index < sizeof held / sizeof *held; index++) PyBuffer_Release(held[index]);
+    for (size_t index = 0; index < sizeof held / sizeof *held; index++)
+        PyBuffer_Release(held[index]);
     give_back(work->scratch);
     free(work);
 }
 
 static void measure_chunk(void *argument) {
     Work *work = argument;
-    const int64_t(*sides)[2] = work->sides.buf, *ranks = work->ranks.buf;
+    const int64_t (*sides)[2] = work->sides.buf, *ranks = work->ranks.buf;
     Measured *measured = memset(work->measured.buf, 0, work->measured.len);
     work->tensors = take(&work->scratch->arena, work->count * sizeof(Tensor));
     for (Size index = 0, start = 0; index < work->count && !work->trouble; index++) {
         Tensor *tensor = work->tensors + index;
         *tensor = (Tensor){.gradient = (float *)work->values.buf + start,
                            .state = (uint32_t *)work->after.buf + start,
-                           .rows = sides[index][0], .columns = sides[index][1]};
-        work->trouble = measure_tensor(&work->scratch->arena, tensor, (uint32_t *)work->before.buf + start,
-                                       &work->survey, ranks[index], measured + index);
+                           .rows = sides[index][0],
+                           .columns = sides[index][1]};
+        work->trouble =
+            measure_tensor(&work->scratch->arena, tensor, (uint32_t *)work->before.buf + start,
+                           &work->survey, ranks[index], measured + index);
         start += tensor->rows * tensor->columns;
     }
 }
@@ -121,9 +124,9 @@ static PyObject *measure(PyObject *Py_UNUSED(module), PyObject *args) {
     PyObject *capsule = work ? PyCapsule_New(work, NAME, free_work) : PyErr_NoMemory();
     if (!capsule) return free(work), NULL;
     Survey *survey = &work->survey;
-    if (PyArg_ParseTuple(args, "y*y*y*w*(Iffffi)y*w*", &work->sides, &work->values, &work->before,
+    if (PyArg_ParseTuple(args, "y*y*y*w*(Iffff)y*w*", &work->sides, &work->values, &work->before,
                          &work->after, &survey->seed, &survey->residual_share, &survey->feedback,
-                         &survey->step_share, &survey->scale_cap, &survey->scale_step, &work->ranks,
+                         &survey->step_share, &survey->scale_cap, &work->ranks,
                          &work->measured)) {
         Size bytes = work->values.len, count = work->count = work->sides.len / 16;
         if (!covers(&work->sides, bytes) || work->before.len != bytes || work->after.len != bytes
@@ -149,7 +152,9 @@ static void encode_chunk(void *argument) {
         Tensor *tensor = work->tensors + index;
         uint32_t seed = tensor_seed(work->seed, index);
         if (!tensor->live_rows) write_number(writer, 0, 1);
-        else outcomes[index] = encode_tensor(writer, tensor, &work->survey, choices[index], seed, work->is_dithered);
+        else
+            outcomes[index] = encode_tensor(writer, tensor, &work->survey, choices[index], seed,
+                                            work->is_dithered);
         drop_to(writer->arena, level);
     }
     drop_to(writer->arena, (Level){0});
@@ -161,8 +166,8 @@ static PyObject *encode(PyObject *Py_UNUSED(module), PyObject *args) {
     Work *work = capsule ? PyCapsule_GetPointer(capsule, NAME) : NULL;
     if (!work) return NULL;
     if (work->is_spent++) return PyErr_Format(PyExc_ValueError, "that work was encoded before");
-    if (!PyArg_ParseTuple(args, "Oy*Ipw*", &capsule, &work->choices, &work->seed, &work->is_dithered,
-                          &work->outcomes))
+    if (!PyArg_ParseTuple(args, "Oy*Ipw*", &capsule, &work->choices, &work->seed,
+                          &work->is_dithered, &work->outcomes))
         return NULL;
     if (work->choices.len != work->count * (Size)sizeof(Choice)
         || work->outcomes.len != work->count * (Size)sizeof(Outcome))
@@ -190,21 +195,23 @@ typedef struct {
 
 static void decode_chunk(void *argument) {
     Decoding *job = argument;
-    add_payload(&job->scratch->arena, job->sides.buf, job->sides.len / 16, job->seed, &job->packed, job->most,
-                job->out.buf, job->index > 0);
+    add_payload(&job->scratch->arena, job->sides.buf, job->sides.len / 16, job->seed, &job->packed,
+                job->most, job->out.buf, job->index > 0);
 }
 
 static int decode_payload(Decoding *job, PyObject *payload) {
     const uint8_t *modes;
     PyObject *sections;
     Size count, held = 0;
-    if (!PyArg_ParseTuple(payload, "Iy#O!", &job->seed, &modes, &count, &PyList_Type, &sections)) return 0;
+    if (!PyArg_ParseTuple(payload, "Iy#O!", &job->seed, &modes, &count, &PyList_Type, &sections))
+        return 0;
     if (count > MOST_MODES || count_from(modes, count, 1) != PyList_Size(sections))
         return PyErr_SetString(PyExc_ValueError, "its sections do not match their modes"), 0;
     Packed *packed = memset(&job->packed, 0, sizeof job->packed);
     for (; packed->count < count; packed->count++) {
         if ((packed->modes[packed->count] = modes[packed->count]) == EMPTY) continue;
-        if (PyObject_GetBuffer(PyList_GetItem(sections, held), job->held + held, PyBUF_SIMPLE)) break;
+        if (PyObject_GetBuffer(PyList_GetItem(sections, held), job->held + held, PyBUF_SIMPLE))
+            break;
         packed->sections[packed->count] = (Stream){job->held[held].buf, 0, job->held[held].len};
         held++;
     }
@@ -216,7 +223,8 @@ static int decode_payload(Decoding *job, PyObject *payload) {
 static PyObject *decode(PyObject *Py_UNUSED(module), PyObject *args) {
     Decoding job = {0};
     PyObject *payloads;
-    if (!PyArg_ParseTuple(args, "y*O!nw*", &job.sides, &PyList_Type, &payloads, &job.most, &job.out))
+    if (!PyArg_ParseTuple(args, "y*O!nw*", &job.sides, &PyList_Type, &payloads, &job.most,
+                          &job.out))
         return NULL;
     int is_fine = (covers(&job.sides, job.out.len) || mismatch()) && (job.scratch = borrow());
     if (is_fine && !PyList_Size(payloads)) memset(job.out.buf, 0, job.out.len);
@@ -229,7 +237,8 @@ static PyObject *decode(PyObject *Py_UNUSED(module), PyObject *args) {
 }
 
 static PyMethodDef methods[] = {
-    {"measure", measure, METH_VARARGS, "measure(sides, values, before, after, survey, ranks, measured)"},
+    {"measure", measure, METH_VARARGS,
+     "measure(sides, values, before, after, survey, ranks, measured)"},
     {"encode", encode, METH_VARARGS, "encode(work, choices, seed, dithered, outcomes)"},
     {"decode", decode, METH_VARARGS, "decode(sides, payloads, most, out)"},
     {NULL, NULL, 0, NULL},
@@ -243,7 +252,8 @@ static struct PyModuleDef definition = {
 __attribute__((target("no-avx,no-bmi,no-bmi2")))
 #endif
 PyMODINIT_FUNC INITIALISE(void) {
-    if (!(IS_SUPPORTED)) return PyErr_Format(PyExc_ImportError, "this processor cannot run %s", NAME);
+    if (!(IS_SUPPORTED))
+        return PyErr_Format(PyExc_ImportError, "this processor cannot run %s", NAME);
     fill_contexts();
     return PyModule_Create(&definition);
 }

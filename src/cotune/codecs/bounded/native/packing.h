@@ -79,7 +79,8 @@ static void pack(Arena *arena, Stream *streams, Packed *packed) {
         Stream *stream = streams + index;
         if (!stream->at) packed->modes[packed->count++] = EMPTY;
         for (int left = index == HEADS || index == ESCAPED ? 1 : MOST_SECTIONS; stream->at;) {
-            int mode = packed->modes[packed->count] = --left ? mode_of(stream->data, stream->at) : 8;
+            int mode = packed->modes[packed->count] =
+                --left ? mode_of(stream->data, stream->at) : 8;
             Stream *section = packed->sections + packed->count++;
             if (mode == 8) {
                 *section = (Stream){stream->data, 0, stream->at};
@@ -87,7 +88,8 @@ static void pack(Arena *arena, Stream *streams, Packed *packed) {
             }
             uint8_t *out = section->data = take(arena, stream->at / 2 + SPAN);
             section->end = mode == GAPS ? pack_section(out, stream, GAPS)
-                : mode == 2 ? pack_section(out, stream, 2) : pack_section(out, stream, 4);
+                           : mode == 2  ? pack_section(out, stream, 2)
+                                        : pack_section(out, stream, 4);
         }
     }
 }
