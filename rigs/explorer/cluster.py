@@ -286,7 +286,7 @@ class Store:
     def __init__(self, cluster: Cluster, *_: object) -> None:
         self._cluster = cluster
 
-    async def put(self, generation: int, step: int, data: bytes) -> Shard:
+    async def put(self, generation: int, step: int, data: bytes, *_: object) -> Shard:
         await self._reach()
         if self._cluster.upload_s:
             await asyncio.sleep(self._cluster.upload_s)
@@ -311,6 +311,9 @@ class Store:
         if shard.key not in self._cluster.objects:
             raise StoreError(f"no copy of {shard.key}")
         return self._cluster.objects[shard.key][1]
+
+    async def get_into(self, shard: Shard, _: memoryview) -> bytes:
+        return await self.get(shard)
 
     async def discard(self, failed: Position) -> None:
         await self._reach()

@@ -39,8 +39,8 @@ def is_paced(ticket, pod):
     [
         ({}, ([], []), [0, 1], [0, 2]),
         ({}, ([], STORES), [0], [2, 3]),
-        ({}, ([], STORES[1:]), [0, 1], [0, 2]),
-        ({}, (STORES[:1], STORES[1:]), [0, 1], [0, 2]),
+        ({}, ([], STORES[2:]), [0, 1], [0, 2]),
+        ({}, (STORES[:1], STORES[1:]), [0], [2, 3]),
         ({"pod": 0}, ([], STORES), [1], [0, 1]),
         ({"own_network": True}, ([], []), [], [0, 1, 2, 3]),
     ],
@@ -51,8 +51,8 @@ def test_a_store_is_across_the_spine_unless_it_is_known_not_to_be(
     cluster = described(tmp_path, checkpoints, hosts)
     ticket = cluster.ticket("job")
     assert [pod for pod in (0, 1) if is_paced(ticket, pod)] == paced_pods
-    assert uploaders(Plan([0, 0, 1, 1], 1000), ticket.store_pod) == uploading_ranks
-    assert cluster.fleet.store_pod == ticket.store_pod
+    assert uploaders(Plan([0, 0, 1, 1], 1000), ticket.near_pods) == uploading_ranks
+    assert [pod for pod in (0, 1) if cluster.fleet.links_used([pod]) != {pod}] == paced_pods
 
 
 def test_so_it_is_by_a_ticket_of_an_earlier_release(tmp_path):

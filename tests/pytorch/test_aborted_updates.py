@@ -100,7 +100,7 @@ def settle(pods, shares):
 
 
 def lend(giver, taker, with_update=True):
-    shared = b"".join(giver.learner.state.lend(0, 1, giver.streamed.state(with_update)))
+    shared = b"".join(giver.learner.state.lend([0], 1, giver.streamed.state(with_update))[0])
     take_up(taker, [shared, giver.learner.state.pack()[1]])
 
 

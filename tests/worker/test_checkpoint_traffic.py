@@ -37,20 +37,20 @@ STORED = {
     ("store_pod", "ranks"), [(None, list(range(10))), (1, [7, 8, 9]), (2, [0, 7])]
 )
 def test_only_gateways_upload_over_the_spine(store_pod, ranks):
-    assert uploaders(Plan(PODS, 1000), store_pod) == ranks
+    assert uploaders(Plan(PODS, 1000), None if store_pod is None else {store_pod}) == ranks
 
 
 @pytest.mark.parametrize("store_pod", [0, 3])
 def test_the_downloads_of_all_pods_together_fit_one_grant(store_pod):
     plan = Plan([0, 0, 1, 1, 1, 2], 1 << 30)
     heads = [plan.pods[pod].ranks[0] for pod in plan.pods if pod != store_pod]
-    rates = [plan.share(rank) / download_weight(plan, rank, store_pod) for rank in heads]
+    rates = [plan.share(rank) / download_weight(plan, rank, {store_pod}) for rank in heads]
     assert sum(rates) == pytest.approx(1)
 
 
 def test_the_uploads_of_all_pods_together_fit_one_grant():
     plan = Plan([0, 0, 1, 1, 1, 2], 1 << 30)
-    rates = [plan.share(rank) / upload_weight(plan, 3) for rank in uploaders(plan, 3)]
+    rates = [plan.share(rank) / upload_weight(plan, {3}) for rank in uploaders(plan, {3})]
     assert sum(rates) == pytest.approx(1)
 
 

@@ -36,8 +36,23 @@ def test_only_a_finite_loss_clears_weights_of_doubt(loss, stays):
 
 def test_no_snapshot_is_published_while_training_has_just_leapt():
     snapshots = Snapshots(0.0, 0, healthy_steps=3)
-    snapshots.uploaded(Manifest(1, 5, ()))
+    snapshots.uploaded(Manifest(1, 5, ()), 0.0)
     snapshots.committed_step, snapshots.unproven = 9, True
     assert not snapshots.publish(finished=False)
     snapshots.unproven = False
     assert snapshots.publish(finished=False)
+
+
+@pytest.mark.parametrize(
+    ("faults", "upload_s", "apart_s"), [(0, 2, 600), (4, 2, 100), (4, 20, 320), (10_000, 2, 30)]
+)
+def test_faults_bring_snapshots_closer_and_a_slow_store_moves_them_apart(faults, upload_s, apart_s):
+    """The job has made 10,000 steps of a second each."""
+    snapshots, taken = Snapshots(0.0, 10_000, 3, faults=faults, cost_s=1.0), []
+    for now in range(1, 1300):
+        if taken and now == taken[-1] + upload_s:
+            snapshots.uploaded(Manifest(1, 10_000 + taken[-1], ()), now)
+            snapshots.publish(finished=True)
+            snapshots.published = None
+        taken += [now] * snapshots.due(now, 10_000 + now, 600)
+    assert taken[1] - taken[0] == pytest.approx(apart_s, rel=0.03)

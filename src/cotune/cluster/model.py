@@ -125,12 +125,16 @@ class Cluster:
         )
         fleet, checkpoints = self.file.fleet, self.file.checkpoints
         store_pod = locate_store(checkpoints.pod, self._store_endpoints, self.host_pods)
+        present = (each for each in self.store_members if each.state != State.REMOVED)
+        pods = tuple(each.pod for each in present if each.pod is not None)
+        store_pod = pods[0] if len(set(pods)) == 1 else store_pod
         return FleetSpec(
             links,
             fleet.control_interval,
             fleet.policy,
             fleet.seed,
             store_pod=None if checkpoints.own_network else store_pod,
+            store_node_pods=pods if len(set(pods)) > 1 else (),
             ended_jobs_kept=fleet.ended_jobs_kept,
             max_weight=fleet.max_weight,
         )

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from cotune.core.configuration import FULL_BITS, HALF_BITS, Setting, Warrant
 from cotune.core.harm import MILD_BITS, USUAL_TOLERANCE, Terms
+from cotune.core.tickets import near_pods
 
 Mode = Literal["observe", "rate-only", "full"]
 
@@ -214,7 +215,12 @@ class FleetSpec(Struct, frozen=True):
     ended_jobs_kept: int | None = None
     # A higher weight that an owner gives counts as this.
     max_weight: float = MAX_WEIGHT
+    # Each store node's pod, if they are in several.
+    store_node_pods: tuple[int, ...] = ()
 
     def links_used(self, pods: Iterable[int]) -> set[int]:
         """The pods whose links carry the rounds or the checkpoints of workers in these."""
-        return set(pods) if self.store_pod is None else {*pods, self.store_pod}
+        own = set(pods)
+        if self.store_node_pods:
+            return own if own <= near_pods(self.store_node_pods) else own | {*self.store_node_pods}
+        return own if self.store_pod is None else own | {self.store_pod}

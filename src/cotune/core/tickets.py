@@ -2,7 +2,9 @@
 
 import hmac
 import shlex
+from collections import Counter
 from collections.abc import Iterable, Mapping
+from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
@@ -93,11 +95,22 @@ class Ticket(Struct, frozen=True, kw_only=True):
         return self.spine_buffer * (_PROTECTED_BUFFERS if self.tenants_protected else 1)
 
     @property
-    def store_pod(self) -> int | None:
-        """None if no checkpoint crosses the spine."""
+    def near_pods(self) -> frozenset[int] | None:
+        """Those whose workers can count on reaching the store without the spine. None: all."""
         if not (store := self.store) or store.own_network:
             return None
-        return locate_store(store.pod, store.endpoints, self.host_pods)
+        return (
+            near_pods(store.pods)
+            if store.pods
+            else frozenset([locate_store(store.pod, store.endpoints, self.host_pods)])
+        )
+
+
+@lru_cache(maxsize=16)
+def near_pods(of_nodes: tuple[int | None, ...]) -> frozenset[int]:
+    """Those that would still have a store node if one were lost."""
+    counts = Counter(pod for pod in of_nodes if pod is not None and pod != ELSEWHERE)
+    return frozenset(pod for pod, nodes in counts.items() if nodes > 1)
 
 
 def locate_store(stated: int | None, endpoints: Iterable[str], host_pods: Mapping[str, int]) -> int:

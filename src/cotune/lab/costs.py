@@ -274,7 +274,8 @@ def checkpoint_cost(
     hardware, whole = stand_in.hardware, size * stand_in.scale
     pod_of = [pod for pod, workers in pod_sizes.items() for _ in range(workers)]
     shards = shard_count(len(pod_of), VALUE_BYTES * stand_in.values)
-    uploads = ceil(shards / len(uploaders(Plan(pod_of, stand_in.gradient_bytes), store_pod)))
+    near_pods = None if store_pod is None else {store_pod}
+    uploads = ceil(shards / len(uploaders(Plan(pod_of, stand_in.gradient_bytes), near_pods)))
     shard_s, speed = whole / shards / hardware.packing, min(hardware.link, hardware.sockets)
     return CheckpointCost(
         shards,

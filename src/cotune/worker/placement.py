@@ -45,10 +45,10 @@ class Placement(Struct, frozen=True, kw_only=True):
         return bool(self.ticket.controllers and self.ticket.store)
 
     @property
-    def store_pod(self) -> int | None:
-        return self.ticket.store_pod
+    def near_pods(self) -> frozenset[int] | None:
+        return self.ticket.near_pods
 
     @property
     def is_far_from_store(self) -> bool:
-        """The store is across the spine."""
-        return self.store_pod not in (None, self.pod)
+        """The store may be across the spine."""
+        return self.near_pods is not None and self.pod not in self.near_pods

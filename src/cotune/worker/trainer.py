@@ -252,6 +252,9 @@ class TakesRoom(Protocol):
     # About how much `restore` will fetch.
     state_bytes: int
 
+    async def lend_snapshot(self, shards: Sequence[int], apart: bool) -> dict[int, list[Blob]]:
+        """As `snapshot` or `snapshot_apart`, in parts that last only until the state changes."""
+
 
 @runtime_checkable
 class SendsAside(Protocol):
@@ -346,7 +349,7 @@ class ChecksState(Protocol):
     async def vouch(self, has_first_shard: bool) -> None:
         """Before its state is stored. Raises `Unsavable` if what it is to store has gone bad."""
 
-    def layout_of(self, shard: bytes) -> str:
+    def layout_of(self, shard: Blob) -> str:
         """The same for shards that fit together; empty for those that fit any."""
 
     def check_loadable(self, shards: Sequence[bytes]) -> None:

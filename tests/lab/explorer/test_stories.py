@@ -162,7 +162,7 @@ def test_a_job_that_could_not_save_its_end_fails_and_says_what_is_left(full_at, 
 
 
 def test_older_checkpoints_never_keep_a_job_from_saving_its_end(monkeypatch):
-    async def put_within_quota(store, generation, step, data):
+    async def put_within_quota(store, generation, step, data, *_):
         if len({position for position, _ in world.cluster.objects.values()} | {(1, step)}) > 4:
             refused.append(step)
             raise StoreFull("the store's disk is full")

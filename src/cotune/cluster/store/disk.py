@@ -179,8 +179,9 @@ class Disk:
         except (Corrupt, OSError) as error:
             if isinstance(error, OSError) and error.errno not in (errno.ENOENT, errno.EIO):
                 raise Failure(f"it cannot read its copy: {error.strerror}") from None
+            why = "is corrupt" if described.id in self.held else "has just gone"
             self._condemn(described, str(error))
-            raise Missing("its copy is corrupt") from None
+            raise Missing(f"its copy {why}") from None
 
     async def verify(self, described: Object, turn: Turn) -> bool:
         with contextlib.suppress(Missing):

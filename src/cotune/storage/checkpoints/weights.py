@@ -15,6 +15,8 @@ HEADER = "header"
 OWN = "own/"
 # In a shard's metadata. Shards fit together only if it is the same in all that have it.
 LAYOUT = "layout"
+# That of PyTorch's own memory. A kernel's rounding may depend on it.
+ALIGNMENT = 64
 # A sharded job's state has a table of its sharded tensors, and each slice has pieces of those.
 SLICES, PIECES = "slices", "pieces"
 _PIECE = re.compile(rf"pod/\d+/(\d+)\.{PIECES}\.({re.escape(MODEL_PREFIX)}.*)")
@@ -117,15 +119,17 @@ def safetensors_parts(
     """Each has a `dtype`, a `shape` and its bytes as `data`.
 
     The library's writer holds all data twice, refuses tied weights, and needs PyTorch for bf16,
-    which an operator's machine may lack. The widest types go first, so that all are aligned.
+    which an operator's machine may lack. Those that keep the next aligned go first, and then
+    the widest types.
     """
     widths = {name: len(it["data"]) // max(1, prod(it["shape"])) for name, it in tensors.items()}
     layout, contents, start = {}, [], 0
-    for name in sorted(tensors, key=lambda name: (-widths[name], name)):
+    is_odd = {name: bool(len(its["data"]) % ALIGNMENT) for name, its in tensors.items()}
+    for name in sorted(tensors, key=lambda name: (is_odd[name], -widths[name], name)):
         contents.append(tensors[name]["data"])
         offsets = start, (start := start + len(contents[-1]))
         layout[name] = {key: tensors[name][key] for key in ("dtype", "shape")}
         layout[name]["data_offsets"] = offsets
     header = json.dumps({"__metadata__": {"format": "pt", **(notes or {})}, **layout}).encode()
-    header += b" " * (-len(header) % 8)
+    header += b" " * (-(8 + len(header)) % ALIGNMENT)
     return [len(header).to_bytes(8, "little"), header, *contents]

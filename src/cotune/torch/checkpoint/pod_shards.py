@@ -46,7 +46,7 @@ class PodShards:
     def header(self) -> dict[str, Any]:
         return pods.header() if (pods := self.pods()) else {}
 
-    def pack(self, step: int, optimizer: Mapping[str, Any]) -> bytes:
+    def pack(self, step: int, optimizer: Mapping[str, Any]) -> list[Blob]:
         pods, unlanded = self.pods(), self.unlanded()
         assert pods
         moves = {n: unlanded[it] for n, it in enumerate(self._weights) if it in unlanded}

@@ -40,7 +40,7 @@ class Slices:
         slices = {"count": self.count, "tensors": table, "optimizer": self._has_optimizer}
         return {"parts": parts, SLICES: slices, snapshots.POD_SHARDS: self.count}
 
-    def pack(self, tree: Mapping[str, Any]) -> bytes:
+    def pack(self, tree: Mapping[str, Any]) -> list[Blob]:
         held: dict[str, Any] = {PIECES: {n: local(it) for n, it in _sharded_in(tree).items()}}
         held |= {"optimizer": tree["parts"]["optimizer"]} if self._has_optimizer else {}
         return snapshots.pod_shard(tree["progress"]["step"], self.place, held)

@@ -13,7 +13,7 @@ import os
 import re
 import tempfile
 import weakref
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -27,6 +27,7 @@ from xxhash import xxh3_64_hexdigest
 from cotune.core.disk import sync
 from cotune.core.errors import InputError
 from cotune.storage.checkpoints.weights import (
+    ALIGNMENT,
     HEADER,
     LAYOUT,
     MODEL_FILE,
@@ -47,6 +48,8 @@ FORMAT = 2
 _TABLE_BYTES = 16_000_000
 # Where `unpack` puts the trees of streaming pods, by step and pod.
 OF_PODS = "of pods"
+# Moments stay in a shard's memory if they are this much of it.
+_WORTH_KEEPING = 0.9
 _WEIGHTS = (MODEL_PREFIX, "stream.weights.")
 # What optimizers keep for each weight. A script may put more beside it, on one rank alone.
 _MOMENTS = re.compile(
@@ -56,35 +59,46 @@ _MOMENTS = re.compile(
 
 
 def pack(state: Mapping[str, Any], shard: int = 0, shards: int = 1) -> bytes:
-    return b"".join(parts(state, shard, shards))
+    return b"".join(parts(state, [shard], shards)[shard])
 
 
-def parts(state: Mapping[str, Any], shard: int, shards: int) -> list[Blob]:
-    """Most are the tensors' own memory."""
+def parts(state: Mapping[str, Any], wanted: Iterable[int], shards: int) -> dict[int, list[Blob]]:
+    """Of each shard that is wanted. Most are the tensors' own memory."""
     tensors: dict[str, Tensor] = {}
     tree = {name: flatten(part, tensors, name) for name, part in state.items()}
     for name in state.get(SLICES, {}).get("tensors", ()):
         del tensors[name]
-    sizes, places = [0] * shards, {}
-    # By name, as a dictionary's order may differ by rank.
-    for name in sorted(filter(_is_spread, tensors)):
-        places[name] = place = sizes.index(min(sizes))
-        sizes[place] += tensors[name].nbytes
-    mine = {name: it.detach() for name, it in tensors.items() if places.get(name, 0) == shard}
-    if shard == 0:
-        header = {"format": FORMAT, "shards": shards, "state": {"dict": list(tree.items())}}
-        mine[HEADER] = as_tensor(json.dumps(header).encode())
+    places = _places({n: tensors[n].nbytes for n in filter(_is_spread, tensors)}, shards)
     # What goes with the header is the business of its rank alone.
     beyond = [(n, at, tensors[n].dtype, tensors[n].shape) for n, at in places.items() if at]
     step = state.get("progress", {}).get("step")
     layout = {LAYOUT: xxh3_64_hexdigest(ascii((step, beyond)).encode())}
-    return safetensors_parts({name: _described(tensor) for name, tensor in mine.items()}, layout)
+    contents: dict[int, dict[str, Any]] = {shard: {} for shard in wanted}
+    if 0 in contents:
+        header = {"format": FORMAT, "shards": shards, "state": {"dict": list(tree.items())}}
+        tensors[HEADER] = as_tensor(json.dumps(header).encode())
+    for name, tensor in tensors.items():
+        if (place := places.get(name, 0)) in contents:
+            contents[place][name] = _described(tensor.detach())
+    return {shard: safetensors_parts(its, layout) for shard, its in contents.items()}
 
 
-def pod_shard(step: int, pod: int, state: Mapping[str, Any]) -> bytes:
+def _places(sizes: Mapping[str, int], shards: int) -> dict[str, int]:
+    """In runs by name, as a dictionary's order may differ by rank. Few mix weights and moments.
+
+    Of several, the first has only what may differ by rank, so any rank makes the rest alike.
+    """
+    first, total, done, places = int(shards > 1), sum(sizes.values()) + 1, 0, {}
+    for name, size in sorted(sizes.items()):
+        places[name] = first + (done + size // 2) * (shards - first) // total
+        done += size
+    return places
+
+
+def pod_shard(step: int, pod: int, state: Mapping[str, Any]) -> list[Blob]:
     name, tensors = f"{POD}{step}/{pod}", dict[str, Tensor]()
     tensors[name] = as_tensor(json.dumps(flatten(state, tensors, name)).encode())
-    return b"".join(safetensors_parts({n: _described(it.detach()) for n, it in tensors.items()}))
+    return safetensors_parts({n: _described(it.detach()) for n, it in tensors.items()})
 
 
 def place_of(shard: Blob) -> tuple[int, int] | None:
@@ -157,14 +171,22 @@ def _tensors_of(shard: Blob) -> dict[str, Tensor]:
     """The library would copy all of it, for which a job that waits for this worker has no time."""
     if isinstance(shard, bytes):
         return safetensors.torch.load(shard)
-    (start, layout), data = _contents(shard), torch.frombuffer(shard, dtype=torch.uint8)
+    start, layout = _contents(shard)
     layout.pop("__metadata__", None)
+    spans = {
+        name: range(*(start + at for at in its["data_offsets"])) for name, its in layout.items()
+    }
+    kept = {n for n, span in spans.items() if _MOMENTS.fullmatch(n) and not span.start % ALIGNMENT}
+    is_ours = isinstance(shard.obj, mmap.mmap) and len(shard.obj) == len(shard)
+    if not is_ours or sum(len(spans[name]) for name in kept) < _WORTH_KEEPING * len(shard):
+        kept = set()
     tensors = {}
-    for name, its in layout.items():
-        view = data[start:][slice(*its["data_offsets"])].view(_type_named(its["dtype"]))
-        view = view.reshape(its["shape"])
+    for name, span in spans.items():
+        dtype, data = _type_named(layout[name]["dtype"]), shard[span.start : span.stop]
+        view = torch.frombuffer(data, dtype=dtype) if span else torch.empty(0, dtype=dtype)
+        view = view.reshape(layout[name]["shape"])
         # Loading copies weights into memory that the job has already.
-        tensors[name] = view if _is_weight(name) else view.clone()
+        tensors[name] = view if _is_weight(name) or name in kept else view.clone()
     return tensors
 
 

@@ -172,21 +172,29 @@ class TrainingState:
 
     def shared_shard(self, shard: int = 0, shards: int = 1, apart: bool = False) -> bytes:
         """If pods are `apart`, it is whole only with each other pod's `pod_shard`."""
-        return b"".join(self.lend(shard, shards, None, apart))
+        return b"".join(self.lend([shard], shards, None, apart)[shard])
 
     def pod_shard(self) -> bytes:
+        return b"".join(self.lend_pod_shard())
+
+    def lend_pod_shard(self) -> list[Blob]:
         return self.pod_shards.pack(self.progress.step, self._parts["optimizer"].state_dict())
 
     def slice(self) -> bytes:
+        return b"".join(self.lend_slice())
+
+    def lend_slice(self) -> list[Blob]:
         return self.slices.pack(self._tree())
 
-    def lend(self, shard: int, shards: int, stream: object, apart: bool = False) -> list[Blob]:
+    def lend(
+        self, wanted: Sequence[int], shards: int, stream: object, apart: bool = False
+    ) -> dict[int, list[Blob]]:
         """`stream` is for a worker that joins a streaming pod, and `load` gives it back."""
         tree = self._tree() | ({"stream": stream} if stream else {})
         tree |= (self.pod_shards.header() if apart else {}) | self.slices.header(tree)
-        if shard == 0:
+        if 0 in wanted:
             tree |= {"digests": self.extra.digests(), "interrupted": self.is_interrupted}
-        return snapshots.parts(tree, shard, shards)
+        return snapshots.parts(tree, wanted, shards)
 
     def too_large(self) -> dict[str, int]:
         return {} if self.progress.parted else self.extra.too_large()

@@ -97,7 +97,8 @@ class PostingTrainer:
         self.follow = self.limiter.follow
         self._part_step = self.own_step = 0
         self.state_bytes = _COPIES_IN_A_STATE * self.gradient.nbytes + _SLACK_BYTES
-        self._shared_shards = shard_count(learner.workers, self.gradient.nbytes)
+        large = shard_count(learner.workers, self.gradient.nbytes)
+        self._shared_shards = large + (large > 1)  # The header then has one of its own.
         self.shards = self._shared_shards + 1
         self.elastic, self._assignment = learner.batches.elastic, learner.assignment
         self.has_rank_state = bool(learner.state.extra.objects) or learner.batches.is_irreplaceable
@@ -200,9 +201,18 @@ class PostingTrainer:
         return await self._call(lambda: pack(shard, self._shared_shards), packs=True)
 
     async def snapshot_apart(self, shard: int) -> bytes:
+        return b"".join((await self.lend_snapshot([shard], apart=True))[shard])
+
+    async def lend_snapshot(self, shards: Sequence[int], apart: bool) -> dict[int, list[Blob]]:
+        lend = partial(self._lend_snapshot, shards, apart)
+        return await self._call(self._if_whole(min(shards), lend), packs=True)
+
+    def _lend_snapshot(self, shards: Sequence[int], apart: bool) -> dict[int, list[Blob]]:
         state, count = self._learner.state, self._shared_shards
-        pack = partial(state.shared_shard, shard, count, True) if shard < count else state.pod_shard
-        return await self._call(self._if_whole(shard, pack), packs=True)
+        shared = [shard for shard in shards if shard < count]
+        rest = state.lend_pod_shard if apart else state.lend_slice
+        found = {shard: rest() for shard in shards if shard >= count}
+        return found | (state.lend(shared, count, None, apart) if shared else {})
 
     def stay_apart(self, is_so: bool) -> None:
         self._stays_apart = is_so
@@ -210,7 +220,9 @@ class PostingTrainer:
     async def lend(self, shard: int, apart: bool, with_update: bool = True) -> Sequence[Blob]:
         lend = self._if_whole(shard, self._learner.state.lend)
         stream = partial(self.streamed.state, with_update) if apart else lambda: None
-        return await self._call(lambda: lend(shard, self._shared_shards, stream()), packs=True)
+        return await self._call(
+            lambda: lend([shard], self._shared_shards, stream())[shard], packs=True
+        )
 
     def _if_whole(self, shard: int, work: Callable[..., T]) -> Callable[..., T]:
         """Only the first shard holds what a script updates. A request may predate the doubt."""
@@ -284,7 +296,7 @@ class PostingTrainer:
     def vet(self, recipe: bytes) -> None:
         self._learner.state.vet(recipe)
 
-    def layout_of(self, shard: bytes) -> str:
+    def layout_of(self, shard: Blob) -> str:
         return snapshots.layout_of(shard) or ""
 
     def check_loadable(self, shards: Sequence[bytes]) -> None:

@@ -18,6 +18,7 @@ from cotune.worker.core.slices import can_make, is_slice, slice_sources
 _FIRST_HEIRS, _MOST_HEIRS = 4, 16
 # Of weights; the optimizer's state adds about twice that.
 _SHARD_BYTES = 32_000_000
+_MOST_SHARDS_FOR_DISKS = 256
 
 
 class Inventory:
@@ -187,9 +188,10 @@ class Inventory:
         return replace(live, updated=0, keeps_optimizer=ranks <= self._live.keys())
 
     def _donors(self, stay_apart: bool) -> set[int]:
-        assert self.live
-        held = {rank: its for rank, its in self._live.items() if its.revised == self.live.revised}
-        if self.live.apart and not stay_apart:
+        live = self.live
+        assert live
+        held = {rank: its for rank, its in self._live.items() if its.revised == live.revised}
+        if live.apart and not stay_apart:
             return {min(held, key=lambda rank: (held[rank].updated, rank))}
         # A pod's commit of its own sum may have reached only some of its workers.
         ahead = {self._answers[rank].pod for rank, its in held.items() if its.updated}
@@ -241,25 +243,30 @@ def sources(plan: Plan, index: int, holders: Collection[int], slices: int = 0) -
 
 
 def shard_count(workers: int, gradient_bytes: float) -> int:
-    return min(workers, 1 + int(gradient_bytes // _SHARD_BYTES))
+    """Few workers still cut a large state up, so that it spreads over the store's disks."""
+    for_disks = min(int(gradient_bytes // (2 * _SHARD_BYTES)), _MOST_SHARDS_FOR_DISKS)
+    return max(min(workers, 1 + int(gradient_bytes // _SHARD_BYTES)), for_disks)
 
 
 def uploaders(
-    plan: Plan, store_pod: int | None, apart: bool = False, first: int | None = None
+    plan: Plan, near_pods: Collection[int] | None, apart: bool = False, first: int | None = None
 ) -> list[int]:
     """The ranks that upload: those that need no spine for it, or else those that hold a grant.
 
     Pods that are `apart` have different optimizers, whose shards would not fit together.
     """
-    if store_pod in plan.pods:
-        ranks = list(plan.pods[store_pod].ranks)
-    elif store_pod is None:
-        ranks = [rank for pod in plan.pods.values() for rank in pod.ranks]
-    else:
-        ranks = [rank for pod in plan.pods for rank in plan.gateways(pod)]
+    near = (its for pod, its in plan.pods.items() if near_pods is None or pod in near_pods)
+    ranks = [rank for pod in near for rank in pod.ranks]
+    ranks = ranks or [rank for pod in plan.pods for rank in plan.gateways(pod)]
     pod = plan.pod_of[first if first is not None and first in ranks else ranks[0]]
     ranks = [rank for rank in ranks if not apart or plan.pod_of[rank] == pod]
-    return sorted(sorted(ranks) if store_pod is None else ranks, key=lambda rank: rank != first)
+    return sorted(sorted(ranks) if near_pods is None else ranks, key=lambda rank: rank != first)
+
+
+def mirror_of(plan: Plan, store_pods: Collection[int | None], maker: int) -> int | None:
+    """The pod that gives its own store nodes the same shard, so that no copy crosses the spine."""
+    pods, own = [pod for pod in sorted(plan.pods) if pod in store_pods], plan.pod_of[maker]
+    return pods[pods.index(own) - 1] if own in pods and len(pods) > 1 else None
 
 
 def copied_shards(plan: Plan, rank: int, shared: int, slices: int = 0) -> Sequence[int]:

@@ -51,7 +51,7 @@ from cotune.worker.core.rollback_schedule import RollbackSchedule
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_messages import Orders
 from cotune.worker.core.search import Search
-from cotune.worker.core.snapshots import Snapshots, first_wait, is_in_doubt
+from cotune.worker.core.snapshots import Snapshots, assumed_cost_s, first_wait, is_in_doubt
 from cotune.worker.core.witnessing import checkpoint_step_of, contradiction
 
 # A job never goes back past a published snapshot, so this many healthy steps must follow it first.
@@ -325,7 +325,7 @@ class Lead:
             return []
         if self._ending and self._ending.outcome == "failed":  # Its weights may have gone bad.
             return []
-        self._snapshots.uploaded(manifest)
+        self._snapshots.uploaded(manifest, now)
         is_last = self._hurried or self._phase == "finished"
         return self._report(now) if self._snapshots.publish(is_last) else []
 
@@ -529,7 +529,9 @@ class Lead:
         step = self._announced - 1
         if not entry.upload:
             unsaved = step - checkpoint_step_of(entry)
-            self._snapshots = Snapshots(now, step, HEALTHY_STEPS, wait, unsaved)
+            faults = configuration.generation - 1
+            cost_s = self._snapshots.cost_s or assumed_cost_s(entry.checkpoint)
+            self._snapshots = Snapshots(now, step, HEALTHY_STEPS, wait, unsaved, faults, cost_s)
         self.announce(self._announced)
         rest = entry.given_up, entry.life, entry.upload
         return Begin(configuration, entry.checkpoint, entry.carried, *rest)

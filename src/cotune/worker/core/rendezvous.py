@@ -92,7 +92,7 @@ class Rendezvous:
         moved = [rank for rank in new if self.answers[rank].pod not in old_pods]
         return moved or (new[:1] if self.participants[0] in new else new)
 
-    def senders(self, store_pod: int | None) -> dict[int, Present]:
+    def senders(self, near_pods: frozenset[int] | None) -> dict[int, Present]:
         """The ranks that may go on with an upload. None may if the last snapshot is due."""
         live = self._inventory.live
         if self.saving or not live or live.finished:
@@ -100,7 +100,7 @@ class Rendezvous:
         return {
             rank: answer
             for rank, answer in self.answers.items()
-            if store_pod in (None, answer.pod) or self.plan.share(rank)
+            if near_pods is None or answer.pod in near_pods or self.plan.share(rank)
         }
 
     @property

@@ -379,6 +379,8 @@ class Uploaded(Message, frozen=True):
     pod_shards: int = 0
     # In place of all that: the store is full. The upload may yet be tried again.
     needs_room: bool = False
+    # It failed as no store node of its pod is left, and it has no grant to send further.
+    needs_grant: bool = False
 
 
 class Finished(Message, frozen=True):

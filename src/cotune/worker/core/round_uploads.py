@@ -23,6 +23,8 @@ class Uploads:
         self._reports: dict[Position, dict[int, Uploaded]] = defaultdict(dict)
         self._seniors: list[int] = []
         self._losses = 0
+        # A rank has found no store node in its pod.
+        self.is_left_to_gateways = False
 
     def enter(
         self,
@@ -41,10 +43,20 @@ class Uploads:
             self._snapshot, self.is_awaited = None, False
             self._reports.clear()
 
-    def choose(self, able: Collection[int]) -> tuple[int, ...]:
+    def choose(self, able: Collection[int], gateways: Collection[int] = ()) -> tuple[int, ...]:
         """Those that are to upload the next snapshot. Empty: any that are `able`."""
-        count = max(1, min(len(able), self._shards) >> self._losses) if self._losses else 0
+        if self.is_left_to_gateways:
+            able = set(able).intersection(gateways)
+        is_narrowed = self._losses or self.is_left_to_gateways
+        count = max(1, min(len(able), self._shards) >> self._losses) if is_narrowed else 0
         return tuple(rank for rank in self._seniors if rank in able)[:count]
+
+    def falls_to_gateways(self, outcome: Manifest | Uploaded | None) -> bool:
+        """True once: only they may upload over the spine, which has turned out to be needed."""
+        if self.is_left_to_gateways or not (isinstance(outcome, Uploaded) and outcome.needs_grant):
+            return False
+        self.is_left_to_gateways = True
+        return True
 
     def expect(self, step: int) -> None:
         self._snapshot, self.is_awaited = (self._generation, step), True

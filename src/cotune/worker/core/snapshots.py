@@ -1,9 +1,14 @@
 """When a lead takes a snapshot, and when it trusts it enough to publish it."""
 
-from math import isfinite
+from math import isfinite, sqrt
 
 from cotune.core.entries import Entry, Manifest
 from cotune.core.measurements import Signals
+
+# Faults bring snapshots no closer than this, nor than so many times what one takes.
+SHORTEST_INTERVAL_S, _LEAST_COSTS_APART = 30.0, 10
+# Bytes a second, until a snapshot has been timed.
+_ASSUMED_RATE = 5e8
 
 
 def is_in_doubt(signals: Signals, skipped: bool, was_in_doubt: bool) -> bool:
@@ -25,6 +30,19 @@ def first_wait(begun: Entry) -> float:
     return 0.5 ** max(0, begun.configuration.generation - saved_in)
 
 
+def interval_s(longest_s: float, cost_s: float, trained_s: float, faults: int) -> float:
+    """Young's rule, which makes least of the time spent saving and the time lost going back.
+
+    The cost is a snapshot's whole time, its queue included, so a busy store is asked less often.
+    """
+    best_s = sqrt(2 * cost_s * trained_s / faults) if faults else longest_s
+    return min(max(best_s, _LEAST_COSTS_APART * cost_s, SHORTEST_INTERVAL_S), longest_s)
+
+
+def assumed_cost_s(last: Manifest | None) -> float:
+    return 1 + sum(shard.size for shard in (last.shards if last else ())) / _ASSUMED_RATE
+
+
 class Snapshots:
     """A snapshot is first uploading, then uploaded, then published until it is acknowledged."""
 
@@ -35,7 +53,11 @@ class Snapshots:
         healthy_steps: int,
         first_wait: float = 1.0,
         unsaved_steps: int = 0,
+        faults: int = 0,
+        cost_s: float = 0.0,
     ) -> None:
+        """`faults` counts those of the job's whole life. `cost_s` is what a snapshot may take."""
+        self._began_at, self._faults, self.cost_s = now, faults, cost_s
         self._restored_step, self._unsaved_steps = restored_step, unsaved_steps
         self._healthy_steps = healthy_steps
         self._taken_at, self._wait = now, first_wait
@@ -58,9 +80,11 @@ class Snapshots:
 
     def due(self, now: float, step: int, every: float) -> bool:
         """If so, it counts as uploading."""
+        step_s = (now - self._began_at) / max(step - self._restored_step, 1)
+        every = min(self._wait * every, interval_s(every, self.cost_s, step * step_s, self._faults))
         # Steps that were carried over are taken to have been as long as these.
         age = 1 + self._unsaved_steps / max(step - self._restored_step, self._healthy_steps, 1)
-        if (now - self._taken_at) * age < self._wait * every:
+        if (now - self._taken_at) * age < every:
             return False
         if self.is_under_way or self.published:
             return False
@@ -70,7 +94,8 @@ class Snapshots:
         self._unsaved_steps = 0
         return True
 
-    def uploaded(self, manifest: Manifest | None) -> None:
+    def uploaded(self, manifest: Manifest | None, now: float) -> None:
+        self.cost_s = now - self._taken_at if manifest and self._uploading else self.cost_s
         self._uploading = False
         # The job's final snapshot may overtake an earlier one.
         if manifest and manifest.step > self._uploaded_step:

@@ -112,6 +112,7 @@ class JobLead:
         self._spine_wait, self._uploads = SpineWait(), Uploads(self._trainer.shards)
         # The ranks that could upload a snapshot.
         self._uploaders: list[int] = []
+        self._gateways: list[int] = []
         self.absent_parts: dict[int, bytes] = {}
         # The group for which a generation was last requested, or that is in it.
         self._rendezvous: Rendezvous | None = None
@@ -214,7 +215,8 @@ class JobLead:
             self._fetching = set()
             unsaved = self._placement.keeps_checkpoints and step > self._lead.checkpoint_step
             following = self._lead.announce(step + 1)
-            orders = Orders(last=self._saving, settle=True)
+            chosen = tuple(self._gateways) if self._uploads.is_left_to_gateways else ()
+            orders = Orders(last=self._saving, settle=True, uploaders=chosen)
             sequel = Sequel(following, unsaved, orders)
         elif course.reason and course.is_stopping:  # Every worker has applied the last step.
             self._end_generation(*course.reason)
@@ -237,7 +239,9 @@ class JobLead:
                 now, step, self._placement.checkpoint_every if saves else None
             )
             sequel = self._order(now, sequel, opening, stays)
-            if sequel.snapshot and (chosen := self._uploads.choose(self._uploaders)):
+            if sequel.snapshot and (
+                chosen := self._uploads.choose(self._uploaders, self._gateways)
+            ):
                 sequel = sequel._replace(orders=replace(sequel.orders, uploaders=chosen))
         if sequel.snapshot:
             self._uploads.expect(step)
@@ -419,7 +423,7 @@ class JobLead:
         token = rendezvous.launch << TOKEN_BITS
         token |= self._randomness.getrandbits(TOKEN_BITS)
         unopposed, whole = self._roster.is_unopposed(answers), len(answers) == place.workers
-        senders = rendezvous.senders(place.store_pod)
+        senders = rendezvous.senders(place.near_pods)
         participants = (
             rendezvous.after,
             rendezvous.held,
@@ -455,7 +459,8 @@ class JobLead:
         new = {rank for rank, its in rendezvous.answers.items() if its.is_new}
         self._uploads.enter(generation, since, bool(begin.upload), rendezvous.participants, new)
         self.absent_parts = rendezvous.absent_parts(begin)
-        self._uploaders = uploaders(rendezvous.plan, self._placement.store_pod)
+        self._uploaders = uploaders(rendezvous.plan, self._placement.near_pods)
+        self._gateways = list(filter(rendezvous.plan.share, self._uploaders))
         self._wants_proof = bool(carried and carried.wants_proof)
         self._steering.enter(
             rendezvous.participants, rendezvous.pods, rendezvous.redone(begin), carried
@@ -499,7 +504,11 @@ class JobLead:
     def _review_uploads(self) -> None:
         if not self._roster.running:
             return
-        match self._uploads.conclude():
+        outcome = self._uploads.conclude()
+        if self._uploads.falls_to_gateways(outcome) and (self._saving or self._last_step):
+            why = "a pod has lost its store nodes, so its gateways must upload"
+            return self._end_generation("pre-empted" if self._saving else "rejoined", why)
+        match outcome:
             case Manifest() as manifest:
                 self._perform(self._lead.uploaded(self._clock(), manifest))
             case Uploaded(step=step, error=error) if step == self._last_step:

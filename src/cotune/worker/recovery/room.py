@@ -1,8 +1,12 @@
 """Memory for a state that is about to arrive."""
 
 import asyncio
+import contextlib
+import mmap
 
 import numpy as np
+
+LARGE_BYTES = 1 << 20
 
 _ALIGNMENT, _PAGE = 64, 4096
 
@@ -20,10 +24,19 @@ class Room:
             await asyncio.to_thread(np.copyto, memory[::_PAGE], np.uint8(0))
 
     def take(self, size: int) -> memoryview:
+        """A mapping of its own is the taker's to keep, so a state can stay where it has landed."""
         if size > len(self._free):
-            return np.empty(size, np.uint8).data
+            return memoryview(mapping(size) if size >= LARGE_BYTES else bytearray(size))
         taken, self._free = self._free[:size], self._free[size + -size % _ALIGNMENT :]
         return taken.data
 
     def clear(self) -> None:
         self._free = np.empty(0, np.uint8)
+
+
+def mapping(size: int, *advice: str) -> mmap.mmap:
+    memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    for name in ("MADV_HUGEPAGE", *advice):
+        with contextlib.suppress(AttributeError, OSError):
+            memory.madvise(getattr(mmap, name))
+    return memory

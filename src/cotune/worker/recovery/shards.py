@@ -1,25 +1,34 @@
 """Which shards one worker reads from the store, or makes for it, in one generation."""
 
 import zlib
-from collections.abc import Sequence
+from collections.abc import Collection, Mapping, Sequence
 from functools import cached_property
+from itertools import zip_longest
 
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
 from cotune.core.entries import Shard
 from cotune.storage.checkpoints import Pacer, Store
 from cotune.worker.context import Context
-from cotune.worker.core.handover import uploaders
+from cotune.worker.core.handover import mirror_of, uploaders
 from cotune.worker.core.round_messages import OwnPart, Start, Uploaded
 from cotune.worker.core.slices import can_make
+from cotune.worker.recovery.room import LARGE_BYTES
 from cotune.worker.recovery.saved_parts import SavedParts
 from cotune.worker.recovery.uploader import Uploader, Weighted, open_store
-from cotune.worker.trainer import ChecksState, HasOwnPart, HasPodShard, Unsavable
+from cotune.worker.trainer import (
+    Blob,
+    ChecksState,
+    HasOwnPart,
+    HasPodShard,
+    TakesRoom,
+    Unsavable,
+)
 
 
-def download_weight(plan: Plan, rank: int, store_pod: int | None) -> float:
+def download_weight(plan: Plan, rank: int, near_pods: Collection[int] | None) -> float:
     """One rank of each other pod downloads, all up the store's link, so they split one grant."""
-    return (plan.share(rank) or 1.0) * sum(pod != store_pod for pod in plan.pods)
+    return (plan.share(rank) or 1.0) * max(1, len(plan.pods.keys() - set(near_pods or ())))
 
 
 class Shards:
@@ -36,23 +45,29 @@ class Shards:
         self._saved_parts: bytes | None = None
         self._placement, self._trainer = context.placement, context.trainer
         self._pacer, self.uploader = pacer, uploader
-        uploader.enter(plan, pacer, start.upload)
+        uploader.enter(plan, pacer, start.upload, start.saving)
         # On the lead: the ranks' own parts, by the generation and step of their snapshot.
         self._gathered: dict[tuple[int, int], dict[int, bytes]] = {}
-        self._plan, self._store_pod = plan, self._placement.store_pod
-        self._weight = download_weight(plan, self._placement.rank, self._store_pod)
+        self._plan, self._near_pods = plan, self._placement.near_pods
+        self._weight = download_weight(plan, self._placement.rank, self._near_pods)
         self._parts, self._slices = parts, context.slices
         parts.allowance.follow(pacer and Weighted(pacer, self._weight))
         self._checks = self._trainer if isinstance(self._trainer, ChecksState) else None
         # The rank that is to make shard 0, if one has been chosen.
         self._first: int | None = None
+        self._room = context.holdings.room
+        self._shared = self._trainer.shards - isinstance(self._trainer, HasOwnPart)
+        if self._placement.keeps_checkpoints and self._bytes_of(self._shared) >= LARGE_BYTES:
+            makers = self._makers(self._uploaders(False, ()))
+            copiers = [*makers, *self._mirrors(makers).values()]
+            uploader.expect(self._bytes_of(copiers.count(self._placement.rank)))
 
     @cached_property
     def _source(self) -> Store:
         return open_store(self._placement, self._pacer and Weighted(self._pacer, self._weight))
 
-    async def download(self, shard: Shard) -> bytes:
-        return await self._source.get(shard)
+    async def download(self, shard: Shard) -> Blob:
+        return await self._source.get_into(shard, self._room.take(shard.size))
 
     async def saved_parts(self) -> bytes:
         """On the lead: of the checkpoint that this generation began with."""
@@ -63,50 +78,93 @@ class Shards:
     def candidacy(self) -> bytes | None:
         """An offer to make shard 0, which has the script's objects, in a generation that saves."""
         rank, is_interrupted = self._placement.rank, self._checks and self._checks.is_interrupted
-        is_able = rank in uploaders(self._plan, self._store_pod) and not is_interrupted
+        is_able = rank in uploaders(self._plan, self._near_pods) and not is_interrupted
         return str(rank).encode() if is_able else None
 
     def choose(self, candidacy: bytes) -> None:
         self._first = int(candidacy) if candidacy else None
 
     def _uploaders(self, apart: bool, chosen: Sequence[int]) -> list[int]:
-        ranks = uploaders(self._plan, self._store_pod, apart, chosen[0] if chosen else self._first)
+        first = chosen[0] if chosen and self._first not in chosen else self._first
+        ranks = uploaders(self._plan, self._near_pods, apart, first)
         return [each for each in ranks if each in chosen] or ranks
+
+    def _makers(self, ranks: Sequence[int]) -> list[int | None]:
+        """By shard."""
+        plan, count = self._plan, self._shared
+        if not self._slices:
+            return [ranks[index * len(ranks) // count] for index in range(count)]
+        able = [*ranks, *uploaders(plan, self._near_pods), *filter(plan.share, plan.ranks)]
+        return [
+            next((it for it in able if can_make(it, n, self._slices)), None) for n in range(count)
+        ]
+
+    def _mirrors(self, makers: Sequence[int | None]) -> dict[int, int]:
+        """By shard, a rank of another pod that makes it too. The first may differ by rank."""
+        store, plan, found = self._placement.ticket.store, self._plan, dict[int, int]()
+        for index, maker in enumerate(makers):
+            pod = mirror_of(plan, store.pods, maker) if store and maker is not None else None
+            if index and pod is not None:
+                able = [it for it in plan.pods[pod].ranks if can_make(it, index, self._slices)]
+                found |= {index: able[-index % len(able)]} if able else {}
+        return found
+
+    def _bytes_of(self, shards: int) -> int:
+        trainer = self._trainer
+        return trainer.state_bytes * shards // self._shared if isinstance(trainer, TakesRoom) else 0
 
     async def snapshot(self, position: Position, apart: bool, chosen: Sequence[int]) -> None:
         """Take this rank's shards now, and upload them behind the steps that follow."""
         trainer, rank, ranks = self._trainer, self._placement.rank, self._uploaders(apart, chosen)
-        count, make = trainer.shards - isinstance(trainer, HasOwnPart), trainer.snapshot
-        mine = [index for index in range(count) if ranks[index * len(ranks) // count] == rank]
-        if self._slices:
-            able = [
-                *ranks,
-                *uploaders(self._plan, self._store_pod),
-                *filter(self._plan.share, self._plan.ranks),
-            ]
-            makers = [
-                next((it for it in able if can_make(it, n, self._slices)), None)
-                for n in range(count)
-            ]
-            mine = [index for index, maker in enumerate(makers) if maker == rank]
-            if mine and None in makers:
-                why = "no worker that holds one of its slices can reach a store inside its pod"
-                return self.uploader.report(Uploaded(*position, mine[0], None, why))
+        makers = self._makers(ranks)
+        mine = [index for index, maker in enumerate(makers) if maker == rank]
+        if mine and None in makers:
+            why = "no worker that holds one of its slices can reach a store inside its pod"
+            return self.uploader.report(Uploaded(*position, mine[0], None, why))
         heads: list[int] = []
         if apart and isinstance(trainer, HasPodShard):
-            make, pods = trainer.snapshot_apart, sorted(self._plan.pods.items())
+            pods = sorted(self._plan.pods.items())
             heads = [pod.head for _, pod in pods if ranks[0] not in pod.ranks]
             mine += [trainer.shards + heads.index(rank)] if rank in heads else []
         self.uploader.begin(len(heads))
-        if not mine:
-            return
         try:
-            if self._checks:
+            if mine and self._checks:
                 await self._checks.vouch(has_first_shard=0 in mine)
         except Unsavable as error:
             return self.uploader.report(Uploaded(*position, mine[0], None, str(error)))
-        shards = {index: await make(index) for index in mine}
-        self.uploader.add(position, shards, None)
+        await self._take(position, apart, mine, {} if apart else self._mirrors(makers))
+
+    async def _take(
+        self, position: Position, apart: bool, mine: Sequence[int], mirrors: Mapping[int, int]
+    ) -> None:
+        """If no step waits for the copies, each shard leaves as soon as it is made."""
+        uploader, shards = self.uploader, dict[int, Blob]()
+        mirrored = [index for index, rank in mirrors.items() if rank == self._placement.rank]
+        order = [
+            index for pair in zip_longest(mine, mirrored) for index in pair if index is not None
+        ]
+        if (size := self._bytes_of(len(order))) >= LARGE_BYTES:
+            await uploader.staging.begin(size)
+        lent: dict[int, list[Blob]] = {}
+        if order and isinstance(self._trainer, TakesRoom):
+            lent = await self._trainer.lend_snapshot(order, apart)
+        for index in order:
+            making = uploader.staging.copy(lent.pop(index)) if lent else self._make(index, apart)
+            shards[index] = await making
+            if index == order[-1] or (uploader.is_last and len(shards[index]) >= LARGE_BYTES):
+                large = {n for n, data in shards.items() if len(data) >= LARGE_BYTES}
+                for each in large.intersection(mirrored):
+                    uploader.mirror(position, shards[each])
+                pods = {n: self._plan.pod_of[mirrors[n]] for n in large.intersection(mirrors)}
+                if own := {n: data for n, data in shards.items() if n in mine}:
+                    uploader.add(position, own, None, pods)
+                shards = {}
+
+    async def _make(self, index: int, apart: bool) -> Blob:
+        trainer = self._trainer
+        if apart and isinstance(trainer, HasPodShard):
+            return await trainer.snapshot_apart(index)
+        return await trainer.snapshot(index)
 
     def gather(self, part: OwnPart, of_absent: dict[int, bytes]) -> None:
         """On the lead, which can always upload: it is in the store's pod, or holds a grant."""

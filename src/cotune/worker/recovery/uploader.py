@@ -2,8 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
-from functools import cached_property
+from collections.abc import Callable, Collection, Mapping
 from math import ceil, inf
 from typing import NamedTuple
 
@@ -12,13 +11,16 @@ from cotune.core.backoff import pauses
 from cotune.core.configuration import Position
 from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
-from cotune.storage.checkpoints import Pacer, Store, StoreError, StoreFull, StoreRefused
+from cotune.storage.checkpoints import NeedsGrant, Pacer, Store, StoreError, StoreFull, StoreRefused
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Uploaded, Uploading
 from cotune.worker.placement import Placement
-from cotune.worker.trainer import ChecksState
+from cotune.worker.recovery.room import LARGE_BYTES
+from cotune.worker.recovery.staging import Staging
+from cotune.worker.trainer import Blob, ChecksState
 
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 1.0, 30.0
+_LATEST_PREPARING_S = 150.0
 
 _log = logging.getLogger(__name__)
 
@@ -72,20 +74,23 @@ class Allowance:
             await self._pacer.spend(piece)
 
 
-def upload_weight(plan: Plan, store_pod: int | None, is_carried: bool = False) -> float:
-    """All pods but the store's may upload down its link, so they split one grant.
+def upload_weight(plan: Plan, near_pods: Collection[int] | None, is_carried: bool = False) -> float:
+    """All pods without the store may upload down one link, so they split one grant.
 
-    That may have had no worker when an upload began that `is_carried` into this generation.
+    The store's may have had no worker when an upload began that `is_carried` into this generation.
     """
-    return max(1, len(plan.pods) - (store_pod in plan.pods and not is_carried))
+    has_one_near = len(plan.pods.keys() & set(near_pods or ())) == 1
+    return max(1, len(plan.pods) - (has_one_near and not is_carried))
 
 
-def open_store(placement: Placement, pacer: Pacer | None) -> Store:
-    ticket = placement.ticket
+def open_store(placement: Placement, pacer: Pacer | None, uploads: bool = False) -> Store:
+    """Where a pod's own store nodes fail it, the others pace a download, and a grant an upload."""
+    ticket, is_near = placement.ticket, not placement.is_far_from_store
     if ticket.store is None:
         raise CotuneError(f"job {ticket.job} has a checkpoint, but its ticket names no store")
-    pacer = pacer if placement.is_far_from_store else None
-    return Store(ticket.store, pacer, ticket.dscp, placement.patience)
+    pacer = None if is_near and not (uploads and ticket.store.credentials) else pacer
+    where = placement.pod, is_near and not pacer
+    return Store(ticket.store, pacer, ticket.dscp, placement.patience, *where)
 
 
 class Uploader:
@@ -105,10 +110,9 @@ class Uploader:
         self.reports: list[Uploaded] = []
         # On the lead: the last shard that it has stored.
         self.own_parts: tuple[Shard, bytes] | None = None
-
-    @cached_property
-    def _store(self) -> Store:
-        return open_store(self._placement, self._allowance)
+        self._stores: dict[str, Store] = {}
+        self.staging, self._has_slices = Staging(), bool(context.slices)
+        self._has_grant = self._is_urgent = self._is_preparing = False
 
     @property
     def uploading(self) -> Uploading | None:
@@ -116,12 +120,27 @@ class Uploader:
             return None
         return Uploading(self._snapshot, tuple(sorted(self._unfinished)), self._pod_shards)
 
-    def enter(self, plan: Plan, pacer: Pacer | None, goes_on_with: Position | None) -> None:
+    @property
+    def is_last(self) -> bool:
+        """No step follows the next snapshot."""
+        return self._is_urgent or self._retries_until > -inf
+
+    def enter(
+        self, plan: Plan, pacer: Pacer | None, goes_on_with: Position | None, is_urgent: bool
+    ) -> None:
+        """It `is_urgent` if the generation only saves, as for a signal."""
+        self._has_grant, self._is_urgent = bool(pacer), is_urgent
         if self._snapshot != goes_on_with:
             self.cancel()
         self._retries_until = -inf
-        weight = upload_weight(plan, self._placement.store_pod, bool(self._unfinished))
+        weight = upload_weight(plan, self._placement.near_pods, bool(self._unfinished))
         self._allowance.follow(pacer and Weighted(pacer, weight))
+
+    def expect(self, size: int) -> None:
+        """Its part of a snapshot will be about so large."""
+        if size >= LARGE_BYTES and not self._is_preparing:
+            self._is_preparing, after_s = True, self._placement.checkpoint_every / 4
+            self._tasks.start(self.staging.prepare(size, min(after_s, _LATEST_PREPARING_S)))
 
     def leave(self) -> None:
         self._allowance.follow(None)
@@ -132,6 +151,7 @@ class Uploader:
 
     def cancel(self) -> None:
         self._snapshot, self._unfinished, self.reports = None, set(), []
+        self._stores = {}
         while self._uploads:
             self._uploads.pop().cancel()
 
@@ -140,47 +160,87 @@ class Uploader:
         self.cancel()
         self._pod_shards = pod_shards
 
-    def add(self, snapshot: Position, shards: dict[int, bytes], own_step: int | None) -> None:
+    def add(
+        self,
+        snapshot: Position,
+        shards: Mapping[int, Blob],
+        own_step: int | None,
+        mirrors: Mapping[int, int] = {},
+    ) -> None:
+        """`mirrors` has, for some of them, the pod that brings its own copy."""
         self._snapshot = snapshot
         self._unfinished |= shards.keys()
-        self._uploads.append(self._tasks.start(self._upload(snapshot, shards, own_step)))
+        self._uploads.append(self._tasks.start(self._upload(snapshot, shards, own_step, mirrors)))
+
+    def mirror(self, snapshot: Position, data: Blob) -> None:
+        """Nobody waits for it. If it fails, the other pod's copy crosses the spine."""
+        mirroring = self._store("mirrors").mirror(*snapshot, data, self._is_urgent)
+        self._uploads.append(self._tasks.start(mirroring))
+
+    def _store(self, use: str = "shards") -> Store:
+        """Each sends only a few at once, and neither use may wait for the other."""
+        if use not in self._stores:
+            is_paced = self._has_grant or self._placement.is_far_from_store
+            self._stores[use] = open_store(
+                self._placement, self._allowance if is_paced else None, True
+            )
+        return self._stores[use]
 
     def report(self, uploaded: Uploaded) -> None:
         self._unfinished.discard(uploaded.index)
         self.reports.append(uploaded)
         self._send(uploaded)
 
-    async def _put(self, snapshot: Position, data: bytes) -> Shard:
+    async def _put(self, snapshot: Position, data: Blob, mirror: int | None) -> Shard:
         waits = pauses(_FIRST_PAUSE_S, _LONGEST_PAUSE_S, self._randomness)
         while True:
             try:
-                return await self._store.put(*snapshot, data)
+                return await self._store().put(*snapshot, data, self._is_urgent, mirror)
             except StoreError as error:
                 if isinstance(error, StoreFull):
                     self._send(Uploaded(*snapshot, 0, None, needs_room=True))
-                if isinstance(error, StoreRefused) or self._clock() >= self._retries_until:
+                # No gateway could make another worker's slice.
+                is_for_gateways = isinstance(error, NeedsGrant) and not self._has_slices
+                if (
+                    is_for_gateways
+                    or isinstance(error, StoreRefused)
+                    or self._clock() >= self._retries_until
+                ):
                     raise
                 _log.warning("the last step is not saved yet: %s", error)
             await asyncio.sleep(next(waits))
 
     async def _upload(
-        self, snapshot: Position, shards: dict[int, bytes], own_step: int | None
+        self,
+        snapshot: Position,
+        shards: Mapping[int, Blob],
+        own_step: int | None,
+        mirrors: Mapping[int, int],
     ) -> None:
+        async def upload(index: int, data: Blob) -> None:
+            layout = self._checks.layout_of(data) if self._checks else ""
+            shard = await self._put(snapshot, data, mirrors.get(index))
+            if own_step is not None:
+                self.own_parts = shard, bytes(data)
+            self.report(Uploaded(*snapshot, index, shard, "", layout, own_step, self._pod_shards))
+
         if failed := self._failed:  # Other ranks may have added to it since it failed.
             self._failed = None
-            await self._store.discard(failed)
-        for index in list(shards):
-            layout = self._checks.layout_of(shards[index]) if self._checks else ""
+            await self._store().discard(failed)
+        uploads = [asyncio.create_task(upload(*each)) for each in shards.items()]
+        try:
             try:
-                shard = await self._put(snapshot, data := shards.pop(index))
-            except StoreRefused as error:
-                step = snapshot[1]
-                raise StoreRefused(f"step {step} is not saved, nor can any be: {error}") from None
-            except StoreError as error:
-                self._failed = snapshot
-                await self._store.discard(snapshot)
-                self._unfinished -= shards.keys()
-                return self.report(Uploaded(*snapshot, index, None, str(error)))
-            if own_step is not None:
-                self.own_parts = shard, data
-            self.report(Uploaded(*snapshot, index, shard, "", layout, own_step, self._pod_shards))
+                await asyncio.gather(*uploads)
+            finally:
+                for each in uploads:
+                    each.cancel()
+        except StoreRefused as error:
+            raise StoreRefused(
+                f"step {snapshot[1]} is not saved, nor can any be: {error}"
+            ) from None
+        except StoreError as error:
+            index, self._failed = min(self._unfinished & shards.keys(), default=0), snapshot
+            await self._store().discard(snapshot)
+            self._unfinished -= shards.keys()
+            needs_grant = isinstance(error, NeedsGrant)
+            self.report(Uploaded(*snapshot, index, None, str(error), needs_grant=needs_grant))

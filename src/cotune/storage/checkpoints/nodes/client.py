@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from cotune.core.entries import Shard
 from cotune.core.tickets import Address, Credentials, StoreAccess
 from cotune.storage.checkpoints.backend import Blob, Upload, digest_of, new_stamp
+from cotune.storage.checkpoints.contents import SYNCED
 from cotune.storage.checkpoints.failures import (
     Failure,
     Final,
@@ -161,14 +162,17 @@ class Nodes:
         return sorted({each.key for each in objects}), doubt
 
     async def delete(self, keys: Collection[str]) -> None:
-        doomed = set(keys)
-        objects = [each for each in (await self._objects(""))[0] if each.key in doomed]
+        doomed, (listed, doubt) = set(keys), await self._objects("")
+        objects = [each for each in listed if each.key in doomed]
         for start in range(0, len(objects), _OBJECTS_AT_ONCE):
             request = partial(messages.Delete, objects=objects[start : start + _OBJECTS_AT_ONCE])
             # The nodes tell each other, so it is enough that one lost disk cannot undo it.
             tries = await self._round()
             if len(await self._ask_all(tries, request, Done, lambda done: len(done) > 1)) < 2:
                 raise tries.failure()
+        unseen = doomed.difference(each.key for each in objects)
+        if doubt and not all(key.endswith(SYNCED) for key in unseen):  # Only S3 has such keys.
+            raise Failure(doubt)
 
     async def _objects(self, prefix: str) -> tuple[set[Object], str]:
         """Also says why some may be missing, if any may."""

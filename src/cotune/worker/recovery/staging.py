@@ -1,0 +1,64 @@
+"""Where a snapshot's shards wait for the store, while the job trains on."""
+
+import asyncio
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cotune.storage.checkpoints.hedging import outlast
+from cotune.worker.recovery.room import LARGE_BYTES, mapping
+from cotune.worker.trainer import Blob
+
+_PAGE = 4096
+# Readying it is given up between two stretches of this size, if a snapshot comes first.
+_STRETCH_BYTES = 64 << 20
+
+
+class Staging:
+    """One buffer serves every snapshot, as a page's first use costs ten times what a copy does."""
+
+    def __init__(self) -> None:
+        self._memory = np.empty(0, np.uint8)
+        self._used, self._is_in_use = 0, False
+        self._touching = asyncio.Lock()
+
+    async def prepare(self, size: int, after_s: float) -> None:
+        """Pays for that first use beside the steps. A short job never does."""
+        await asyncio.sleep(after_s)
+        for start in range(0, size, _STRETCH_BYTES):
+            async with self._touching:
+                if self._is_in_use:
+                    return
+                self._make_room(size)
+                pages = self._memory[start : min(start + _STRETCH_BYTES, size) : _PAGE]
+                await asyncio.to_thread(np.copyto, pages, np.uint8(0))
+
+    async def begin(self, size: int) -> None:
+        """For about so many bytes. What it gave for the last snapshot is void."""
+        self._is_in_use = True
+        async with self._touching:
+            self._make_room(max(size, self._used))
+        self._used = 0
+
+    async def copy(self, parts: Sequence[Blob]) -> Blob:
+        if (size := sum(map(len, parts))) < LARGE_BYTES:
+            return b"".join(parts)
+        room, self._used = self._memory[self._used : self._used + size], self._used + size
+        room = room if len(room) == size else _unshared(size)
+        arrays = [np.frombuffer(part, np.uint8) for part in parts]
+        # The parts must not change under the thread, even if the generation ends.
+        await outlast(
+            copying := asyncio.ensure_future(asyncio.to_thread(np.concatenate, arrays, out=room))
+        )
+        copying.result()
+        return room.data
+
+    def _make_room(self, size: int) -> None:
+        if len(self._memory) < size:  # What is never used of it costs nothing.
+            self._memory = _unshared(size + size // 4)
+
+
+def _unshared(size: int) -> NDArray[np.uint8]:
+    """A data loader's fork would otherwise have every page copied at its next use."""
+    return np.frombuffer(mapping(size, "MADV_DONTFORK"), np.uint8)
