@@ -1,6 +1,8 @@
 """A plain loop on a `Session`: its own backward pass, clipping, optimizers, schedule and data."""
 
+import inspect
 import os
+import re
 import signal
 import time
 from itertools import islice
@@ -15,7 +17,7 @@ from torch.nn.functional import cross_entropy
 from torch.optim.lr_scheduler import CosineAnnealingLR
 
 from cotune.core.errors import CotuneError, InputError
-from cotune.torch import Job, Resumable, Session, paced_group
+from cotune.torch import Job, Resumable, Session, SessionStep, adapter, paced_group
 from cotune.torch.rate_limiter import RateLimiter
 from tests.pytorch.killing import killed_and_relaunched, on_cluster, wait_until_saved
 from tests.pytorch.launching import Launcher
@@ -265,3 +267,17 @@ def own_collectives():
 def test_its_own_collectives_are_paced_with_nothing_patched(tmp_path):
     for total, ranks, paid, is_stock in Launcher(tmp_path, "cotune").run(own_collectives):
         assert (total, ranks, is_stock) == (20_000, [0, 1], True) and paid > 40_000
+
+
+def test_an_unknown_option_is_refused_with_the_nearest():
+    model = classifier()
+    with pytest.raises(InputError, match="no option 'max_step'; did you mean 'max_steps'"):
+        Session(model, torch.optim.SGD(model.parameters(), 0.1), max_step=3)
+
+
+def test_what_is_built_on_a_session_uses_only_its_public_names():
+    def private_names(*modules):
+        return set(re.findall(r"\.(_[a-z]\w*)", "".join(map(inspect.getsource, modules))))
+
+    core = private_names(inspect.getmodule(Session), inspect.getmodule(SessionStep))
+    assert "_learner" in core and not core & private_names(inspect.getmodule(Job), adapter)

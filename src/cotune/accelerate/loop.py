@@ -135,7 +135,7 @@ class Loop:
             if self.job and self.job.is_running:
                 self.end_update()
                 if self._step and not self._step.committed:
-                    self.job.stop_in_step()
+                    self.job.end_now()
                 self.job.next_step(ends=lambda: True)
 
     def _start(self) -> TrainerAdapter:

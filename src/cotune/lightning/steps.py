@@ -112,7 +112,7 @@ class StepLoop(_TrainingEpochLoop):
                 if is_in_step and step.has_more:  # All ranks are at the same batch.
                     self._validate_if_due(fetcher)
                     if trainer.should_stop and trainer.fit_loop._can_stop_early:
-                        job.stop_in_step()
+                        job.end_now()
                         self._outdate_trainer_state()
                         return None
             if not step.committed:  # This worker had no batch.

@@ -6,10 +6,8 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, suppress
 from importlib import metadata
 from itertools import chain, islice
-from pathlib import Path
 from typing import Any, cast
 
-import msgspec
 import torch
 import torch.distributed as dist
 from packaging.requirements import Requirement
@@ -19,12 +17,10 @@ from torch.random import fork_rng
 from cotune.core.environment import ticket_path
 from cotune.core.errors import InputError
 from cotune.core.tickets import read_ticket
-from cotune.torch.checkpoint.boundary import StepBoundary
 from cotune.torch.checkpoint.state import Stateful
 from cotune.torch.contents import digest
 from cotune.torch.data.batches import Batches
-from cotune.torch.engines.plain import OnDDP
-from cotune.torch.engines.tuned import Tuned
+from cotune.torch.generators import Generator
 from cotune.torch.groups import seal_groups
 from cotune.torch.holding import Copies
 from cotune.torch.job import Job, Step
@@ -45,13 +41,13 @@ Recast = Callable[[Iterator[Any]], Iterator[Any]]
 class TrainerAdapter(Job[Any]):
     """A job inside a trainer's loop."""
 
-    shows_updates = False
+    is_hosted = True
     data: Batches[Any]
-    _step: Step[Any] | None
+    step: Step[Any] | None
 
     def __init__(self, *parts: Any, own: Mapping[str, Stateful], **options: Any) -> None:
         """Unlike a shared part, one in `own` is asked for its state on all ranks."""
-        self._own = own
+        self.hosts_state = own
         self._peers: Peers | None = None
         self.meeting = Meeting(1)
         # The trainer's hooks for which it has a copy; and whether all ranks were stopped in those.
@@ -60,21 +56,16 @@ class TrainerAdapter(Job[Any]):
         # The option by which the script has asked that each worker keep its own buffers.
         self.own_buffers_by = ""
         super().__init__(*parts, **options)
-        unshared = self.workers > 1 and getattr(self._model, _UNSHARED, None)
+        unshared = self.workers > 1 and getattr(self.model, _UNSHARED, None)
         refuse(_UNSHARED, unshared, "all workers hold the same model")
-        self._learner.counts_skipped = self.data.compares_streams = True
-        self._learner.hooks_open_epochs, self.reader = True, self.data.reader
-        self._spec = msgspec.structs.replace(self._spec, even_shares=True)
+        self.data.compares_streams, self.reader = True, self.data.reader
+        self._has_state = any(
+            not isinstance(it, Generator) for it in (options.get("state") or {}).values()
+        )
         self._fixed: dict[str, tuple[Callable[[], object], object]] = {}
 
-    def _take_up(self, export: str | Path | None) -> None:
-        self._learner.loss_scale.is_given_sums = False
-        self.holding.add_trainer(self._own)
-        self._boundary = StepBoundary(str)
-        super()._take_up(export)
-
     def next_step(self, ends: Callable[[], bool] = bool) -> Step[Any] | None:
-        self._drop_copy()
+        self.drop_copy()
         with ExitStack() as saving:
             saving.enter_context(self.holding.earlier_weights())
 
@@ -102,25 +93,25 @@ class TrainerAdapter(Job[Any]):
         """Around hooks that a relaunch can call again. A save from in here is from before them."""
         copies = Copies()
         with suppress(Exception):  # The script's state may need what these hooks will give.
-            copies = self.holding.copy_all() if self._running else copies
+            copies = self.holding.copy_all() if self.is_running else copies
         outer, self._hooks = self._hooks, hooks
         with self.holding.over(copies):
             yield copies
         self._hooks = outer
 
     def step_done(self) -> None:
-        if self._boundary.is_open and not self.holding.has_copy:  # Elsewhere the trainer has one.
+        if self.boundary.is_open and not self.holding.has_copy:  # Elsewhere the trainer has one.
             super().step_done()
 
     def step_has_ended(self) -> None:
         """Its last hook has run, so the weights are those that the stock trainer would save."""
-        self._accept_weights()
+        self.accept_weights()
 
     def _copies_agree(self) -> bool:
         """Each rank saves its own `state`, so all must be stopped in the same hooks."""
         place = self.progress.step, self._hooks
         if place not in self._agreed:
-            has_state = bool(self._learner.state.extra.objects)
+            has_state = self._has_state
             self._agreed[place] = not has_state
             with suppress(dist.DistError):
                 self._agreed[place] = not has_state or self.meeting.all_come(place)
@@ -151,29 +142,29 @@ class TrainerAdapter(Job[Any]):
         trainer applies any finite gradient, as that of a mean over no label is. Such a loss is
         booked as the recent mean, so that it brings no target nearer.
         """
-        assert self._step
+        assert self.step
         if not math.isfinite(booked):
             booked = self.progress.loss_sum / (self.progress.loss_weight or 1) * count
-        if self._step.trial or self.is_sharded:  # The job does not see this pass's own gradient.
+        if self.step.trial or self.is_sharded:  # The job does not see this pass's own gradient.
             loss, weight = loss * weight, 1
-        with self._learner.gradients.weighing(weight):
-            self._step.backward(_BookedAs.apply(loss, booked), count=count)  # type: ignore[no-untyped-call]
+        with self.gradients.weighing(weight):
+            self.step.backward(_BookedAs.apply(loss, booked), count=count)  # type: ignore[no-untyped-call]
 
     def pass_over(self, count: float) -> None:
         """A micro-batch with no backward pass still has its share in the stock trainer's mean."""
         refuse("a batch with no backward pass", self.is_sharded, "its sharded pod waits for that")
         nothing = torch.zeros((), requires_grad=True)
-        if isinstance(self._running, OnDDP):  # It exchanges only once some gradient has come.
-            nothing = 0 * self._learner.gradients.parameters[0].sum()
+        if self.workers > 1 and not self.cluster:  # DDP exchanges only once some gradient has come.
+            nothing = 0 * self.gradients.parameters[0].sum()
         self.backward(nothing, 1, math.nan, count)
 
     @property
     def has_unsummed_gradients(self) -> bool:
-        return any(each.grad is not None for each in self._learner.gradients.frozen)
+        return any(each.grad is not None for each in self.gradients.frozen)
 
-    def _on_commit(self, result: StepResult) -> None:
-        super()._on_commit(result)
-        if self.own_buffers_by and (names := self._learner.buffers.overruled):
+    def on_commit(self, result: StepResult) -> None:
+        super().on_commit(result)
+        if self.own_buffers_by and (names := self.buffers.overruled):
             self._refuse_own_buffers(min(names))
 
     def _refuse_own_buffers(self, name: str) -> None:
@@ -184,8 +175,8 @@ class TrainerAdapter(Job[Any]):
         """Restores any checkpoint ahead of `next_step`, for the hooks that begin a run to see."""
         if has_own_checkpoint and self.progress.step:
             raise InputError("resume from COTUNE_RESUME or from the trainer's checkpoint, not both")
-        if isinstance(self._running, Tuned):
-            self._running.join()
+        if self.cluster:
+            self.cluster.join()
         if (
             not (self.progress.step or self.is_sharded)
             and self.workers > 1
@@ -195,20 +186,20 @@ class TrainerAdapter(Job[Any]):
 
     def _share_weights(self) -> None:
         """As DDP does, before any hook can copy them. The job would only at its first step."""
-        tensors = list(chain(self._model.parameters(), self._model.buffers()))
+        tensors = list(chain(self.model.parameters(), self.model.buffers()))
         digests = [tuple(map(digest, tensors))] * self.workers
         dist.all_gather_object(digests, digests[0])
         if len(set(digests)) == 1:
             return
-        buffers = dict(self._model.named_buffers())
+        buffers = dict(self.model.named_buffers())
         for place, name in enumerate(buffers, len(tensors) - len(buffers)):
             if len({each[place] for each in digests}) > 1:
                 self._refuse_own_buffers(name)
         for tensor in tensors:
             dist.broadcast(whole := tensor.detach().contiguous(), 0)
             tensor.detach().copy_(whole)
-        if isinstance(self._running, Tuned):
-            self._running.join()  # It notes the weights that it would save.
+        if self.cluster:
+            self.cluster.join()  # It notes the weights that it would save.
 
     @property
     def batches_done(self) -> int:
@@ -220,38 +211,31 @@ class TrainerAdapter(Job[Any]):
         progress, batches = self.progress, self.data
         if progress.step:
             raise InputError("resume from COTUNE_RESUME or from the trainer's checkpoint, not both")
-        progress.batches_seen, progress.epoch = steps, epoch
-        progress.samples = steps * self._learner.updater.schedule.own_batch
-        self._learner.updater.reset()
+        self.move_to(steps, epoch)
         if batches_done:
             with fork_rng(devices=[]), swapped(batches, keeps_marks=False):  # No step is open.
                 batches.seek(epoch, 0)  # Draws the order in which to skip.
             batches.load_state_dict(batches.state_dict())
             progress.position = batches.span(batches_done)
-        progress.finished = self._learner.goal.met(progress)
 
     def end_epoch(self) -> None:
         """Drops the rest of the epoch. Call it between steps, on every rank."""
-        self._drop_copy()
+        self.drop_copy()
         self.progress.pass_data(0, epoch_ends=True)
-        self.progress.finished |= self._learner.goal.met(self.progress)
+        self.progress.finished |= self.goal.met(self.progress)
 
     @property
     def global_step(self) -> int:
         """In the first launch's batches, as hooks keep such counts, and name files by them."""
-        progress, most = self.progress, self._learner.goal.max_steps
+        progress, most = self.progress, self.goal.max_steps
         steps = int(progress.in_first_batches(progress.batches_seen))
         return max(steps, self.max_steps or 0) if most and progress.own_steps >= most else steps
 
     @property
     def max_steps(self) -> int | None:
         """As `global_step` counts."""
-        most = self._learner.goal.max_steps
+        most = self.goal.max_steps
         return most and math.ceil(self.progress.in_first_batches(most))
-
-    @property
-    def is_running(self) -> bool:
-        return self._running is not None
 
     @property
     def size_ratio(self) -> float:
@@ -260,7 +244,7 @@ class TrainerAdapter(Job[Any]):
 
     def horizon(self, steps: float, for_schedule: bool) -> int | None:
         """The job's end, if its epochs have so many of this launch's steps. None if it has none."""
-        end = min(steps * self._batch_ratio, self._learner.goal.max_steps or math.inf)
+        end = min(steps * self._batch_ratio, self.goal.max_steps or math.inf)
         if math.isinf(end):
             return None
         return math.ceil(round(end, 4) if for_schedule else self.progress.in_first_batches(end))
@@ -268,19 +252,12 @@ class TrainerAdapter(Job[Any]):
     @property
     def _batch_ratio(self) -> float:
         """This launch's batch over the one that the schedule counts in."""
-        own = self._learner.updater.schedule.own_batch
+        own = self.rates.own_batch
         return own / (self.progress.schedule_batch or own)
 
     def drawing_on(self) -> AbstractContextManager[None]:
         """For what was still to do after the checkpoint's step. Other draws are taken back."""
         return self.data.drawing_on(self.progress.epoch, self.progress.position)
-
-    def stop_in_step(self) -> None:
-        """Ends the job, and drops what the step under way has done so far."""
-        assert self._step
-        self.progress.finished = self._learner.stop_requested = True
-        self._step.forget()
-        self._step.commit()
 
     def overhear(self, held_out_loss: Any) -> None:
         """What the trainer's own evaluation gave, if it gave that."""
@@ -295,17 +272,17 @@ class TrainerAdapter(Job[Any]):
         def with_own_gradients() -> None:
             # A hook may keep them, and the job writes the next step's into the same memory.
             # A shared sum sees to that by itself.
-            gradients = self._learner.gradients
+            gradients = self.gradients
             for parameter in () if gradients.shared else gradients.parameters:
                 if parameter.grad is not None:
                     parameter.grad = parameter.grad.clone()
             hook()
 
-        return swapped(self._learner.updater, before_update=with_own_gradients, after_update=after)
+        return self.around_updates(with_own_gradients, after)
 
     def fill_gradients(self, skipped: StepResult) -> None:
         """A stock trainer's hooks hear of every step, and may count on its gradients."""
-        for parameter in self._learner.gradients.parameters:
+        for parameter in self.gradients.parameters:
             parameter.grad = torch.full_like(parameter, math.nan if skipped.non_finite_ranks else 0)
 
     @contextmanager
@@ -316,13 +293,13 @@ class TrainerAdapter(Job[Any]):
         """
         with ExitStack() as stack:
             if self.workers > 1 and dist.is_initialized():
-                self._peers = stack.enter_context(closing(Peers(self._launch.master.host)))
+                self._peers = stack.enter_context(closing(Peers(self.launch.master.host)))
                 stack.enter_context(interruptible_collectives())
                 self.meeting = Meeting(self.workers)
-            if isinstance(self._running, Tuned):
-                self._running.peers = self._peers
-                self._running.copies_agree = self._copies_agree
-            self._boundary.pending = lambda: "end the step in a hook" * hooks_lag()
+            if self.cluster:
+                self.cluster.peers = self._peers
+                self.cluster.copies_agree = self._copies_agree
+            self.boundary.pending = lambda: "end the step in a hook" * hooks_lag()
             yield
 
     def pass_on(self, signal: int) -> None:
@@ -338,20 +315,17 @@ class TrainerAdapter(Job[Any]):
     @property
     def must_leave(self) -> bool:
         """In a signal's handler: the script would go on to wait for workers that may be gone."""
-        running = self._running
-        return isinstance(running, Tuned) and (running.inside or running.has_interrupted)
+        return bool(self.cluster and (self.cluster.inside or self.cluster.has_interrupted))
 
     @property
     def step_is_aborted(self) -> bool:
-        return isinstance(self._running, Tuned) and self._running.step_is_aborted
+        return bool(self.cluster and self.cluster.step_is_aborted)
 
     @property
     def step_is_own(self) -> bool:
         """Whether every worker has the owner's micro-batches in the step under way, and no more."""
-        assert self._step
-        own, setting = self._learner.updater.own_accumulation, self._step.setting
-        counts = {setting.accumulation, *self._learner.assignment.quotas}
-        return counts == {own} and self._learner.updater.counted == 1 and not self._step.trial
+        assert self.step
+        return self.step.is_own and not self.step.trial
 
 
 class _BookedAs(torch.autograd.Function):

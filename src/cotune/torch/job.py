@@ -27,14 +27,14 @@ class Step(SessionStep[Batch]):
 
     def __init__(self, *parts: Any) -> None:
         super().__init__(*parts)
-        self._batches = cast("Batches[Batch]", self._learner.batches)
-        self._resizer = cast("Resizer[Batch]", self._learner.resizer)
+        self._batches = cast("Batches[Batch]", self.data)
+        self._resizer = cast("Resizer[Batch]", self.sizes)
         # Each with the weight of its loss and count.
         self._loaded: deque[tuple[Batch, float]] = deque()
         self._weight = 1.0
         # Set in a copy of the process, which ends with it.
         self.trial: Trial | None = None
-        self._spent = self._batches.spent(self._learner.state.progress, self._learner.micro_batches)
+        self._spent = self._batches.spent(self.progress, self.all_micro_batches)
 
     def __iter__(self) -> Iterator[Batch]:
         while self.has_more:
@@ -42,14 +42,14 @@ class Step(SessionStep[Batch]):
 
     def peek(self, most: int) -> list[Batch]:
         """The next micro-batches of this step, which the loop over it will still give."""
-        learner, resizer = self._learner, self._resizer
-        if not self._taken and self._can_load:
-            self.trial = resizer.fork(learner.gradients.parameters, learner.buffers.offer_changes)
+        resizer = self._resizer
+        if not self.taken and self.can_load:
+            self.trial = resizer.fork(self.gradients.parameters, self.buffers.offer_changes)
             if self.trial:
                 self._loaded, self.micro_batches = deque((it, 1.0) for it in self.trial.batches), 0
-        while len(self._loaded) < most and self._can_load:
+        while len(self._loaded) < most and self.can_load:
             weight = resizer.weight(self._batches.next_share)
-            self._loaded.append((self._load(), weight))
+            self._loaded.append((self.load(), weight))
         return [batch for batch, _ in self._loaded][:most]
 
     def backward(self, loss: Tensor, *, count: float | Tensor) -> None:
@@ -57,42 +57,31 @@ class Step(SessionStep[Batch]):
         if self._weight != 1:
             loss, count = loss * self._weight, count * self._weight
         # A sharded pod's other workers wait for this pass.
-        counts = self.record(loss, count=count) or self._learner.gradients.pod_shards > 1
+        counts = self.record(loss, count=count) or self.gradients.pod_shards > 1
         if self.trial:
             return self.trial.backward(loss, float(count))
-        if not counts or self._taken - len(self._loaded) - 1 in self._spent:
-            return
-        loss_scale = self._learner.loss_scale
-        if (divisor := loss_scale.divisor(float(count) * self.setting.accumulation)) == 1:
-            return self._engine.backward(loss_scale.scale(loss), self.is_last)
-        with self._learner.gradients.weighing(divisor):
-            self._engine.backward(loss_scale.scale(loss.float() / divisor), self.is_last)
+        if counts and self.taken - len(self._loaded) - 1 not in self._spent:
+            self.run_backward(loss, float(count))
 
     def forget(self) -> None:
-        """Before the last micro-batch's `backward`: this worker then adds nothing to the step."""
         self._loaded.clear()
-        self._taken = self._samples = 0
-        self._count = self._loss = 0.0
-        self._learner.gradients.begin(self._learner.gradients.is_halved)
+        super().forget()
 
     def commit(self) -> StepResult:
         """Exchange, divide by the global count, clip, and update the weights."""
         if self.trial:  # The script has passed over one of its batches.
             dry_run.leave(dry_run.FAILED)
-        with self.update() as has_gradients:
-            if has_gradients:
-                self._learner.updater.step()
-        return self.result
+        return super().commit()
 
     @property
     def has_more(self) -> bool:
-        return bool(self._loaded) or self._can_load
+        return bool(self._loaded) or self.can_load
 
     @property
     def is_last(self) -> bool:
         return not self._loaded and super().is_last
 
-    def _next(self) -> Batch:
+    def take(self) -> Batch:
         self.peek(1)
         batch, self._weight = self._loaded.popleft()
         return batch

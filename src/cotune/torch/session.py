@@ -8,7 +8,7 @@ import math
 import os
 import time
 import warnings
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import replace
 from pathlib import Path
@@ -17,55 +17,39 @@ from typing import Any, ClassVar, Generic
 import msgspec
 import torch
 from torch import nn
-from torch.amp.grad_scaler import GradScaler
-from torch.distributed import ProcessGroup
 from torch.optim import Optimizer
 
 from cotune.collective import cores
-from cotune.collective.costs import rung_costs
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.entries import JobOutcome, outcome_of
 from cotune.core.errors import CotuneError, InputError
-from cotune.core.harm import IID_ADVICE
-from cotune.core.jobs import JobSpec, Mode
 from cotune.history.events import TargetReached
 from cotune.history.files import HistoryWriter
+from cotune.torch.assembly import Script, make_learner, make_spec, open_data
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.boundary import StepBoundary
-from cotune.torch.checkpoint.optimizer_part import OptimizerPart
-from cotune.torch.checkpoint.parts import ModelPart, PassingBuffers
 from cotune.torch.checkpoint.recipe import Recipe
-from cotune.torch.checkpoint.slices import Slices
-from cotune.torch.checkpoint.state import Progress, Stateful, TrainingState
+from cotune.torch.checkpoint.state import Progress, Stateful
 from cotune.torch.checkpoint.trees import fingerprint
 from cotune.torch.engines.engine import Engine
 from cotune.torch.engines.plain import Alone, OnDDP
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.gauges import ScalarWriter
-from cotune.torch.generators import Generator
 from cotune.torch.holding import Holding
-from cotune.torch.hybrid.gradients import ShardGradients
-from cotune.torch.hybrid.pod import GroupOptions, ShardedPod, own_part_of, refuse_sharded_state
+from cotune.torch.hybrid.pod import ShardedPod
 from cotune.torch.launch import Launch
-from cotune.torch.learner import Learner
-from cotune.torch.limits import Limits, Pin, require_mode, require_positive
-from cotune.torch.source import Batch, Data, Identity, Opened, OwnData, Sizes, Worker
+from cotune.torch.options import Options
+from cotune.torch.source import Batch, Data, Opened
 from cotune.torch.step import SessionStep
-from cotune.torch.streaming.weights import have_extremes, share_memory
 from cotune.torch.support import (
     refuse_unsupported,
     refuse_writes_in_forward,
     refusing_other_optimizers,
 )
-from cotune.torch.tensors.buffers import Buffers
-from cotune.torch.tensors.gradients import Gradients
-from cotune.torch.update.loss_scale import LossScale
-from cotune.torch.update.optimizers import bears_noise, is_stock, may_magnify_rounding, may_stream
-from cotune.torch.update.rates import Rates, Scaling
-from cotune.torch.update.several import as_one, members
-from cotune.torch.update.updater import Goal, StepResult, Updater
-from cotune.worker.core.outliers import OUTLIER_FACTOR, OutlierCheck
-from cotune.worker.placement import QUORUM
+from cotune.torch.update.optimizers import bears_noise, may_magnify_rounding, may_stream
+from cotune.torch.update.rates import Rates
+from cotune.torch.update.several import as_one
+from cotune.torch.update.updater import Goal, StepResult
 
 _log = logging.getLogger(__name__)
 
@@ -86,216 +70,81 @@ class Session(Generic[Batch]):
     # What is built on a session may have its own kind of step, which makes the passes and updates.
     step_type: ClassVar[type[SessionStep[Any]]] = SessionStep
     script_steps: ClassVar[bool] = True
-    # A trainer shows its hooks the owner's own steps, however many of them an update takes.
-    shows_updates: ClassVar[bool] = True
+    # Another library's loop may host it. That loop counts the owner's steps, skipped ones too,
+    # opens each epoch, and says when a step is whole. Each rank saves its own of `hosts_state`.
+    is_hosted: ClassVar[bool] = False
+    hosts_state: Mapping[str, Stateful] = {}
 
     def __init__(
         self,
         model: nn.Module,
         optimizer: Optimizer | Sequence[Optimizer],
         data: Data[Batch] | Stateful | None = None,
-        *,
-        pod_group: ProcessGroup | None = None,
-        # When to end.
-        target_loss: float | None = None,
-        stop_at_target: bool = True,
-        held_out_target: float | None = None,
-        max_samples: int | None = None,
-        max_steps: int | None = None,
-        epochs: int | None = None,
-        # The update.
-        accumulation: int = 1,
-        lr_scaling: Scaling = "auto",
-        max_grad_norm: float | None = None,
-        scaler: GradScaler | None = None,
-        outlier_factor: float = OUTLIER_FACTOR,
-        # What the tuner may do.
-        tolerance: float | None = None,
-        extra_training: float | None = None,
-        iid_data: bool = False,
-        mode: Mode = "full",
-        pin: Pin | None = None,
-        min_bits: float | None = None,
-        max_accumulation: int | None = None,
-        max_global_batch: int | None = None,
-        max_local_steps: int | None = None,
-        weight: float = 1.0,
-        family: str | None = None,
-        # Checkpoints.
-        seed: int | None = None,
-        state: Mapping[str, Stateful | Generator] | None = None,
-        shared: Mapping[str, Stateful] | None = None,
-        checkpoint_every: float = 600.0,
-        quorum: float = QUORUM,
-        resume: str | Path | None = None,
-        stage: str | None = None,
-        keep: Collection[str] = (),
+        **given: Any,
     ) -> None:
-        optimizer = as_one(optimizer)
-        self._pod = pod = ShardedPod.find(model, optimizer, pod_group)
+        """The options are those of `Options`."""
+        optimizer, options = as_one(optimizer), Options.of(given)
+        self._pod = pod = ShardedPod.find(model, optimizer, options.pod_group)
+        refuse_unsupported(model, optimizer)
+        self.model, self.held_out_target = model, options.held_out_target
         # FSDP2 sums the pod's gradients inside each backward pass.
         self.is_sharded = bool(pod and pod.shards_model)
-        refuse_unsupported(model, optimizer)
-        require_mode(mode)
-        require_positive(int, max_samples=max_samples, epochs=epochs, accumulation=accumulation)
-        require_positive(int, max_accumulation=max_accumulation, max_global_batch=max_global_batch)
-        require_positive(float, max_grad_norm=max_grad_norm, weight=weight)
-        require_positive(float, checkpoint_every=checkpoint_every, outlier_factor=outlier_factor)
-        require_positive(int, max_steps=max_steps)
-        require_positive(float, quorum=quorum)
-        if not isinstance(iid_data, bool):
-            raise InputError(f"iid_data is True or False, not {iid_data!r}")
-        if not (stage is None or (stage and isinstance(stage, str))):
-            raise InputError(f"stage is a name for this part of the training, not {stage!r}")
-        if keep and not stage:
-            raise InputError("keep says what a new stage takes from the last, so it needs `stage`")
-        if quorum > 1:
-            raise InputError(f"quorum is a share of the workers, at most 1, not {quorum!r}")
-
-        if held_out_target is not None:
-            if target_loss is not None:
-                raise InputError("pass target_loss or held_out_target, not both")
-            if not (isinstance(held_out_target, int | float) and math.isfinite(held_out_target)):
-                raise InputError(f"held_out_target is a finite number, not {held_out_target!r}")
-            target_loss, stop_at_target = held_out_target, False
-        self.held_out_target = held_out_target
-
-        self._launch = launch = Launch.read(os.environ)
+        self.launch = launch = Launch.read(os.environ)
         self.rank, self.workers = launch.rank, launch.workers
-        self._model = model
-        self._placement = launch.placement(checkpoint_every, quorum)
+        self._placement = launch.placement(options.checkpoint_every, options.quorum)
         if self._placement and pod:  # No machine has the whole state to stash.
             self._placement = msgspec.structs.replace(self._placement, quorum=1.0, stash=None)
-        self.ticket = self._placement.ticket if self._placement else None
-        given = (state or {}).items()
-        extra = {name: part for name, part in given if not isinstance(part, Generator)}
-        generators = {name: part for name, part in given if name not in extra}
-        holders = generators, *members(optimizer), *model.modules()
-        worker = Worker(
-            self.rank, self.workers, seed, holders, [*extra.values(), *(shared or {}).values()]
-        )
-        if not isinstance(data, Data) and (epochs or max_samples):
-            raise InputError(
-                "only Resumable(loader) has epochs and samples to count; use max_steps"
-            )
-        self.data, sizes, identity, batch_size, is_iid = _open(data, worker)
-        global_micro_batch = batch_size and batch_size * self.workers
-        batch_limits = max_accumulation, max_global_batch, global_micro_batch
-        limits = Limits(
-            accumulation, pin, min_bits, *batch_limits, max_local_steps, tolerance, extra_training
-        )
-        offered = limits.offered()
-        rungs = sorted({setting.bits for setting in offered if not setting.streams}, reverse=True)
-
-        gradients = (
-            ShardGradients(model, optimizer, pod)
-            if pod and self.is_sharded
-            else Gradients(model, optimizer)
-        )
-        own_batch = accumulation * (global_micro_batch or self.workers)
-        schedule = self.make_rates(optimizer, lr_scaling, own_batch, bool(batch_size))
-        has_budget = bool(epochs or max_samples or max_steps)
-        counts = self.script_steps or (has_budget and self.shows_updates)
-        loss_scale = LossScale(scaler)
-        if self.is_sharded:  # No worker has a gradient of its own, to scale or to judge.
-            loss_scale.is_given_sums, outlier_factor = False, math.inf
-            refuse_sharded_state((name, part.state_dict()) for name, part in extra.items())
-        saved: dict[str, Stateful | None] = {
-            "model": ModelPart(model),
-            "scheduler": schedule.scheduler,
-        }
-        optimizer_part = OptimizerPart(own_part_of(optimizer), model.parameters())
-        saved |= {"optimizer": optimizer_part, "scaler": loss_scale.scaler}
-        saved["optimizer options"] = (
-            GroupOptions(optimizer) if own_part_of(optimizer) is not optimizer else None
-        )
-        parts = {name: part for name, part in saved.items() if part is not None}
-        parts |= {f"shared {name}": part for name, part in (shared or {}).items()}
-        recipe = Recipe(schedule, identity, self.rank, self.workers, stage)
-        parts, extra = map(self.data.unsaved, (parts, extra))
-        iid_data |= bool(pin) or min_bits is not None or is_iid
-        self._learner = Learner(
-            rank=self.rank,
-            workers=self.workers,
-            batches=self.data,
-            resizer=sizes,
-            gradients=gradients,
-            buffers=(buffers := Buffers(model)),
-            loss_scale=loss_scale,
-            outliers=OutlierCheck(self.rank, outlier_factor),
-            optimizer_part=optimizer_part,
-            updater=Updater(
-                gradients,
-                schedule,
-                max_grad_norm,
-                self.workers,
-                accumulation,
-                counts,
-                self.script_steps,
-                self._scripts_state,
-            ),
-            state=TrainingState(
-                parts,
-                extra,
-                list(model.parameters()),
-                self.rank,
-                recipe,
-                PassingBuffers(model, buffers.dynamic),
-                [keep] if isinstance(keep, str) else keep,
-                Slices(gradients.parameters, pod.place, pod.size) if pod else None,
-            ),
-            goal=Goal(target_loss, max_samples, epochs, stop_at_target, max_steps),
-        )
-        codes = self._placement and self.workers > 1
-        if codes:
-            refuse_writes_in_forward(model)
-        if self._placement:
+        self.ticket = ticket = self._placement.ticket if self._placement else None
+        if ticket:
             cores.use(torch.get_num_threads())
-        spec = JobSpec(
-            name=self._placement.ticket.job if self._placement else "",
-            offered=offered,
-            default=limits.default,
-            # With no target, the script ends the job by a count of its own.
-            finite=has_budget or schedule.decays or target_loss is None,
-            length=limits.length(max_samples, max_steps, epochs, self.data.per_epoch),
-            gradient_bytes=gradients.local.nbytes * gradients.pod_shards,
-            even_shares=bool(pod),
-            costs=rung_costs(gradients.shapes, rungs) if codes else (),
-            cores=torch.get_num_threads(),
-            target_loss=target_loss,
-            family=family,
-            recipe=recipe.digest(model, max_grad_norm),
-            weight=weight,
-            mode=mode,
-            has_stock_optimizer=is_stock(optimizer),
-            iid_data=iid_data,
-            whitens=may_magnify_rounding(optimizer),
-            target_is_held_out=held_out_target is not None,
+        if crosses := bool(ticket) and self.workers > 1:
+            refuse_writes_in_forward(model)
+
+        script = Script(model, optimizer, options, launch, pod)
+        opened: Opened[Batch] = open_data(script, data)
+        global_micro_batch = opened.batch_size and opened.batch_size * self.workers
+        own_batch = options.accumulation * (global_micro_batch or self.workers)
+        self.rates = self.make_rates(
+            optimizer, options.lr_scaling, own_batch, bool(opened.batch_size)
         )
-        self._limits, self._spec = limits, limits.vouch(spec, bears_noise(optimizer))
-        if extra_training:
-            # The data then passes sooner than the schedule, so the budget is counted in steps.
-            goal = self._learner.goal
-            if self.data.per_epoch:
-                goal = replace(goal, epochs=None)
-            if global_micro_batch:
-                goal = replace(goal, max_samples=None)
-            self._learner.aim_for(replace(goal, max_steps=spec.length))
-            self._learner.terms = self._spec.terms
-        if pod or share_memory(gradients.parameters) or have_extremes(gradients.parameters):
-            self._spec = self._spec.as_one_model()
-        would_stream = codes and (tolerance or extra_training) and self._spec.may_stream
-        if would_stream and not iid_data and self.rank == 0:
-            _log.warning("the job does not stream, as its pods' data may differ. %s", IID_ADVICE)
-        self._learner.updater.could_stream = bool(codes) and self._spec.may_stream
+        recipe = Recipe(self.rates, opened.identity, self.rank, self.workers, options.stage)
+        self._learner = learner = make_learner(script, opened, recipe)
+        self.data, self.gradients, self.buffers = opened.source, learner.gradients, learner.buffers
+        self._limits, name = options.limits(global_micro_batch), ticket.job if ticket else ""
+        self._spec = make_spec(script, learner, recipe, self._limits, name, opened.is_iid)
+        if options.extra_training:
+            self._count_budget_in_steps(counts_samples=bool(global_micro_batch))
+        updater, counts_updates = learner.updater, options.has_budget and not self.is_hosted
+        updater.script_steps, updater.scripts_state = self.script_steps, self._scripts_state
+        updater.script_may_count = self.script_steps or counts_updates
+        updater.could_stream = crosses and self._spec.may_stream
+
         self._started = False
         self._running: Engine | None = None
-        self._step: SessionStep[Batch] | None = None
+        # The latest, while the job runs.
+        self.step: SessionStep[Batch] | None = None
         # None until the job has ended.
         self.outcome: JobOutcome | None = None
-        self.holding = Holding(self._learner, model)
-        self._boundary = StepBoundary(self._pending, self.holding.fingerprint)
-        self._take_up(resume or launch.path("COTUNE_RESUME"))
+        self.holding = Holding(learner, model)
+        self.boundary = StepBoundary(self._pending, self.holding.fingerprint)
+        if self.is_hosted:
+            self._defer_to_host()
+        if export := options.resume or launch.path("COTUNE_RESUME"):
+            learner.restore(snapshots.read_folder(Path(export)))
+
+    def _count_budget_in_steps(self, counts_samples: bool) -> None:
+        """With extra training, the data passes sooner than the schedule."""
+        goal = replace(self.goal, max_steps=self._spec.length)
+        goal = replace(goal, epochs=None) if self.data.per_epoch else goal
+        self._learner.aim_for(replace(goal, max_samples=None) if counts_samples else goal)
+        self._learner.terms = self._spec.terms
+
+    def _defer_to_host(self) -> None:
+        learner = self._learner
+        learner.counts_skipped = learner.hooks_open_epochs = True
+        learner.loss_scale.is_given_sums, self.boundary = False, StepBoundary(str)
+        self._spec = msgspec.structs.replace(self._spec, even_shares=True)
+        self.holding.add_trainer(self.hosts_state)
 
     def make_rates(self, *parts: Any) -> Rates:
         """What is built on a session may keep the schedule too."""
@@ -306,14 +155,23 @@ class Session(Generic[Batch]):
         with self.running():
             yield from iter(self.next_step, None)
 
-    def _take_up(self, export: str | Path | None) -> None:
-        if export:
-            self._learner.restore(snapshots.read_folder(Path(export)))
-
     @property
     def progress(self) -> Progress:
         """The same on every worker. A checkpoint may replace it during `next_step`."""
         return self._learner.state.progress
+
+    @property
+    def goal(self) -> Goal:
+        return self._learner.goal
+
+    @property
+    def is_running(self) -> bool:
+        return self._running is not None
+
+    @property
+    def cluster(self) -> Tuned | None:
+        """What carries the steps, while the job runs with a ticket."""
+        return self._running if isinstance(self._running, Tuned) else None
 
     @property
     def own_steps(self) -> int:
@@ -330,7 +188,7 @@ class Session(Generic[Batch]):
         try:
             with ExitStack() as stack:
                 stack.callback(self.data.close)
-                self.data.start(self._learner.goal.epochs, evenly=self.is_sharded)
+                self.data.start(self.goal.epochs, evenly=self.is_sharded)
                 if self._pod:
                     stack.enter_context(self._pod.unreplicated())
                 stack.callback(self._learner.buffers.catch_up)
@@ -342,7 +200,7 @@ class Session(Generic[Batch]):
             self.outcome = "failed"
             raise
         finally:
-            self._running = self._step = None
+            self._running = self.step = None
         target, progress = self._spec.target_loss, self.progress
         self.outcome = outcome_of(target, self._learner.reached_target)
         if self.outcome == "missed" and self.rank == 0:
@@ -356,49 +214,74 @@ class Session(Generic[Batch]):
         `ends` is asked after that. If it holds on every rank, there is no further update.
         """
         assert self._running
-        if self._step and not self._step.committed:
+        if self.step and not self.step.committed:
             end = "update" if self.script_steps else "commit"
             raise CotuneError(f"the last step was left without step.{end}()")
-        self._drop_copy()
+        self.drop_copy()
         learner = self._learner
         learner.buffers.catch_up()
         while (setting := self._running.next_step()) is not None and not learner.state.refusal:
             if ends():
-                self.progress.finished = learner.stop_requested = True
+                self.end_now()
             setting = learner.updater.within(learner.goal, self.progress, setting)
-            self._step = self.step_type(learner, self._running, setting, self._on_commit)
+            self.step = self.step_type(learner, self._running, setting, self.on_commit)
             if not self.progress.finished:
-                return self._step
-            with self._step.update() as has_gradients:  # An empty round ends it.
-                if has_gradients:
-                    learner.updater.step()
+                return self.step
+            self.step.commit()  # An empty round ends it.
         if learner.state.refusal:
             raise learner.state.refusal
         return None
+
+    @contextmanager
+    def around_updates(
+        self, before: Callable[[], object], after: Callable[[], object]
+    ) -> Iterator[None]:
+        """In here `before` runs once `.grad` is ready, and may still write a rate."""
+        updater = self._learner.updater
+        updater.before_update, updater.after_update = before, after
+        try:
+            yield
+        finally:
+            updater.before_update = updater.after_update = bool
+
+    def end_now(self) -> None:
+        """Call it on all ranks. A step that is under way is dropped."""
+        self.progress.finished = self._learner.stop_requested = True
+        if self.step and not self.step.committed:
+            self.step.forget()
+            self.step.commit()
+
+    def move_to(self, steps: int, epoch: int) -> None:
+        """Before the first step, if model and optimizers hold a checkpoint of the script's own."""
+        progress = self.progress
+        progress.batches_seen, progress.epoch = steps, epoch
+        progress.samples = steps * self.rates.own_batch
+        progress.finished = self.goal.met(progress)
+        self._learner.updater.reset()
 
     def step_done(self) -> None:
         """Say that all your work for the last step is done, before you evaluate or leave the loop.
 
         The job copies its state. Until the next step, a signal or an exit saves that copy.
         """
-        if self._step and self._step.is_under_way:
+        if self.step and self.step.is_under_way:
             raise CotuneError("call job.step_done() between steps, not inside one")
         self._learner.buffers.catch_up()
         if self._running and self._placement and self._placement.keeps_checkpoints:
-            self._drop_copy()
-            self._accept_weights()
+            self.drop_copy()
+            self.accept_weights()
             self.holding.hold_everything()
-            self._boundary.is_done = True
+            self.boundary.is_done = True
 
-    def _accept_weights(self) -> None:
+    def accept_weights(self) -> None:
         """What the script has written to them since the commit belongs to the step."""
-        is_uncopied = self._boundary.is_open and not self.holding.has_copy
+        is_uncopied = self.boundary.is_open and not self.holding.has_copy
         if isinstance(self._running, Tuned) and is_uncopied:
             self._running.note_weights()
 
-    def _drop_copy(self) -> None:
-        if self._boundary.is_done:
-            self._boundary.is_done = False
+    def drop_copy(self) -> None:
+        if self.boundary.is_done:
+            self.boundary.is_done = False
             self.holding.release()
 
     def _scripts_state(self) -> object:
@@ -439,7 +322,7 @@ class Session(Generic[Batch]):
 
     def export(self, folder: str | Path) -> None:
         """Write all training state, for `resume`. Call it between steps, on every rank."""
-        self._drop_copy()
+        self.drop_copy()
         with self.holding.earlier_weights():
             self._learner.state.export(Path(folder))
 
@@ -447,9 +330,9 @@ class Session(Generic[Batch]):
         learner = self._learner
         default = Setting(FULL_BITS, self._spec.default.accumulation)
         if self._placement is None and self.workers > 1:
-            if not self._launch.disabled and self.rank == 0:
+            if not self.launch.disabled and self.rank == 0:
                 warnings.warn("COTUNE_TICKET is not set: training on plain DDP", stacklevel=5)
-            return OnDDP(learner, default, self._model, self._launch, self._pod)
+            return OnDDP(learner, default, self.model, self.launch, self._pod)
         stack.enter_context(learner.gradients.collected_during_backward())
         if self._placement is None:
             return Alone(learner, default)
@@ -459,12 +342,12 @@ class Session(Generic[Batch]):
             self._spec = self._limits.vouch(spec, bears_noise(optimizer))
         if not may_stream(optimizer):
             self._spec = self._spec.as_one_model()
-        grace_s = self._launch.grace_s
+        grace_s = self.launch.grace_s
         return Tuned(
-            learner, self._placement, self._spec, grace_s, self._boundary, self.holding, self._pod
+            learner, self._placement, self._spec, grace_s, self.boundary, self.holding, self._pod
         )
 
-    def _on_commit(self, result: StepResult) -> None:
+    def on_commit(self, result: StepResult) -> None:
         learner = self._learner
         learner.gauges.setting = result.setting
         if result.applied and learner.leads and learner.goal.reached_target(self.progress):
@@ -475,9 +358,3 @@ class Session(Generic[Batch]):
             name = self._spec.name
             with closing(HistoryWriter(self._placement.history, f"target-{name}")) as history:
                 history.write(TargetReached(time.time(), name, self.progress.step))
-
-
-def _open(data: Data[Any] | Stateful | None, worker: Worker) -> Opened[Any]:
-    if isinstance(data, Data):
-        return data.open_for(worker)
-    return Opened(OwnData(data, worker), Sizes(), Identity())

@@ -33,14 +33,17 @@ class SessionStep(Generic[Batch]):
         self.committed = False
         self._learner, self._engine, self._on_commit = learner, engine, on_commit
         self._started = time.perf_counter()
-        self._taken = self._samples = self._schedule_steps = 0
+        self.taken = self._samples = self._schedule_steps = 0
         self._awaits_loss = self._has_begun = False
         self._count = self._loss = 0.0
         # For this worker, unless the epoch ends sooner.
         self.micro_batches = learner.begin(setting)
+        self.all_micro_batches, self.progress = learner.micro_batches, learner.state.progress
+        self.data, self.sizes = learner.batches, learner.resizer
+        self.gradients, self.buffers = learner.gradients, learner.buffers
 
     def __iter__(self) -> Iterator[Batch]:
-        gradients = self._learner.gradients
+        gradients = self.gradients
         while self.has_more:
             batch = self.next_batch()
             with self._engine.backward_pass(self.is_last):
@@ -53,7 +56,7 @@ class SessionStep(Generic[Batch]):
 
     def next_batch(self) -> Batch:
         """Call it only if the step `has_more`. Iterating also lets the backward pass be sent."""
-        batch = self._next()
+        batch = self.take()
         self._begin()
         self._awaits_loss = True
         return batch
@@ -78,6 +81,27 @@ class SessionStep(Generic[Batch]):
         self._loss += loss
         return True
 
+    def run_backward(self, loss: Tensor, count: float) -> None:
+        """For a subclass that makes the passes. It scales a sum over `count` as fp16 needs."""
+        loss_scale = self._learner.loss_scale
+        if (divisor := loss_scale.divisor(count * self.setting.accumulation)) == 1:
+            return self._engine.backward(loss_scale.scale(loss), self.is_last)
+        with self.gradients.weighing(divisor):
+            self._engine.backward(loss_scale.scale(loss.float() / divisor), self.is_last)
+
+    def forget(self) -> None:
+        """Before the last micro-batch's `backward`: this worker then adds nothing to the step."""
+        self.taken = self._samples = 0
+        self._count = self._loss = 0.0
+        self.gradients.begin(self.gradients.is_halved)
+
+    def commit(self) -> StepResult:
+        """An `update` that only steps the optimizers."""
+        with self.update() as has_gradients:
+            if has_gradients:
+                self._learner.updater.step()
+        return self.result
+
     @contextmanager
     def update(self) -> Iterator[bool]:
         """Exchanges and votes. If it gives True, `.grad` is the mean: step the optimizers then."""
@@ -90,7 +114,7 @@ class SessionStep(Generic[Batch]):
         self._begin()
         self._engine.end_backward()
         contribution = learner.contribute(
-            self._count, self._loss, self._taken, self._samples, self._started, self.setting
+            self._count, self._loss, self.taken, self._samples, self._started, self.setting
         )
         has_gradients = False
         with closing(self._engine.commit(contribution, self.setting)) as commit:
@@ -114,31 +138,38 @@ class SessionStep(Generic[Batch]):
         return self._schedule_steps
 
     @property
+    def is_own(self) -> bool:
+        """Whether every worker has the owner's micro-batches, and no more."""
+        updater, quotas = self._learner.updater, self._learner.assignment.quotas
+        counts = {self.setting.accumulation, *quotas}
+        return counts == {updater.own_accumulation} and updater.counted == 1
+
+    @property
     def is_under_way(self) -> bool:
         return self._has_begun and not self.committed
 
     @property
     def has_more(self) -> bool:
-        return self._can_load
+        return self.can_load
 
     @property
     def is_last(self) -> bool:
         """Whether the present micro-batch is known to be. It loads none, as that is in use."""
-        return not (self._taken < self.micro_batches and self._learner.batches.may_have_more)
+        return not (self.taken < self.micro_batches and self.data.may_have_more)
 
     @property
-    def _can_load(self) -> bool:
+    def can_load(self) -> bool:
         if self.committed or self._learner.state.progress.finished:
             return False
-        return self._taken < self.micro_batches and self._learner.batches.more
+        return self.taken < self.micro_batches and self.data.more
 
-    def _load(self) -> Batch:
-        batch, samples = self._learner.batches.take()
-        self._taken += 1
+    def load(self) -> Batch:
+        batch, samples = self.data.take()
+        self.taken += 1
         self._samples += samples
         return batch
 
-    _next = _load
+    take = load
 
     def _begin(self) -> None:
         """No sooner, as a script may evaluate at the top of its loop."""

@@ -236,7 +236,7 @@ class Loop:
                 if trainer.control.should_training_stop and job.step_is_own:
                     self._note_stop()
                     trainer.current_flos += passes.flops
-                    return job.stop_in_step()
+                    return job.end_now()
                 cuts = trainer.control.should_epoch_stop and job.step_is_own
                 why = "stock would carry the gradient into the next epoch; ask in on_step_end"
                 refuse("should_epoch_stop between micro-batches", cuts, why)

@@ -1,0 +1,146 @@
+"""Puts one worker's parts together, and describes its job to the tuner."""
+
+import logging
+import math
+from typing import Any, NamedTuple
+
+import torch
+from torch import nn
+from torch.optim import Optimizer
+
+from cotune.collective.costs import rung_costs
+from cotune.core.errors import InputError
+from cotune.core.harm import IID_ADVICE
+from cotune.core.jobs import JobSpec
+from cotune.torch.checkpoint.optimizer_part import OptimizerPart
+from cotune.torch.checkpoint.parts import ModelPart, PassingBuffers
+from cotune.torch.checkpoint.recipe import Recipe
+from cotune.torch.checkpoint.slices import Slices
+from cotune.torch.checkpoint.state import Stateful, TrainingState
+from cotune.torch.generators import Generator
+from cotune.torch.hybrid.gradients import ShardGradients
+from cotune.torch.hybrid.pod import GroupOptions, ShardedPod, own_part_of, refuse_sharded_state
+from cotune.torch.launch import Launch
+from cotune.torch.learner import Learner
+from cotune.torch.limits import Limits
+from cotune.torch.options import Options
+from cotune.torch.source import Batch, Data, Identity, Opened, OwnData, Sizes, Worker
+from cotune.torch.streaming.weights import have_extremes, share_memory
+from cotune.torch.tensors.buffers import Buffers
+from cotune.torch.tensors.gradients import Gradients
+from cotune.torch.update.loss_scale import LossScale
+from cotune.torch.update.optimizers import bears_noise, is_stock, may_magnify_rounding
+from cotune.torch.update.several import members
+from cotune.torch.update.updater import Updater
+from cotune.worker.core.outliers import OutlierCheck
+
+_log = logging.getLogger(__name__)
+
+
+class Script(NamedTuple):
+    """What a session has been given, and where it runs."""
+
+    model: nn.Module
+    optimizer: Optimizer
+    options: Options
+    launch: Launch
+    pod: ShardedPod | None
+
+    @property
+    def objects(self) -> dict[str, Stateful]:
+        """Those of its `state` that are not generators."""
+        given = (self.options.state or {}).items()
+        return {name: part for name, part in given if not isinstance(part, Generator)}
+
+
+def open_data(script: Script, data: Data[Any] | Stateful | None) -> Opened[Any]:
+    (model, optimizer, options, launch, _), objects = script, script.objects
+    generators = {name: it for name, it in (options.state or {}).items() if name not in objects}
+    holders = generators, *members(optimizer), *model.modules()
+    named = *objects.values(), *(options.shared or {}).values()
+    worker = Worker(launch.rank, launch.workers, options.seed, holders, named)
+    if isinstance(data, Data):
+        return data.open_for(worker)
+    if options.epochs or options.max_samples:
+        raise InputError("only Resumable(loader) has epochs and samples to count; use max_steps")
+    return Opened(OwnData(data, worker), Sizes(), Identity())
+
+
+def make_learner(script: Script, data: Opened[Batch], recipe: Recipe) -> Learner[Batch]:
+    model, optimizer, options, launch, pod = script
+    rank, workers, factor = launch.rank, launch.workers, options.outlier_factor
+    loss_scale, buffers, rates = LossScale(options.scaler), Buffers(model), recipe.schedule
+    if pod and pod.shards_model:
+        gradients: Gradients = ShardGradients(model, optimizer, pod)
+        # No worker has a gradient of its own, to scale or to judge.
+        loss_scale.is_given_sums, factor = False, math.inf
+        refuse_sharded_state((name, part.state_dict()) for name, part in script.objects.items())
+    else:
+        gradients = Gradients(model, optimizer)
+    optimizer_part = OptimizerPart(own := own_part_of(optimizer), model.parameters())
+    saved: dict[str, Stateful | None] = {"model": ModelPart(model), "scheduler": rates.scheduler}
+    saved |= {"optimizer": optimizer_part, "scaler": loss_scale.scaler}
+    saved["optimizer options"] = None if own is optimizer else GroupOptions(optimizer)
+    saved |= {f"shared {name}": part for name, part in (options.shared or {}).items()}
+    state = TrainingState(
+        data.source.unsaved({name: part for name, part in saved.items() if part is not None}),
+        data.source.unsaved(script.objects),
+        list(model.parameters()),
+        rank,
+        recipe,
+        PassingBuffers(model, buffers.dynamic),
+        options.keep,
+        Slices(gradients.parameters, pod.place, pod.size) if pod else None,
+    )
+    return Learner(
+        rank=rank,
+        workers=workers,
+        batches=data.source,
+        resizer=data.sizes,
+        gradients=gradients,
+        buffers=buffers,
+        loss_scale=loss_scale,
+        outliers=OutlierCheck(rank, factor),
+        optimizer_part=optimizer_part,
+        updater=Updater(gradients, rates, options.max_grad_norm, workers, options.accumulation),
+        state=state,
+        goal=options.goal,
+    )
+
+
+def make_spec(
+    script: Script, learner: Learner[Any], recipe: Recipe, limits: Limits, name: str, is_iid: bool
+) -> JobSpec:
+    """A job with no ticket has no `name`."""
+    model, optimizer, options, launch, pod = script
+    gradients, offered, codes = learner.gradients, limits.offered(), name and launch.workers > 1
+    rungs = sorted({setting.bits for setting in offered if not setting.streams}, reverse=True)
+    budget = options.max_samples, options.max_steps, options.epochs
+    spec = JobSpec(
+        name=name,
+        offered=offered,
+        default=limits.default,
+        # With no target, the script ends the job by a count of its own.
+        finite=options.has_budget or learner.updater.schedule.decays or options.target_loss is None,
+        length=limits.length(*budget, learner.batches.per_epoch),
+        gradient_bytes=gradients.local.nbytes * gradients.pod_shards,
+        even_shares=bool(pod),
+        costs=rung_costs(gradients.shapes, rungs) if codes else (),
+        cores=torch.get_num_threads(),
+        target_loss=options.target_loss,
+        family=options.family,
+        recipe=recipe.digest(model, options.max_grad_norm),
+        weight=options.weight,
+        mode=options.mode,
+        has_stock_optimizer=is_stock(optimizer),
+        iid_data=is_iid or options.iid_data or bool(options.pin) or options.min_bits is not None,
+        whitens=may_magnify_rounding(optimizer),
+        target_is_held_out=options.held_out_target is not None,
+    )
+    spec = limits.vouch(spec, bears_noise(optimizer))
+    if pod or share_memory(gradients.parameters) or have_extremes(gradients.parameters):
+        spec = spec.as_one_model()
+    would_stream = codes and (options.tolerance or options.extra_training) and spec.may_stream
+    if would_stream and not spec.iid_data and launch.rank == 0:
+        _log.warning("the job does not stream, as its pods' data may differ. %s", IID_ADVICE)
+    return spec
