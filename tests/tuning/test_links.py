@@ -119,6 +119,39 @@ def test_a_rung_that_was_never_run_is_timed_by_what_workers_measured_of_its_codi
     assert sum(predicted(Setting(0.5, 1))) == pytest.approx(1.2)
 
 
+def observe(timing, setting, rounds, micro_batch_s=1.0, sent_bits=None):
+    compute_s, signals = micro_batch_s * setting.accumulation, Signals(1.0, sent_bits=sent_bits)
+    sent = (Transfer(0, round(spec().gradient_bytes * (sent_bits or setting.bits) / 32), 1.0),)
+    step = Measurement("job", 1, 1, 1, setting, compute_s + 1, compute_s, 0.0, sent, signals)
+    for _ in range(rounds):
+        timing.observe(step, spec())
+
+
+@pytest.mark.parametrize(
+    ("seen", "expected"),
+    [
+        ({2.4: 1.2}, {32: 32, 2.4: 1.2, 2: 2, 1.6: 0.8}),
+        ({2.4: 4.8}, {32: 32, 16: 16, 1.6: 3.2}),
+        ({0.125: 0.4, 1: 1}, {0.5: 0.5, 0.25: 0.4, 0.03125: 0.4}),
+    ],
+)
+def test_the_bits_that_a_job_really_sends_carry_over_only_to_like_rungs(seen, expected):
+    timing, grid = Timing(), Grid(Setting(bits, 1) for bits in expected)
+    for bits, sent_bits in seen.items():
+        observe(timing, Setting(bits, 1), 3, sent_bits=sent_bits)
+    predicted = 32 * timing.predict(grid, spec()).sent_bytes / spec().gradient_bytes
+    assert dict(zip(grid.bits, predicted, strict=True)) == pytest.approx(expected)
+
+
+def test_a_brief_slow_timing_of_another_accumulation_is_forgotten():
+    timing = Timing()
+    observe(timing, Setting(32, 4), 2, micro_batch_s=3.0)
+    observe(timing, Setting(32, 8), 4)
+    assert timing.compute_s(np.array([4.0])) == pytest.approx(12)
+    observe(timing, Setting(32, 8), 40)
+    assert timing.compute_s(np.array([4.0])) == pytest.approx(4, rel=0.02)
+
+
 @pytest.mark.parametrize("half_s", [3, 8, 15])
 @pytest.mark.parametrize("monitored", [True, False])
 def test_the_forecast_takes_the_mean_of_fast_waves_and_follows_their_end(half_s, monitored):

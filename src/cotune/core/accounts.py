@@ -267,7 +267,7 @@ class Account(Struct, omit_defaults=True):
             totals.coded_batches += batches
             totals.coded_bits += batches * bits
             totals.coded_noise += batches * (step.codec_error or 0.0)
-        self.has_summed |= not step.setting.streams
+        self.has_summed |= not step.setting.streams and step.signals.sent_bits is None
         if self.quote and (self.has_summed or not step.signals.is_sparse):
             self._run(self.quote, step, seconds, sent, batches)
         self._settle()

@@ -45,7 +45,7 @@ class Signals(Struct, frozen=True, array_like=True):
     unproven: bool = False
     # How often, so far, what a streaming pod had not landed could not be kept.
     dropped_distances: int = 0
-    # Of a streamed step: a sum would have left zeros out, and only a sum can show how many.
+    # Of a streamed or coded step: floats would leave zeros out, and only they can show how many.
     is_sparse: bool = False
     # Under the bounded coder: what a pod's payloads really took for each value.
     sent_bits: float | None = None

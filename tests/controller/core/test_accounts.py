@@ -150,9 +150,13 @@ def test_a_clock_that_is_a_little_behind_hides_no_part_of_a_stop():
     assert savings.time_by_part(stop_booked(0, uptime_s=5000.0)).endswith("faults 95%")
 
 
-def test_no_saving_is_claimed_for_sparse_gradients_until_a_sum_has_shown_their_size():
-    streamed = TUNED._replace(setting=Setting(0.35, 1, landing="split"))
-    account, sparse = Account(quote=Quote(OWN, streamed, False)), Signals(1.0, is_sparse=True)
+@pytest.mark.parametrize(("landing", "sent_bits"), [("split", None), ("", 0.1)])
+def test_no_saving_is_claimed_for_sparse_gradients_until_floats_have_shown_their_size(
+    landing, sent_bits
+):
+    streamed = TUNED._replace(setting=Setting(0.35, 1, landing=landing))
+    account = Account(quote=Quote(OWN, streamed, False))
+    sparse = Signals(1.0, is_sparse=True, sent_bits=sent_bits)
     totals = run(account, range(1, 11), streamed, signals=sparse)
     assert (totals.most_saved_s, totals.saved_bytes, totals.unpriced_s) == pytest.approx((0, 0, 10))
     run(account, [11], OWN)

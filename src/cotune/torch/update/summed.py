@@ -2,6 +2,9 @@
 
 from typing import Any
 
+from msgspec.structs import replace
+
+from cotune.codecs.floating import is_sparse
 from cotune.core.configuration import Setting
 from cotune.torch.learner import Learner
 from cotune.torch.update.updater import StepResult, Updating
@@ -14,6 +17,8 @@ def apply_sum(
     before, sharding = learner.state.digest(), learner.updater.sharding
     sharding.compare(before)
     result, signals = yield from learner.apply(commit, setting)
+    if setting.form and learner.leads:
+        signals = replace(signals, is_sparse=is_sparse(learner.gradients.local))
     share = learner.updater.clipping.take_residual_share()
     digest = learner.state.digest(sharding.spread)
     ends = learner.has_ended, learner.reached_target

@@ -14,13 +14,15 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 from msgspec import Struct, field
 
-from cotune.core.configuration import FULL_BITS, HALF_BITS, IN_POD_BITS, in_pod_bits
+from cotune.core.configuration import BOUNDED_RUNGS, FULL_BITS, HALF_BITS, IN_POD_BITS, in_pod_bits
 from cotune.core.jobs import JobSpec, RungCost
 from cotune.core.measurements import Measurement, Parts
 from cotune.tuning.arrays import Grid, Mask, Reals
 from cotune.tuning.learning.trace import Mean
 
 _MEMORY_ROUNDS = 8
+# After so many rounds at one accumulation, others' compute is inferred from it: machines drift.
+_STALE_ROUNDS = 32
 # A job trains as written until the exchange adds this share to its round, and again from half that.
 _FREE_EXCHANGE = 0.05
 # A tick of the kernel's scheduler. A wait so short says nothing of the link.
@@ -28,6 +30,8 @@ _TICK_S = 0.004
 # A job waits for the exchange for so many rounds' work, within these bounds, before it blames it.
 _PATIENCE_ROUNDS, _PATIENCE_S = 8, (2.0, 20.0)
 _MOST_CODERS = 16
+# A rung that sends this many times its rate has reached its widest bound.
+_MISS = 1.1
 
 _Amount = TypeVar("_Amount", float, Reals)
 
@@ -45,7 +49,7 @@ class Times(NamedTuple):
 class Timing(Struct, array_like=True):
     # By accumulation: the slowest worker's time for each micro-batch.
     micro_batch_s: dict[float, Mean] = {}
-    # By rung, of summed rounds. The last is bytes sent over those that the rung implies.
+    # By rung, of summed rounds. The last is bytes sent over those that its real bits imply.
     pod_s: dict[float, Mean] = {}
     coding_s: dict[float, Mean] = {}
     overhead: dict[float, Mean] = {}
@@ -63,6 +67,8 @@ class Timing(Struct, array_like=True):
     usual_micro_batch_s: Mean = field(default_factory=Mean)
     # Of its largest crossings: their time, and their bytes.
     largest: tuple[Mean, Mean] = field(default_factory=lambda: (Mean(), Mean()))
+    # By rung: what the bounded coder really took for each value.
+    sent_bits: dict[float, Mean] = {}
 
     @property
     def is_measured(self) -> bool:
@@ -101,6 +107,8 @@ class Timing(Struct, array_like=True):
             self.patience = Mean(self._patience_after(step.step_s, waited_s), 1)
         batches = setting.accumulation * (1 + spec.terms.make_up(setting))
         _add(self.micro_batch_s, setting.accumulation, step.compute_s / batches)
+        if (own := self.micro_batch_s[setting.accumulation]).count % _STALE_ROUNDS == 0:
+            self.micro_batch_s = {setting.accumulation: own}
         _warmly(self.usual_micro_batch_s, parts.compute_s / batches)
         _warmly(self.update_s, parts.update_s)
         slack, trip = self.slack_s
@@ -112,7 +120,9 @@ class Timing(Struct, array_like=True):
             _warmly(self.streamed_s, work_s - step.compute_s - _streaming_s(spec, setting.bits))
             _warmly(trip, max(parts.spine_s - max(on_time_s, busy_s - work_s), 0.0))
             return
-        if sent and (nominal := nominal_bytes(spec, setting.bits)):
+        if sent_bits := step.signals.sent_bits:
+            _add(self.sent_bits, setting.bits, sent_bits)
+        if sent and (nominal := _payload_bytes(spec, sent_bits or self._bits(spec, setting.bits))):
             _add(self.overhead, setting.bits, sent / nominal)
         _add(self.pod_s, setting.bits, parts.pod_s)
         _add(self.coding_s, setting.bits, parts.coding_s)
@@ -123,7 +133,7 @@ class Timing(Struct, array_like=True):
 
     def predict(self, grid: Grid, spec: JobSpec) -> Times:
         rungs = grid.rungs
-        sent = np.array([nominal_bytes(spec, bits) for bits in rungs.tolist()])
+        sent = np.array([_payload_bytes(spec, self._bits(spec, bits)) for bits in rungs.tolist()])
         sent = (sent * _between(self.overhead, rungs, 1.0))[grid.rung_of]
         coding_s = self._coding_s(spec, rungs)[grid.rung_of]
         pod_s = self._pod_s(spec, rungs)[grid.rung_of]
@@ -172,6 +182,19 @@ class Timing(Struct, array_like=True):
         """What a round would take with no exchange at all."""
         return self.compute_s(accumulation) + _or_zero(self.update_s)
 
+    def _bits(self, spec: JobSpec, rung: float) -> float:
+        """What a rung should really send. A model that takes more at one bound does at all, and one
+        that cannot get down to some rate gets no lower at another."""
+        if rung in self.sent_bits:
+            return self.sent_bits[rung].value
+        seen = {bits: mean.value for bits, mean in self.sent_bits.items()}
+        if rung in BOUNDED_RUNGS and (alike := seen.keys() & BOUNDED_RUNGS.keys()):
+            nearest = min(alike, key=lambda bits: abs(math.log(bits / rung)))
+            return rung * seen[nearest] / nearest
+        missed = (seen[bits] for bits in seen.keys() - BOUNDED_RUNGS if seen[bits] > _MISS * bits)
+        least = min(missed, default=0.0) * (rung < HALF_BITS)
+        return max(dict(spec.wire_bits).get(rung, rung), least)
+
     def _patience_after(self, round_s: float, waited_s: float) -> float:
         """A slow link holds up every round, while a busy machine lets some through."""
         if is_free(round_s, round_s - waited_s, True):
@@ -216,11 +239,10 @@ def is_free(round_s: Reals | float, work_s: Reals | float, is_at_recipe: Mask | 
     return np.asarray(round_s <= work_s + allowed_s)
 
 
-def nominal_bytes(spec: JobSpec, bits: float) -> float:
+def _payload_bytes(spec: JobSpec, bits: float) -> float:
     """Payload over each of the job's links in one round."""
     pods = max(1, len(spec.pod_sizes))
-    real_bits = dict(spec.wire_bits).get(bits, bits)
-    return spec.gradient_bytes * real_bits / FULL_BITS * 2 * (pods - 1) / pods
+    return spec.gradient_bytes * bits / FULL_BITS * 2 * (pods - 1) / pods
 
 
 def _owners_s(spec: JobSpec, cost: RungCost) -> float:
