@@ -145,7 +145,8 @@ class OwnRule(torch.optim.Optimizer):
 def test_an_optimizer_that_may_magnify_rounding_gets_exact_sums_by_default(kind, options, fewest):
     model = Line()
     spec = Job(model, kind(model.parameters()), DataLoader(range(8)), epochs=1, **options)._spec
-    assert min(each.bits for each in spec.harmless if not each.streams) == fewest
+    harmless = spec.placed({0: 1, 1: 1}).harmless
+    assert min(each.bits for each in harmless if not each.streams) == fewest
 
 
 def fewest_bits_with_a_hook(is_late):

@@ -33,5 +33,8 @@ def coder(
         bounded = BoundedCoder(spec, shapes, pod_index, seed, typical)
         if isinstance(replacing, BoundedCoder):
             bounded.take_over(replacing)
+            if spec.expected_bits > 2 * replacing.spec.expected_bits:
+                # So coarse a rung's residual would put the first step far beyond its own bound.
+                bounded.scale_residuals(0)
         return bounded
     return FloatCoder(spec, shapes, pod_index)

@@ -239,7 +239,7 @@ def test_hardware_is_stated_once_and_a_jobs_own_codec_speed_still_counts(tmp_pat
     (tmp_path / "other.toml").write_text(f'like = "sample.toml"\n{table}')
     for scenario in load(tmp_path / "other.toml"), sample(tmp_path, rest=table):
         hardware = scenario.jobs[0].stand_in.hardware
-        assert (hardware.memory, hardware.arithmetic, hardware.call_s) == (30e9, 50e9, 0.001)
+        assert (hardware.memory, hardware.workers_per_machine, hardware.call_s) == (30e9, 8, 0.001)
         assert (hardware.encoding, scenario.hardware.encoding) == (1e15, 2e9)
         assert scenario.network == plain.network
 
