@@ -118,6 +118,45 @@ def test_a_first_write_that_differs_by_rank_is_named(caplog, written):
     assert caplog.text.count("its own value of the buffer load") == (written != 1)
 
 
+class Tempered(nn.Linear):
+    def __init__(self):
+        torch.manual_seed(0)
+        super().__init__(8, 3)
+        self.register_buffer("temperature", torch.ones(()))
+
+    def forward(self, inputs):
+        return nn.functional.dropout(super().forward(inputs), 0.2) / self.temperature
+
+    def after_step(self, step, differs):
+        if step == 3:
+            self.temperature.fill_(2 + differs * dist.get_rank())
+
+
+def first_write(differs):
+    dist.init_process_group("gloo")
+    wrapped = DistributedDataParallel(model := Tempered())
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+    batches = list(toys.points(96))[dist.get_rank() :: 2]
+    torch.manual_seed(1)
+    for step, (inputs, labels) in enumerate(batches, 1):
+        optimizer.zero_grad()
+        cross_entropy(wrapped(inputs), labels).backward()
+        optimizer.step()
+        model.after_step(step, differs)
+    tuned = Tempered()
+    job = Job(tuned, torch.optim.SGD(tuned.parameters(), 0.5), batches, epochs=1, seed=1)
+    results = toys.train(job, tuned, lambda it: it.applied and tuned.after_step(it.step, differs))
+    assert toys.weights(tuned) == pytest.approx(toys.weights(model), abs=1e-6)
+    return [each.step for each in results if not each.applied]
+
+
+@pytest.mark.parametrize(
+    ("engine", "differs", "redone"), [("cotune", 1, [4]), ("cotune", 0, []), ("ddp", 1, [])]
+)
+def test_a_first_write_gives_way_to_rank_0s_as_under_ddp(tmp_path, engine, differs, redone):
+    assert Launcher(tmp_path, engine).run(first_write, differs) == [redone] * 2
+
+
 RESUMED = {"a": ("balance", False), "b": ("decay", True), "c": ("on rank 1", True)}
 
 

@@ -1,7 +1,9 @@
 """FSDP2, and optimizers that shard their state, inside each of two pods."""
 
+import asyncio
 import os
 import signal
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -9,6 +11,9 @@ import safetensors.torch
 import torch
 
 from cotune.torch import Job
+from cotune.torch.checkpoint import snapshots
+from cotune.torch.checkpoint.slices import Slices
+from cotune.torch.hybrid.trainer import SlicedTrainer
 from tests.pytorch import sharded
 from tests.pytorch.killing import kill, on_cluster
 from tests.pytorch.launching import Launcher
@@ -134,3 +139,45 @@ def test_a_sharded_optimizer_needs_the_same_pods(tmp_path):
     launcher.run(run, "turns", "loop", {"max_steps": 2, "export": folder})
     with pytest.raises(RuntimeError, match="only the same sharding"):
         in_pods(launcher, 2, 1).run(run, "turns", "loop", {"resume": folder})
+
+
+def missing_a_commit():
+    """Rank 3 leaves its generation with step 6 unapplied, as if the commit had not reached it."""
+    apply, missed = SlicedTrainer.apply, []
+
+    async def apply_or_miss(trainer, commit):
+        if trainer._learner.rank == 3 and trainer._learner.state.progress.step == 5 and not missed:
+            missed.append(True)
+            await asyncio.sleep(1)
+            os.kill(os.getpid(), signal.SIGTERM)
+            raise asyncio.CancelledError
+        return await apply(trainer, commit)
+
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    with patch.object(SlicedTrainer, "apply", apply_or_miss):
+        return run("hsdp", "job", {})
+
+
+def test_a_pod_applies_a_step_together_or_takes_it_from_the_other(issue_ticket, tmp_path):
+    ranks = in_pods(on_cluster(issue_ticket, tmp_path), 4, 2).run(missing_a_commit)
+    applied = [6 in (each.step for each in results if each.applied) for _, results in ranks]
+    assert applied == [True, True, False, False]
+    assert_as_stock(ranks)
+
+
+def noting_slices(options):
+    fetched, add = [], Slices.add
+
+    def note(slices, shard):
+        fetched.append(snapshots.place_of(shard)[1])
+        add(slices, shard)
+
+    with patch.object(Slices, "add", note):
+        run("hsdp", "job", options)
+    return fetched
+
+
+def test_a_worker_restores_from_its_own_slice_alone(issue_ticket, tmp_path):
+    launcher = in_pods(on_cluster(issue_ticket, tmp_path), 4, 2)
+    launcher.run(noting_slices, {"max_steps": 2})
+    assert launcher.run(noting_slices, {"max_steps": 3}) == [[0], [1], [0], [1]]

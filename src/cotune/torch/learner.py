@@ -240,6 +240,7 @@ class Learner(Generic[Batch]):
             sketch=self._statistics.sketch(count * finite, step, setting.streams),
             norm_sketch=norm_sketch,
             replica=self.replica.vote(step - 1 - self._opened_at),
+            written=spread(mix(self.buffers.unshared_writes())),
             used=self.gradients.used,
         )
         offered = offer.pack() if micro_batches else None
@@ -250,6 +251,16 @@ class Learner(Generic[Batch]):
         tally, offer = Tally.unpack(commit.tally, setting), Offer.unpack(commit.offer)
         self.check_agreement(tally, offer, len(self.assignment.participants))
         result = self.skipped_step(setting, commit.non_finite_ranks)
+        if tally.micro_batches and not digits_agree(
+            tally.written, len(self.assignment.participants)
+        ):
+            # DDP would have given all the lead's buffers, so the step comes again after that.
+            self.buffers.undo()
+            self.buffers.dynamic |= self.buffers.broadcastable()
+            self.batches.rewind()
+            self._step_is_open = False
+            signals = Signals(None, own_steps=self.state.progress.batches_seen)
+            return replace(result, outcome="aborted", non_finite_ranks=()), signals
         if tally.count > 0 and not commit.non_finite_ranks:
             self.estimate_noise(tally)
             self.updater.lookahead.watch(tally.norm_sketch)

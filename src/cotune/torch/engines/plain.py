@@ -106,6 +106,7 @@ class OnDDP(Alone):
             dist.group.WORLD = None
         learner.buffers.room = math.inf
         learner.adopt_start(self._broadcast(learner.offer_start(), 0))
+        learner.buffers.dynamic |= learner.buffers.broadcastable()  # No step can come again here.
         self._reduced = False
         self._is_reentrant: bool | None = None
         tables = (m for m in model.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag))

@@ -133,6 +133,23 @@ class Buffers:
             is_same = len(view.data) > ROOM_BYTES and view.value(0).equals(before.get(name))
             self._before[name] = before[name] if is_same else view.value(inf)
 
+    def unshared_writes(self) -> dict[str, int]:
+        """The hashes of those that began this step otherwise than agreed, with no broadcast."""
+        if self.dynamic:
+            return {}
+        written = (
+            (n, it) for n, it in self._before.items() if not it.equals(self._agreed.get(n, it))
+        )
+        return {name: it.digest for name, it in written if self._is_shared(name, it)}
+
+    def broadcastable(self) -> set[str]:
+        """The same on all workers."""
+        return {name for name, value in self._agreed.items() if self._is_shared(name, value)}
+
+    def _is_shared(self, name: str, value: Value) -> bool:
+        is_cache = value.shape != self._agreed[name].shape and not self._is_persistent(name)
+        return not (is_cache or isinstance(self._owner(name)[0], _NormBase))
+
     def offer_changes(self) -> Offered:
         self._changed, self._at_vote = {}, {}
         for name, buffer, view in self._all_views():
@@ -177,7 +194,7 @@ class Buffers:
             self._hook = register_module_forward_pre_hook(self._before_forward)
 
     def _report_late(self, due: Mapping[str, Value]) -> None:
-        """After a step that had no broadcast: those which it left alone here, at another value."""
+        """After a streamed step with no broadcast: those that kept another value here."""
         for name, value in due.items():
             before, (voted, _) = self._before.get(name), self._at_vote.get(name, (None, None))
             if before and before.equals(voted) and not value.equals(voted):

@@ -42,6 +42,8 @@ class Tally(Struct, frozen=True):
     norm_sketch: Floats = _NONE
     # On the optimizer's state. It stays within a streaming pod.
     replica: Floats = _NONE
+    # A `spread` of what the script had written to buffers that were not broadcast.
+    written: Floats = _NONE
     # For each parameter, how many workers used it.
     used: Floats = _NONE
 
@@ -52,13 +54,13 @@ class Tally(Struct, frozen=True):
         return np.concatenate([sums, votes, self.fingerprint, self.sizes], dtype=np.float32)
 
     def pack(self) -> Floats:
-        vectors = self.sketch, self.norm_sketch, self.replica, self.used
+        vectors = self.sketch, self.norm_sketch, self.replica, self.written, self.used
         return np.concatenate([self.counts(), *vectors], dtype=np.float32)
 
     @classmethod
     def unpack(cls, values: Floats, setting: Setting) -> "Tally":
         lengths = SCALARS, 2 * DIGITS, SIZES, SKETCH_LENGTH, sketch_length(setting), REPLICA_VOTE
-        edges = pairwise([0, *accumulate(lengths), None])
+        edges = pairwise([0, *accumulate([*lengths, 2 * DIGITS]), None])
         scalars, *vectors = (values[start:stop] for start, stop in edges)
         return cls(*scalars.tolist(), *vectors)
 
