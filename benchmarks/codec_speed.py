@@ -1,8 +1,8 @@
 """The nanoseconds of one core that a sum takes for each value, at each rung.
 
     python benchmarks/codec_speed.py
-    python benchmarks/codec_speed.py --rank 24 --bits 2.4
-    python benchmarks/codec_speed.py --width 16 --layers 3750 --bits 2.4    # 30,000 tensors
+    python benchmarks/codec_speed.py --rank 24 --bits 1.9
+    python benchmarks/codec_speed.py --width 16 --layers 3750 --bits 1.9    # 30,000 tensors
 
 `encode` and `finish` are all that one pod of two does in a step: it codes its own gradient, and
 then decodes and adds both payloads. `copy` is a plain copy of the gradient. The gradients are
@@ -127,7 +127,7 @@ def main():
     parser.add_argument("--width", type=int, default=512, help="of the transformer")
     parser.add_argument("--layers", type=int, default=8)
     parser.add_argument("--rank", type=int, default=0)
-    parser.add_argument("--bits", type=float, nargs="+", default=[16, 4, 2.4, 1.6, 0.9, 0.125])
+    parser.add_argument("--bits", type=float, nargs="+", default=[16, 4, 2.7, 1.9, 0.9, 0.125])
     parser.add_argument("--streaming", type=float, nargs="+", metavar="MILLIONS", help="of values")
     parser.add_argument("--tensors", type=int, default=50, help="of a streamed model")
     options = parser.parse_args()

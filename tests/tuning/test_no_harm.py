@@ -3,6 +3,7 @@
 import math
 import random
 from collections import Counter
+from functools import partial
 from types import MappingProxyType
 
 import pytest
@@ -135,14 +136,24 @@ def test_no_evidence_takes_a_default_job_past_the_safe_bound(pods):
 
 
 @pytest.mark.parametrize(
-    ("kind", "fewest"), [("SGD", SAFE_BITS), ("Muon", SAFE_BITS), ("Adafactor", 16)]
+    ("kind", "options", "bound"),
+    [
+        ("SGD", {}, SAFE_BOUND),
+        ("Muon", {}, SAFE_BOUND),
+        ("Adam", {"betas": (0.95, 0.999)}, SAFE_BOUND),
+        ("Adam", {"betas": (0.98, 0.999)}, SAFE_BOUND / 2),
+        ("SGD", {"momentum": 0.9}, SAFE_BOUND / 2),
+        ("RMSprop", {"momentum": 0.5}, SAFE_BOUND / 2),
+        ("Adafactor", {}, 0),
+    ],
 )
-def test_the_default_follows_what_the_optimizer_is_known_to_bear(monkeypatch, kind, fewest):
+def test_the_default_follows_what_the_optimizer_is_known_to_bear(monkeypatch, kind, options, bound):
     if not hasattr(torch.optim, kind):
         pytest.skip(f"this PyTorch has no {kind}")
-    monkeypatch.setattr(torch.optim, "AdamW", getattr(torch.optim, kind))
+    monkeypatch.setattr(torch.optim, "AdamW", partial(getattr(torch.optim, kind), **options))
     spec = declared(epochs=50)
-    assert min(spec.harmless).bits == fewest and spec.whitens == (kind == "Muon")
+    assert all(map(is_cautious, spec.harmless))
+    assert min(spec.harmless).bound == bound and spec.whitens == (kind == "Muon")
 
 
 def test_one_switch_takes_the_cautious_form_out_of_the_default(monkeypatch):
@@ -199,7 +210,7 @@ def test_a_schedule_or_an_end_that_the_script_keeps_to_itself_keeps_the_batch_to
         ({"min_bits": 4}, 4, 1),
         ({"max_local_steps": 1}, SAFE_BITS, 1),
         ({"max_local_steps": 16}, SAFE_BITS, 1),
-        ({"max_local_steps": 1, "tolerance": 0.02}, 1.6, 1),
+        ({"max_local_steps": 1, "tolerance": 0.02}, 1.4, 1),
         ({"max_local_steps": 1, "tolerance": 0.1}, 0.5, 1),
         ({"tolerance": 0}, 16, 1),
         ({"min_bits": 16}, 16, 1),

@@ -50,7 +50,7 @@ def test_with_no_monitor_a_link_is_known_to_be_slow_by_its_capacity(idle_crossin
     assert opening(None, idle_crossing_s) == first
 
 
-@pytest.mark.parametrize(("pods", "bits"), [(2, 0.35), (3, 0.7), (4, 1), (5, 1.6), (8, 1.6)])
+@pytest.mark.parametrize(("pods", "bits"), [(2, 0.35), (3, 0.7), (4, 1), (5, 1.9), (8, 1.9)])
 def test_more_pods_need_more_bits_and_too_many_stay_one_model(pods, bits):
     setting = opening(0.9, 5.0, pods)
     assert (setting.bits, setting.streams) == (bits, pods <= 4)
@@ -61,7 +61,7 @@ class Signs(torch.optim.Optimizer):
         super().__init__(parameters, {"lr": 1e-3})
 
 
-@pytest.mark.parametrize(("pods", "bits"), [(2, 0.5), (3, 1), (4, 2)])
+@pytest.mark.parametrize(("pods", "bits"), [(2, 0.5), (3, 1), (4, 1.9)])
 def test_an_optimizer_that_is_not_pytorchs_own_needs_more_bits(monkeypatch, pods, bits):
     monkeypatch.setattr(torch.optim, "AdamW", Signs)
     setting = opening(0.9, 5.0, pods)
@@ -71,7 +71,7 @@ def test_an_optimizer_that_is_not_pytorchs_own_needs_more_bits(monkeypatch, pods
 def test_the_owners_limits_bound_or_forbid_streaming_at_the_opening_too():
     assert opening(0.9, 5.0, min_bits=1, tolerance=None) == Setting(1, 1, landing="split")
     assert opening(0.9, 5.0, min_bits=8) == Setting(8, 1)
-    assert opening(0.9, 5.0, max_local_steps=1) == Setting(1.6, 1)
+    assert opening(0.9, 5.0, max_local_steps=1) == Setting(1.4, 1)
     assert opening(0.9, 5.0, tolerance=None) == Setting(SAFE_BITS, 1)
     assert opening(0.9, 5.0, tolerance=0) == Setting(16, 1)
 

@@ -39,12 +39,13 @@ _CALM_RATE, _LEAST_CALM_BITS, _CALM_ON_TIME_EVERY = 0.5, 0.3, 4
 #   bold: small values wait until they have added up, which takes fewer bits and can harm
 Form = Literal["", "cautious", "bold"]
 # The widest bound that a job gets without its owner's word. It is that of a cautious rung below.
-SAFE_BOUND = 0.25
+SAFE_BOUND = 0.5
 # The rungs that fix the bound, and so the harm. Each is named by the bits that it usually takes.
 BOUNDED_RUNGS: dict[float, tuple[Form, float]] = {
-    3.3: ("cautious", 0.125),
-    2.4: ("cautious", 0.25),
-    1.6: ("cautious", 0.5),
+    3.6: ("cautious", 0.125),
+    2.7: ("cautious", 0.25),
+    1.9: ("cautious", 0.5),
+    1.4: ("cautious", 0.8),
     0.9: ("bold", 0.8),
 }
 SAFE_BITS = next(bits for bits, rule in BOUNDED_RUNGS.items() if rule == ("cautious", SAFE_BOUND))
@@ -90,9 +91,8 @@ class Setting(
     def streams(self) -> bool:
         return bool(self.landing) or self.local_steps > 1
 
-    @property
-    def has_safe_bound(self) -> bool:
-        return self.form == "cautious" and 0 < self.bound <= SAFE_BOUND
+    def is_cautious_within(self, bound: float) -> bool:
+        return self.form == "cautious" and 0 < self.bound <= bound
 
     @property
     def step_bits(self) -> float:

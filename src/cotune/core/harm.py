@@ -3,7 +3,7 @@
 from math import sqrt
 from typing import NamedTuple
 
-from cotune.core.configuration import Setting
+from cotune.core.configuration import SAFE_BOUND, Setting
 
 # Whether a job with no option may take the cautious form, within `SAFE_BOUND`. If not, it keeps to
 # floats. journal/bounded-ladder.md has the evidence.
@@ -45,6 +45,8 @@ class Terms(NamedTuple):
     extra_training: float = 0.0
     # They also allow coarse sums. A job that can make up for harm has those on trial instead.
     cover_sums: bool = False
+    # As in `JobSpec`.
+    safe_bound: float = 0.0
 
     @property
     def usual(self) -> "Terms":
@@ -53,10 +55,12 @@ class Terms(NamedTuple):
 
     def shortfall(self, setting: Setting) -> float:
         """The share of extra training that would bring a setting's harm within the tolerance."""
-        if not self._cover(setting) or setting.has_safe_bound:
+        if not self._cover(setting) or setting.is_cautious_within(self.safe_bound):
             return 0.0
         harm = (streaming_harm if setting.streams else summing_harm)(setting.bits, self.pods)
         harm *= 1 if self.has_stock_optimizer else _OTHER_OPTIMIZER
+        if setting.form and self.safe_bound:
+            harm *= (SAFE_BOUND / self.safe_bound) ** 2
         return _DATA_PER_LOSS * max(harm - _MARGIN * self.tolerance, 0.0)
 
     def make_up(self, setting: Setting) -> float:

@@ -82,6 +82,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     iid_data: bool = True
     # Its optimizer may magnify a matrix's weak directions, so the coder must spare them.
     whitens: bool = False
+    # The widest bound of the cautious form that its optimizer is known to bear, if any.
+    safe_bound: float = 0.0
 
     @property
     def workers(self) -> int:
@@ -91,7 +93,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     def terms(self) -> Terms:
         pods = len(self.pod_sizes)
         allowance = self.tolerance, self.extra_training
-        return Terms(pods, self.has_stock_optimizer, *allowance, cover_sums=self.finite)
+        return Terms(pods, self.has_stock_optimizer, *allowance, self.finite, self.safe_bound)
 
     @property
     def keeps_batch(self) -> bool:
@@ -148,7 +150,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         frees_batch: bool,
         local_steps: int = 1,
         is_exact: bool = False,
-        bears_noise: bool = False,
+        may_code: bool = False,
     ) -> "JobSpec":
         """With what is harmless. A limit that the owner gave is their word for all within it."""
         own = self.default
@@ -160,7 +162,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
             each
             for each in self.offered
             if each.bits * (spread if each.streams else 1) >= least
-            or (bears_noise and each.has_safe_bound)
+            or (may_code and each.is_cautious_within(self.safe_bound))
             if (each.accumulation == own.accumulation or frees_batch)
             and (self.iid_data or not each.streams)
         )

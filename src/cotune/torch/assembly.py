@@ -29,7 +29,7 @@ from cotune.torch.streaming.weights import have_extremes, share_memory
 from cotune.torch.tensors.buffers import Buffers
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.update.loss_scale import LossScale
-from cotune.torch.update.optimizers import bears_noise, is_stock, may_magnify_rounding
+from cotune.torch.update.optimizers import is_stock, may_magnify_rounding, safe_bound
 from cotune.torch.update.several import members
 from cotune.torch.update.updater import Updater
 from cotune.worker.core.outliers import OutlierCheck
@@ -135,9 +135,10 @@ def make_spec(
         has_stock_optimizer=is_stock(optimizer),
         iid_data=is_iid or options.iid_data or bool(options.pin) or options.min_bits is not None,
         whitens=may_magnify_rounding(optimizer),
+        safe_bound=safe_bound(optimizer),
         target_is_held_out=options.held_out_target is not None,
     )
-    spec = limits.vouch(spec, bears_noise(optimizer))
+    spec = limits.vouch(spec)
     if pod or share_memory(gradients.parameters) or have_extremes(gradients.parameters):
         spec = spec.as_one_model()
     would_stream = codes and (options.tolerance or options.extra_training) and spec.may_stream

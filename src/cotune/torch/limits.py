@@ -71,8 +71,7 @@ class Limits:
         allowed = (way for way in ways if way.bits >= least)
         return tuple(replace(way, accumulation=n) for way in allowed for n in sorted(accumulations))
 
-    def vouch(self, spec: JobSpec, bears_noise: bool = False) -> JobSpec:
-        """`bears_noise` is whether the cautious form is known not to harm its optimizer."""
+    def vouch(self, spec: JobSpec) -> JobSpec:
         spec = _sendable(spec)
         frees_batch = self.max_accumulation is not None or self.max_global_batch is not None
         if self.extra_training and not spec.length:
@@ -86,9 +85,9 @@ class Limits:
         if self.tolerance is not None:
             spec = replace(spec, tolerance=float(self.tolerance))
         is_exact = spec.whitens and not (spec.tolerance or spec.extra_training)
-        bears_noise &= CAUTIOUS_BY_DEFAULT and self.tolerance != 0
+        may_code = CAUTIOUS_BY_DEFAULT and self.tolerance != 0
         local_steps = self.max_local_steps or 1
-        return spec.vouched(self.min_bits, frees_batch, local_steps, is_exact, bears_noise)
+        return spec.vouched(self.min_bits, frees_batch, local_steps, is_exact, may_code)
 
     def length(
         self,

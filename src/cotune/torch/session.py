@@ -46,7 +46,7 @@ from cotune.torch.support import (
     refuse_writes_in_forward,
     refusing_other_optimizers,
 )
-from cotune.torch.update.optimizers import bears_noise, may_magnify_rounding, may_stream
+from cotune.torch.update.optimizers import may_magnify_rounding, may_stream, safe_bound
 from cotune.torch.update.rates import Rates
 from cotune.torch.update.several import as_one
 from cotune.torch.update.updater import Goal, StepResult
@@ -337,9 +337,10 @@ class Session(Generic[Batch]):
         if self._placement is None:
             return Alone(learner, default)
         optimizer = learner.updater.schedule.optimizer
-        if may_magnify_rounding(optimizer):  # It may have been given a hook since the job was made.
-            spec = msgspec.structs.replace(self._spec, whitens=True)
-            self._spec = self._limits.vouch(spec, bears_noise(optimizer))
+        # It may have been given a hook, or momentum, since the job was made.
+        traits = {"whitens": may_magnify_rounding(optimizer), "safe_bound": safe_bound(optimizer)}
+        if (spec := msgspec.structs.replace(self._spec, **traits)) != self._spec:
+            self._spec = self._limits.vouch(spec)
         if not may_stream(optimizer):
             self._spec = self._spec.as_one_model()
         grace_s = self.launch.grace_s

@@ -183,7 +183,7 @@ class SearchPolicy:
         crossing_s = pace * outlook.sent_bytes
         if crossing_s[belief.default] > long_s:
             # A safe bound costs so little that any wait which it spares is worth it.
-            is_safe = np.array([each.has_safe_bound for each in grid.settings])
+            is_safe = np.array([each.is_cautious_within(spec.safe_bound) for each in grid.settings])
             quick_s[is_safe & ~outlook.unproven] = min(LONG_CROSSING_S, long_s)
         delay = np.log(np.maximum(crossing_s, quick_s) / long_s)
         distance = np.abs(grid.thrift - grid.thrift[belief.default]) @ (0.1, 10, 0)

@@ -20,7 +20,7 @@ from torch import Tensor
 from torch.optim import Optimizer
 
 from cotune.core.gradients import Floats
-from cotune.torch.update.optimizers import is_stock
+from cotune.torch.update.optimizers import is_stock, momentum_of
 
 # Momentum m delays a gradient by m / (1 - m) steps, and the best offset is about a quarter of that.
 SHARE_OF_DELAY = 0.25
@@ -156,6 +156,5 @@ def _rows_with_zeros(values: Tensor) -> Tensor:
 
 
 def _updates_ahead(group: dict[str, Any]) -> float:
-    momentum = float((group["betas"][0] if "betas" in group else group.get("momentum")) or 0)
-    momentum = min(momentum, LARGEST_MOMENTUM)
+    momentum = min(momentum_of(group), LARGEST_MOMENTUM)
     return SHARE_OF_DELAY * momentum / (1 - momentum)

@@ -12,12 +12,14 @@ from torch.optim.optimizer import (
     _global_optimizer_pre_hooks,
 )
 
+from cotune.core.configuration import SAFE_BOUND
 from cotune.torch.update.several import Optimizers, members
 
 _NORMALISING = optim.Adam, optim.AdamW, optim.Adamax, optim.NAdam, optim.RMSprop, optim.Adagrad
 # By the modules of their steps. Adafactor and Rprop have not been shown to.
 _BEAR_NOISE = {"adadelta", "adagrad", "adam", "adamax", "adamw", "asgd", "nadam", "radam"}
 _BEAR_NOISE |= {"rmsprop", "sgd", "_muon"}
+_USUAL_MOMENTUM = 0.95 + 1e-6
 # Pooling serves a memory of 50 steps, and a longer one is slow to follow the gradient's size.
 _LONG_MEMORY = 0.98
 
@@ -38,10 +40,21 @@ def may_magnify_rounding(optimizer: Optimizer) -> bool:
     return runs_unknown_code(optimizer) or _home_of_step(optimizer).endswith("muon")
 
 
-def bears_noise(optimizer: Optimizer) -> bool:
-    """Whether it is of a kind that the cautious form is known not to harm."""
-    homes = {_home_of_step(each).removeprefix("torch.optim.") for each in members(optimizer)}
-    return homes <= _BEAR_NOISE and not runs_unknown_code(optimizer)
+def safe_bound(optimizer: Optimizer) -> float:
+    """The widest at which the cautious form is known not to harm it; 0 if there is none."""
+    return 0.0 if runs_unknown_code(optimizer) else min(map(_safe_bound, members(optimizer)))
+
+
+def _safe_bound(optimizer: Optimizer) -> float:
+    """Heavy momentum rings at the edge of stability, and noise then keeps it ringing."""
+    if (kind := _home_of_step(optimizer).removeprefix("torch.optim.")) not in _BEAR_NOISE:
+        return 0.0
+    most = 0.0 if kind in ("sgd", "rmsprop") else _USUAL_MOMENTUM
+    return SAFE_BOUND / (2 if max(map(momentum_of, optimizer.param_groups)) > most else 1)
+
+
+def momentum_of(group: Mapping[str, Any]) -> float:
+    return float((group["betas"][0] if "betas" in group else group.get("momentum")) or 0)
 
 
 def runs_unknown_code(optimizer: Optimizer) -> bool:

@@ -130,7 +130,7 @@ class Hazards:
     def _is_as_written(self, setting: Setting) -> bool:
         """The owner's setting, or that with an exchange too mild to stop a loss from falling."""
         spec = self._spec
-        is_fine = spec.terms.usual.allow(setting) or setting.has_safe_bound
+        is_fine = spec.terms.usual.allow(setting) or setting.is_cautious_within(spec.safe_bound)
         is_fine |= setting.bits >= MILD_BITS and not setting.streams
         return setting == spec.default or (is_fine and self._differs_only_in_exchange(setting))
 
