@@ -177,6 +177,27 @@ def test_a_switch_keeps_the_residual_unless_that_would_make_the_cautious_form_la
     assert pods.bits < fresh.bits - 1
 
 
+@pytest.mark.parametrize("scale", [1, 2.0**63, 2.0**-90])
+def test_the_error_left_by_a_full_batch_does_not_swamp_a_short_one(scale):
+    pods = Pods(CAUTIOUS)
+    for step in range(4):
+        pods.round(gradient(step) * np.float32(scale))
+    short = gradient(9) * np.float32(scale / 30)
+    assert rms(pods.round(short) - short) < 0.25 * rms(short)
+
+
+@pytest.mark.parametrize("count", [2, 4])
+def test_only_a_tensor_whose_gradients_cancel_across_pods_gets_a_finer_grid(count):
+    pods, errors = Pods(CAUTIOUS, count, SQUARE * 2), []
+    bias = np.append(10 * gradient(99, SQUARE, 0, 0), np.zeros(256 * 256, np.float32))
+    for step in range(12):
+        noise = [gradient((step, pod), SQUARE * 2, 0, 0) for pod in range(count)]
+        total = pods.round(*(each + (-1) ** pod * bias for pod, each in enumerate(noise)))
+        errors.append(rms((total - sum(noise)).reshape(2, -1), 1) / count**0.5)
+    assert errors[0][0] > 1
+    assert 0.1 < errors[-1].min() <= errors[-1].max() < 0.25
+
+
 def test_a_scaled_residual_is_sent_at_its_new_size():
     pods = Pods(CAUTIOUS)
     pods.round(1000 * gradient(0))

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import zstandard
 
-from cotune.codecs.bounded import decoding, encoding, format, kernels, packing, payload
+from cotune.codecs.bounded import decoding, encoding, format, kernels, packing, payload, rule
 from cotune.codecs.bounded.payload import Tag
 from cotune.codecs.ladder import coder
 from cotune.codecs.spec import CodecSpec, Form
@@ -44,7 +44,7 @@ def odd_case(seed):
 
 
 def opened(data):
-    return payload.expand(data[1 : -payload.CHECKSUM_BYTES], 1 << 24)
+    return payload.expand(data[payload.HEAD_BYTES : -payload.CHECKSUM_BYTES], 1 << 24)
 
 
 def decoded_alike(shapes, payloads):
@@ -64,6 +64,7 @@ def decoded_alike(shapes, payloads):
 @pytest.mark.parametrize("sender", KERNELS)
 def test_every_build_decodes_what_any_sent_to_the_same_bits(monkeypatch, sender, cases=40):
     use(monkeypatch, sender)
+    monkeypatch.setattr(rule, "LARGEST_FALL", np.inf)
     for seed in range(cases):
         pods, steps = odd_case(seed)
         sent, owed = [], 0
@@ -142,7 +143,7 @@ def test_a_damaged_cut_foreign_or_oversized_payload_is_refused():
     bodies = [[0, b"\x08", 1, [bomb]], [0, b"\x08", 1, [b"junk"]], [-1, b"", 0, []], [0]]
     bodies += [[0, b"\x01" + bytes(14), 0, [b"\xff" * 50_000]], [0, b"\x08" * 999, 0, [b"1"] * 999]]
     forged = [(Tag.CODED, msgspec.msgpack.encode(body)) for body in bodies]
-    forged += [(Tag.CODED, sound[1:at]) for at in range(1, len(sound) - 5, 997)]
+    forged += [(Tag.CODED, sound[2:at]) for at in range(2, len(sound) - 5, 997)]
     forged += [(7, b""), (Tag.EXACT, bytes(8)), (Tag.EXACT, bytes(CAUTIOUS.largest_bytes(SHAPES)))]
     for each in bad + [payload.seal(*it, one._layout.key) for it in forged]:
         with pytest.raises(ValueError, match="a payload is refused"):

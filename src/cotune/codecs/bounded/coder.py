@@ -12,6 +12,7 @@ import numpy as np
 from xxhash import xxh3_64_intdigest, xxh32_intdigest
 
 from cotune.codecs.bounded import format, kernels, payload, records, rule
+from cotune.codecs.bounded.agreement import Agreement
 from cotune.codecs.bounded.encoding import residuals, scale_last_step
 from cotune.codecs.bounded.packing import Sections
 from cotune.codecs.bounded.payload import Tag
@@ -41,6 +42,8 @@ class _Memory(NamedTuple):
     steps: int
     # The share of the residuals in `state` that is still to be sent.
     share: float
+    # Of the last step that was not all zeros.
+    energy: float
     # The spec that the bound was last fitted to, if that has a rate.
     fitted: tuple[CodecSpec, float] | None
     # By tensor.
@@ -75,9 +78,12 @@ class Sender:
     def take_over(self, other: "Sender") -> None:
         self._memory, self._spare = other._memory, other._spare
 
-    def encode(self, values: Floats, step: int) -> bytes:
+    def encode(self, values: Floats, step: int, agreement: Floats, pods: int = 1) -> bytes:
+        """`values` are the sum over so many `pods`."""
         self.abandon()
-        self.sealed = sealed = payload.seal(*self._code(values, step), self._layout.key)
+        self.sealed = sealed = payload.seal(
+            *self._code(values, step, agreement), self._layout.key, pods
+        )
         self.usage = self.usage._replace(values=len(values), sent_bytes=len(sealed))
         return sealed
 
@@ -97,13 +103,15 @@ class Sender:
             if share < rule.SPIKE_SHARE and self._spare_is_last and self._spare is not None:
                 scale_last_step(self._spare, self._memory.state, share)
 
-    def _code(self, values: Floats, step: int) -> tuple[Tag, Payload]:
+    def _code(self, values: Floats, step: int, agreement: Floats) -> tuple[Tag, Payload]:
         spec, layout, tensors = self._spec, self._layout, len(self._layout.sides)
         memory = self._memory = self._memory or self._first_memory()
         if self._spare is None:
             self._spare = np.empty_like(memory.state)
         seed, bound = xxh32_intdigest(struct.pack("<4q", *self._identity, step)), self._bound()
-        survey = rule.survey(spec, bound, memory.steps, seed, memory.share)
+        energy = _energy(values) or memory.energy
+        share = memory.share * rule.kept_share(spec.form, energy, memory.energy * memory.share**2)
+        survey = rule.survey(spec, bound, memory.steps, seed, share)
         measured, outcomes = np.empty(tensors, records.MEASURED), np.empty(tensors, records.OUTCOME)
         states, self._spare_is_last = (memory.state, self._spare), False
         tried = rule.ranks_to_try(spec, memory.ranks, memory.steps)
@@ -113,7 +121,7 @@ class Sender:
         if work == records.TOO_LARGE:
             return Tag.EXACT, values.data
         shares = layout.fineness * memory.tightness * rule.live_shares(spec, layout.sizes, measured)
-        choices = rule.choose(spec, bound, shares, measured, memory.outcomes)
+        choices = rule.choose(spec, bound, shares, measured, memory.outcomes, agreement)
         packed = kernels.encode(work, choices, seed, spec.form is Form.CAUTIOUS, outcomes)
         body = payload.compress(seed, *packed)
         if len(body) >= values.nbytes:
@@ -121,11 +129,13 @@ class Sender:
         self.sections = seed, *packed
         fitted = None
         if spec.bits:
-            sent_bits = 8 * (1 + len(body) + payload.CHECKSUM_BYTES) / layout.count
+            sent_bits = 8 * (payload.HEAD_BYTES + len(body) + payload.CHECKSUM_BYTES) / layout.count
             fitted = spec, rule.next_bound(spec.form, bound, sent_bits, spec.bits)
         tightness = rule.tightened(spec.form, memory.tightness, bound, outcomes)
         ranks = np.where(measured["rows"], choices["rank"], memory.ranks)
-        self._next = _Memory(self._spare, memory.steps + 1, 1.0, fitted, ranks, tightness, outcomes)
+        self._next = _Memory(
+            self._spare, memory.steps + 1, 1.0, energy, fitted, ranks, tightness, outcomes
+        )
         self.usage = Usage(0, 0, 0, float(outcomes["noise"].sum()), int(outcomes["sampled"].sum()))
         return Tag.CODED, body
 
@@ -137,7 +147,7 @@ class Sender:
     def _first_memory(self) -> _Memory:
         state, ones = np.zeros(self._layout.count, np.uint32), np.ones_like(self._layout.fineness)
         outcomes = np.zeros(len(ones), records.OUTCOME)
-        return _Memory(state, 0, 1.0, None, rule.FIRST_RANK * ones, ones, outcomes)
+        return _Memory(state, 0, 1.0, 0.0, None, rule.FIRST_RANK * ones, ones, outcomes)
 
 
 class BoundedCoder:
@@ -150,11 +160,13 @@ class BoundedCoder:
         self.spec, self.size = spec, spec.expected_bytes(shapes)
         self.own = Sender(spec, layout, (seed, pod_index, 0))
         self.merged = Sender(rule.merged_spec(spec), layout, (seed, pod_index, 1))
-        self._step = 0
+        self._agreement, self._step = Agreement(layout.sizes), 0
 
     def take_over(self, other: "BoundedCoder") -> None:
         self.own.take_over(other.own)
         self.merged.take_over(other.merged)
+        self._agreement = other._agreement
+        self._agreement.abandon()
         if (other.spec.form, self.spec.form) == (Form.BOLD, Form.CAUTIOUS):
             # Many steps' gradient may wait there, and would arrive all at once.
             self.scale_residuals(0)
@@ -166,12 +178,15 @@ class BoundedCoder:
     def encode(self, pod_sum: Floats, step: int) -> Payload:
         self._step = step
         self.merged.abandon()
-        return self.own.encode(pod_sum, step)
+        self._agreement.see_own(pod_sum)
+        return self.own.encode(pod_sum, step, self._agreement.shares())
 
     def merge(self, payloads: Sequence[Payload]) -> Payload:
         total = np.empty(self._layout.count, np.float32)
         self.finish(payloads, total)
-        return self.merged.encode(total, self._step)
+        return self.merged.encode(
+            total, self._step, np.ones_like(self._layout.fineness), len(payloads)
+        )
 
     def finish(self, payloads: Sequence[Payload], out: Floats) -> None:
         try:
@@ -180,10 +195,12 @@ class BoundedCoder:
             raise ValueError(f"a payload is refused: {error}") from error
 
     def commit(self) -> None:
+        self._agreement.commit()
         self.own.commit()
         self.merged.commit()
 
     def abandon(self) -> None:
+        self._agreement.abandon()
         self.own.abandon()
         self.merged.abandon()
 
@@ -200,11 +217,11 @@ class BoundedCoder:
         opened = [payload.unseal(each, layout.key, layout.largest_bytes) for each in payloads]
         coded = [
             self._own_sections(each) or payload.expand(body, 2 * most)
-            for each, (tag, body) in zip(payloads, opened, strict=True)
+            for each, (tag, _, body) in zip(payloads, opened, strict=True)
             if tag is Tag.CODED
         ]
         kernels.decode(layout.sides, coded, most, out)
-        for tag, body in opened:
+        for tag, _, body in opened:
             if tag is Tag.NOT_FINITE:
                 out.fill(np.nan)
             elif tag is Tag.EXACT:
@@ -212,3 +229,11 @@ class BoundedCoder:
                     raise ValueError(f"it has {len(body)} bytes of values, not {out.nbytes}")
                 with np.errstate(invalid="ignore", over="ignore"):
                     out += np.frombuffer(body, np.float32)
+        self._agreement.see_sum(out, sum(pods for _, pods, _ in opened))
+
+
+@np.errstate(all="ignore")
+def _energy(values: Floats) -> float:
+    """In fp32 where that is safe, as it is much quicker."""
+    quick = float(values @ values)
+    return quick if 1e-25 < quick < 1e35 else float(np.square(values, dtype=np.float64).sum())

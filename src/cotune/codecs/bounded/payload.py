@@ -1,6 +1,7 @@
 """Turns packed sections into a payload and back, with Zstandard as the entropy coder.
 
-A payload is a tag, a body, and a checksum that also covers the chunk's shapes.
+A payload is a tag, the number of pods that it sums, a body, and a checksum that also covers the
+chunk's shapes.
 """
 
 from enum import IntEnum
@@ -14,7 +15,7 @@ from cotune.codecs.bounded.format import STREAMS
 from cotune.codecs.bounded.packing import MOST_SECTIONS, Sections
 from cotune.codecs.interface import Payload
 
-CHECKSUM_BYTES = 4
+HEAD_BYTES, CHECKSUM_BYTES = 2, 4
 # A shorter section would not pay for its table of codes.
 FEWEST_COMPRESSED = 48
 # Symbols repeat only by chance, so the search for matches is as slight as it can be.
@@ -42,18 +43,18 @@ class _Body(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
 _DECODER = msgspec.msgpack.Decoder(_Body)
 
 
-def seal(tag: Tag, body: Payload, key: int) -> bytes:
-    tagged = b"".join([bytes([tag]), body])
+def seal(tag: Tag, body: Payload, key: int, pods: int = 1) -> bytes:
+    tagged = b"".join([bytes([tag, min(pods, 255)]), body])
     return tagged + _checksum(tagged, key)
 
 
-def unseal(payload: Payload, key: int, largest: int) -> tuple[Tag, memoryview]:
+def unseal(payload: Payload, key: int, largest: int) -> tuple[Tag, int, memoryview]:
     data = memoryview(payload).cast("B")
-    if not CHECKSUM_BYTES < len(data) <= largest:
+    if not HEAD_BYTES + CHECKSUM_BYTES <= len(data) <= largest:
         raise ValueError(f"it has {len(data)} bytes, and may have {largest} at most")
     if _checksum(data[:-CHECKSUM_BYTES], key) != data[-CHECKSUM_BYTES:]:
         raise ValueError("it is damaged, or is of another codec or of other shapes")
-    return Tag(data[0]), data[1:-CHECKSUM_BYTES]
+    return Tag(data[0]), data[1], data[HEAD_BYTES:-CHECKSUM_BYTES]
 
 
 def compress(seed: int, modes: bytes, sections: list[bytes]) -> bytes:

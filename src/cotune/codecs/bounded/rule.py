@@ -7,7 +7,7 @@ journal/bounded-coder.md has the measurements.
 import numpy as np
 from msgspec.structs import replace
 
-from cotune.codecs.bounded.format import Ints
+from cotune.codecs.bounded.format import Flags, Ints
 from cotune.codecs.bounded.records import CHOICE, Records, Survey
 from cotune.codecs.spec import CodecSpec, Form
 from cotune.core.gradients import Floats
@@ -40,6 +40,12 @@ BOLD_ZERO = 0.8
 # The share of the residual that goes with each step. Half has less noise, and more delay.
 FEEDBACK = {Form.CAUTIOUS: 1.0, Form.BOLD: 0.5}
 
+# The cautious form drops some of its residual when a chunk's energy falls by more than this.
+LARGEST_FALL = 2.0
+# Under this agreement, over about so many steps, pods hold unlike data. Noise sized by one pod's
+# gradient would then swamp their sum.
+LEAST_AGREEMENT, AGREEMENT_STEPS = 0.7, 10
+
 MOST_RANK = 64
 # Each step tries so many more directions than the last one sent.
 MORE_RANK = 4
@@ -64,6 +70,13 @@ def survey(spec: CodecSpec, bound: float, steps: int, seed: int, residual_share:
     return Survey(seed, residual_share if feedback else 0, feedback, step_share, scale_cap)
 
 
+def kept_share(form: Form, energy: float, last_energy: float) -> float:
+    """Of the residual. A full batch's error would swamp the short one that ends an epoch."""
+    if form is Form.BOLD or not (energy and last_energy):
+        return 1.0
+    return min(1.0, LARGEST_FALL * energy / last_energy)
+
+
 def merged_spec(spec: CodecSpec) -> CodecSpec:
     if spec.bound:
         return replace(spec, bound=spec.bound * MERGED_BOUND_SHARE)
@@ -84,19 +97,26 @@ def ranks_to_try(spec: CodecSpec, sent: Floats, steps: int) -> Ints:
 
 @np.errstate(all="ignore")
 def choose(
-    spec: CodecSpec, bound: float, shares: Floats, measured: Records, last: Records
+    spec: CodecSpec,
+    bound: float,
+    shares: Floats,
+    measured: Records,
+    last: Records,
+    agreement: Floats,
 ) -> Records:
     """Each tensor's grid and rank, given its share of the bound and its `last` outcome."""
     choices = np.zeros(len(measured), CHOICE)
     choices["value_cap"] = VALUE_CAP * _leeway(spec, bound)
     if spec.form is Form.CAUTIOUS:
-        _choose_cautious(choices, bound * shares, measured, spec.whitened)
+        cancels = agreement < LEAST_AGREEMENT
+        bounds = bound * shares * np.where(cancels, np.sqrt(agreement), np.float32(1))
+        _choose_cautious(choices, bounds, measured, cancels | spec.whitened)
     else:
         _choose_bold(choices, bound * shares, measured, last)
     return choices
 
 
-def _choose_cautious(choices: Records, bounds: Floats, measured: Records, whitened: bool) -> None:
+def _choose_cautious(choices: Records, bounds: Floats, measured: Records, whitened: Flags) -> None:
     """The grid follows a value's whole size, so factors save bits. The rank saves the most."""
     rows, columns = (np.maximum(measured[side], 1)[:, None] for side in ("rows", "columns"))
     strengths = _strengths(measured)
@@ -113,13 +133,13 @@ def _choose_cautious(choices: Records, bounds: Floats, measured: Records, whiten
     bits = (factor_bits + (1 - entries) * np.log2(variance)) / 2 + RANK_PRICE * ranks
     tried = np.count_nonzero(strengths, axis=1)
     rank = np.minimum(bits.argmin(axis=1), tried)
-    if whitened:
+    if whitened.any():
         least = np.ceil(LEAST_FACTOR_BITS / 4 / (1 / rows + 1 / columns))[:, 0].astype(np.int64)
-        rank = np.minimum(np.maximum(rank, least), tried)
+        rank = np.minimum(np.maximum(rank, least * whitened), tried)
     chosen = variance[np.arange(len(rank)), rank]
     left, grid = np.maximum(chosen - floor[:, 0], 0), grids[:, 0]
-    if whitened:
-        grid = np.maximum(grid * np.sqrt(np.minimum(left, 1)), FINEST_GRID**2)
+    if whitened.any():
+        grid = np.maximum(grid * np.sqrt(np.where(whitened, left.clip(0, 1), 1)), FINEST_GRID**2)
     choices["grid"], choices["rank"] = grid, rank
     choices["factor_grid"] = FACTOR_GRID * np.sqrt(12 * (left + grid**2 / 17))
 
@@ -133,7 +153,7 @@ def _choose_bold(choices: Records, bounds: Floats, measured: Records, last: Reco
     choices["widening"] = bounds / grid - 0.5
     choices["shrink"] = (last["excess"] / (last["raised"] + 16)).clip(-0.5, 0.5)
     cautious = np.zeros_like(choices)
-    _choose_cautious(cautious, bounds, measured, False)
+    _choose_cautious(cautious, bounds, measured, np.zeros(len(bounds), bool))
     # Factors would make each zero cost a mark.
     is_dense = 2 * measured["touched"] > measured["rows"] * measured["columns"]
     choices["rank"] = is_dense * cautious["rank"]
