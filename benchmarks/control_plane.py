@@ -42,6 +42,8 @@ from cotune.storage.ledger import Ledger
 HOSTS = 2
 SAMPLE_EVERY_S = 30.0
 PATIENCE_S = 300.0
+OUT_OF_REACH = "out of reach"
+LOSSES = {"leader_killed": signal.SIGKILL, "leader_paused": signal.SIGSTOP, "leader_out_of_reach": OUT_OF_REACH}
 
 
 class Bench:
@@ -54,7 +56,7 @@ class Bench:
         self.nodes, self.hosts = {}, []
         self.context = multiprocessing.get_context("spawn")
         self.events, self.redial_at = self.context.Queue(), self.context.Value("d", 0.0)
-        self.counts = Counter()
+        self.counts, self.unheard_port = Counter(), self.context.Value("i", 0, lock=False)
 
     def start(self, node):
         with self.log(node).open("a") as log:
@@ -71,7 +73,7 @@ class Bench:
         threading.Thread(target=self.read_events, daemon=True).start()
         for host in range(HOSTS):
             slots, pods = range(host, options.jobs, HOSTS), range(host, options.pods, HOSTS)
-            arguments = (self.cluster.folder, slots, pods, self.events, self.redial_at)
+            arguments = (self.cluster.folder, slots, pods, self.events, self.redial_at, self.unheard_port)
             process = self.context.Process(target=leads.main, args=arguments, daemon=True)
             process.start()
             self.hosts.append(process)
@@ -109,6 +111,23 @@ class Bench:
             await asyncio.sleep(0.1)
         sys.exit(f"the jobs did not all run: {dict(states)}")
 
+    async def launch(self):
+        """Issues all tickets, and then starts all jobs at once."""
+
+        async def until_all(event):
+            began = time.time()
+            while self.counts[event] < self.options.jobs:
+                assert all(process.is_alive() for process in self.hosts)
+                await asyncio.sleep(0.05)
+            return round(time.time() - began, 2)
+
+        leader = psutil.Process(self.nodes[await self.leader()].pid)
+        self.start_jobs()
+        result = {"all_tickets_s": await until_all("ticket")}
+        self.redial_at.value, cpu_s = time.time(), sum(leader.cpu_times()[:2])
+        result["all_start_s"] = await until_all("begun")
+        return result | {"start_leader_cpu_s": round(sum(leader.cpu_times()[:2]) - cpu_s, 2)}
+
     async def leader(self):
         await wait_until_ready(self.cluster)
         return Node("controller", (await health(self.cluster)).leader)
@@ -122,15 +141,20 @@ class Bench:
         tuned = [job for job in idle if job.state == "running" and job.current.setting != job.own]
         job = max(tuned, key=lambda job: job.step_s or 0)
         for node in nodes:
-            self.signal(node, how)
+            if how == OUT_OF_REACH:
+                self.unheard_port.value = self.cluster.table(node).address.port
+            else:
+                self.signal(node, how)
         lost_at = time.time()
         if len(nodes) == len(self.replicas):
             for node in nodes:
                 self.start(node)
+        since = await self.until_replaced(nodes[0]) if how == OUT_OF_REACH else lost_at
         await self.operator.command(Pin(job.name, job.own))
         all_back_s = await self.until_all_run(lost_at)
         await asyncio.sleep(2)
-        saved_at = min(at for at in self.changes_saved() if at > lost_at)
+        saved_at = min(at for at in self.changes_saved() if at > since)
+        self.unheard_port.value = 0
         await self.operator.command(Pin(job.name, None))
         for node in nodes:
             if how == signal.SIGSTOP:
@@ -140,6 +164,13 @@ class Bench:
         await wait_until_ready(self.cluster)
         await asyncio.sleep(5)
         return {"next_configuration_s": round(saved_at - lost_at, 2), "all_leads_s": all_back_s}
+
+    async def until_replaced(self, node):
+        ledger = Ledger(self.cluster.ledger)
+        while await ledger.leader() == node.number:
+            await asyncio.sleep(0.1)
+        await ledger.close()
+        return time.time()
 
     async def redial(self):
         """Every lead drops its three channels at once, and calls again."""
@@ -204,16 +235,13 @@ class Bench:
         for node in self.replicas + self.cluster.nodes_of("store"):
             self.start(node)
         await wait_until_ready(self.cluster)
-        self.start_jobs()
-        result = {"jobs": self.options.jobs, "pods": self.options.pods}
-        result["all_start_s"] = await self.until_all_run(time.time())
-        while self.counts["bucket"] < self.options.jobs:
-            await self.fleet()
-            await asyncio.sleep(1)
+        result = {"jobs": self.options.jobs, "pods": self.options.pods} | await self.launch()
+        if not self.options.minutes:
+            return result
         result |= await self.steady()
         repeats = range(self.options.faults)
         result["all_redial_s"] = [await self.redial() for _ in repeats]
-        for name, how in (("leader_killed", signal.SIGKILL), ("leader_paused", signal.SIGSTOP)):
+        for name, how in LOSSES.items():
             result[name] = summary([await self.lose([await self.leader()], how) for _ in repeats])
         restarts = [await self.lose(self.replicas, signal.SIGKILL) for _ in repeats[:3]]
         return result | {"all_killed": summary(restarts), "alarms": self.counts["alarm"]}
@@ -240,7 +268,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=400)
     parser.add_argument("--pods", type=int, default=20)
     parser.add_argument("--policy", default="joint")
-    parser.add_argument("--minutes", type=float, default=5, help="of steady running")
+    parser.add_argument("--minutes", type=float, default=5, help="of steady running; 0 only launches")
     parser.add_argument("--faults", type=int, default=5, help="of each kind")
     parser.add_argument("--keep", type=Path, help="a new folder for the cluster and its logs")
     parser.add_argument("--json", action="store_true")

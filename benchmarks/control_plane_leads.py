@@ -8,6 +8,7 @@ import asyncio
 import math
 import random
 import time
+from functools import cache
 from itertools import count
 from pathlib import Path
 
@@ -20,6 +21,7 @@ from cotune.core.measurements import Measurement, Signals, Transfer
 from cotune.core.messages import MONITOR, Report
 from cotune.lab.scenario.cursor import Cursor, advance
 from cotune.lab.scenario.recording_csv import read_recording
+from cotune.transport import Channel, certificates, tls
 from cotune.transport.uplink import Uplink
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.lead_work import Alarm, Begin, Dismissed
@@ -101,6 +103,7 @@ class StandInJob:
             token = self.random.getrandbits(62)
             self.do(self.lead.request_generation(time.monotonic(), self.spec, cause, token))
             begin = await self.await_news()
+            self.tell("begun")
             reached = await self.train(begin.configuration)
             cause = "diverged"
         self.do(self.lead.finish(time.monotonic(), Ending("reached")))
@@ -173,30 +176,37 @@ async def monitor(cluster, pod):
     await run_monitor(MonitorPlan(pod=pod, controllers=cluster.controllers, key=key), counters)
 
 
-async def host_jobs(folder, slots, monitored_pods, events, redial_at):
-    """Keep one job running in each slot. `events` gets words to count. A new `redial_at` makes
-    every lead drop its channels and call again."""
+async def host_jobs(folder, slots, monitored_pods, events, redial_at, unheard_port):
+    """Keep one job running in each slot. `events` gets words to count. All start once
+    `redial_at` is set, and a new one makes every lead drop its channels and call again."""
     cluster, recording = find_cluster(folder), read_recording(RECORDING)
-    jobs, issuing = {}, asyncio.Lock()
-
-    tell = events.put
-
-    async def make_bucket(name):
-        async with issuing:
-            await issue_ticket(cluster, name, timeout=300)
-        tell("bucket")
+    jobs, tell = {}, events.put
+    # Each real lead does this much on a machine of its own, before it calls.
+    tickets = {slot: await issue_ticket(cluster, f"job-{slot}-0") for slot in slots}
+    certificates.context = tls.context = cache(certificates.context.__wrapped__)
+    for ticket in tickets.values():
+        tls.context(ticket.credentials, False)
+        tell("ticket")
+    while not redial_at.value:
+        await asyncio.sleep(0.01)
 
     async def keep_full(slot):
         for number in count():
             name = f"job-{slot}-{number}"
-            # Not waited for, so that all jobs start at once. Only collection needs the bucket.
-            tasks.create_task(make_bucket(name))
-            ticket = cluster.ticket(name)
+            ticket = await issue_ticket(cluster, name, timeout=300) if number else tickets[slot]
             pods = len(cluster.fleet.links)
             jobs[slot] = StandInJob(ticket, pods, recording, tell)
             await jobs[slot].run()
             tell("finished")
 
+    async def receive(channel, receive=Channel.receive):
+        """What the replica at `unheard_port` sends is lost."""
+        while True:
+            message = await receive(channel)
+            if channel._writer.get_extra_info("peername")[1] != unheard_port.value:
+                return message
+
+    Channel.receive = receive
     async with asyncio.TaskGroup() as tasks:
         for slot in slots:
             tasks.create_task(keep_full(slot))

@@ -33,7 +33,7 @@ from cotune.storage.checkpoints.contents import (
 from cotune.storage.checkpoints.store import Store
 
 _RETRY_S = 30.0
-_JOBS_AT_ONCE = 8
+_JOBS_AT_ONCE = 32
 _SEAL_BYTES = 32
 # A new leader looks at one job at a time, with this pause; or the longer while the store is away.
 _REVIEW_PAUSE_S, _REVIEW_RETRY_S = 0.05, 2.0

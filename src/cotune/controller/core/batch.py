@@ -8,10 +8,13 @@ from cotune.core.configuration import Position
 
 # Small writes cost little more time than one large one, and far less of etcd's memory.
 _FULL_BYTES = 12_000
+# But each write waits its turn on a busy leader, so a burst of launches must go in few.
+_BYTES_A_WAITING_JOB, _MOST_BYTES = 2_000, 80_000
 
 
 class Batch:
-    def __init__(self) -> None:
+    def __init__(self, waiting: int = 0) -> None:
+        self._room = min(max(_FULL_BYTES, waiting * _BYTES_A_WAITING_JOB), _MOST_BYTES)
         self.put: dict[str, bytes] = {}
         self.delete: list[str] = []
         # For each job, the measurement up to which its lead may then forget.
@@ -22,7 +25,7 @@ class Batch:
 
     @property
     def full(self) -> bool:
-        return self._bytes >= _FULL_BYTES
+        return self._bytes >= self._room
 
     def put_job(self, job: Job) -> None:
         for key, value in shelf.record_parts(job):

@@ -68,12 +68,12 @@ class Tuner:
             self.release(now, job)
             self._admit(now, job, spec)
 
-    def observe(self, now: float, job: Job, report: Report) -> None:
+    def observe(self, now: float, job: Job, report: Report, prices: bool = True) -> None:
         if not job.admitted and job.live and job.latest.spec:
             self._admit(now, job, job.latest.spec)
         ends = job.books.ends(now, report)
         for measurement, ended_at in zip(report.measurements, ends, strict=True):
-            if job.admitted:
+            if job.admitted and prices:
                 job.books.price(now, job.admitted, measurement.setting, self.policy)
             if job.take_in(measurement, ended_at) and job.admitted:
                 self.policy.observe_step(now, measurement)
@@ -93,8 +93,8 @@ class Tuner:
             return replace(keeping(newest, FROZEN), failed=decision.failed)
         return decision
 
-    def plan(self, now: float) -> None:
-        """Set each job's `decision`."""
+    def plan(self, now: float, searches: bool = True) -> None:
+        """Set each job's `decision`. Unless it `searches`, only to keep limits and caps."""
         for job in self._jobs.values():
             job.propose(None)
             if not (job.holds_share or job.request):
@@ -102,7 +102,7 @@ class Tuner:
         views = dict(_Views(self._jobs, self.frozen))
         for each in views.values():
             each.changeable &= not self.turns.are_taken(now, each.spec)
-        for decision in self.policy.plan(now, views):
+        for decision in self.policy.plan(now, views) if searches else ():
             view = views.get(decision.job)
             if view is None or not view.changeable or view.spec.mode == "observe":
                 continue
