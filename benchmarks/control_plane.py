@@ -43,7 +43,11 @@ HOSTS = 2
 SAMPLE_EVERY_S = 30.0
 PATIENCE_S = 300.0
 OUT_OF_REACH = "out of reach"
-LOSSES = {"leader_killed": signal.SIGKILL, "leader_paused": signal.SIGSTOP, "leader_out_of_reach": OUT_OF_REACH}
+LOSSES = {
+    "leader_killed": signal.SIGKILL,
+    "leader_paused": signal.SIGSTOP,
+    "leader_out_of_reach": OUT_OF_REACH,
+}
 
 
 class Bench:
@@ -73,7 +77,14 @@ class Bench:
         threading.Thread(target=self.read_events, daemon=True).start()
         for host in range(HOSTS):
             slots, pods = range(host, options.jobs, HOSTS), range(host, options.pods, HOSTS)
-            arguments = (self.cluster.folder, slots, pods, self.events, self.redial_at, self.unheard_port)
+            arguments = (
+                self.cluster.folder,
+                slots,
+                pods,
+                self.events,
+                self.redial_at,
+                self.unheard_port,
+            )
             process = self.context.Process(target=leads.main, args=arguments, daemon=True)
             process.start()
             self.hosts.append(process)
@@ -268,7 +279,9 @@ def main():
     parser.add_argument("--jobs", type=int, default=400)
     parser.add_argument("--pods", type=int, default=20)
     parser.add_argument("--policy", default="joint")
-    parser.add_argument("--minutes", type=float, default=5, help="of steady running; 0 only launches")
+    parser.add_argument(
+        "--minutes", type=float, default=5, help="of steady running; 0 only launches"
+    )
     parser.add_argument("--faults", type=int, default=5, help="of each kind")
     parser.add_argument("--keep", type=Path, help="a new folder for the cluster and its logs")
     parser.add_argument("--json", action="store_true")

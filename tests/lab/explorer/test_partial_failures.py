@@ -12,6 +12,7 @@ from rigs.explorer.world import World
 from rigs.toy import JOB
 from tests.lab.explorer.test_losses import streaming
 from tests.lab.explorer.test_stories import calm, cut_off, finish, no_trials  # noqa: F401
+from tests.lab.explorer.test_ways_out import given_up, when
 
 
 def in_pods(pods, steps, seed=0, quorum=0.5, **options):
@@ -170,3 +171,14 @@ def test_a_worker_that_is_still_set_aside_at_the_end_does_not_return_with_old_we
     assert world.run(deadline=100) and judge(world) == []
     (error,) = [str(worker.error) for worker in world.workers if not worker.returned]
     assert "already finished" in error
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_one_that_is_taken_back_for_a_streaming_jobs_end_costs_no_step(monkeypatch, seed):
+    streaming(monkeypatch)
+    world = in_pods([0, 1, 2, 0], 40, seed, checkpoint_every=600)
+    world.streams, world.network.latency, world.network.straggle = True, 0.02, 0.2
+    when(world, lambda: world.front[1] == 3, lambda: cut_off(world, 3, 0, 8))
+    when(world, lambda: world.front[1] == 32, lambda: cut_off(world, 3, 0, 6))
+    finish(world)
+    assert not given_up(world)

@@ -50,7 +50,7 @@ from cotune.tuning.policy import Policy
 # What has been learned is saved with each change of setting, and this often. Leads keep the rest.
 SAVE_EVERY_S = 30.0
 # While so many launches wait for the leader itself, it prices no steps, and plans only this often.
-_RUSH_JOBS, _RUSH_PLAN_EVERY = 50, 5
+_RUSH_JOBS, _RUSH_PLAN_EVERY, _RUSH_LASTS_S = 50, 5, 2.0
 
 
 class Controller:
@@ -85,7 +85,7 @@ class Controller:
         # Those of them that must make room in the store, and how many older checkpoints each keeps.
         self._older_allowed: dict[str, int] = {}
         self._launching: set[Job] = set()
-        self._ticks = 0
+        self._ticks, self._rushed_until = 0, -inf
         self._batch = Batch()
         self._fleet_commands: list[int] = []
         self._fleet_due_at = now + SAVE_EVERY_S
@@ -95,10 +95,6 @@ class Controller:
     @property
     def archived(self) -> Collection[str]:
         return self._retention.archive.keys()
-
-    @property
-    def _is_rushed(self) -> bool:
-        return len(self._launching) >= _RUSH_JOBS
 
     def totals(self) -> Totals:
         """Of every job that the ledger holds."""
@@ -138,7 +134,7 @@ class Controller:
         if report.follows is not None and report.follows > job.trace.position:
             job.lost_touch()
             return [self._send(job, resend=True)]
-        self.tuner.observe(now, job, report, prices=not self._is_rushed)
+        self.tuner.observe(now, job, report, prices=now > self._rushed_until)
         if report.more:
             job.lost_touch()
             return []
@@ -200,8 +196,12 @@ class Controller:
             job.widen()
             self.links.count(job)
         self._ticks += 1
-        self._launching = {it for it in self._launching if it.request and not (it.opening or it.evicting)}
-        self.tuner.plan(now, searches=not (self._is_rushed and self._ticks % _RUSH_PLAN_EVERY))
+        self._launching = {
+            it for it in self._launching if it.request and not (it.opening or it.evicting)
+        }
+        self.tuner.plan(
+            now, searches=now > self._rushed_until or not self._ticks % _RUSH_PLAN_EVERY
+        )
         for job in self.jobs.values():
             if job.decision or job.must_save or job.request or _is_ending(job):
                 self._owing[job] = None
@@ -406,6 +406,8 @@ class Controller:
         return None
 
     def _write(self, now: float) -> list[Work]:
+        if len(self._launching) >= _RUSH_JOBS:
+            self._rushed_until = now + _RUSH_LASTS_S
         if self._writer.busy:
             return []
         batch = self._batch = Batch(len(self._launching))

@@ -148,6 +148,13 @@ class Rendezvous:
         landing = self._inventory.landing if self._inventory.is_live(begin.carried) else set()
         pieces = sources(plan, 0, self._inventory.landed) if landing else {}
 
+        takers = set[int]().union(*givers)
+
+        def sources_of(rank: int) -> tuple[Source | None, ...]:
+            if rank not in takers:
+                return (None,) * len(givers)
+            return tuple(self._source(by_rank.get(rank), rank) for by_rank in givers)
+
         def start(rank: int) -> Start:
             ports = {peer: answers[peer].ports for peer in plan.peers(rank) if peer < rank}
             return Start(
@@ -159,7 +166,7 @@ class Rendezvous:
                 self.pods,
                 self.participants,
                 {peer: its.exchange for peer, its in ports.items()},
-                tuple(self._source(by_rank.get(rank), rank) for by_rank in givers),
+                sources_of(rank),
                 doors,
                 lacking.get(rank),
                 {peer: its.in_pod for peer, its in ports.items() if its.in_pod},

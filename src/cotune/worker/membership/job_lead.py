@@ -106,7 +106,7 @@ class JobLead:
         self._shutdown = Shutdown(
             context, self._lead, self._roster, self._gathering, self._perform, self._review
         )
-        self.fail = self._shutdown.fail
+        self.fail, self.hurry = self._shutdown.fail, self._roster.hurry
         self._vetting = Vetting(context, self._review)
         self._health = Health(context.spec.default.accumulation)
         self._spine_wait, self._uploads = SpineWait(), Uploads(self._trainer.shards)
@@ -218,7 +218,8 @@ class JobLead:
             chosen = tuple(self._gateways) if self._uploads.is_left_to_gateways else ()
             orders = Orders(last=self._saving, settle=True, uploaders=chosen)
             sequel = Sequel(following, unsaved, orders)
-        elif course.reason and course.is_stopping:  # Every worker has applied the last step.
+        elif course.reason and (course.is_stopping or (course.is_trained and self._roster.joiners)):
+            # Every worker has applied the last step.
             self._end_generation(*course.reason)
             return None
         elif course.is_trained:
@@ -356,7 +357,12 @@ class JobLead:
                 self._end_generation("pre-empted", why)
         elif joiners := sorted(roster.joiners):
             course.regroup("rejoined", f"ranks {joiners} have joined")
-            if course.reason and course.is_trained:
+            # Streaming pods that are cut short as they settle might have to go back.
+            if (
+                course.reason
+                and course.is_trained
+                and (course.state == "storing" or self.lacks_ranks)
+            ):
                 self._end_generation(*course.reason)
 
     def _is_gathered(self) -> bool:

@@ -190,6 +190,8 @@ class Succession:
             self._doubt,
             self._hears,
         )
+        if self._start and not self._suspects:
+            self.lead.hurry()
         self._context.tasks.start(self._lead_until_outdone(self.lead))
 
     def _makes_way(self, lead: JobLead) -> bool:
