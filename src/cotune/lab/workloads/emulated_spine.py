@@ -47,7 +47,7 @@ class EmulatedSpine:
             if self._pods > 2:
                 payloads = [coders[0].merge(payloads)]
                 crossing = crossing[1:] + payloads * (self._pods - 1)
-            for coder in coders[:1] if spec.is_bounded else coders:
+            for coder in coders:
                 coder.finish(payloads, out[span])
             return sum(memoryview(it).nbytes for it in crossing), bool(np.isfinite(out[span]).all())
 
