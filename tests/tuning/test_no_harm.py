@@ -144,6 +144,7 @@ def test_no_evidence_takes_a_default_job_past_the_safe_bound(pods):
         ("Adam", {"betas": (0.98, 0.999)}, SAFE_BOUND / 2),
         ("SGD", {"momentum": 0.9}, SAFE_BOUND / 2),
         ("RMSprop", {"momentum": 0.5}, SAFE_BOUND / 2),
+        ("Adamax", {}, SAFE_BOUND / 2),
         ("Adafactor", {}, 0),
     ],
 )

@@ -46,11 +46,12 @@ def safe_bound(optimizer: Optimizer) -> float:
 
 
 def _safe_bound(optimizer: Optimizer) -> float:
-    """Heavy momentum rings at the edge of stability, and noise then keeps it ringing."""
+    """Heavy momentum has been harmed at the full bound, and so has Adamax, which keeps peaks."""
     if (kind := _home_of_step(optimizer).removeprefix("torch.optim.")) not in _BEAR_NOISE:
         return 0.0
     most = 0.0 if kind in ("sgd", "rmsprop") else _USUAL_MOMENTUM
-    return SAFE_BOUND / (2 if max(map(momentum_of, optimizer.param_groups)) > most else 1)
+    is_sensitive = kind == "adamax" or max(map(momentum_of, optimizer.param_groups)) > most
+    return SAFE_BOUND / 2 if is_sensitive else SAFE_BOUND
 
 
 def momentum_of(group: Mapping[str, Any]) -> float:
