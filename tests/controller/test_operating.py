@@ -2,17 +2,21 @@
 
 import asyncio
 import time
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from cotune.cli.operate_views import show_explanation
+from cotune.controller import challenger
 from cotune.controller.core.appeal import Appeals, reaches_more
 from cotune.controller.core.status import Explanation
 from cotune.controller.core.work import Weigh
 from cotune.controller.requests import Explain
+from cotune.controller.switchboard import Switchboard
 from cotune.core.errors import InputError
 from cotune.core.messages import Standstill
+from cotune.storage.ledger.seat import Seat
 from cotune.torch.launch import Launch
 from cotune.transport.uplink import locate
 from cotune.tuning.fixed import FixedPolicy
@@ -35,6 +39,25 @@ def test_a_standby_takes_over_only_for_more_jobs_and_never_for_one_among_others(
     own, unled, leaders, takes_over
 ):
     assert reaches_more({*own}, {*unled}, {*leaders}) == takes_over
+
+
+@pytest.mark.parametrize(
+    ("unled", "is_swamped", "objects"),
+    [("xy", False, True), ("xy", True, False), ("x", False, False), ("ab", False, False)],
+)
+@synchronous
+async def test_a_standby_hears_the_leader_out_first(monkeypatch, unled, is_swamped, objects):
+    monkeypatch.setattr(challenger, "CUT_OFF_S", 0)
+    monkeypatch.setattr(challenger, "_ANSWER_S", 30)
+    monkeypatch.setattr(Switchboard, "_is_swamped", is_swamped)
+    async with Rig() as rig:
+        await asyncio.gather(rig.start("a"), rig.start("b"))
+        callers = SimpleNamespace(in_touch=lambda: {*"abxy"}, unled=lambda: {*unled})
+        standby = challenger.Challenger(callers, rig.replicas, rig.operator.key)
+        seat = Seat(2, 0, "token", 1)
+        assert not standby.objects_to(seat)
+        await standby._verdict
+        assert standby.objects_to(seat) == objects
 
 
 def test_jobs_that_keep_complaining_move_the_leader_ever_more_seldom():

@@ -64,6 +64,25 @@ def test_transactions_apply_whole_and_in_order(rig):
     run(rig, test)
 
 
+def test_a_standby_that_objects_takes_the_seat_from_that_busy_term_and_no_later_one(rig):
+    async def test(ledger):
+        async def keep_writing():
+            while await old.commit(write({"busy": b""})) == Outcome.SAVED:
+                pass
+
+        old = await ledger.campaign(0)
+        seen, writing = old._seat, asyncio.create_task(keep_writing())
+        new = await ledger.campaign(1, lambda held: held.token == seen.token)
+        await writing
+        assert await old.ended() == "another replica took over"
+        late = seat.Seat(seat.LEDGER_FORMAT, 2, "late", 0)
+        assert (await seat.move_seat(ledger._members, seen, late, {}, 0, True))[1] != late
+        assert await new.commit(write({"busy": b"new"})) == Outcome.SAVED
+        new.resign()
+
+    run(rig, test)
+
+
 def test_a_deposed_leader_writes_nothing(rig):
     async def test(ledger):
         old = await ledger.campaign(0)

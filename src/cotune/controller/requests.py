@@ -29,7 +29,7 @@ class FindCheckpoint(Struct, frozen=True, tag=True):
 
 
 class InTouch(Struct, frozen=True, tag=True):
-    """From a standby. Answered with the names of the jobs that answer the leader's heartbeats."""
+    """From a standby. Answered with the jobs that answer heartbeats, or None if it is swamped."""
 
 
 # A command is answered with None, once it is saved.

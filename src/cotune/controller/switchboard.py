@@ -1,6 +1,7 @@
 """A replica's callers: job leads, link monitors and operators. They outlast its terms."""
 
 import asyncio
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
@@ -43,6 +44,8 @@ _TIME_SHARE = 0.05
 _BURST_S = 0.5
 # A message costs at least this share of a control interval, since it may cause a write.
 _LEAST_COST = 0.001
+# A replica is swamped for a while after a message has waited so long, or so many jobs have called.
+_SWAMPED_WAIT_S, _SWAMPED_CALLS = 0.5, 20
 # Steady clocks drift apart by less than this.
 _CLOCK_DRIFT = 1e-3
 
@@ -89,6 +92,7 @@ class Switchboard:
         self._callers: dict[str, _Caller] = {}
         self.leader: Leader | None = None
         self._slices = Slices()
+        self._lagged_at, self._called_at = -inf, deque([-inf] * _SWAMPED_CALLS, _SWAMPED_CALLS)
 
     def lead(self, leader: Leader | None) -> None:
         """Tell every caller that this replica now leads, or stands by."""
@@ -101,6 +105,11 @@ class Switchboard:
             for channel in caller.channels:
                 if send.is_for(caller.reports.get(channel)):
                     channel.send(message)
+
+    @property
+    def _is_swamped(self) -> bool:
+        """Jobs that it has not heard may only be waiting their turn."""
+        return now() - max(self._lagged_at, self._called_at[0]) < messages.HEARTBEAT_S
 
     def in_touch(self) -> set[str]:
         """The jobs that hear this replica, and are heard by it."""
@@ -143,6 +152,8 @@ class Switchboard:
             spare.abort()
         caller.channels[channel], caller.clock_offset = now(), inf
         channel.send(self._presence())
+        if len(caller.channels) == 1 and identity.startswith(JOB):
+            self._called_at.append(now())
         try:
             await self._listen(channel, caller)
         except ChannelClosed:
@@ -186,8 +197,13 @@ class Switchboard:
                 caller.channels[channel] = now()
                 continue
             hear = self._from_lead if identity.startswith(JOB) else self._from_monitor
+            arrived = now()
             worked_s = await self._slices.do(partial(hear, channel, caller, data))
             ended = caller.channels[channel] = now()
+            if ended - arrived > _SWAMPED_WAIT_S:
+                self._lagged_at = ended
+                if self.leader:
+                    self.leader.controller.hurry(ended)
             cost = max(worked_s, _LEAST_COST * self._interval)
             caller.paid_up_at = max(caller.paid_up_at, ended) + cost / _TIME_SHARE
             if (wait := caller.paid_up_at - ended - _BURST_S / _TIME_SHARE) > 0:
@@ -237,7 +253,7 @@ class Switchboard:
             if request is None:
                 reply = Rejection("the leader is of an earlier release, which lacks this command")
             elif isinstance(request, InTouch):
-                reply = Answer(msgspec.Raw(encode(self.in_touch())))
+                reply = Answer(msgspec.Raw(encode(None if self._is_swamped else self.in_touch())))
             elif self.leader:
                 reply = Answer(msgspec.Raw(encode(await self.leader.answer(request))))
         except StoreError as error:

@@ -15,7 +15,8 @@ from cotune.core.measurements import Measurement
 from cotune.core.messages import Report
 from cotune.tuning.policy import Policy
 
-_QUOTE_LASTS_S = 2.0
+# In a large fleet a quote lasts longer, so that the leader makes only so many a second.
+_QUOTE_LASTS_S, _QUOTES_A_SECOND = 2.0, 20
 _RECENT_STEPS = 10
 # The most by which two machines' clocks differ in pace.
 _DRIFT = 1e-3
@@ -53,10 +54,10 @@ class Bookkeeper:
             ends.append(last)
         return ends
 
-    def price(self, now: float, spec: JobSpec, setting: Setting, policy: Policy) -> None:
+    def price(self, now: float, spec: JobSpec, setting: Setting, policy: Policy, jobs: int) -> None:
         """A policy with no prediction, as just after a failover, leaves the last one standing."""
         quoted_at, quoted = self._quoted
-        if setting == quoted and now < quoted_at + _QUOTE_LASTS_S:
+        if setting == quoted and now < quoted_at + max(_QUOTE_LASTS_S, jobs / _QUOTES_A_SECOND):
             return
         self._quoted = (now, setting)
         assessments = policy.assess(spec.name, (spec.default, setting))

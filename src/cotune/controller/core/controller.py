@@ -49,7 +49,8 @@ from cotune.tuning.policy import Policy
 
 # What has been learned is saved with each change of setting, and this often. Leads keep the rest.
 SAVE_EVERY_S = 30.0
-# While so many launches wait for the leader itself, it prices no steps, and plans only this often.
+# While so many launches wait for the leader itself, or its reports queue up, it prices no steps and
+# plans only at one tick in so many.
 _RUSH_JOBS, _RUSH_PLAN_EVERY, _RUSH_LASTS_S = 50, 5, 2.0
 
 
@@ -95,6 +96,9 @@ class Controller:
     @property
     def archived(self) -> Collection[str]:
         return self._retention.archive.keys()
+
+    def hurry(self, now: float) -> None:
+        self._rushed_until = now + _RUSH_LASTS_S
 
     def totals(self) -> Totals:
         """Of every job that the ledger holds."""
@@ -407,7 +411,7 @@ class Controller:
 
     def _write(self, now: float) -> list[Work]:
         if len(self._launching) >= _RUSH_JOBS:
-            self._rushed_until = now + _RUSH_LASTS_S
+            self.hurry(now)
         if self._writer.busy:
             return []
         batch = self._batch = Batch(len(self._launching))
