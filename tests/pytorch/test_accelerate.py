@@ -1,6 +1,7 @@
 """One script, written for Accelerate, with either import."""
 
 import os
+import signal
 from functools import partial
 
 import numpy as np
@@ -28,6 +29,7 @@ def script(options, after_step=int, steps_every=1):
         make = partial(Accelerator, cotune={"pin": (32, 2), "checkpoint_every": 0.01, **options})
     accelerator = make(cpu=True, gradient_accumulation_steps=2)
     model = classifier()
+    model[0] = torch.nn.Sequential(torch.nn.BatchNorm1d(8, affine=False), model[0])
     first = torch.optim.SGD(model[0].parameters(), 0.1, momentum=0.9)
     second = torch.optim.AdamW(model[3].parameters(), 0.01)
     by_step, by_epoch = CosineAnnealingLR(first, 2 * STEPS), ExponentialLR(second, 0.5)
@@ -37,6 +39,7 @@ def script(options, after_step=int, steps_every=1):
     accelerator.register_for_checkpointing(by_epoch)
     steps, batches, evaluated = 0, 0, []
     for _ in range(EPOCHS):
+        model.train()
         for inputs, labels in loader:
             batches += 1
             with accelerator.accumulate(model):
@@ -52,6 +55,7 @@ def script(options, after_step=int, steps_every=1):
             if steps == STEPS:
                 break
         with torch.no_grad():
+            model.eval()
             seen = [accelerator.gather_for_metrics(model(inputs)) for inputs, _ in held_out]
         evaluated.append(torch.cat(seen).numpy())
         if steps == STEPS:
@@ -77,7 +81,8 @@ def test_it_equals_stock(tmp_path, stock, engine):
 @pytest.mark.parametrize("options", [{}, {"max_steps": STEPS}])
 def test_it_equals_stock_through_a_kill(issue_ticket, tmp_path, stock, options):
     launcher = on_cluster(issue_ticket, tmp_path)
-    for found, _, batches, outcome in killed_and_relaunched(launcher, script, options):
+    for found, outputs, batches, outcome in killed_and_relaunched(launcher, script, options):
+        np.testing.assert_allclose(outputs, stock[1], atol=1e-5)
         np.testing.assert_allclose(found, stock[0], atol=2e-6)
         # Only a loop whose end the job does not know is run again from its start.
         assert (batches < stock[2]) == bool(options) and outcome == "finished"
@@ -92,3 +97,18 @@ def test_it_streams(tmp_path, stock):
 def test_accumulating_by_hand_is_refused(tmp_path):
     with pytest.raises(RuntimeError, match="step every optimizer for every batch"):
         Launcher(tmp_path, "cotune").run(script, {}, int, 4)
+
+
+def preempt_rank_1(step):
+    if step == 9 and os.environ["RANK"] == "1":
+        os.kill(os.getpid(), signal.SIGTERM)
+
+
+def test_a_signal_to_one_rank_ends_all_and_costs_no_step(issue_ticket, tmp_path, stock):
+    launcher, options = on_cluster(issue_ticket, tmp_path), {"max_steps": STEPS}
+    for worker in [launcher.start(rank, script, options, preempt_rank_1) for rank in (0, 1)]:
+        worker.process.join()
+        assert worker.process.exitcode == -signal.SIGTERM
+    for found, _, batches, _ in launcher.run(script, options):
+        np.testing.assert_allclose(found, stock[0], atol=2e-6)
+        assert batches <= stock[2] - 17

@@ -281,3 +281,36 @@ def test_what_is_built_on_a_session_uses_only_its_public_names():
 
     core = private_names(inspect.getmodule(Session), inspect.getmodule(SessionStep))
     assert "_learner" in core and not core & private_names(inspect.getmodule(Job), adapter)
+
+
+def test_it_drives_a_scaler():
+    def trained(scaler):
+        model = classifier()
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        for step in Session(model, optimizer, Resumable(points()), epochs=1, scaler=scaler).steps():
+            for inputs, labels in step:
+                scaler.scale(loss := cross_entropy(model(inputs), labels)).backward()
+                step.record(loss)
+            with step.update():
+                optimizer.step()
+        return weights(model)
+
+    scaler = torch.amp.GradScaler("cpu", init_scale=4, growth_interval=10)
+    np.testing.assert_array_equal(trained(scaler), trained(torch.amp.GradScaler(enabled=False)))
+    assert scaler.get_scale() == 16
+
+
+@pytest.mark.parametrize("way", ["by schedule_steps", "after the block", "inside the block"])
+def test_a_script_that_counts_steps_by_itself_keeps_its_batch(way):
+    model, optimizers, (scheduler, _) = recipe()
+    session = Session(model, optimizers, max_steps=4, max_accumulation=4)
+    for step in session.steps():
+        for _ in step:
+            (loss := model(torch.ones(8)).sum()).backward()
+            step.record(loss)
+        with step.update():
+            for each in *optimizers, *[scheduler] * (way == "inside the block"):
+                each.step()
+        for _ in range(step.schedule_steps if "by" in way else way == "after the block"):
+            scheduler.step()
+    assert session.progress.counts_steps == (way != "by schedule_steps")

@@ -3,14 +3,19 @@
 import asyncio
 import os
 import signal
+from functools import partial
 from unittest.mock import patch
 
 import numpy as np
 import pytest
 import safetensors.torch
 import torch
+from torch import nn
+from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
+from torch.distributed.tensor import Shard
+from torch.utils.checkpoint import checkpoint
 
-from cotune.torch import Job
+from cotune.torch import Job, Session
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.slices import Slices
 from cotune.torch.hybrid.trainer import SlicedTrainer
@@ -181,3 +186,48 @@ def test_a_worker_restores_from_its_own_slice_alone(issue_ticket, tmp_path):
     launcher = in_pods(on_cluster(issue_ticket, tmp_path), 4, 2)
     launcher.run(noting_slices, {"max_steps": 2})
     assert launcher.run(noting_slices, {"max_steps": 3}) == [[0], [1], [0], [1]]
+
+
+def language_model(is_tuned, dtype):
+    """With tied and frozen weights, a cut along columns, recomputation and evaluations."""
+    mesh = sharded.mesh_of_pods()
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Embedding(11, 8), nn.Linear(8, 8), nn.Linear(8, 11))
+    model[2].weight, model[1].bias.requires_grad = model[0].weight, False
+    shard = partial(fully_shard, mesh=mesh, mp_policy=MixedPrecisionPolicy(dtype, torch.float32))
+    model[1].forward = partial(checkpoint, model[1].forward, use_reentrant=False)
+    shard(model[1], shard_placement_fn=lambda each: Shard(each.ndim - 1))
+    optimizer = torch.optim.SGD(shard(model).parameters(), 0.1, momentum=0.9)
+    torch.manual_seed(torch.distributed.get_rank())
+    spoiled = [torch.nan] * 4
+
+    def backward(factor=1):
+        tokens = torch.randint(11, (6,))
+        loss = nn.functional.cross_entropy(model(tokens).float(), (tokens + 1) % 11) * factor
+        loss.backward()
+        return loss
+
+    for _ in range(12 * (not is_tuned)):
+        backward()
+        optimizer.step()
+        optimizer.zero_grad()
+    for step in Session(model, optimizer, max_steps=12, pin=(32, 1)).steps() if is_tuned else ():
+        for _ in step:
+            step.record(backward(spoiled.pop() if spoiled and step.progress.step > 4 else 1))
+        with step.update():
+            optimizer.step()
+        with torch.no_grad():
+            model(torch.arange(3))
+    return sharded.whole_weights(model), len(spoiled)
+
+
+def both_ways(dtype):
+    return language_model(False, dtype), language_model(True, dtype)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_it_equals_stock_hsdp_though_it_diverges_and_goes_back(issue_ticket, tmp_path, dtype):
+    launcher = in_pods(on_cluster(issue_ticket, tmp_path), 4, 2)
+    for (hsdp, _), (found, unspoiled) in launcher.run(both_ways, dtype):
+        assert not unspoiled
+        np.testing.assert_allclose(found, hsdp, atol=1e-6)

@@ -1,5 +1,7 @@
 """A second stage goes on from a checkpoint's weights, with other data and another rate."""
 
+import os
+
 import numpy as np
 import pytest
 import torch
@@ -93,3 +95,53 @@ def test_what_would_lose_a_stage_is_refused(tmp_path, options, advice):
     stage(SECOND, {"resume": tmp_path / "warm", **ANNEAL}, export=tmp_path / "anneal")
     with pytest.raises(InputError, match=advice):
         stage(FIRST, {"resume": tmp_path / "anneal", **options})
+
+
+def under_a_trainer(kind, recipe, options, folder):
+    (samples, rate, steps), model = recipe, classifier()
+    optimizer = torch.optim.AdamW(model.parameters(), rate)
+    scheduler, options = LinearLR(optimizer, 1, 0.1, steps), {"pin": (32, 1), **options}
+    del os.environ["RANK"], os.environ["WORLD_SIZE"]
+    if kind == "lightning":
+        from lightning.pytorch import LightningModule
+
+        from cotune.lightning import Trainer
+
+        class Module(LightningModule):
+            def training_step(self, batch):
+                return cross_entropy(self.model(batch[0]), batch[1])
+
+            def configure_optimizers(self):
+                return [optimizer], [{"scheduler": scheduler, "interval": "step"}]
+
+        (module := Module()).model = model
+        quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
+        Trainer(max_steps=steps, cotune=options, **quiet).fit(module, points(samples))
+        return weights(model)
+    from transformers import TrainingArguments
+
+    from cotune.transformers import Trainer
+
+    class InOrder(Trainer):
+        def get_train_dataloader(self):
+            def named(rows):
+                return dict(zip("xy", torch.utils.data.default_collate(rows), strict=True))
+
+            return self.accelerator.prepare(points(samples, collate_fn=named))
+
+        def compute_loss(self, model, inputs, **_):
+            return cross_entropy(model(inputs["x"]), inputs["y"])
+
+    quiet = {"use_cpu": True, "save_strategy": "no", "disable_tqdm": True, "report_to": []}
+    arguments = TrainingArguments(str(folder), max_steps=steps, max_grad_norm=0, **quiet)
+    InOrder(model, arguments, optimizers=(optimizer, scheduler), cotune=options).train()
+    return weights(model)
+
+
+@pytest.mark.parametrize("kind", ["lightning", "transformers"])
+def test_a_trainer_goes_on_under_the_same_ticket(issue_ticket, tmp_path, kind):
+    pytest.importorskip(kind)
+    launcher = on_cluster(issue_ticket, tmp_path, workers=1)
+    launcher.run(under_a_trainer, kind, FIRST, {}, tmp_path)
+    [found] = launcher.run(under_a_trainer, kind, SECOND, ANNEAL, tmp_path)
+    np.testing.assert_allclose(found, stock(1), atol=2e-6)

@@ -20,8 +20,10 @@ from cotune.accelerate.data import as_dispatched, shuffles, told, unprepare
 from cotune.core.errors import CotuneError
 from cotune.torch import Step
 from cotune.torch.adapter import TrainerAdapter, refuse
+from cotune.torch.checkpoint.parts import ModelPart, PassingBuffers
 from cotune.torch.engines.exiting import at_exit
 from cotune.torch.holding import copied
+from cotune.torch.hybrid.pod import GroupOptions
 from cotune.torch.update.rates import Rates
 
 _BUDGETS = {"epochs", "max_steps", "max_samples"}
@@ -53,7 +55,7 @@ class Loop:
         self._weight: int | None = None
         self._unstepped: list[Optimizer] = []
         self._deferred: list[Callable[[], None]] = []
-        # While it catches up: the script's objects, each with its state in the checkpoint.
+        # While it catches up: all that the loop may change, each with its state in the checkpoint.
         self._restored: list[tuple[Any, Any]] | None = None
 
     @property
@@ -164,7 +166,12 @@ class Loop:
             self._running.enter_context(joined.pop_all())
         at_exit(self._finish_at_exit)
         if job.progress.step:
-            objects = *shared.values(), *options.get("state", {}).values()
+            parts = (
+                ModelPart(job.model),
+                PassingBuffers(job.model),
+                GroupOptions(job.rates.optimizer),
+            )
+            objects = *parts, *shared.values(), *options.get("state", {}).values()
             stateful = (each for each in objects if hasattr(each, "state_dict"))
             self._restored = [(each, copied(each.state_dict())) for each in stateful]
             if not self._knows_end and job.rank == 0:

@@ -26,6 +26,10 @@ class ShardGradients(Gradients):
         """A codec's error would gather in the padding."""
         return False
 
+    def begin(self, halved: bool = False) -> None:
+        self._pod.reshard()
+        super().begin(halved)
+
     def survey_total(self, setting: Setting, step: int) -> Survey:
         norm, sketch = super().survey_total(setting, step)
         sums = torch.tensor([norm * norm, *sketch], dtype=torch.float64)

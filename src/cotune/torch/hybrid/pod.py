@@ -26,7 +26,7 @@ class ShardedPod:
         first = dist.get_rank() // self.size * self.size
         if self.ranks != [*range(first, first + self.size)] or dist.get_world_size() % self.size:
             raise InputError(f"the ranks {self.ranks} cannot share a model: {_MESH}")
-        self._model = model
+        self._modules = _sharded_modules(model)
         # Or else only the optimizer is sharded.
         self.shards_model = any(map(is_sharded, model.parameters()))
 
@@ -48,6 +48,11 @@ class ShardedPod:
             raise InputError(f"all of a job must be sharded among the same workers: {_MESH}")
         return cls(model, groups[0]) if groups else None
 
+    def reshard(self) -> None:
+        """After an evaluation, a save may have done so on only some workers of the pod."""
+        for module in self._modules:
+            module.reshard()
+
     @contextmanager
     def unreplicated(self) -> Iterator[None]:
         """In here FSDP2 leaves the pod's mean, as if there were no other pod."""
@@ -57,7 +62,7 @@ class ShardedPod:
                 undo.callback(setattr, owner, name, getattr(owner, name, None))
                 setattr(owner, name, value)
 
-            for state in (module._get_fsdp_state() for module in _sharded_modules(self._model)):
+            for state in (module._get_fsdp_state() for module in self._modules):
                 # Up to PyTorch 2.10, a module has at most one group of parameters.
                 held = getattr(state, "_fsdp_param_groups", None)
                 for each in filter(None, [state._fsdp_param_group] if held is None else held):
@@ -69,6 +74,7 @@ class ShardedPod:
                     if hasattr(each.mesh_info, "replicate_process_group"):
                         put(each.mesh_info, "replicate_process_group", self._alone)
             yield
+        self.reshard()
 
     def replicas(self) -> dist.ProcessGroup:
         """A new group of the workers that hold the same shard. Call it on all ranks together."""

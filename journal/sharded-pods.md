@@ -1,0 +1,31 @@
+# Pods that shard
+
+## The problem
+
+A worker was assumed to hold everything: equal shapes, equal hashes, and the means to make any shard of a checkpoint. Under FSDP2 none of that holds.
+
+| assumption | now |
+| --- | --- |
+| equal shapes | each shard is padded to the first worker's, and is summed only with its counterparts |
+| equal hashes | the votes carry a constant. Each shard's hash goes in a slot of the tally, where the replicas' must agree |
+| any worker makes any shard | shard 0 has what is not sharded. Each other is one worker's slice, and a restore fetches only those that overlap its own rows |
+
+## A generation can end inside a pod
+
+One worker may have begun a pass, and wait in an all-gather, when its neighbour's step is cancelled. The next generation then needs the first worker's thread, which never comes.
+
+| option | why not |
+| --- | --- |
+| run every pass that was posted | a worker that was taking a snapshot may never have been posted one |
+| a barrier over our own connections | they end with the generation, so one worker can pass while another gives up |
+| a counter in PyTorch's store | it is at rank 0, so each step would cross the spine and poll |
+| a blocking barrier on the script's thread | a worker that waits there cannot hand its state to the one that it waits for |
+
+So a thread of each worker tells the pod its place, as one number, in a group of its own. It does so before each pass and each update, and once more on leaving a generation.
+All see the same largest and smallest number, so all go on or none does. That is two all-reduces of 16 bytes a step, inside the pod.
+
+## What went wrong first
+
+- No checkpoint was saved on a default cluster. Its store is behind the spine, a small job had one gateway, and only a gateway may upload. A sharded pod now has a gateway for each
+  slice. That also spares each shard a hop, but a pod of 128 would have 128 flows, which is untried.
+- When a worker was killed, the others waited half an hour for a replacement that no process group could take. They now save and fail.
