@@ -77,6 +77,15 @@ def test_a_clipped_spike_does_not_cost_such_a_value_its_precision():
     assert rms(((pods.round(after) - after) / rms(sums, 0))[faint < 1]) < 0.35
 
 
+def test_steady_clipping_is_no_spike_and_costs_no_bits():
+    clipped, free = Pods(CAUTIOUS), Pods(CAUTIOUS)
+    for step in range(12):
+        for pods in clipped, free:
+            pods.round(gradient(step))
+        clipped.coders[0].scale_residuals(1 / 1000)
+    assert clipped.bits < free.bits + 0.1
+
+
 def test_strong_directions_save_bits_or_where_whitened_error(lenient):
     found = []
     for spec, rank in (CAUTIOUS, 0), (CAUTIOUS, 8), (WHITENED, 8):

@@ -63,7 +63,8 @@ class Sender:
         self._memory: _Memory | None = None
         # The round in progress works in a second buffer, so that an abort loses nothing.
         self._spare: State | None = None
-        self._spare_is_last = False
+        # The last step was a spike, and the spare buffer still has the state before it.
+        self._has_spiked = False
         self._next: _Memory | None = None
         # Of the last payload, unless its round was abandoned.
         self.usage, self.sealed = Usage(), b""
@@ -93,14 +94,14 @@ class Sender:
     def commit(self) -> None:
         self.sealed, self.sections = b"", None
         if self._next and self._memory:
+            self._has_spiked = self._next.energy > rule.SPIKE * self._memory.energy > 0
             self._memory, self._spare, self._next = self._next, self._memory.state, None
-            self._spare_is_last = True
 
     def scale_residuals(self, share: float) -> None:
         if self._memory:
             self._memory = self._memory._replace(share=self._memory.share * share)
             # The optimizer never saw a clipped spike, so it must not count in the running sizes.
-            if share < rule.SPIKE_SHARE and self._spare_is_last and self._spare is not None:
+            if self._has_spiked and self._spare is not None:
                 scale_last_step(self._spare, self._memory.state, share)
 
     def _code(self, values: Floats, step: int, agreement: Floats) -> tuple[Tag, Payload]:
@@ -113,7 +114,7 @@ class Sender:
         share = memory.share * rule.kept_share(spec.form, energy, memory.energy * memory.share**2)
         survey = rule.survey(spec, bound, memory.steps, seed, share)
         measured, outcomes = np.empty(tensors, records.MEASURED), np.empty(tensors, records.OUTCOME)
-        states, self._spare_is_last = (memory.state, self._spare), False
+        states, self._has_spiked = (memory.state, self._spare), False
         tried = rule.ranks_to_try(spec, memory.ranks, memory.steps)
         work = kernels.measure(layout.sides, values, *states, survey, tried, measured)
         if work == records.NOT_FINITE:
@@ -121,7 +122,8 @@ class Sender:
         if work == records.TOO_LARGE:
             return Tag.EXACT, values.data
         shares = layout.fineness * memory.tightness * rule.live_shares(spec, layout.sizes, measured)
-        choices = rule.choose(spec, bound, shares, measured, memory.outcomes, agreement)
+        wary = rule.wary_spec(spec, bound, memory.steps)
+        choices = rule.choose(wary, bound, shares, measured, memory.outcomes, agreement)
         packed = kernels.encode(work, choices, seed, spec.form is Form.CAUTIOUS, outcomes)
         body = payload.compress(seed, *packed)
         if len(body) >= values.nbytes:

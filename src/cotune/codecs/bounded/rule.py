@@ -14,8 +14,8 @@ from cotune.core.gradients import Floats
 
 # A running size is the root of a value's mean square over about so many steps.
 RUNNING_STEPS = 100
-# A step that is clipped to less than this share is taken out of them again.
-SPIKE_SHARE = 0.1
+# A step with so many times the last one's energy counts in them only as far as it is not clipped.
+SPIKE = 30
 # How many times its running size the scale may be: of a row or a column, and of one value.
 SCALE_CAP, VALUE_CAP = 1.0, 2.0
 # The bold form's scale includes what waits, which is many steps' gradient at a wide bound. Its
@@ -68,6 +68,12 @@ def survey(spec: CodecSpec, bound: float, steps: int, seed: int, residual_share:
     scale_cap = SCALE_CAP * _leeway(spec, bound)
     feedback = FEEDBACK[spec.form]
     return Survey(seed, residual_share if feedback else 0, feedback, step_share, scale_cap)
+
+
+def wary_spec(spec: CodecSpec, bound: float, steps: int) -> CodecSpec:
+    """Adam remembers the first steps' noise, so pods count as unlike until they have been seen."""
+    is_wary = steps < AGREEMENT_STEPS and bound > FINEST_GRID
+    return replace(spec, whitened=True) if is_wary else spec
 
 
 def kept_share(form: Form, energy: float, last_energy: float) -> float:
