@@ -251,6 +251,11 @@ class Resizes(Protocol):
 class TakesRoom(Protocol):
     # About how much `restore` will fetch.
     state_bytes: int
+    # Set once the job has one, after which `restore` always has something to fetch.
+    has_checkpoint: bool
+
+    async def ready_to_join(self) -> None:
+        """Do now what the others would otherwise wait for."""
 
     async def lend_snapshot(self, shards: Sequence[int], apart: bool) -> dict[int, list[Blob]]:
         """As `snapshot` or `snapshot_apart`, in parts that last only until the state changes."""

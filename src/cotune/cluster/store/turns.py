@@ -6,6 +6,7 @@ import heapq
 import itertools
 import time
 from collections.abc import Iterator
+from math import inf
 
 from cotune.storage.checkpoints.nodes.messages import Priority
 
@@ -24,6 +25,8 @@ class Turns:
         self._waiting: list[tuple[tuple[Priority, float, int], int, asyncio.Future[None]]] = []
         # By job: since when it has had transfers, how many it has, and when the last ended.
         self._jobs: dict[str, tuple[float, int, float]] = {}
+        # When a signal's save or a restore last had the disk.
+        self.hurried_at = -inf
 
     @property
     def queued(self) -> int:
@@ -92,7 +95,14 @@ class Turn:
 
     async def take(self) -> None:
         """Before each piece, so that an urgent transfer waits for no more than one."""
-        if self._turns.is_outranked(self._place[0]):
+        priority = self._place[0]
+        if priority < Priority.UPLOAD and not self._is_exempt:
+            self._turns.hurried_at = time.monotonic()
+        # A free slot is no free disk. It still gets a piece through now and then.
+        if priority == Priority.THIRD_COPY and self._turns.hurried_at > time.monotonic() - _GAP_S:
+            self.give_up()
+            await asyncio.sleep(_GAP_S)
+        if self._turns.is_outranked(priority):
             self.give_up()
         if not (self._has_slot or self._is_exempt):
             self.is_queued = True

@@ -1,6 +1,7 @@
 """What `Store` needs of the cluster's own store, or of an S3 service."""
 
 import asyncio
+import contextlib
 import secrets
 from collections.abc import Collection
 from dataclasses import dataclass, field
@@ -9,6 +10,8 @@ from typing import Protocol
 import xxhash
 
 from cotune.core.entries import Shard
+from cotune.transport.metering import Pacer
+from cotune.transport.pacer import LARGEST_WRITE
 
 Blob = bytes | memoryview
 
@@ -46,6 +49,17 @@ class Backend(Protocol):
         """Also says why some may be missing, if any may."""
 
     async def delete(self, keys: Collection[str]) -> None: ...
+
+
+class SmallGrant:
+    """Each transfer fills its buffers in a burst, and on a small grant only one at a time may."""
+
+    def __init__(self, pacer: Pacer | None) -> None:
+        self._pacer, self._lock = pacer, asyncio.Lock()
+
+    def turn(self) -> contextlib.AbstractAsyncContextManager[None]:
+        is_small = self._pacer and self._pacer.quantum < LARGEST_WRITE
+        return self._lock if is_small else contextlib.nullcontext()
 
 
 async def digest_of(data: Blob) -> str:

@@ -1,5 +1,6 @@
 """One job's objects in the user's own S3 service, which any of its endpoints serves."""
 
+import asyncio
 import contextlib
 import random
 from collections.abc import Awaitable, Callable, Collection
@@ -36,7 +37,7 @@ T = TypeVar("T")
 
 class S3:
     def __init__(self, access: StoreAccess, pacer: Pacer | None, dscp: int) -> None:
-        self._pacer = pacer
+        self._pacer, self._uploading = pacer, asyncio.Lock()
         self.buckets = [Bucket(access, endpoint, pacer, dscp) for endpoint in access.endpoints]
         # Spreads a job's ranks over the endpoints. The global generator is the user's.
         random.Random().shuffle(self.buckets)
@@ -58,7 +59,8 @@ class S3:
             if data and not await _reads_back(bucket, shard, data, is_checked):
                 raise Failure("it could not read back what it acknowledged")
 
-        await self._anywhere(put_durably if data else lambda bucket: bucket.put(shard.key, b""))
+        async with self._uploading:
+            await self._anywhere(put_durably if data else lambda bucket: bucket.put(shard.key, b""))
 
     async def get(self, shard: Shard, room: memoryview) -> Blob:
         untried, failures = list(self.buckets), dict[str, Failure]()

@@ -15,7 +15,7 @@ from cotune.core.backoff import pauses
 from cotune.core.configuration import Position
 from cotune.core.entries import Manifest, Shard
 from cotune.core.tickets import ELSEWHERE, StoreAccess
-from cotune.storage.checkpoints.backend import Backend, Blob, Upload, digest_of
+from cotune.storage.checkpoints.backend import Backend, Blob, SmallGrant, Upload, digest_of
 from cotune.storage.checkpoints.contents import FOLDER, RECORDS, SPARED, Contents, Edition, hashed
 from cotune.storage.checkpoints.failures import (
     Corrupt,
@@ -34,7 +34,6 @@ from cotune.storage.checkpoints.nodes.client import Nodes
 from cotune.storage.checkpoints.s3 import S3
 from cotune.storage.checkpoints.wholeness import own_step_in, whole_shards
 from cotune.transport.metering import Pacer
-from cotune.transport.pacer import LARGEST_WRITE
 
 # How long to keep trying while every endpoint fails; enough for a store node to return and heal.
 PATIENCE_S = 120.0
@@ -75,9 +74,9 @@ class Store:
         stays_in_pod: bool = False,
     ) -> None:
         self._folder = access.prefix + FOLDER
-        self._patience, self._turn = patience, asyncio.Lock()
+        self._patience = patience
         is_near = access.credentials and pod != ELSEWHERE and pod in access.endpoint_pods
-        self._pacer = None if is_near else pacer
+        self._grant = SmallGrant(None if is_near else pacer)
         self._backend: Backend
         if access.credentials:
             self._backend = Nodes(access, access.credentials, pacer, dscp, pod, stays_in_pod)
@@ -117,8 +116,7 @@ class Store:
         return Upload(f"{self._folder}/{folder}/{tag}{digest}", data, digest)
 
     async def _put(self, upload: Upload) -> Shard:
-        async with self._alone_on_a_small_grant():
-            await self._patiently(f"save {upload.key}", partial(self._backend.put, upload))
+        await self._patiently(f"save {upload.key}", partial(self._backend.put, upload))
         return Shard(upload.key, len(upload.data), upload.digest)
 
     async def check(self) -> None:
@@ -132,17 +130,12 @@ class Store:
 
     async def get_into(self, shard: Shard, room: memoryview) -> Blob:
         """As `get`, but the result may be `room`, which has the shard's size."""
-        async with self._alone_on_a_small_grant():
+        async with self._grant.turn():
             try:
                 attempt = partial(self._backend.get, shard, room)
                 return await self._patiently(f"read {shard.key}", attempt)
             except NoCopy as error:
                 raise NoCopy(f"{_NO_COPY} ({error})") from None
-
-    def _alone_on_a_small_grant(self) -> contextlib.AbstractAsyncContextManager[None]:
-        """Each transfer fills its buffers in a burst, and one at a time can fill such a grant."""
-        is_small = self._pacer and self._pacer.quantum < LARGEST_WRITE
-        return self._turn if is_small else contextlib.nullcontext()
 
     async def get_record(self, keys: Iterable[str]) -> bytes:
         key, digest = min(hashed(keys).items())

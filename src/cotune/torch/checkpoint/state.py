@@ -143,6 +143,7 @@ class TrainingState:
         self._kept = [names[name] for name in ("model", *keep)]
         self.resize_data: Callable[[Any, Iterable[Any]], Any] = lambda own, _: own
         self.origin: snapshots.Spilled | None = None
+        self.has_begun_stage = False
         self.slices = slices or Slices(())
         self._recipe, self._buffers = recipe, buffers
         self._shapes = sorted(tuple(each.shape) for each in weights)
@@ -295,6 +296,7 @@ class TrainingState:
         return tree.get("stream")
 
     def _begin_stage(self, tree: Any, own_parts: Any, recipe: Any, unlanded: Any) -> None:
+        self.has_begun_stage = True
         if self.origin and self.progress.step:
             self.load(self.origin.read())
         parts, saved = {**self._parts, **self.extra.objects}, tree["parts"]

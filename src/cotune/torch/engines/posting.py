@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 from cotune.codecs.streaming import Piece
 from cotune.core.configuration import Configuration, Setting
-from cotune.core.errors import Unsound
+from cotune.core.errors import CotuneError, Unsound
 from cotune.core.gradients import Values
 from cotune.torch.checkpoint import own_state, snapshots
 from cotune.torch.checkpoint.soundness import Soundness
@@ -97,6 +97,8 @@ class PostingTrainer:
         self.follow = self.limiter.follow
         self._part_step = self.own_step = 0
         self.state_bytes = _COPIES_IN_A_STATE * self.gradient.nbytes + _SLACK_BYTES
+        # The script has asked for its first step.
+        self.is_set_up = self.has_checkpoint = False
         large = shard_count(learner.workers, self.gradient.nbytes)
         self._shared_shards = large + (large > 1)  # The header then has one of its own.
         self.shards = self._shared_shards + 1
@@ -131,6 +133,14 @@ class PostingTrainer:
     @property
     def resizable(self) -> int:
         return self._learner.resizer.resizable
+
+    def note_start_if_needed(self) -> None:
+        """A job never goes behind a checkpoint, unless that is of an earlier stage."""
+        if self.is_set_up and (not self.has_checkpoint or self._learner.state.has_begun_stage):
+            self.note_start()
+
+    async def ready_to_join(self) -> None:
+        await self._call(self.note_start_if_needed)
 
     def note_start(self) -> snapshots.Spilled:
         """For a restart before the first checkpoint."""
@@ -312,6 +322,7 @@ class PostingTrainer:
         self.opened_at = self._learner.state.progress.step
 
     def _load(self, shards: Sequence[Blob]) -> None:
+        self.note_start_if_needed()
         self.streamed.reset()
         self._learner.replica.pod = self._pod  # Until a summed step shows that pods are not apart.
         optimizer = self._learner.optimizer_part
@@ -327,6 +338,8 @@ class PostingTrainer:
         packed: Sequence[Blob]
         of_pods, needed = self._learner.state.pod_shards, set(range(shards))
         of_pods.wanted, slices = None, self._learner.state.slices
+        if fetch is None and self.has_checkpoint and not self._learner.state.origin:
+            raise CotuneError("the ledger has lost the checkpoint that this worker began with")
         if fetch is None:
             packed = await asyncio.to_thread((await self._call(self.note_start)).read)
         else:

@@ -135,7 +135,7 @@ class Tuned:
         self._digest, self._signs = self._learner.state.digest(), None
 
     def next_step(self) -> Setting | None:
-        self._trainer.note_start()
+        self._trainer.is_set_up = True
         self._preemption.arm()
         with self._serving():
             self._look_over()
@@ -148,6 +148,7 @@ class Tuned:
                     self._serve(request)
                 elif not request.answer.cancelled() or getattr(request, "is_binding", False):
                     assert isinstance(request, Compute)
+                    self._trainer.note_start_if_needed()
                     self._computing, self._learner.assignment = request, request.assignment
                     return request.setting
 

@@ -10,11 +10,15 @@ from cotune.worker.context import Context
 from cotune.worker.core.life import Exit
 from cotune.worker.core.round_messages import Held
 from cotune.worker.recovery.opening import Opening
-from cotune.worker.trainer import Unsavable
+from cotune.worker.recovery.uploader import Uploader
+from cotune.worker.trainer import TakesRoom, Unsavable
 
 # The share of a signal's grace after which the state is also written to this machine's disk.
 OVERDUE_SHARE = 0.2
 _POLL_S = 0.1
+# A stash of so much would slow the upload. It waits while that stores a shard this often, but for
+# no more than half of the grace, nor past the time that it needs at this rate.
+_LARGE_BYTES, _LONGEST_GAP_S, _SLOW_STASH_RATE = 500e6, 5.0, 400e6
 
 _log = logging.getLogger(__name__)
 
@@ -33,7 +37,10 @@ class Departure:
         steady: Callable[[], Held | None],
         setbacks: Callable[[], Sequence[Measurement]],
         on_done: Callable[[], None],
+        uploader: Uploader,
     ) -> None:
+        self._uploader, self._clock = uploader, asyncio.get_running_loop().time
+        self._began_at = self._clock()
         self._context, self._holdings, self._exit = context, context.holdings, exit
         self._steady, self._setbacks, self._on_done = steady, setbacks, on_done
         self._saved_step, self._released = 0, asyncio.Event()
@@ -71,11 +78,22 @@ class Departure:
                 async with asyncio.timeout(overdue_s):
                     await self._released.wait()
             self.is_overdue = True
+            while self._yields_to_upload and not self._released.is_set():
+                await asyncio.sleep(_POLL_S)
             await self._keep_stashed(until=lambda: True)
         await self._keep_stashed(until=self._released.is_set)
         if self._is_whole:
             await self._holdings.stash.drop(self._saved_step)
         self._on_done()
+
+    @property
+    def _yields_to_upload(self) -> bool:
+        trainer, grace, now = self._context.trainer, self._context.placement.grace, self._clock()
+        size = trainer.state_bytes if isinstance(trainer, TakesRoom) else 0
+        has_time = now - self._began_at < min(grace / 2, grace - size / _SLOW_STASH_RATE)
+        return (
+            size > _LARGE_BYTES and has_time and now < self._uploader.advanced_at + _LONGEST_GAP_S
+        )
 
     async def _keep_stashed(self, until: Callable[[], bool]) -> None:
         while (live := self._unsaved) or not until():

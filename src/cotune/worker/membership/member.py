@@ -218,7 +218,7 @@ class Member:
             if not self._exit.is_final:
                 self._exit.on("leave")
             hooks = self._steady, lambda: self._setback.steps, self._notice.release
-            self._departure = Departure(self._context, self._exit, *hooks)
+            self._departure = Departure(self._context, self._exit, *hooks, self._uploader)
         return self._departure
 
     async def _follow(self, channel: Channel) -> Finished | Stop | None:

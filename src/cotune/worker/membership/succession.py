@@ -149,6 +149,7 @@ class Succession:
             elif chosen and chosen.role == "leads":
                 trainer = self._context.trainer
                 if chosen.running and not self._start and isinstance(trainer, TakesRoom):
+                    self._context.tasks.start(trainer.ready_to_join())
                     await self._context.holdings.room.prepare(trainer.state_bytes)
                 with contextlib.suppress(OSError):
                     channel = await self.door.call(chosen.door)

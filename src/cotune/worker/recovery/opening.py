@@ -16,6 +16,7 @@ from cotune.worker.core.round_messages import Held, Start, Stashed
 from cotune.worker.recovery import landing
 from cotune.worker.recovery.relay import Relay
 from cotune.worker.recovery.shards import Shards
+from cotune.worker.recovery.staging import Staging
 from cotune.worker.trainer import (
     ANY_STEP,
     Arrivals,
@@ -24,6 +25,7 @@ from cotune.worker.trainer import (
     HasOwnPart,
     HasPodShard,
     Streams,
+    TakesRoom,
 )
 
 
@@ -46,6 +48,8 @@ class Opening:
         """Returns the digest. `catch_up` is called first, with any landing that is owed."""
         self._holdings.stash.life = start.life
         carried, checkpoint, landed = start.carried, start.checkpoint, self._holdings.landed
+        if checkpoint and isinstance(self._trainer, TakesRoom):
+            self._trainer.has_checkpoint = True
         stored = checkpoint.shards if checkpoint and not carried else ()
         resumed, pieces = asyncio.Event(), len(start.sources)
 
@@ -163,10 +167,18 @@ class Opening:
         kept = {rank: part.content for rank, part in self._holdings.backups.items()}
         has_backups = len(kept) == self._placement.workers
 
-        async def make(index: int) -> bytes | None:
+        trainer, staging = self._trainer, Staging()
+
+        async def make(index: int) -> Blob | None:
             if steady() is not live:
                 return None
-            shard = await self._make(index, live.position, kept, of_pod=bool(live.pods))
+            shard: Blob
+            if isinstance(trainer, TakesRoom) and index < trainer.shards - 1 and not live.pods:
+                parts = (await trainer.lend_snapshot([index], apart=False))[index]
+                await staging.begin(sum(map(len, parts)))
+                shard = await staging.copy(parts)
+            else:
+                shard = await self._make(index, live.position, kept, of_pod=bool(live.pods))
             return shard if steady() is live else None
 
         self._holdings.unlanded = None

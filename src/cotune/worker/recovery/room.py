@@ -1,10 +1,10 @@
 """Memory for a state that is about to arrive."""
 
 import asyncio
-import contextlib
-import mmap
 
 import numpy as np
+
+from cotune.core.pages import mapping
 
 LARGE_BYTES = 1 << 20
 
@@ -32,11 +32,3 @@ class Room:
 
     def clear(self) -> None:
         self._free = np.empty(0, np.uint8)
-
-
-def mapping(size: int, *advice: str) -> mmap.mmap:
-    memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
-    for name in ("MADV_HUGEPAGE", *advice):
-        with contextlib.suppress(AttributeError, OSError):
-            memory.madvise(getattr(mmap, name))
-    return memory

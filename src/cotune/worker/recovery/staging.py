@@ -6,8 +6,9 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from cotune.core.pages import mapping
 from cotune.storage.checkpoints.hedging import outlast
-from cotune.worker.recovery.room import LARGE_BYTES, mapping
+from cotune.worker.recovery.room import LARGE_BYTES
 from cotune.worker.trainer import Blob
 
 _PAGE = 4096

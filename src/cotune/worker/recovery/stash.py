@@ -25,7 +25,7 @@ from cotune.core.errors import InputError
 from cotune.worker.core.digests import differing_stashes
 from cotune.worker.core.round_messages import Stashed
 from cotune.worker.placement import Placement
-from cotune.worker.trainer import ChecksState
+from cotune.worker.trainer import Blob, ChecksState
 
 FORMAT = 1
 # In place of the rank whose own part a shard is.
@@ -69,10 +69,10 @@ class Folder:
 
         return await asyncio.to_thread(read)
 
-    async def write(self, label: Label, make: Callable[[], Awaitable[bytes | None]]) -> None:
+    async def write(self, label: Label, make: Callable[[], Awaitable[Blob | None]]) -> None:
         """Does nothing if another process is writing it, or tidies up, or `make` gives nothing."""
 
-        def write(shard: bytes) -> None:
+        def write(shard: Blob) -> None:
             header = _Header(FORMAT, label, xxhash.xxh3_64_intdigest(shard))
             file.truncate(0)
             file.writelines([msgspec.json.encode(header) + b"\n", shard])
@@ -247,7 +247,7 @@ class Stash:
                 await folder.write(Label(Stashed(progress, progress, 0, life=self.life), 0), words)
 
     async def keep(
-        self, state: Stashed, own_shard: bool, make: Callable[[int], Awaitable[bytes | None]]
+        self, state: Stashed, own_shard: bool, make: Callable[[int], Awaitable[Blob | None]]
     ) -> bool:
         """False if `make` gave nothing, as the state has changed."""
         if not (folder := self._folder):
@@ -256,7 +256,7 @@ class Stash:
         turns = ((self._rank + turn) % shared for turn in range(shared))
         wanted = [Label(state, shared, self._rank)] * own_shard + [Label(state, n) for n in turns]
 
-        async def shard() -> bytes | None:
+        async def shard() -> Blob | None:
             nonlocal is_stale
             is_stale = (made := await make(label.index)) is None
             return made

@@ -12,6 +12,8 @@ from cotune.core.configuration import Position
 from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.storage.checkpoints import NeedsGrant, Pacer, Store, StoreError, StoreFull, StoreRefused
+from cotune.transport.pacer import LARGEST_WRITE
+from cotune.transport.pacer import Pacer as GatewayPacer
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Uploaded, Uploading
 from cotune.worker.placement import Placement
@@ -33,7 +35,11 @@ class Weighted(NamedTuple):
 
     @property
     def quantum(self) -> int:
-        return int(self.pacer.quantum / self.weight)
+        # A large grant's own quantum is only the largest write, which says too little of it.
+        burst = (
+            self.pacer.burst_bytes if isinstance(self.pacer, GatewayPacer) else self.pacer.quantum
+        )
+        return int(min(burst / self.weight, LARGEST_WRITE))
 
     @property
     def floor(self) -> float:
@@ -110,6 +116,8 @@ class Uploader:
         self.reports: list[Uploaded] = []
         # On the lead: the last shard that it has stored.
         self.own_parts: tuple[Shard, bytes] | None = None
+        # When it last got a shard, or the store took one.
+        self.advanced_at = -inf
         self._stores: dict[str, Store] = {}
         self.staging, self._has_slices = Staging(), bool(context.slices)
         self._has_grant = self._is_urgent = self._is_preparing = False
@@ -168,7 +176,7 @@ class Uploader:
         mirrors: Mapping[int, int] = {},
     ) -> None:
         """`mirrors` has, for some of them, the pod that brings its own copy."""
-        self._snapshot = snapshot
+        self._snapshot, self.advanced_at = snapshot, self._clock()
         self._unfinished |= shards.keys()
         self._uploads.append(self._tasks.start(self._upload(snapshot, shards, own_step, mirrors)))
 
@@ -220,6 +228,7 @@ class Uploader:
         async def upload(index: int, data: Blob) -> None:
             layout = self._checks.layout_of(data) if self._checks else ""
             shard = await self._put(snapshot, data, mirrors.get(index))
+            self.advanced_at = self._clock()
             if own_step is not None:
                 self.own_parts = shard, bytes(data)
             self.report(Uploaded(*snapshot, index, shard, "", layout, own_step, self._pod_shards))

@@ -15,8 +15,8 @@ import yarl
 from msgspec.structs import replace
 
 from cotune.core.entries import Shard
-from cotune.core.tickets import Address, Credentials, StoreAccess
-from cotune.storage.checkpoints.backend import Blob, Upload, digest_of, new_stamp
+from cotune.core.tickets import ELSEWHERE, Address, Credentials, StoreAccess
+from cotune.storage.checkpoints.backend import Blob, SmallGrant, Upload, digest_of, new_stamp
 from cotune.storage.checkpoints.contents import SYNCED
 from cotune.storage.checkpoints.failures import (
     Failure,
@@ -127,6 +127,7 @@ class Nodes:
         self._pacer, self.pod, self.stays_in_pod = pacer, pod, stays_in_pod
         self._caller = Caller(access.identity, credentials, dscp)
         self._known = _knowledge_of(access.endpoints, credentials.authority)
+        self.grant = SmallGrant(None if pod != ELSEWHERE and pod in access.pods else pacer)
         self.sending = asyncio.Semaphore(_UPLOADS_AT_ONCE)
 
     async def put(self, upload: Upload) -> None:
@@ -328,7 +329,7 @@ class _Placing:
     async def run(self) -> None:
         size, both_near = self._object.size, self._directory.safe_pair(self._near)
         try:
-            async with self._nodes.sending:
+            async with self._nodes.sending, self._nodes.grant.turn():
                 sends = [quickest(self._offer_send, size) for _ in range(2 if both_near else 1)]
                 tasks = list(map(asyncio.create_task, sends))
                 try:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import mmap
 import struct
 import time
 from collections.abc import Iterator
@@ -12,6 +11,7 @@ from typing import Any
 import msgspec
 
 from cotune.core.configuration import Grant
+from cotune.core.pages import HUGE_PAGE_BYTES, mapping
 from cotune.transport import pacer as pacing
 from cotune.transport import tcp
 from cotune.transport.metering import Meter, Pacer
@@ -43,7 +43,7 @@ class Buffers:
         try:
             buffer = self._free.pop()
         except IndexError:
-            buffer = memoryview(mmap.mmap(-1, self._size, mmap.MAP_PRIVATE))
+            buffer = memoryview(mapping(self._size + -self._size % HUGE_PAGE_BYTES))
         try:
             yield buffer
         finally:
