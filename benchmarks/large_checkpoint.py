@@ -288,7 +288,7 @@ def preempt(cluster):
 
 
 def plain(size):
-    """Seconds to write and fsync so many bytes, the CPU seconds of that, and seconds to read them uncached."""
+    """Seconds to write and fsync so many bytes, its CPU seconds, and seconds to read them."""
     block = memoryview(os.urandom(1 << 24))
     with tempfile.TemporaryFile(buffering=0) as file:
         began, cpu, left = time.time(), time.process_time(), size
@@ -340,9 +340,10 @@ def main():
             print(f"{key}: {json.dumps(value)}", flush=True)
         found |= news
         references.append(plain(size))
-    write_s, write_cpu_s, read_s = map(statistics.median, zip(*references))
+    write_s, write_cpu_s, read_s = map(statistics.median, zip(*references, strict=True))
     print(
-        f"plain: {size / 1e9:.2f} GB; write and fsync {[round(each[0], 2) for each in references]} s,"
+        f"plain: {size / 1e9:.2f} GB;"
+        f" write and fsync {[round(each[0], 2) for each in references]} s,"
         f" with {write_cpu_s:.2f} CPU s; read {read_s:.2f} s"
     )
     ratios = {}

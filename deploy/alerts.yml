@@ -86,7 +86,7 @@ groups:
         for: 1h
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.node }} has not been level with both other store nodes for an hour."
+          summary: "{{ $labels.node }} has not been level with the other store nodes for an hour."
 
       - alert: CotuneStoreFilling
         expr: min by (node) (predict_linear(cotune_store_free_bytes[2h], 2 * 3600)) < 0

@@ -1,6 +1,6 @@
 # A crawling store was never left
 
-Ids: none. State: partly fixed.
+Ids: none. State: fixed.
 
 A model found it, testing from outside. A tenant flooded the link of one store, and the other two were sound. A job that had saved every 9 s saved nothing in 90 s, while every node read
 `serving`. A second run saved twice in 75 s.
@@ -15,4 +15,6 @@ so we took it back, and an upload still crawls.
 
 Where the caller's own link is what is slow, trials share it for a quarter of the time. That is up to an eighth more bytes, by arithmetic; it was not measured. All are paid from the grant.
 
-Tests: tests/storage/test_slow_uploads.py. `test_an_upload_that_crawls_is_left_for_a_quick_one` is expected to fail.
+The store has since been [replaced](../a-store-of-our-own.md), and two uploads of one shard can no longer harm each other. Uploads get trials again.
+
+Tests: tests/storage/test_hedging.py and tests/cluster/store/test_placing.py.

@@ -40,3 +40,5 @@ A shard of an earlier release gets its twin at the leader's first probe, a minut
 Tests: tests/cluster/test_damaged_rows.py.
 
 The twin first showed in `status`, which named it in place of a shard that lacked a block, about half the time. `test_a_lost_block_fails_a_read_soon_and_shows_in_status_and_metrics` caught that, and it now names the shard.
+
+The store has since been [replaced](../a-store-of-our-own.md), and its tests are now in tests/cluster/store.

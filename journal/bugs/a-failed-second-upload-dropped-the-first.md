@@ -16,3 +16,5 @@ script then lost none, in three runs. Another tester hit that moment once with t
 A new key for each try was weighed. A snapshot would then hold some shards twice, and `adopt`, which goes by the listing, would not take it for whole.
 
 Test: `test_either_of_a_shard_and_its_twin_keeps_the_blocks_and_restores_the_other`, in tests/cluster/test_damaged_rows.py.
+
+The store has since been [replaced](../a-store-of-our-own.md), and its tests are now in tests/cluster/store.

@@ -8,3 +8,5 @@ It now gets five times the usual patience for that answer, 30 s at first, and tw
 is slow to open costs a few restarts.
 
 Test: `test_a_garage_that_never_answers_is_killed`, in tests/cluster/test_store_faults.py.
+
+The store has since been [replaced](../a-store-of-our-own.md), and its tests are now in tests/cluster/store.

@@ -1,6 +1,6 @@
 # A hung store held up the others, and read `serving`
 
-Ids: vault/3, vault/4. State: partly fixed.
+Ids: vault/3, vault/4. State: fixed.
 
 A model found these as a tester, by stopping one Garage with SIGSTOP, or cutting it off. Pre-empted jobs were not saved within their
 grace, and `status` showed nothing.
@@ -26,3 +26,5 @@ still for 8 s, 8 s, and 11 and 15 s. With a store paused for 9 s in every 12, th
 What is left is the time that it takes to tell a freeze from a stall, and to start Garage again.
 
 Tests: tests/cluster/test_freezes.py and test_store_faults.py. The one that allows the first upload only 9 s is expected to fail now and then.
+
+The store has since been [replaced](../a-store-of-our-own.md), and its tests are now in tests/cluster/store.

@@ -11,3 +11,5 @@ The supervisor now writes the marker durably before Garage first runs. At later 
 marker it finds. That also revives a node that was already stuck. It syncs the database's folders before it serves. No cost.
 
 Test: `test_a_node_starts_with_the_empty_marker_that_a_power_cut_leaves`, in tests/cluster/test_stores.py.
+
+The store has since been [replaced](../a-store-of-our-own.md), and its tests are now in tests/cluster/store.

@@ -9,3 +9,5 @@ A node now rests for ten minutes after such a restart, and twice as long at each
 that fix: for up to a minute, at 10 s a request.
 
 Test: tests/cluster/test_freezes.py.
+
+The store has since been [replaced](../a-store-of-our-own.md), and its tests are now in tests/cluster/store.

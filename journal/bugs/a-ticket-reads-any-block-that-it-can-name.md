@@ -9,3 +9,5 @@ A job's own lists prove nothing, as it can write any. The node now asks Garage w
 admin calls for each 8 MB, in a read that has already failed.
 
 Test: `test_a_ticket_reads_no_block_of_another_job`, in tests/cluster/test_store_faults.py.
+
+The store has since been [replaced](../a-store-of-our-own.md), and its tests are now in tests/cluster/store.

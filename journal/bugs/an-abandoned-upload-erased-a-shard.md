@@ -13,3 +13,5 @@ The gate now lets Garage finish any write whose whole body has arrived. Uploads 
 Cost: one flooded store delays saving again.
 
 Test: `tests/cluster/test_gate.py`.
+
+The store has since been [replaced](../a-store-of-our-own.md), and its tests are now in tests/cluster/store.

@@ -11,3 +11,5 @@ The freeze is now one of the rules that every decision passes: a job keeps its s
 itself while frozen. It costs a new job on a slow link its tuning until `unfreeze`.
 
 Test: `test_a_job_that_starts_under_a_freeze_runs_as_written_and_others_floors_make_room`, in tests/controller/core/test_gate.py.
+
+The store has since been [replaced](../a-store-of-our-own.md), and its tests are now in tests/cluster/store.

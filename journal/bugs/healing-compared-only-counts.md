@@ -12,3 +12,5 @@ The test of shards that are cut short had been given three tries (K52), as a swe
 and uses damage that no sweep reads.
 
 Test: `test_an_audit_compares_rows_and_blocks_even_if_nothing_seems_amiss`, in tests/cluster/test_store_faults.py.
+
+The store has since been [replaced](../a-store-of-our-own.md), and its tests are now in tests/cluster/store.

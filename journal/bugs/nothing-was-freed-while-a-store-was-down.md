@@ -9,3 +9,5 @@ Every 20 s the supervisor now goes through that list, and removes a block's file
 that an upload has had vouched for meanwhile stays. It costs one call for each such block.
 
 Test: `test_deleted_blocks_are_freed_without_the_third_node_unless_they_are_in_use_again`, in tests/cluster/test_store_faults.py.
+
+The store has since been [replaced](../a-store-of-our-own.md), and its tests are now in tests/cluster/store.

@@ -17,3 +17,5 @@ The cost: optional fields in entries, requests and histories. A version's ceilin
 still judges rates by a version's first ceiling, so it is lenient for the steps that run under such a one.
 
 Tests: tests/controller/core/test_gate.py.
+
+The store has since been [replaced](../a-store-of-our-own.md), and its tests are now in tests/cluster/store.

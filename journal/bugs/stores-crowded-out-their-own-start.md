@@ -18,3 +18,5 @@ imports included. A long repair is now seen to end up to a second later.
 
 Tests: `test_a_busy_machine_launches_no_repair_twice` in tests/cluster/test_healing.py, and
 `test_a_node_that_has_caught_up_keeps_the_garage_that_its_peers_are_using` in tests/cluster/test_store_faults.py.
+
+The store has since been [replaced](../a-store-of-our-own.md), and its tests are now in tests/cluster/store.

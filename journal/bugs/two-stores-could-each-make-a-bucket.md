@@ -15,3 +15,5 @@ in such a contest the ticket waits for a node that is down, or for `override`.
 
 Tests: `test_a_node_that_missed_a_jobs_bucket_makes_no_second` in tests/cluster/test_store_faults.py, and tests/cluster/test_buckets.py.
 That one stalls a stand-in, as no test can stop a real Garage there.
+
+The store has since been [replaced](../a-store-of-our-own.md), and its tests are now in tests/cluster/store.

@@ -92,6 +92,22 @@ async def test_a_mirror_that_differs_is_no_copy(tmp_path, crossed, monkeypatch):
 
 
 @synchronous
+async def test_a_mirror_whose_worker_is_paused_is_not_waited_for(tmp_path, monkeypatch):
+    async def paused(*_):
+        monkeypatch.setattr(Wire, "write", write)
+        await asyncio.sleep(3600)
+
+    write = Wire.write
+    monkeypatch.setattr(transfers, "MIRROR_PATIENCE_S", 0.2)
+    async with healed(tmp_path, pods=TWO_PODS) as (cluster, _):
+        monkeypatch.setattr(Wire, "write", paused)
+        mirroring = asyncio.create_task(store_of(cluster, pod=1).mirror(1, 1, b"weights", False))
+        await until(lambda: Wire.write is write)
+        await store_of(cluster, pod=0).put(1, 1, b"weights", mirror_pod=1)
+        assert not mirroring.done()
+
+
+@synchronous
 async def test_a_pod_with_no_store_pays_for_one_copy_up_and_one_down(tmp_path):
     async with healed(tmp_path, pods=(0, 0, 0)) as (cluster, _):
         store = store_of(cluster, pacer=(grant := Counting()), pod=1)

@@ -68,8 +68,8 @@ class Transfers:
         # Of all that this node sends over the spine, unless a job's grant pays.
         self._pacer = Pacer(1.0, 1.0, self._buffer_s)
         self._mirrors: dict[tuple[object, ...], tuple[Path, float]] = {}
-        # By bucket: how many mirrors are on their way, and when the last one ended.
-        self._mirroring: Counter[str] = Counter()
+        # The mirrors that are on their way, with their buckets; and by bucket, when one last ended.
+        self._mirroring: dict[Wire, tuple[str, Activity]] = {}
         self._mirrored_at: dict[str, float] = {}
 
     async def put(self, wire: Wire, request: Put, activity: Activity, is_record: bool) -> None:
@@ -203,7 +203,7 @@ class Transfers:
             is_held = self._disk.find(described.bucket, described.key, described.digest)
             return bool(is_held) or _content(described) in self._mirrors
 
-        self._mirroring[described.bucket] += 1
+        self._mirroring[wire] = described.bucket, activity
         try:
             async with self._disk.drafting(described) as draft:
                 if not is_needless():
@@ -212,14 +212,18 @@ class Transfers:
                     kept = draft.rename(self._disk.new_draft())
                     self._mirrors[_content(described)] = kept, time.monotonic()
         finally:
-            self._mirroring -= Counter([described.bucket])
+            del self._mirroring[wire]
             self._mirrored_at[described.bucket] = time.monotonic()
 
     async def _await_mirror(self, described: Object, progress: Progress) -> None:
-        began, job, progress.is_queued = time.monotonic(), described.bucket, True
+        """For as long as the job's mirrors advance here, or wait their turn."""
+        last, job, progress.is_queued = time.monotonic(), described.bucket, True
         while _content(described) not in self._mirrors:
-            last = max(began, self._mirrored_at.get(job, -inf))
-            if not self._mirroring[job] and time.monotonic() > last + MIRROR_PATIENCE_S:
+            now, last = time.monotonic(), max(last, self._mirrored_at.get(job, -inf))
+            for wire, (bucket, activity) in self._mirroring.items():
+                if bucket == job:
+                    last = now if activity.heartbeat.is_queued else max(last, wire.heard_at)
+            if now > last + MIRROR_PATIENCE_S:
                 break
             await asyncio.sleep(_POLL_S)
         progress.is_queued = False

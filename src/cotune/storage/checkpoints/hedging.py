@@ -115,6 +115,7 @@ async def quickest(offer: Callable[[Progress | None], Attempt[T] | None], size: 
                     first.progress.is_outrun = ended is not first
                     return ended.task.result()
             elif first is last:
+                first.progress.is_queued &= not first.is_silent
                 if _deserves_a_rival(first, pause_s) and (attempt := offer(first.progress)):
                     running.append(_Runner(attempt, size))
                     first.mark()
