@@ -24,12 +24,13 @@ from unittest.mock import patch
 
 import numpy as np
 import torch
-from races.suite import goal_of, recipe
+from races.suite import recipe, stored
 
 from cotune.codecs.ladder import coder
 from cotune.codecs.spec import CodecSpec, Form
 from cotune.codecs.streaming import Piece, Stream
 from cotune.core.configuration import Setting
+from cotune.lab.workloads.catalogue import find
 from cotune.lab.workloads.emulation import EmulatedJob
 
 STRIDE, OUTER_RATE, OUTER_MOMENTUM = 16, 0.7, 0.6
@@ -115,7 +116,9 @@ def land_any(stream, due, *rest, land=Stream.land):
 def train(run):
     seed, bits, model, way = run
     torch.set_num_threads(1)
-    workload = recipe(model, "mid-curve", PATIENCE * goal_of(model, "mid-curve")["batches"])
+    workload = find(model).steady()
+    if goal := stored(model, "goals").get("mid-curve"):
+        workload = recipe(model, "mid-curve", PATIENCE * goal["batches"])
     kind = Strided if way in ("stride", "diloco") else Setting
     job = EmulatedJob(
         workload, kind(bits, 1, landing="split" if way == "split" else "on-time"), seed
@@ -138,7 +141,7 @@ def train(run):
                 (job.steps, workload.held_out_loss(job.model), loss_of_mean(job, workload))
             )
     sent = 4 * BoldStream.sent / job.steps / len(start) or bits
-    return {"run": run, "target": workload.target_loss, "sent": sent, "curve": curve}
+    return {"run": [*run], "target": workload.target_loss, "sent": sent, "curve": curve}
 
 
 def main():

@@ -214,6 +214,18 @@ def test_steep_blocks_go_first():
     assert moved.min() >= 2**13
 
 
+@pytest.mark.parametrize(("moved_by", "is_sent"), [(0.03, False), (0.08, True)])
+def test_a_flat_block_is_sent_once_it_is_far_from_the_agreed_weights(moved_by, is_sent):
+    pods = Pods(sizes=[2**14])
+    for weights in pods.own, pods.agreed, pods.start:
+        weights *= 0.1
+    gradients = pods.train(3)
+    gradients[:, :128] *= 1e-4
+    pods.own[:, :128] += moved_by
+    pods.cross(0.1, 0, gradients)
+    assert (pods.agreed[0, :128] != pods.start[:128]).any() == is_sent
+
+
 def test_a_table_sends_only_its_touched_rows():
     pods = Pods(sizes=[4096 * 64])
     pods.train(np.repeat(np.arange(4096) % 100 == 7, 64))

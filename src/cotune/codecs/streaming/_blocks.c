@@ -22,13 +22,14 @@ enum { OCTAVE = 1 << 23, LEVEL = 1 << 18, LEVELS = 3 * 128 * 32, PASS_LEVELS = 4
 enum { FLATTEST = 10 * OCTAVE, INFINITE = 0x7F800000 };
 static const float STEEPNESS_GAIN = 0.02f, LEAST_MEAN = 1e-30f, LARGEST_SCALE = 0x1p53f;
 static const float GROWTH_GAIN = 0.5f, LONGEST_AIM = 1.6f, FITFUL = 16, WATCHED_STEPS = 8;
+static const float FAR_SHARE = 0.25f;
 
 typedef struct { int64_t start, stop, flat, own, agreed; } Tensor;
 typedef struct {
     const Tensor *first, *end;
     int number, shards, blocks;
 } Shard;
-typedef struct { float *energy, *surveyed, *growth, *steepness, *age, *unseen, *watched; } Books;
+typedef struct { float *energy, *surveyed, *growth, *steepness, *age, *unseen, *watched, *far; } Books;
 typedef struct { int first, stop; } Turn;
 typedef struct { float *own, *agreed; const float *gradient; } Place;
 /* Some entries, and how far a pass has come through them. */
@@ -219,6 +220,7 @@ static void survey_blocks(const Shard *shard, Term *ahead, Term *end, const floa
             move_mean(books.growth + block, GROWTH_GAIN, grown < 0 ? 0 : grown);
         }
         books.energy[block] = books.surveyed[block] = now, books.unseen[block] = 0;
+        books.far[block] = now > FAR_SHARE * energy((Floats *)place.agreed);
         int bytes = 2 * any(zeros);
         for (int i = 0; bytes && i < BLOCK / 8; i++) bytes += changes.bytes[i] != 0;
         mask_bytes[block] = bytes;
@@ -230,10 +232,11 @@ static float find_needs(int32_t blocks, Books books, int32_t *needs) {
     int64_t total = 0, steep = 0;
     for (int32_t block = 0; block < blocks; block++)
         total += bits_of(books.steepness[block]), steep += books.steepness[block] != 0;
-    int32_t flattest = total / most(steep, 1) - FLATTEST, largest = 0;
+    int32_t usual = total / most(steep, 1), largest = 0;
     for (int32_t block = 0; block < blocks; block++) {
         int32_t bits = bits_of(books.energy[block]) & INT32_MAX;
         int32_t weight = bits_of(books.steepness[block]);
+        int32_t flattest = books.far[block] != 0 ? usual : usual - FLATTEST;
         uint32_t need = (uint32_t)bits + (weight > flattest ? weight : flattest) / 2;
         needs[block] = bits >= INFINITE ? LEVELS - 1 : bits ? need / LEVEL + 1 : 0;
         bits = bits < INFINITE ? bits : 0;
@@ -392,7 +395,7 @@ static int open_books(const Call *call, const Py_buffer *given, Books *books) {
     size_t blocks = call->shard.blocks;
     float *rows = given->buf;
     *books = (Books){rows, rows + blocks, rows + 2 * blocks, rows + 3 * blocks, rows + 4 * blocks,
-                     rows + 5 * blocks, rows + 6 * blocks};
+                     rows + 5 * blocks, rows + 6 * blocks, rows + 7 * blocks};
     return (size_t)given->len == sizeof *books / sizeof rows * sizeof *rows * blocks;
 }
 

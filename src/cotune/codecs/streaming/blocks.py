@@ -27,6 +27,9 @@ LEVELS = 3 * 128 * OCTAVE // LEVEL
 PASS_LEVELS = 47
 # Weights still decay where there is no gradient, so no block counts as much flatter than is usual.
 FLATTEST = 10 * OCTAVE
+# A block that is flat at the own weights need not be so at agreed ones that are far off, as the row
+# of a class that never occurs is not. It counts as usual beyond this share of their energy.
+FAR_SHARE = np.float32(1 / 4)
 # From here on a block's energy may overflow, so it counts as not finite.
 LARGEST_SCALE = 2.0**53
 # Aiming ahead lengthens a distance by at most this factor. At 2, what it leaves would not shrink.
@@ -41,7 +44,8 @@ FITFUL, WATCHED_STEPS = np.float32(16), 8
 #   its mean squared gradient
 #   the steps since it was last sent; and since it was last surveyed
 #   the steps for which it is still to be watched
-ENERGY, SURVEYED, GROWTH, STEEPNESS, AGE, UNSEEN, WATCHED, BOOKS = range(8)
+#   whether it was far off at the last survey
+ENERGY, SURVEYED, GROWTH, STEEPNESS, AGE, UNSEEN, WATCHED, FAR, BOOKS = range(9)
 
 
 class Term(NamedTuple):
@@ -76,7 +80,7 @@ def measure(
     if gradient is not None:
         books[ENERGY] += books[GROWTH]
         books[[AGE, UNSEEN]] += 1
-        _, before, growth, steepness, _, steps, watched = books
+        _, before, growth, steepness, _, steps, watched, _ = books
         squares = _add_up(np.square(_gather(shard, np.split(gradient, shard.table[1:, 2]))))
         is_steady = (squares < FITFUL * steepness) & (steepness < FITFUL * squares)
         np.copyto(
@@ -91,11 +95,14 @@ def measure(
             np.copyto(mean, moved * (moved >= LEAST_MEAN), where=seen & np.isfinite(moved))
     books[ENERGY, seen] = books[SURVEYED, seen] = energies[seen]
     books[UNSEEN, seen] = 0
+    sizes = _add_up(np.square(_gather(shard, shard.agreed)))
+    books[FAR, seen] = (energies > FAR_SHARE * sizes)[seen]
     mask_bytes[seen] = ((2 + np.count_nonzero(_changes(zeros), axis=1)) * zeros.any(axis=1))[seen]
 
     energies, steep = books[ENERGY], books[STEEPNESS].view(np.int32).astype(np.int64)
     usual = steep.sum() // max(np.count_nonzero(steep), 1)
-    levels = (energies.view(np.int32) + np.maximum(steep, usual - FLATTEST) // 2) // LEVEL + 1
+    least = usual - FLATTEST * (books[FAR] == 0)
+    levels = (energies.view(np.int32) + np.maximum(steep, least) // 2) // LEVEL + 1
     needs[:] = np.where(np.isfinite(energies), levels * (energies > 0), LEVELS - 1)
     return float(energies.max(initial=0, where=np.isfinite(energies)))
 
