@@ -1,4 +1,4 @@
-"""Streaming: each pod sends the neediest part of its distance from the agreed weights.
+"""Streaming: each pod sends the neediest part of its pseudo-gradient from the agreed weights.
 
 This is the one statement of the algorithm, for the product and the emulation alike.
 """

@@ -1,4 +1,4 @@
-"""One pod's side of streaming: what it sends of its distance, and how all pods' pieces land."""
+"""One pod's side of streaming: what it sends of its pseudo-gradient, and the outer update."""
 
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -16,7 +16,7 @@ from cotune.core.gradients import Floats
 
 # Without a floor, a model of a few hundred values would never send a block.
 LEAST_BYTES = 128
-# They leave less of a block's distance than fp32 can tell.
+# They leave less of a block's pseudo-gradient than fp32 can tell.
 MOST_PASSES = 32
 # A block that moves steadily is surveyed once in so many steps, and between goes by the books.
 SURVEY_STEPS = 8
@@ -151,7 +151,7 @@ class Stream:
         self._flying, self._steps = [[] for _ in self._shards], [0] * self.shards
 
     def start_over(self) -> None:
-        """The own weights have been set to the agreed, so no distance is left, in flight or not."""
+        """The own weights have been set to the agreed, so nothing is left to send or to land."""
         for books in self._books:
             books[SURVEYED] = 0
         self.recall()

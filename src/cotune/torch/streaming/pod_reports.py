@@ -26,7 +26,7 @@ class Update(NamedTuple):
     applied: float
     grad_norm: float
     needs_one_model: float
-    # The script has written to the weights, which replaces the pod's distance.
+    # The script has written to the weights, which replaces the pod's pseudo-gradient.
     has_dropped: float = 0.0
     # These are not told, as every pod knows them.
     lr: float = math.nan

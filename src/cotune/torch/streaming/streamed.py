@@ -41,7 +41,7 @@ class _Counters(msgspec.Struct):
     """The same in all pods."""
 
     counts: Counts = msgspec.field(default_factory=Counts)
-    # The shares at which the pods' distances were earned; none once settled.
+    # The shares at which the pods' pseudo-gradients were earned; none once settled.
     shares: dict[int, float] = {}
 
 
@@ -237,7 +237,9 @@ class Streamed:
         self._match.load(state["match"])
         self._will_unite = state["will_unite"]
         self._is_apart, self.owes_settling = True, self._learner.has_ended
-        if state["pod"] != self._pod:  # This pod is new, or has settled, so it has no distance.
+        if (
+            state["pod"] != self._pod
+        ):  # This pod is new, or has settled, so it has no pseudo-gradient.
             self._adopt_agreed()
             self._forget_update()
             return
@@ -275,7 +277,7 @@ class Streamed:
         return {parameter: (own - agreed).mul_(self._share) for parameter, own, agreed in copies}
 
     def _earners(self) -> set[int]:
-        """The pods that have a distance to land."""
+        """The pods that have a pseudo-gradient to land."""
         return {pod for pod, share in self._counters.shares.items() if share}
 
     def _adopt_agreed(self) -> None:
