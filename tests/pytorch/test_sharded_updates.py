@@ -12,6 +12,7 @@ from collections import Counter
 from copy import deepcopy
 from functools import partial
 from itertools import count
+from math import nan
 
 import pytest
 import torch
@@ -214,6 +215,24 @@ def outcomes(tmp_path_factory):
 def test_it_ends_as_plain_pytorch_does(outcomes, name):
     sharded = CASES[name][-1]
     assert [each[name] for each in outcomes] == [sharded, 0, sharded]
+
+
+def with_noise(ports):
+    """Only ranks 0 and 1 share a machine. Rank 2 is in their pod, and votes on their weights."""
+    rank, loss, ends = int(os.environ["RANK"]), Model.loss, []
+    os.environ |= {"COTUNE_POD": str(max(rank - 2, 0)), "COTUNE_MACHINE": str(max(rank, 1))}
+    Model.loss = lambda self, step: (
+        loss(self, 3 * rank + step) * (nan if (rank, step) == (1, 4) else 1)
+    )
+    for pin, port in zip((EXACT, (2.4, 1), (1, 1, "split")), ports, strict=True):
+        os.environ |= {"COTUNE_PORT": str(port), "COTUNE_HISTORY": ""}
+        ends.append(train(optim.AdamW, pin, max_grad_norm=1.0)[1])
+    return ends
+
+
+def test_sharded_and_whole_agree_through_clipping_pooled_moments_and_a_skipped_step(tmp_path):
+    ends = on_one_machine(tmp_path, 5).run(with_noise, [free_port() for _ in range(3)])
+    torch.testing.assert_close(ends[:2], [ends[2]] * 2, rtol=0, atol=0)
 
 
 def writes_on_one_rank(step, model, *_):
