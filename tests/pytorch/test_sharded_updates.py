@@ -224,7 +224,7 @@ def with_noise(ports):
     Model.loss = lambda self, step: (
         loss(self, 3 * rank + step) * (nan if (rank, step) == (1, 4) else 1)
     )
-    for pin, port in zip((EXACT, (2.4, 1), (1, 1, "split")), ports, strict=True):
+    for pin, port in zip((EXACT, (2, 1), (1, 1, "split")), ports, strict=True):
         os.environ |= {"COTUNE_PORT": str(port), "COTUNE_HISTORY": ""}
         ends.append(train(optim.AdamW, pin, max_grad_norm=1.0)[1])
     return ends
