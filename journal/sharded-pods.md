@@ -29,3 +29,19 @@ All see the same largest and smallest number, so all go on or none does. That is
 - No checkpoint was saved on a default cluster. Its store is behind the spine, a small job had one gateway, and only a gateway may upload. A sharded pod now has a gateway for each
   slice. That also spares each shard a hop, but a pod of 128 would have 128 flows, which is untried.
 - When a worker was killed, the others waited half an hour for a replacement that no process group could take. They now save and fail.
+
+## Against stock HSDP
+
+`python benchmarks/sharded.py` trains 49M values in two pods of two, at 32 bits on loopback. These are three pairs of runs in turns, on four cores of a busy machine (live training).
+Both ended at the same loss.
+
+| over stock HSDP | runs | floor |
+| --- | --- | --- |
+| a step's time | 0.80, 1.08, 0.86. Stock's own varied twofold | 1.10 |
+| processor time | 0.96, 1.12, 1.01 | |
+| peak memory | 1.15, 1.12, 1.14 | 1.10 |
+
+The memory floor is missed. Beside stock's 1,830 MB, a worker holds its gradient and the sum, at 93 MB each; 27 to 107 MB of pooled payloads; and 32 MB of imports. Stock's gradient
+lies in its heap, whose size hardly shrank without it.
+
+Summing in place would save one copy. But an aborted round is redone from the gradient, so that needs a round which computes again, and is not built.
