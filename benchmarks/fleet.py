@@ -23,8 +23,8 @@ from pathlib import Path
 
 from races import contenders
 from races.contenders import positive
-from races.entries import REFERENCES, say
-from races.fleet import FLEETS, Fleet, conclude, figures
+from races.entries import say
+from races.fleet import FLEETS, STOCK, Fleet, conclude, figures
 from races.suite import FIRST_SEED, PODS, named
 
 from cotune.core.errors import CotuneError, InputError
@@ -58,12 +58,12 @@ def measure(options):
         runs.append(fleet.exact())
     entries = {name: fleet.entries(name, runs) for name in names if name != "exact"}
     for name in [*entries] * options.repeats:
-        runs.append(fleet.run(name, entries[name], options.out))
+        runs.append(fleet.run(name, entries[name], options.out, options.part))
     return figures(runs) | fleet.description() | {"runs": runs}
 
 
 def contender(text):
-    return text if text in REFERENCES else contenders.checked(text)
+    return text if text in STOCK else contenders.checked(text)
 
 
 def arguments():
@@ -77,13 +77,16 @@ def arguments():
     add("--models", nargs="+", help=suites)
     add("--jobs", type=positive, help=f"they take the models in turn (default: {JOBS})")
     add("--seed", type=positive, help=f"default: {FIRST_SEED}")
-    who = f"alone, the limit; exact, for DDP's losses; {contenders.HELP}"
+    who = f"alone, the limit; exact, for DDP's losses; ddp-bf16; {contenders.HELP}"
     who += f" (default: {' '.join(DEFAULT_CONTENDERS)})"
     add("--contenders", nargs="+", type=contender, default=DEFAULT_CONTENDERS, help=who)
     add("--against", type=Path, help="an earlier --json: its fleet, its spine, and its other runs")
     add("--repeats", type=positive, default=1, help="with the contenders in turn")
+    add("--part", type=float, default=1.0, help="time this share of the steps, and extrapolate")
     add("--out", type=Path, help="a folder in which to keep cotune's histories")
     options = parser.parse_args()
+    if not 0 < options.part <= 1:
+        parser.error("--part is a share, above 0 and at most 1")
     if options.against and (options.models or options.jobs or options.seed):
         parser.error("--against gives the models, the jobs and the seed")
     return options

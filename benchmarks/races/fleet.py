@@ -3,6 +3,7 @@
 import json
 import sys
 from dataclasses import asdict, dataclass
+from math import ceil
 from statistics import geometric_mean
 
 import torch.distributed as dist
@@ -23,6 +24,7 @@ RACE = "annealed"
 # By Larkspur's ratio `skip-gram` alone would need more than the fastest spine.
 FLEETS = SUITES | {"seen": ("lion-lm", "lstm-words", "resnet", "vit", "gru-waves", "lstm-lm")}
 SEEDS_A_FLEET = 1000
+STOCK = REFERENCES | {"ddp-bf16": ("ddp", {"hook": "bf16"})}
 
 
 def best_options(model, peer):
@@ -88,7 +90,7 @@ class Fleet:
         entries = []
         for model, budget, seed in self.jobs:
             compute_s = budget * self.speeds[model]["step_s"]
-            way = REFERENCES.get(contender) or ("cotune", cotune_options(contender, compute_s))
+            way = STOCK.get(contender) or ("cotune", cotune_options(contender, compute_s))
             entries.append(arena.Entry(model, RACE, *way, budget, seed))
         return entries
 
@@ -104,7 +106,9 @@ class Fleet:
             for (model, _, options, seed), batches in zip(jobs, lengths, strict=True)
         ]
 
-    def run(self, contender, entries, out):
+    def run(self, contender, entries, out, part=1.0):
+        """Jobs take only a `part` of their steps, and their times are scaled to the whole."""
+        whole, entries = entries, [it._replace(batches=ceil(part * it.batches)) for it in entries]
         try:
             spine = arena.Spine.congested(self.rate)
             outcomes = arena.run(entries, spine, checkout(contender), out).outcomes
@@ -112,10 +116,13 @@ class Fleet:
             say(f"{contender} failed: {error}")
             return {"contender": contender, "error": str(error)}
         jobs = [e._asdict() | kept(each) for e, each in zip(entries, outcomes, strict=True)]
+        for job, entry in zip(jobs, whole, strict=True):
+            job["training_s"] *= entry.batches / job["batches"]
         times = (f"{job['training_s']:.3g}" for job in jobs)
         say(f"{contender}: {', '.join(times)} s")
         starts = [outcome["began"] for outcome in outcomes]
-        return {"contender": contender, "started_within_s": max(starts) - min(starts), "jobs": jobs}
+        run = {"contender": contender, "extrapolated": part < 1}
+        return run | {"started_within_s": max(starts) - min(starts), "jobs": jobs}
 
 
 def _exact_losses(runs):
@@ -130,7 +137,7 @@ def _row(runs, exact):
     row = {"finished": all(finished(job) for run in runs for job in run["jobs"])}
     row["each_run_s"] = [geometric_mean(job["training_s"] for job in run["jobs"]) for run in runs]
     row["geomean_s"] = geometric_mean(row["each_run_s"])
-    if exact and row["finished"]:
+    if exact and row["finished"] and not any(run.get("extrapolated") for run in runs):
         pairs = (pair for run in runs for pair in zip(run["jobs"], exact, strict=True))
         losses = [job["held_out_loss"] / loss for job, loss in pairs]
         row |= {"worst_loss_over_ddp": max(losses), "mean_loss_over_ddp": geometric_mean(losses)}

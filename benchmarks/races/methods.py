@@ -20,6 +20,7 @@ from .suite import sample_order, trained
 
 # Stock DDP: the reference for every loss.
 EXACT = {"hook": "fp32"}
+HALF_HOOKS = {"fp16": default_hooks.fp16_compress_hook, "bf16": default_hooks.bf16_compress_hook}
 # PowerSGD fails on gloo with several buckets, whose callbacks start collectives in any order.
 ONE_BUCKET_MB = 2000
 # PowerSGD sends this many steps in fp32, while DDP lays out its buckets.
@@ -95,7 +96,7 @@ class Ddp(Peer):
 
 
 def hooked(model, hook, group=None, **options):
-    """Stock DDP under fp32, fp16 or powersgd:RANK, and how many backward passes it needs first.
+    """Stock DDP under fp32, fp16, bf16 or powersgd:RANK, and the backward passes it needs first.
 
     Buckets are laid out on those, which spares PowerSGD two gradients in fp32.
     """
@@ -104,13 +105,13 @@ def hooked(model, hook, group=None, **options):
     called = DistributedDataParallel(
         model,
         process_group=group,
-        bucket_cap_mb=None if hook in ("fp32", "fp16") else ONE_BUCKET_MB,
+        bucket_cap_mb=None if hook in ("fp32", *HALF_HOOKS) else ONE_BUCKET_MB,
         **_no_opening_broadcast(),
         **options,
     )
-    if hook == "fp16":
-        called.register_comm_hook(group, default_hooks.fp16_compress_hook)
-    if hook in ("fp32", "fp16"):
+    if hook in HALF_HOOKS:
+        called.register_comm_hook(group, HALF_HOOKS[hook])
+    if hook in ("fp32", *HALF_HOOKS):
         return called, 0
     rank = int(hook.removeprefix("powersgd:"))
     state = powerSGD_hook.PowerSGDState(
