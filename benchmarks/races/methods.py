@@ -110,7 +110,8 @@ def hooked(model, hook, group=None, **options):
         **options,
     )
     if hook in HALF_HOOKS:
-        called.register_comm_hook(group, HALF_HOOKS[hook])
+        # DDP takes the bf16 hook, by its name, only with NCCL. It works on gloo too.
+        called.register_comm_hook(group, lambda state, bucket: HALF_HOOKS[hook](state, bucket))
     if hook in ("fp32", *HALF_HOOKS):
         return called, 0
     rank = int(hook.removeprefix("powersgd:"))
