@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import struct
 import time
+from collections import Counter
 from collections.abc import Iterator
 from math import inf
 from typing import Any
@@ -52,6 +53,8 @@ class Buffers:
 
 
 _records = Buffers(RECORD_BYTES + _TAG_BYTES, most_kept=16)
+# By pacer, the wires that are writing under it. They share its floor.
+_writers: Counter[Pacer | None] = Counter()
 
 
 class Wire:
@@ -107,11 +110,22 @@ class Wire:
         self._push()
 
     async def write(self, data: memoryview, pacer: Pacer | None = None) -> None:
+        _writers[pacer] += 1
+        try:
+            await self._write(data, pacer)
+        finally:
+            _writers[pacer] -= 1
+            if not _writers[pacer]:
+                del _writers[pacer]
+
+    async def _write(self, data: memoryview, pacer: Pacer | None) -> None:
         meter = pacer and Meter(pacer)
         if meter and pacer:
             meter.begin(self._socket)
             tcp.limit_unsent(self._socket, max(_UNSENT_BYTES, pacer.quantum // 8))
         while data:
+            if pacer and self._throttle:
+                self._window.floor = pacer.floor / _writers[pacer]
             size = min(len(data), FRAME_BYTES, max(pacer.quantum, 1) if pacer else FRAME_BYTES)
             size = await self._allowed(size)
             if meter and pacer:
