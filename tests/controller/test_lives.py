@@ -645,10 +645,10 @@ async def test_a_malformed_object_is_passed_over(make, folder, offsets):
 
 @with_store
 async def test_an_error_in_one_jobs_survey_holds_up_no_other(make, monkeypatch):
-    async def contents(store):
+    async def contents(store, **options):
         if store._folder.startswith("odd"):
             raise OverflowError
-        return await real(store)
+        return await real(store, **options)
 
     world, real = make(), Store.contents
     for name in ("odd", "sound"):

@@ -98,7 +98,9 @@ async def test_the_s3_port_serves_a_job_its_own_bucket_and_nobody_else(cluster):
     async with aiohttp.ClientSession() as session:
         for bucket in (f"{endpoint}/{access.bucket}" for endpoint in access.endpoints):
             assert await (await session.get(f"{bucket}/{shard.key}", ssl=tls)).read() == data
-            assert (await session.put(f"{bucket}/note", data=b"hello", ssl=tls)).status == 200
+            for body in (b"", b"hello"):
+                assert (await session.put(f"{bucket}/note", data=body, ssl=tls)).status == 200
+                assert await (await session.get(f"{bucket}/note", ssl=tls)).read() == body
             listed = await (await session.get(f"{bucket}?list-type=2", ssl=tls)).text()
             assert f"<Key>{shard.key}</Key>" in listed and "<Key>note</Key>" in listed
             assert (await session.delete(f"{bucket}/note", ssl=tls)).status == 204

@@ -84,8 +84,10 @@ class S3Port:
                     return await _download(request, store, key)
             case "PUT", True if (size := request.content_length) is not None and size <= MAX_BYTES:
                 async with self._turn:
-                    data = await request.content.readexactly(size)
-                    await store.put(Upload(msgspec.convert(key, Key), data, await digest_of(data)))
+                    data = await request.content.readexactly(size) if size else b""
+                    await store.replace(
+                        Upload(msgspec.convert(key, Key), data, await digest_of(data))
+                    )
                 return web.Response()
             case "DELETE", True:
                 await store.delete([key])

@@ -162,18 +162,27 @@ class Nodes:
         objects, doubt = await self._objects(prefix)
         return sorted({each.key for each in objects}), doubt
 
+    async def replace(self, upload: Upload) -> None:
+        """For a key that does not hold its hash, and so may have had other bytes."""
+        earlier, _ = await self._objects(upload.key)
+        await self.put(upload)
+        await self._delete([each for each in earlier if each.key == upload.key])
+
     async def delete(self, keys: Collection[str]) -> None:
         doomed, (listed, doubt) = set(keys), await self._objects("")
         objects = [each for each in listed if each.key in doomed]
+        await self._delete(objects)
+        unseen = doomed.difference(each.key for each in objects)
+        if doubt and not all(key.endswith(SYNCED) for key in unseen):  # Only S3 has such keys.
+            raise Failure(doubt)
+
+    async def _delete(self, objects: list[Object]) -> None:
         for start in range(0, len(objects), _OBJECTS_AT_ONCE):
             request = partial(messages.Delete, objects=objects[start : start + _OBJECTS_AT_ONCE])
             # The nodes tell each other, so it is enough that one lost disk cannot undo it.
             tries = await self._round()
             if len(await self._ask_all(tries, request, Done, lambda done: len(done) > 1)) < 2:
                 raise tries.failure()
-        unseen = doomed.difference(each.key for each in objects)
-        if doubt and not all(key.endswith(SYNCED) for key in unseen):  # Only S3 has such keys.
-            raise Failure(doubt)
 
     async def _objects(self, prefix: str) -> tuple[set[Object], str]:
         """Also says why some may be missing, if any may."""
