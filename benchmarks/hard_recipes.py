@@ -1,10 +1,12 @@
-"""Recipes that an approximate exchange is apt to harm, with matrices as wide as real ones.
+"""Recipes that an approximate exchange is apt to harm.
 
     python benchmarks/final_loss.py train runs/ends.jsonl $(python benchmarks/hard_recipes.py)
 
-Narrow forms of these broke the bounded coder's bold form. journal/default-bound.md has the results.
+Narrow forms of the first eight broke the bounded coder's bold form; see journal/default-bound.md.
+The rest are small, and broke some version of its cautious form; see journal/breaking-the-coder.md.
 """
 
+import os
 from collections.abc import Callable
 from dataclasses import replace
 from functools import cache, partial
@@ -14,9 +16,11 @@ from torch import nn
 
 from cotune.lab.workloads import schedules
 from cotune.lab.workloads.workload import Workload, cross_entropy, squared_error, tabled
+from cotune.torch.launch import Launch
 
 SAMPLES, HELD_OUT = 56_000, 8_000
 WIDTH, CLASSES, WORDS, EXPERTS, ROWS = 768, 384, 4096, 16, 1500
+MODULUS, SITES = 31, 8
 
 
 def recipe(name: str, draw: Callable, **fields) -> Workload:
@@ -77,6 +81,44 @@ def routed(count):
     return torch.cat([kinds[:, None], inputs], 1), goals + 0.5 * torch.randn_like(goals)
 
 
+def noisy_classes(count):
+    inputs = torch.randn(count, 128)
+    chances = (inputs @ torch.randn(128, 32) / 5).softmax(1)
+    return inputs, torch.multinomial(chances, 1)[:, 0]
+
+
+def sums(count):
+    terms = torch.randint(MODULUS, (count, 2))
+    return terms, terms.sum(1) % MODULUS
+
+
+def isotropic(count):
+    inputs = torch.randn(count, 128)
+    return inputs, inputs @ torch.randn(128, 128) / 128**0.5 + 0.3 * torch.randn(count, 128)
+
+
+def labelled_noise(count):
+    return torch.randn(count, 128), torch.randint(SITES, (count,))
+
+
+class Site(nn.Linear):
+    """A probe that knows its rank, since a workload's loader gives all ranks like data."""
+
+    def __init__(self):
+        super().__init__(128, SITES)
+        launch = Launch.read(os.environ)
+        self.rank, self.workers = launch.rank, launch.workers
+        self.centres = torch.randn(SITES, 128) / 4
+
+
+def own_classes(site, batch):
+    """Each rank trains on classes of its own, so the ranks' gradients nearly cancel."""
+    noise, labels = batch
+    if site.training:
+        labels = (labels * site.workers + site.rank) % SITES
+    return cross_entropy(site, ((site.centres[labels] + noise).relu() + 1, labels))
+
+
 class Experts(nn.Module):
     """One stacked weight. The first input names the expert."""
 
@@ -118,6 +160,11 @@ def two_layers():
     return nn.Sequential(nn.Linear(256, 1024, bias=False), nn.ReLU(), nn.Linear(1024, 16, False))
 
 
+def adder():
+    layers = nn.Linear(128, 128), nn.ReLU(), nn.Linear(128, MODULUS)
+    return nn.Sequential(nn.Embedding(MODULUS, 64), nn.Flatten(), *layers)
+
+
 PROBE = recipe(
     "probe",
     frozen_features,
@@ -150,6 +197,35 @@ TABLES = recipe(
 )
 PENALISED_TABLES = replace(TABLES, name="penalised-tables", loss=penalised)
 STACKED = recipe("stacked", routed, model=Experts, loss=squared_error, learning_rate=0.003)
+# Every tenth step has eight samples.
+SHORT_BATCH = replace(
+    recipe(
+        "short-batch",
+        noisy_classes,
+        model=partial(nn.Linear, 128, 32),
+        loss=cross_entropy,
+        learning_rate=0.003,
+        batch_size=512,
+    ),
+    samples=9 * 512 + 8,
+)
+OWN_CLASSES = recipe(
+    "own-classes", labelled_noise, model=Site, loss=own_classes, learning_rate=3e-3, batch_size=1024
+)
+# It ends while its loss still falls steeply, so the least loss of pace shows.
+UNFINISHED = recipe(
+    "unfinished", sums, model=adder, loss=cross_entropy, learning_rate=0.003, batch_size=256
+)
+# Its constant rate is 80% of that at which exact training diverges.
+NEARLY_UNSTABLE = recipe(
+    "nearly-unstable",
+    isotropic,
+    model=partial(nn.Linear, 128, 128),
+    loss=squared_error,
+    optimizer=torch.optim.SGD,
+    learning_rate=51.2,
+    schedule=schedules.constant,
+)
 
 if __name__ == "__main__":
     print(*(f"hard_recipes:{name}" for name, it in globals().items() if isinstance(it, Workload)))
