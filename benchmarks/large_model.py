@@ -1,6 +1,6 @@
 """Does the coder harm a model of 100M values? It trains one to its end, with the pods emulated.
 
-    python benchmarks/large_model.py runs/large.jsonl exact cautious@0.5
+    python benchmarks/large_model.py runs/large.jsonl exact cautious@0.25
     python benchmarks/final_loss.py score runs/large.jsonl
 
 The model is a transformer on the bytes of PyTorch's source, under AdamW with clipping. The pods'
@@ -9,7 +9,6 @@ the model itself can be on an accelerator.
 """
 
 import json
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -53,7 +52,7 @@ def train(model, data, setting: Setting | None, pods: int, steps: int, batch: in
     optimizer = torch.optim.AdamW(weights, betas=(0.9, 0.95), weight_decay=0.1, fused=True)
     pod_sums, total = (torch.empty(count, sum(sizes), pin_memory=pinned) for count in (pods, 1))
     order = HELD_OUT + torch.randperm(len(data) - HELD_OUT)[: steps * batch]
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads, threadpool_limits(1):
+    with ThreadPoolExecutor(torch.get_num_threads()) as threads, threadpool_limits(1, "blas"):
         spine = EmulatedSpine(tuple(tuple(it.shape) for it in weights), pods, threads.map)
         for step, numbers in enumerate(order.view(steps, pods, -1)):
             slopes = (torch.autograd.grad(mean_loss(model, data[it]), weights) for it in numbers)
