@@ -117,9 +117,10 @@ class Bench:
         """Seconds from `since` until the leader has heard from the lead of every job."""
         while time.time() - since < PATIENCE_S:
             states = Counter(job.state for job in (await self.fleet()).jobs)
-            if states["running"] >= 0.97 * self.options.jobs and not states["out-of-reach"]:
+            heard = states["running"] + states["starting"] + states["restarting"]
+            if heard >= 0.97 * self.options.jobs and not states["out-of-reach"]:
                 return round(time.time() - since, 2)
-            await asyncio.sleep(0.1)
+            await asyncio.sleep(0.5)
         sys.exit(f"the jobs did not all run: {dict(states)}")
 
     async def launch(self):
@@ -250,10 +251,12 @@ class Bench:
         if not self.options.minutes:
             return result
         result |= await self.steady()
+        print(result, file=sys.stderr)
         repeats = range(self.options.faults)
         result["all_redial_s"] = [await self.redial() for _ in repeats]
         for name, how in LOSSES.items():
             result[name] = summary([await self.lose([await self.leader()], how) for _ in repeats])
+            print(name, result[name], file=sys.stderr)
         restarts = [await self.lose(self.replicas, signal.SIGKILL) for _ in repeats[:3]]
         return result | {"all_killed": summary(restarts), "alarms": self.counts["alarm"]}
 

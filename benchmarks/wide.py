@@ -125,6 +125,7 @@ async def measure(live, options):
         "median": round(median(rounds), 2),
         "worst": round(max(rounds), 2),
     }
+    print(result, file=sys.stderr)
     for victim in (*victims, 0):
         live.kill(victim)
         workers -= 1

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import gc
-import resource
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -30,6 +29,7 @@ from cotune.storage.ledger.term import Term
 from cotune.transport import Server, serve
 from cotune.transport.certificates import issue
 from cotune.transport.revocations import Revocations
+from cotune.transport.sockets import allow_many
 from cotune.tuning.policies import make_policy
 
 _log = structlog.get_logger()
@@ -61,9 +61,7 @@ class ReplicaPlan:
 
 async def run_replica(plan: ReplicaPlan) -> None:
     """Until cancelled."""
-    # Each lead holds a connection, and a shell's usual limit is 1,024 files.
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    allow_many()
     replica = _Replica(plan)
     # Imported modules live for ever, and walking them would be most of each full collection.
     gc.freeze()

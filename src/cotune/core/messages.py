@@ -189,6 +189,8 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     handovers: tuple[tuple[int, Position], ...] = ()
     # Only in answer to an inquiry.
     launches: Launches | None = None
+    # In place of `REPORT_GAP`, if the leader has too many jobs to hear each that often.
+    report_gap: float = REPORT_GAP
 
 
 class Presence(Struct, frozen=True, tag=True):

@@ -5,6 +5,7 @@ import errno
 import logging
 import os
 import random
+import resource
 import socket
 import weakref
 from collections.abc import Callable
@@ -82,6 +83,12 @@ async def probe(address: Address, timeout: float, dscp: int = 0) -> Reply:
         except OSError:
             await asyncio.sleep(until - loop.time())
     return "silent"
+
+
+def allow_many() -> None:
+    """Each caller holds a file, and a shell's usual limit is 1,024."""
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
 
 
 def anybody(_: str) -> bool:

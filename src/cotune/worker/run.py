@@ -15,6 +15,7 @@ from cotune.core.jobs import JobSpec
 from cotune.transport.control_traffic import CONTROL_TRAFFIC, ControlTraffic
 from cotune.transport.idle import keeping_connections
 from cotune.transport.machines import MachineFinder
+from cotune.transport.sockets import allow_many
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Hello
 from cotune.worker.membership.member import Member
@@ -25,6 +26,9 @@ from cotune.worker.recovery.holdings import Holdings
 from cotune.worker.recovery.stash import Stash
 from cotune.worker.tasks import Tasks
 from cotune.worker.trainer import ChecksState, Trainer
+
+# Beyond so many workers, a lead might run out of files.
+_WIDE = 128
 
 _version = cache(metadata.version)
 
@@ -42,6 +46,8 @@ async def run_worker(
     raised there, and as a `CotuneError` on the others. Cancelling is like being killed.
     """
     _check(placement, spec)
+    if placement.workers > _WIDE:
+        allow_many()
     CONTROL_TRAFFIC.set(ControlTraffic())
     randomness, tasks = random.SystemRandom(), Tasks()
     agreed = (spec.name, spec.gradient_bytes, trainer.shapes, trainer.shards, trainer.elastic)

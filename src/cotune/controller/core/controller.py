@@ -43,12 +43,14 @@ from cotune.core.configuration import Reason
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
 from cotune.core.measurements import LinkSample
-from cotune.core.messages import LEDGER_BEHIND, GenerationRequest, Report, Update
+from cotune.core.messages import LEDGER_BEHIND, REPORT_GAP, GenerationRequest, Report, Update
 from cotune.core.transactions import Outcome
 from cotune.tuning.policy import Policy
 
 # What has been learned is saved with each change of setting, and this often. Leads keep the rest.
 SAVE_EVERY_S = 30.0
+# A report costs about as much as the step in it, so a large fleet sends fewer, fuller ones.
+_REPORTS_AN_INTERVAL = 300
 # While so many launches wait for the leader itself, or its reports queue up, it prices no steps and
 # plans only at one tick in so many.
 _RUSH_JOBS, _RUSH_PLAN_EVERY, _RUSH_LASTS_S = 50, 5, 2.0
@@ -309,7 +311,10 @@ class Controller:
     def _send(self, job: Job, resend: bool = False, refusal: Reason | None = None) -> Send:
         capacity = self.links.unlimited(spec) if (spec := job.saved.spec) else inf
         life = job.saved.life if job.saved.has_begun else None
-        return Send(job.name, replace(job.update(resend, refusal), capacity=capacity, life=life))
+        update = replace(job.update(resend, refusal), capacity=capacity, life=life)
+        gap = min(max(REPORT_GAP, self.tuner.planned / _REPORTS_AN_INTERVAL), 1.0)
+        job.progress.reports_every(gap * self.fleet.control_interval)
+        return Send(job.name, replace(update, report_gap=gap))
 
     def _delete(self, now: float, name: str, findings: Findings) -> None:
         job = self.find(now, name)

@@ -34,6 +34,9 @@ class StepEstimate:
     def reached(self, now: float, announced: int) -> None:
         self.announced, self.heard_at = announced, now
 
+    def reports_every(self, seconds: float) -> None:
+        self._report_gap = seconds
+
     def missed(self) -> None:
         self._doublings = min(self._doublings + 1, _MAX_DOUBLINGS)
 

@@ -37,7 +37,9 @@ class Tuner:
         self.has_lesson = False
         self._fleet, self._name = fleet, fleet.policy
         self._links = links
-        self._jobs, self._planned = jobs, 0
+        self._jobs = jobs
+        # How many jobs the last plan had.
+        self.planned = 0
         self.turns = Turns(jobs, fleet.control_interval)
         if shared.memory and shared.policy == fleet.policy:
             policy.restore_shared(now, shared.memory)
@@ -74,7 +76,7 @@ class Tuner:
         ends = job.books.ends(now, report)
         for measurement, ended_at in zip(report.measurements, ends, strict=True):
             if job.admitted and prices:
-                job.books.price(now, job.admitted, measurement.setting, self.policy, self._planned)
+                job.books.price(now, job.admitted, measurement.setting, self.policy, self.planned)
             if job.take_in(measurement, ended_at) and job.admitted:
                 self.policy.observe_step(now, measurement)
 
@@ -100,7 +102,7 @@ class Tuner:
             if not (job.holds_share or job.request):
                 self.release(now, job)
         views = dict(_Views(self._jobs, self.frozen))
-        self._planned = len(views)
+        self.planned = len(views)
         for each in views.values():
             each.changeable &= not self.turns.are_taken(now, each.spec)
         for decision in self.policy.plan(now, views) if searches else ():

@@ -67,7 +67,7 @@ class Lead:
 
     def __init__(self, control_interval: float, saves: bool = False) -> None:
         self._interval, self._saves = control_interval, saves
-        self._backlog = Backlog()
+        self._backlog, self._report_gap = Backlog(), REPORT_GAP
         self._reported_at = self._kept_alive_at = -inf
         self._phase: Literal["running", "between", "finished"] = "between"
         self._ending: Ending | None = None
@@ -309,7 +309,7 @@ class Lead:
             urgent |= snapshots.unhealthy_step < measurement.step - 1
             snapshots.unhealthy_step = measurement.step
         urgent |= self._phase == "running" and snapshots.publish(finished=False)
-        if urgent or now - self._reported_at >= REPORT_GAP * self._interval:
+        if urgent or now - self._reported_at >= self._report_gap * self._interval:
             return self._report(now)
         return []
 
@@ -384,6 +384,7 @@ class Lead:
         entry, known = update.entry, self._entry
         if entry and entry.number >= self._witnessed:
             self._share, self._capacity = update.share, update.capacity
+            self._report_gap = update.report_gap
         if entry and (known is None or entry.number > known.number):
             work += self._witness(now, entry, update)
         if update.resend:

@@ -35,7 +35,7 @@ class Survey:
         connected: Collection[int],
         suspects: Collection[int],
     ) -> None:
-        self.began, self._number = now, number
+        self.began, self._number, self.ranks = now, number, set(sites)
         machines = defaultdict(list)
         for rank, (pod, door) in sites.items():
             machines[pod, door.host, rank in connected, rank in suspects].append(rank)

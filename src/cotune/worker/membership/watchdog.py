@@ -157,7 +157,9 @@ class Watchdog:
             return
         self._note_sites()
         self._surveys, self._surveyed = self._surveys + 1, (roster.call, roster.connected)
-        sites = {own: self._sites[own]} | self._sites
+        # One that has joined since the roll call may be a new process, with another door.
+        unknown = roster.connected - roster.answers.keys() - roster.apart - {own}
+        sites = {rank: self._sites[rank] for rank in (own, *self._sites) if rank not in unknown}
         self._survey = Survey(now, self._surveys, sites, roster.connected, suspects)
         self._gathering.post([*self._survey.questions()])
 
@@ -183,7 +185,7 @@ class Watchdog:
         # One that is away though the lead reaches its machine would not come under another either.
         is_better &= len(best & (connected | cuts.get(own, frozenset()))) > len(kept)
         self.is_outnumbered = is_better and self._is_enough(best)
-        apart = (connected & self._sites.keys()) - kept
+        apart = (connected & survey.ranks) - kept
         if not (dropped := apart & inside):
             roster.set_apart(now, apart, kept)
         elif (self._is_cut(survey.began) or len(kept) > len(inside)) and self._is_enough(kept):
