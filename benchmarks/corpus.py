@@ -141,17 +141,22 @@ class Model:
         for bits, seed in product(STREAMED_BITS, range(seeds)):
             yield from (task(rung_for(bits), seed), task(streamed(bits), seed))
 
-    def missing(self, seeds: int) -> Iterator[Task]:
-        yield from (task for task in self.grid() if task.setting not in self.runs)
-        yield from (task for task in dict.fromkeys(self.annealed(seeds)) if task not in self.ends)
+    def missing(self, seeds: int, again: bool) -> Iterator[Task]:
+        for task in dict.fromkeys((*self.grid(), *self.annealed(seeds))):
+            is_held = task.setting in self.runs if task.stage == "grid" else task in self.ends
+            if not is_held or (again and task.setting.form):
+                yield task
 
     def gather(self) -> None:
-        """Runs at settings that the grid no longer has are dropped."""
-        runs = [self.runs[task.setting] for task in self.grid() if task.setting in self.runs]
-        for task in self.missing(seeds=len(list(self.work.glob(f"annealed_{self.name}_*")))):
-            if task.path(self.work).exists() and task.stage == "grid":
+        """WORK's runs replace those held. Any that the grid no longer has are dropped."""
+        runs = []
+        for task in self.grid():
+            if task.path(self.work).exists():
                 runs.append(thinned(read(task.path(self.work)).run()))
-            elif task.path(self.work).exists():
+            elif task.setting in self.runs:
+                runs.append(self.runs[task.setting])
+        for task in self.annealed(seeds=len(list(self.work.glob(f"annealed_{self.name}_*")))):
+            if task.path(self.work).exists():
                 self.ends[task] = read(task.path(self.work)).rows[-1].loss
         self.folder.mkdir(parents=True, exist_ok=True)
         if runs:
@@ -238,6 +243,7 @@ def main(
         Literal["annealed", "streamed"] | None, typer.Option(help="Leave the others for later.")
     ] = None,
     seeds: Annotated[int, typer.Option(min=1, help="Of the annealed runs to compare.")] = 1,
+    again: Annotated[bool, typer.Option(help="Also remake the coded rungs' runs.")] = False,
     processes: int = os.cpu_count() or 1,
 ) -> None:
     names = model or [name for name in CORPUS if name not in SET_ASIDE]
@@ -251,7 +257,7 @@ def main(
     tasks = [
         task
         for each in models
-        for task in each.missing(seeds)
+        for task in each.missing(seeds, again)
         if only in (None, task.stage, task.setting.streams and "streamed")
     ]
     # Annealed runs decide most, so they go first. Then the longest, so that processes end together.

@@ -93,6 +93,8 @@ def _making_up(spec: JobSpec, now: Price, then: Price, compute_s: float) -> Advi
 def terms_of(spec: JobSpec) -> str:
     """What its owner has asked of its loss."""
     terms = [f"tolerance={spec.tolerance:g} on the final loss"]
+    if not spec.tolerance and any(each.bound for each in spec.harmless):
+        terms = ["no tolerance given"]  # Typed out, one of 0 would keep the job to floats.
     if to_stream := spec.options_to_stream:
         terms[0] += f" ({as_typed(to_stream)} would let it stream)"
     if spec.extra_training:
