@@ -41,7 +41,7 @@ def _is_sum(summed: Round, bits: float) -> bool:
     gots, right = summed.gots, gradient_of(summed.samples)
     if bits >= 16:
         return all(g["sum"] == digest(right) and g["off_whole"] < 0.25 for g in gots)
-    low, high = OWN_SHARE[bits]
+    low, high = OWN_SHARE[max(rung for rung in OWN_SHARE if rung <= bits)]
     holds = all(low < each["own_share"] < high for each in gots)
     norm = np.linalg.norm(right)
     return holds and (bits < 4 or abs(gots[0]["norm"] - norm) <= 0.05 * norm)

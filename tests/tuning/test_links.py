@@ -152,6 +152,15 @@ def test_a_brief_slow_timing_of_another_accumulation_is_forgotten():
     assert timing.compute_s(np.array([4.0])) == pytest.approx(4, rel=0.02)
 
 
+def test_a_monitors_noise_does_not_delay_the_news_of_a_large_change():
+    forecast, random = LinkForecast(LinkSpec(0, 100.0)), np.random.default_rng(0)
+    for second in range(600):
+        load = 95 if second // 60 % 2 else 40
+        forecast.observe_sample(second, LinkSample(0, 1.0, random.normal(load, 2), 0.0), 0.0)
+        if second % 60 == 3:
+            assert forecast.capacity(second) == pytest.approx(100 - load, abs=5)
+
+
 @pytest.mark.parametrize("half_s", [3, 8, 15])
 @pytest.mark.parametrize("monitored", [True, False])
 def test_the_forecast_takes_the_mean_of_fast_waves_and_follows_their_end(half_s, monitored):

@@ -10,8 +10,9 @@ from cotune.core.measurements import LinkSample
 
 # The level is the mean since the last lasting change, over at most this long.
 _MEMORY_S = 60.0
-# Free capacity that is off by this share of itself, and this share of the link, has moved.
-_MOVED_SHARE, _MOVED_SHARE_OF_LINK = 0.12, 0.01
+# Free capacity that is off by this share of itself, and this share of the link, has moved. Large
+# moves are timed apart, or noise that passes for small spikes would delay them too.
+_SMALL_MOVE, _LARGE_MOVE = (0.12, 0.01), (0.25, 0.1)
 # A move is lasting once it has outlasted the link's spikes by this much, within these bounds.
 _SPIKE_MARGIN, _PATIENCE_S = 1.5, (2.0, 30.0)
 _SPIKES_FORGOTTEN_S = 300.0
@@ -28,6 +29,44 @@ class LinkMemory(Struct, array_like=True):
     spike_s: float = 0.0
     # The capacity that would explain how long the fleet's own transfers take.
     implied: float = math.nan
+    large_spike_s: float = 0.0
+
+
+class _Moves:
+    """Tells lasting moves of some size from spikes, whose length it learns."""
+
+    def __init__(self, share: float, share_of_link: float, capacity: float) -> None:
+        self._share, self._least = share, share_of_link * capacity
+        # The (time, free capacity) of samples, as far back as its patience goes.
+        self._recent: deque[tuple[float, float]] = deque()
+        # The last move: where to, and which way. And when it last turned, and the time before.
+        self._moved_to, self._way, self._turns = math.inf, 0, (-math.inf, -math.inf)
+
+    def spike_s(self, now: float, free: float) -> float:
+        """Of one that this sample ends, or 0. It is the shorter of two spells between turns."""
+        if not math.isfinite(self._moved_to):
+            self._moved_to = free
+        way, spell_s = self._side(free, self._moved_to), 0.0
+        if way and way != self._way:
+            before, last = self._turns
+            spell_s, self._turns = min(now - last, last - before), (last, now)
+        if way:
+            self._moved_to, self._way = free, way
+        return spell_s if spell_s < _PATIENCE_S[1] else 0.0
+
+    def follow(self, now: float, free: float, spike_s: float, memory: LinkMemory) -> None:
+        """Starts the level anew, if the free capacity has left it for longer than spikes do."""
+        patience_s = min(max(_SPIKE_MARGIN * spike_s, _PATIENCE_S[0]), _PATIENCE_S[1])
+        (recent := self._recent).append((now, free))
+        while now - recent[0][0] > patience_s - 1e-3:
+            recent.popleft()
+        if {self._side(each, memory.level) for _, each in recent} in ({1}, {-1}):
+            memory.level = sum(each for _, each in recent) / len(recent)
+            memory.level_s = patience_s
+
+    def _side(self, free: float, level: float) -> int:
+        slack = self._share * level + self._least
+        return (free - level > slack) - (free - level < -slack)
 
 
 class LinkForecast:
@@ -38,10 +77,7 @@ class LinkForecast:
         self.memory = memory or LinkMemory()
         self._sampled_at = -math.inf
         self._evidence = 0.0
-        # The (time, free capacity) of samples, as far back as its patience goes.
-        self._recent: deque[tuple[float, float]] = deque()
-        # The last move: where to, and which way. And when it last turned, and the time before.
-        self._moved_to, self._way, self._turns = math.inf, 0, (-math.inf, -math.inf)
+        self._small, self._large = (_Moves(*it, link.capacity) for it in (_SMALL_MOVE, _LARGE_MOVE))
 
     def monitored(self, now: float) -> bool:
         return now - self._sampled_at < _STALE_AFTER_S
@@ -80,34 +116,12 @@ class LinkForecast:
             self._observe(now, sample.seconds, max(self._link.capacity - others, 0.0))
 
     def _observe(self, now: float, seconds: float, free: float) -> None:
-        memory, recent = self.memory, self._recent
-        memory.spike_s *= math.exp(-seconds / _SPIKES_FORGOTTEN_S)
-        self._time_spikes(now, free)
-        patience_s = min(max(_SPIKE_MARGIN * memory.spike_s, _PATIENCE_S[0]), _PATIENCE_S[1])
-        recent.append((now, free))
-        while now - recent[0][0] > patience_s - 1e-3:
-            recent.popleft()
+        memory, kept = self.memory, math.exp(-seconds / _SPIKES_FORGOTTEN_S)
+        memory.spike_s = max(kept * memory.spike_s, self._small.spike_s(now, free))
+        memory.large_spike_s = max(kept * memory.large_spike_s, self._large.spike_s(now, free))
         memory.level_s = min(memory.level_s + seconds, _MEMORY_S)
         if math.isnan(memory.level):
             memory.level = free
         memory.level += (free - memory.level) * min(1.0, seconds / memory.level_s)
-        if {self._side(each, memory.level) for _, each in recent} in ({1}, {-1}):
-            memory.level = sum(each for _, each in recent) / len(recent)
-            memory.level_s = patience_s
-
-    def _time_spikes(self, now: float, free: float) -> None:
-        """A spike is the shorter of two spells between turns of the load."""
-        if not math.isfinite(self._moved_to):
-            self._moved_to = free
-        way = self._side(free, self._moved_to)
-        if way and way != self._way:
-            before, last = self._turns
-            if (spell_s := min(now - last, last - before)) < _PATIENCE_S[1]:
-                self.memory.spike_s = max(self.memory.spike_s, spell_s)
-            self._turns = last, now
-        if way:
-            self._moved_to, self._way = free, way
-
-    def _side(self, free: float, level: float) -> int:
-        slack = _MOVED_SHARE * level + _MOVED_SHARE_OF_LINK * self._link.capacity
-        return (free - level > slack) - (free - level < -slack)
+        self._small.follow(now, free, memory.spike_s, memory)
+        self._large.follow(now, free, memory.large_spike_s, memory)
