@@ -33,12 +33,14 @@ def train(bits):
             step.backward((model.weight * batch).sum(), count=1)
         norms.append(step.commit().grad_norm)
     exact = gradients.view(STEPS, 2, -1).mean(dim=1).norm(dim=1)
-    return np.divide(norms, exact.numpy()), given, model.weight.detach().numpy(), mask.numpy()
+    weights = model.weight.detach().numpy()
+    return np.divide(norms, exact.numpy()), given, weights, mask.numpy(), job.metrics()
 
 
 @pytest.mark.parametrize("bits", [SAFE_BITS, 0.25])
 def test_masked_weights_stay_put_and_clipping_goes_by_the_true_norm(tmp_path, bits):
-    (ratios, given, weights, mask), other = Launcher(tmp_path, "cotune").run(train, bits)
+    (ratios, given, weights, mask, gauges), other = Launcher(tmp_path, "cotune").run(train, bits)
+    assert 0.5 < gauges["cotune/sent_bits"] / bits < 2 and gauges["cotune/added_noise"] > 0
     assert weights.tobytes() == other[2].tobytes()
     assert not weights[~mask].any() and weights.any()
     # In the bold form, a value may still be waiting.

@@ -240,6 +240,8 @@ class Account(Struct, omit_defaults=True):
             self._restart(step.step, ended_at - seconds)
         elif step.paused_s > seconds:  # Between two steps.
             self._pause(ended_at - seconds - step.paused_s, step.paused_s)
+        elif step.since_s and self.position == (step.generation, step.step - 1):
+            totals.update_s += max(step.since_s - seconds, 0.0)  # Such as taking a snapshot.
         if 0 < step.paused_s <= seconds:
             self._pause(ended_at - seconds, step.paused_s)
             seconds -= step.paused_s
