@@ -138,7 +138,9 @@ def test_no_evidence_takes_a_default_job_past_the_safe_bound(pods):
 @pytest.mark.parametrize(
     ("kind", "options", "bound"),
     [
-        ("SGD", {}, SAFE_BOUND),
+        ("SGD", {}, SAFE_BOUND / 2),
+        ("ASGD", {}, SAFE_BOUND / 2),
+        ("RMSprop", {}, SAFE_BOUND),
         ("Muon", {}, SAFE_BOUND),
         ("Adam", {"betas": (0.95, 0.999)}, SAFE_BOUND),
         ("Adam", {"betas": (0.98, 0.999)}, SAFE_BOUND / 2),

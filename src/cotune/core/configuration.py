@@ -39,7 +39,7 @@ _CALM_RATE, _LEAST_CALM_BITS, _CALM_ON_TIME_EVERY = 0.5, 0.3, 4
 #   bold: small values wait until they have added up, which takes fewer bits and can harm
 Form = Literal["", "cautious", "bold"]
 # The widest bound that a job gets without its owner's word. It is that of a cautious rung below.
-SAFE_BOUND = 0.5
+SAFE_BOUND = 0.25
 # The rungs that fix the bound, and so the harm. Each is named by the bits that it usually takes.
 BOUNDED_RUNGS: dict[float, tuple[Form, float]] = {
     3.6: ("cautious", 0.125),

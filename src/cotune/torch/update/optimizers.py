@@ -46,11 +46,12 @@ def safe_bound(optimizer: Optimizer) -> float:
 
 
 def _safe_bound(optimizer: Optimizer) -> float:
-    """Heavy momentum has been harmed at the full bound, and so has Adamax, which keeps peaks."""
+    """SGD, heavy momentum and Adamax have been harmed at bounds that the others bore."""
     if (kind := _home_of_step(optimizer).removeprefix("torch.optim.")) not in _BEAR_NOISE:
         return 0.0
-    most = 0.0 if kind in ("sgd", "rmsprop") else _USUAL_MOMENTUM
-    is_sensitive = kind == "adamax" or max(map(momentum_of, optimizer.param_groups)) > most
+    most = 0.0 if kind == "rmsprop" else _USUAL_MOMENTUM
+    momentum = max(map(momentum_of, optimizer.param_groups))
+    is_sensitive = kind in ("adamax", "asgd", "sgd") or momentum > most
     return SAFE_BOUND / 2 if is_sensitive else SAFE_BOUND
 
 
