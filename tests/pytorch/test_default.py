@@ -1,0 +1,54 @@
+"""A job with no option, under the real tuner, on a link that holds it up."""
+
+import subprocess
+import sys
+
+import pytest
+import torch
+from torch import nn
+from torch.utils.data import DataLoader
+
+from cotune.core.configuration import SAFE_BITS, Setting
+from cotune.torch import Job
+from tests.pytorch.launching import Launcher
+
+
+def train():
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(64, 512), nn.Tanh(), nn.Linear(512, 64))
+    optimizer = torch.optim.AdamW(model.parameters())
+    loader = DataLoader(torch.randn(4000, 64), 32, shuffle=True)
+    job, results = Job(model, optimizer, loader, max_steps=30, target_loss=1e-6), []
+    for step in job.steps():
+        for batch in step:
+            step.backward((model(batch) - batch).square().sum(), count=batch.numel())
+        results.append(step.commit())
+    return results, job.metrics()
+
+
+@pytest.fixture
+def slow_link(tmp_path):
+    def cotune(*words):
+        command = [sys.executable, "-m", "cotune", *words, "--cluster", tmp_path / "cluster"]
+        return subprocess.check_output(command, text=True)
+
+    cotune("up", "--detach")
+    cotune("down")
+    file = tmp_path / "cluster" / "cluster.toml"
+    file.write_text(file.read_text().replace("\nspine", '\nfleet_cap = "1.5 Mb/s"\nspine'))
+    try:
+        cotune("up", "--detach")
+        yield cotune
+    finally:
+        cotune("down")
+
+
+def test_every_step_is_in_the_cautious_form_and_explain_tells_its_real_bits(slow_link, tmp_path):
+    launcher = Launcher(tmp_path, "cotune")
+    launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "job.ticket"
+    slow_link("ticket", "job", "--out", ticket)
+    (results, gauges), _ = launcher.run(train)
+    assert {each.setting for each in results} == {Setting(SAFE_BITS, 1)}
+    assert results[-1].loss < results[0].loss / 2
+    assert 1 < gauges["cotune/sent_bits"] < 6
+    assert "Coded sums took" in slow_link("explain", "job")
