@@ -39,7 +39,7 @@ committed half, at a fixed address. Its writes stay its own, and the next step s
 2 ms for 400 MB whether any page was written.
 
 The same window then replaced the gathering of the weights, and the hash that looked for a script's writes. Showing another half costs about 35 ms for
-400 MB, to map its pages again. A benchmark whose forward pass reads no weights would hide that, so they are mapped at once. Keeping both halves' page tables,
+400 MB, to map its pages again. A summed step maps them at once. A streamed one leaves that to the forward pass, so the large-step benchmark, which reads no weights, misses about 0.03 of DDP's time there. Keeping both halves' page tables,
 by `mremap`, would save it; that was not built.
 
 A private mapping is no snapshot for a forked child, so windows are copied before a fork. Plain PyTorch pays the same, in its next step.

@@ -106,6 +106,20 @@ def edits_state(step, model, optimizer, kept):
             optimizer.load_state_dict(kept["all"])
 
 
+def holds_aliases_of_state(step, model, optimizer, kept):
+    assert model[0]._version > kept.get("version", -1)
+    kept["version"] = model[0]._version
+    match step:
+        case 1:
+            kept["parked"] = {name: it.detach() for name, it in optimizer.state[model[0]].items()}
+            optimizer.state.clear()
+        case 3:
+            optimizer.state[model[0]] = {name: it.clone() for name, it in kept["parked"].items()}
+            kept["view"] = optimizer.state[model[0]]["exp_avg"].view(-1)
+        case 4 | 5:
+            kept["view"].mul_(0.5)
+
+
 def edits_weights(step, model, optimizer, kept):
     model[0].data.clamp_(-1, 1).add_(model[0].grad.mul_(0.01))
     model[4].data = model[4].data * 0.5
@@ -160,6 +174,7 @@ CASES = {
     },
     "16 bits": (ADAMW, HALVED, None, STEPS),
     "edited state": (ADAMW, EXACT, edits_state, STEPS),
+    "aliased state": (optim.AdamW, EXACT, holds_aliases_of_state, STEPS),
     "edited weights": (ADAMW, EXACT, edits_weights, STEPS),
     "view": (ADAMW, EXACT, writes_through_a_view, STEPS),
     "fork": (ADAMW, EXACT, forks, STEPS),

@@ -104,6 +104,7 @@ class ShardedOptimizer:
         if (ahead := self._ahead) and self._offsets:
             begun = (n for n in self._offsets.fresh if ahead.moves(groups[n], parameters[n]))
             self._offsets.commit(ahead.state, begun)
+        torch.autograd.graph.increment_version([it for it in parameters if it.grad is not None])
         self._optimizer._opt_called = True  # type: ignore[attr-defined]  # Or a scheduler warns.
 
     def _step_batch(self, group: int, states: dict[Tensor, dict[str, Tensor]]) -> None:

@@ -15,7 +15,7 @@ from cotune.core.gradients import Floats
 from cotune.torch.sharding.elementwise import SCALARS
 from cotune.torch.sharding.group import MachineGroup
 from cotune.torch.tensors.flat import Copy, Packing
-from cotune.torch.tensors.memory import address, is_flat
+from cotune.torch.tensors.memory import address, holders, is_flat
 from cotune.transport.segments import Segment, Window, whole_pages
 
 States: TypeAlias = dict[Tensor, dict[str, Any]]
@@ -60,10 +60,7 @@ class SharedState:
         self._parameters, packing = group.packing.parameters, group.packing
         memory, moments = segment.bytes.view(np.float32).reshape(2, -1), _moments(names)
         self._halves, self._committed = [_Half(packing, moments, half) for half in memory], 0
-        self._window = Window(memory[0].nbytes)
-        self._shown = _Half(packing, moments, self._window.bytes.view(np.float32))
-        # By parameter: the tensors of its state that view the window, with their addresses.
-        self._mapped: list[dict[str, tuple[Tensor, int]]] = [{} for _ in names]
+        self._open_window()
         self._indices = np.array([unit.tensor for unit in units], np.intp)
         self._firsts = np.array([unit.span.start == 0 for unit in units], np.bool_)
         # Each unit counts its steps by itself.
@@ -75,10 +72,13 @@ class SharedState:
 
     def begin(self, states: States) -> list[dict[str, Tensor]] | None:
         """For each unit, a copy of its state as the script sees it. None if that does not fit."""
+        if not self._is_intact(states):  # The script may keep what it has taken out.
+            self._window.keep()
+            self._open_window()
         self.fresh, self._foreign = set(), {}
         for index, parameter in enumerate(self._parameters):
             names, state = self.names[index], states.get(parameter, {})
-            if self._is_mapped(index, state):
+            if len(self._mapped[index]) == len(names):
                 continue
             if all(state.get(name) is None for name in names):
                 self.fresh.add(index)
@@ -110,23 +110,33 @@ class SharedState:
         for index in sorted({*self._foreign, *begun}, reverse=True):  # In the model's order.
             state = states.setdefault(self._parameters[index], {})
             for name in self.names[index]:
+                if name in self._mapped[index]:
+                    continue
                 view = self._shown.tensor(name, index)
                 if state.get(name) is None:
                     state[name] = view
+                elif holders(state[name]) > 1:  # Moving it would cut the script's views loose.
+                    state[name].copy_(view)
+                    continue
                 else:  # The script may hold that object.
                     state[name].data = view
                 self._mapped[index][name] = state[name], address(view)
         self._foreign = {}
 
-    def _is_mapped(self, index: int, state: dict[str, Any]) -> bool:
-        mapped = self._mapped[index]
-        for name, (tensor, place) in list(mapped.items()):
-            if address(tensor) != place:
-                del mapped[name]
-            elif state.get(name) is not tensor:  # The script may keep it, and it must not move on.
-                tensor.data = tensor.clone()
-                del mapped[name]
-        return len(mapped) == len(self.names[index])
+    def _open_window(self) -> None:
+        self._window = Window(len(self._segment.bytes) // 2)
+        memory = self._window.bytes.view(np.float32)
+        self._shown = _Half(self._group.packing, _moments(self.names), memory)
+        # By parameter: the tensors of its state that view the window, with their addresses.
+        self._mapped: list[dict[str, tuple[Tensor, int]]] = [{} for _ in self.names]
+
+    def _is_intact(self, states: States) -> bool:
+        for parameter, mapped in zip(self._parameters, self._mapped, strict=True):
+            state = states.get(parameter, {})
+            for name, (tensor, place) in mapped.items():
+                if state.get(name) is not tensor or address(tensor) != place:
+                    return False
+        return True
 
     def _of(self, number: int, half: _Half) -> dict[str, Tensor]:
         index, span = self._units[number]

@@ -82,7 +82,7 @@ class Sharding:
         if not (self._weights and self.step_into(self._weights[0], ahead)):
             return False
         self.commit()
-        self.mapped.show(self._weights[0])
+        self.mapped.show(self._weights[0], prefaults=True)
         self._weights.reverse()
         self.spread = self.group.spread
         return True

@@ -176,7 +176,7 @@ class PodWeights:
     def _show(self, copy: Copy) -> None:
         self._check_model()
         if not self._held:
-            self._mapped.show(copy, for_training=self.holds_own)
+            self._mapped.show(copy)
         elif copy is not self._held:
             self._mapped.exchange(copy)
             self.own, self.agreed = self.agreed, self.own

@@ -31,7 +31,7 @@ class Mapped:
         self._shown: Copy | None = None
         self._version = 0
 
-    def show(self, copy: Copy, for_training: bool = True) -> None:
+    def show(self, copy: Copy, prefaults: bool = False) -> None:
         """Gives the model these weights. Shared ones must not change until the next call."""
         if not (self.shows_shared and copy.source and (window := self._open())):
             if self._shown and (window := self._open()):
@@ -40,10 +40,10 @@ class Mapped:
             copy.write_parameters()
             return
         window.show(*copy.source)
-        if for_training:
-            window.prefault()
         self._shown, self._version = copy, self._version + 1
         self._move_in(window)
+        if prefaults:
+            window.prefault()
 
     def hold_own(self) -> tuple[Copy, Copy] | None:
         """Moves them to this worker's own memory. Returns that, and another copy to `exchange`."""
