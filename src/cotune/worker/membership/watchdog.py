@@ -192,6 +192,8 @@ class Watchdog:
             roster.set_apart(now, apart, kept)
             why = f"ranks {listed(dropped)} cannot reach all of the others, and are set aside"
             self._end_generation(why)
+        elif self._is_cut(survey.began) and roster.joiners:  # No commit will come to let them in.
+            self._end_generation(f"ranks {listed(roster.joiners)} have joined")
 
     def _is_enough(self, ranks: Collection[int]) -> bool:
         """Whether the job should go on with these alone, sooner than wait for the others."""
