@@ -44,4 +44,6 @@ Both ended at the same loss.
 The memory floor is missed. Beside stock's 1,830 MB, a worker holds its gradient and the sum, at 93 MB each; 27 to 107 MB of pooled payloads; and 32 MB of imports. Stock's gradient
 lies in its heap, whose size hardly shrank without it.
 
+Emptying the pool at each commit gained nothing that showed: memory was 1.05, 1.12 and 1.16, and time 1.00, 1.24 and 0.73. It was not kept.
+
 Summing in place would save one copy. But an aborted round is redone from the gradient, so that needs a round which computes again, and is not built.

@@ -19,7 +19,7 @@ REFUSED = {
     "FullyShardedDataParallel": "use `fully_shard`, inside each pod",
     "SyncBatchNorm": "it makes exchanges of its own; use BatchNorm or GroupNorm",
     "UninitializedParameter": "run one forward pass first, so that lazy modules have shapes",
-    "AcceleratedOptimizer": "import Accelerator from cotune.accelerate, which needs no Job",
+    "AcceleratedOptimizer": "use cotune.accelerate, or pass it as before `accelerator.prepare`",
     "AcceleratedScheduler": "pass the scheduler as it was before `accelerator.prepare`",
     "LBFGS": "it computes the loss again inside its step",
     "LayerWiseDummyOptimizer": "it updates during the backward pass, before any exchange",
