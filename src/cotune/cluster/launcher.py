@@ -52,17 +52,18 @@ async def keep_running(cluster: Cluster, nodes: Sequence[Node], say: Callable[[s
     name = "the cluster"
     with needing_room(name, cluster.folder), hold_lock(cluster.folder / _LAUNCHER_LOCK, name):
         kept = (_keep_one_running(cluster, node, say, _START_S) for node in nodes)
-        await race(*kept, _start_added_stores(cluster, say))
+        await race(*kept, _start_added_stores(cluster, set(nodes), say))
 
 
 def is_up(cluster: Cluster) -> bool:
     return bool(lock_holder(cluster.folder / _LAUNCHER_LOCK))
 
 
-async def _start_added_stores(cluster: Cluster, say: Callable[[str], None]) -> None:
+async def _start_added_stores(
+    cluster: Cluster, known: set[Node], say: Callable[[str], None]
+) -> None:
     """Those that `cotune add-store` writes into the file. One that fails stops no other node."""
-    known, file = set(cluster.nodes), cluster.folder / FILE_NAME
-    seen_at = file.stat().st_mtime_ns
+    file, seen_at = cluster.folder / FILE_NAME, 0
     async with asyncio.TaskGroup() as tasks:
         while True:
             await asyncio.sleep(_RESTART_S)

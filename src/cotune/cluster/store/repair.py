@@ -74,6 +74,7 @@ class Repair:
     def __init__(self, disk: Disk, peers: Peers, transfers: Transfers) -> None:
         self._disk, self._peers, self._transfers = disk, peers, transfers
         self._working: set[bytes] = set()
+        self._damaged_at: dict[bytes, float] = {}
         # The most pressing last.
         self._due: list[Object] = []
         # Nodes that have failed a copy, and are chosen last until then.
@@ -91,10 +92,17 @@ class Repair:
             if all(peer.was_asked for peer in self._peers.all.values()):
                 self._take_stock()
             pause_s = max(POLL_S / 2, _REVIEWING_PART * (time.monotonic() - began))
-            for its, described in list(self._disk.damaged.items()):
-                if self._peers.directory.safe_pair(self._peers.holders(its)):
-                    await self._disk.drop_damaged(described)
+            await self._drop_replaced()
             await asyncio.sleep(pause_s)
+
+    async def _drop_replaced(self) -> None:
+        """The others' copies may be damaged too, and that news may be on its way."""
+        disk, peers, now = self._disk, self._peers, time.monotonic()
+        self._damaged_at = {its: self._damaged_at.get(its, now) for its in disk.damaged}
+        for its, described in list(disk.damaged.items()):
+            is_old = self._damaged_at[its] < now - _THIRD_COPY_PATIENCE_S
+            if its in disk.held or (is_old and peers.directory.safe_pair(peers.holders(its))):
+                await disk.drop_damaged(described)
 
     def _take_stock(self) -> None:
         peers, due = self._peers, []

@@ -126,6 +126,8 @@ def header_of(first_shard: Blob, name: str) -> tuple[int, Any]:
     """The number of shared shards, and a part of the state that holds no tensor, or None."""
     start, layout = _contents(first_shard)
     begin, end = layout[HEADER]["data_offsets"]
+    if start + end > len(first_shard):
+        raise InputError("the checkpoint is damaged: its first shard is cut short")
     header = json.loads(bytes(first_shard[start + begin : start + end]))
     return header["shards"], rebuild(dict(header["state"]["dict"]).get(name), {})
 
@@ -176,6 +178,8 @@ def _tensors_of(shard: Blob) -> dict[str, Tensor]:
     spans = {
         name: range(*(start + at for at in its["data_offsets"])) for name, its in layout.items()
     }
+    if any(span.stop > len(shard) for span in spans.values()):
+        raise SafetensorError("a shard is cut short")
     kept = {n for n, span in spans.items() if _MOMENTS.fullmatch(n) and not span.start % ALIGNMENT}
     is_ours = isinstance(shard.obj, mmap.mmap) and len(shard.obj) == len(shard)
     if not is_ours or sum(len(spans[name]) for name in kept) < _WORTH_KEEPING * len(shard):

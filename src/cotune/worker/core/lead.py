@@ -102,7 +102,7 @@ class Lead:
         self._cut_version = 0
         self._share, self._capacity, self._unanswered = 1.0, inf, 0
         self._hurried, self._trusted_from = False, 0
-        self._snapshots = Snapshots(0.0, 0, HEALTHY_STEPS)
+        self._snapshots, self._returns = Snapshots(0.0, 0, HEALTHY_STEPS), 0
 
     @property
     def unsaved_measurements(self) -> int:
@@ -522,6 +522,10 @@ class Lead:
         self._copies = RollbackSchedule(
             now, self._spec, lacks_copy or was_empty, self._trusted_from
         )
+        # Going back is no fault, and a job that has diverged should not hurry to save.
+        cause = self._request.cause if self._request else None
+        self._returns += cause in ("diverged", "undone")
+        faults = 0 if cause == "diverged" else max(0, configuration.generation - 1 - self._returns)
         self._request, self._hurried = None, False
         self._phase = "running"
         self._generation = configuration.generation
@@ -530,7 +534,6 @@ class Lead:
         step = self._announced - 1
         if not entry.upload:
             unsaved = step - checkpoint_step_of(entry)
-            faults = configuration.generation - 1
             cost_s = self._snapshots.cost_s or assumed_cost_s(entry.checkpoint)
             self._snapshots = Snapshots(now, step, HEALTHY_STEPS, wait, unsaved, faults, cost_s)
         self.announce(self._announced)
