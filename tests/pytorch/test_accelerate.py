@@ -17,6 +17,8 @@ from tests.pytorch.toys import classifier, points, weights
 accelerate = pytest.importorskip("accelerate")
 
 EPOCHS, STEPS = 5, 25
+# Stock DDP can deadlock if it is freed after its process group.
+_NEVER_FREED = []
 
 
 def script(options, after_step=int, steps_every=1):
@@ -61,6 +63,7 @@ def script(options, after_step=int, steps_every=1):
         if steps == STEPS:
             break
         by_epoch.step()
+    _NEVER_FREED.append(model)
     accelerator.end_training()
     job = getattr(accelerator, "job", None)
     return weights(model), evaluated[-1], batches, job and job.outcome
