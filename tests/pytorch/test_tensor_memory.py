@@ -18,7 +18,7 @@ from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.hashes import Hashed
 from tests.pytorch.emulating import STREAMED, SUMMED, Script, emulated, trained
 from tests.pytorch.launching import Launcher
-from tests.pytorch.toys import classifier, points
+from tests.pytorch.toys import classifier, line_job, points
 
 TOUCHES = {"numpy", "data_ptr", "untyped_storage", "storage", "from_dlpack"}
 
@@ -71,6 +71,16 @@ def test_weights_with_no_host_memory_train_and_save_alike(setting, tmp_path):
     with pytest.raises(TypeError, match="host memory"):
         torch.ones(1).as_subclass(Remote).numpy()
     torch.testing.assert_close(final(Remote), final(Tensor), rtol=0, atol=0)
+
+
+def test_a_gradient_that_the_script_keeps_is_not_overwritten():
+    (model, job), kept = line_job([[1.0], [2.0], [3.0], [4.0]]), []
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+        step.commit()
+        kept.append(model.weight.grad.detach())
+    assert [each.item() for each in kept] == [1, 2, 3, 4]
 
 
 def sharded_step():

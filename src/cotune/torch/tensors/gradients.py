@@ -25,7 +25,7 @@ from cotune.core.errors import CotuneError, InputError
 from cotune.core.gradients import Floats, Shapes
 from cotune.torch.tensors.bf16_buffers import Bf16Buffers
 from cotune.torch.tensors.flat import Packing
-from cotune.torch.tensors.memory import address, holders, is_flat, local, shaped_like
+from cotune.torch.tensors.memory import address, holders, is_flat, local, move_storage, shaped_like
 from cotune.torch.tensors.scaling import UNMEASURED, scale_into
 from cotune.torch.tensors.tripwire import Tripwire
 
@@ -77,6 +77,7 @@ class Gradients:
         self._local_views, self._summed_views, self._half_views = map(self._views, flats)
         # By the address of a total: a tensor over it, and the views of that which become `.grad`.
         self._lent: dict[int, tuple[Tensor, list[Tensor]]] = {}
+        self._lends = True
         # Where this step's micro-batches are added.
         self._own_views = self._local_views
         # Where the exchange writes its sum.
@@ -261,7 +262,7 @@ class Gradients:
         ):
             if not used:
                 continue
-            alike = parameter.dtype == view.dtype and is_flat(parameter)
+            alike = self._lends and parameter.dtype == view.dtype and is_flat(parameter)
             # Another object, as `model.to` and `grad.data = ...` give that one other memory.
             parameter.grad = view.data if alike else shaped_like(parameter, view)
 
@@ -353,12 +354,16 @@ class Gradients:
         return tuple(tuple(local(each).shape) for each in self.parameters)
 
     def _leave_kept_gradients(self) -> None:
-        """A script that has kept a `.grad` of a shared sum keeps the memory too."""
-        if not (self.shared and (lent := self._lent.get(self._lendable.ctypes.data))):
+        """A `.grad` that the script has kept must not change. It gets copies from then on."""
+        lent = self._lent.get(self._lendable.ctypes.data)
+        if not lent or holders(lent[0]) <= 1 + len(lent[1]):
             return
-        if holders(lent[0]) > 1 + len(lent[1]):
+        if self.shared:
             self.shared.give_up_lent()
-            self._lent.clear()
+        else:
+            move_storage(lent[0])
+        self._lent.clear()
+        self._lends = False
 
     def _trained_now(self) -> set[Tensor]:
         groups = self._optimizer.param_groups

@@ -106,3 +106,12 @@ def holders(tensor: Tensor) -> int:
     """How many tensors refer to its storage, itself included."""
     held = storage(tensor)
     return int(torch._C._storage_Use_Count(held._cdata)) - 1
+
+
+def move_storage(tensor: Tensor) -> None:
+    """Into new memory, with its values and all its views."""
+    held: Any = storage(tensor)
+    if hasattr(held, "_swap_data_ptr_"):
+        held._swap_data_ptr_(held.clone())
+    else:  # An older PyTorch has no other way.
+        held.share_memory_()
