@@ -1,6 +1,6 @@
 # Trusting Garage with checkpoints
 
-Each of these was found by running real nodes, and changed the design.
+Garage has since been [replaced](a-store-of-our-own.md). Each of these was found by running real nodes, and changed the design.
 
 ## A full disk lost an acknowledged shard
 

@@ -15,6 +15,6 @@ so we took it back, and an upload still crawls.
 
 Where the caller's own link is what is slow, trials share it for a quarter of the time. That is up to an eighth more bytes, by arithmetic; it was not measured. All are paid from the grant.
 
-The store has since been [replaced](../a-store-of-our-own.md), and two uploads of one shard can no longer harm each other. Uploads get trials again.
+The store has since been [replaced](../a-store-of-our-own.md), and two uploads of one shard can no longer harm each other. Uploads to store nodes get trials again. Those to an S3 service, which may be Garage, still do not.
 
 Tests: tests/storage/test_hedging.py and tests/cluster/store/test_placing.py.
