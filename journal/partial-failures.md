@@ -37,6 +37,22 @@ Leads already call every replica, so a standby can count the jobs that hear no l
 
 The first version deposed two leaders in 8 s when 400 leads all called again at once, live: standbys answered their handshakes while the leader was still reading backlogs. A leader now says if it is swamped, and then gets 30 s.
 
+## What it gains
+
+Live training of 16 workers on eight emulated machines in four pods, on three shared cores. Seconds are from the fault to the end of the survivors' next step. Those of 0.4.0 are medians of other runs, with 32 to 96 workers.
+
+| fault | 0.4.0 | now | what did it |
+| --- | --- | --- | --- |
+| a machine is killed | 3.4 | 0.8, 1.0, 1.8 | The lead tries its door, rather than wait a second for its call. |
+| with the lead | 5.6 | 2.7, 2.7, 2.8 | An heir waits 1.5 s for the rest, not 3. Without that it took 3.8 s, once. |
+| it falls silent | 11.9 | 7.9, 8.3, 8.6, 8.7 | Pings begin after 4 s of quiet, so they have been missed when the link breaks. |
+| with the lead | 15.6 | 11.8, 12.1, 14.5, 15.2 | The same. Giving the silent machine's doors 0.3 s and not 1 s showed no gain; the heir's 3 s remain. |
+| a partial cut | never | 8.6, 9.8, 10.5 | The survey. |
+| a script hangs | never | 22.2, 22.6 | |
+
+A machine that is ten times slower left 0.14 of the pace without it for the first 20 s, and 0.98 in the next minute. One of four that flapped left 62% and 81% of the healthy pace over 84 s, where three workers can make 75%; the
+healthy pace was measured on a busy machine. Earlier pings were not tried on a flooded link, where a worker is now dropped after 7 s of total silence and not 10.
+
 ## What went wrong on the way
 
 - The watchdog's pings said that no rank was missing, so a side that was left behind stopped holding back, and passed its grant.
