@@ -6,8 +6,9 @@ from typing import NamedTuple
 from cotune.core.configuration import SAFE_BOUND, Setting
 
 # Whether a job with no option may take the cautious form, within `SAFE_BOUND`. If not, it keeps to
-# floats. journal/bounded-ladder.md has the evidence.
-CAUTIOUS_BY_DEFAULT = True
+# floats, and the headline fleet takes five times as long. It is off because a few recipes end over
+# the limit on harm. Turn it on once those hold: journal/default-bound.md lists them.
+CAUTIOUS_BY_DEFAULT = False
 # For a job that ends only at its target, which harm costs only time.
 MILD_BITS = 8.0
 # What an owner passes to let a job stream. A job that ends only at its target has it unasked.
