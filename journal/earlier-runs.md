@@ -39,3 +39,28 @@ A first run of `losses.py minutely --torchrun`, on a busy machine's 4 cores, gav
 The live runs are of `e5d86d8`; [another page](independent-check.md#the-fourth-check-on-e5d86d8) has each. In one failed audit two of the three stores lost
 their disks, and a checkpoint with them. In the other, a relaunched job opened at a setting that had diverged, a store could not start on a full disk,
 and one job never got its ticket.
+
+## The headline fleet of 0.3.0
+
+With the [unseen models](../docs/corpus.md#unseen-models) at seed 21, on a quiet machine of 32 AMD EPYC cores. The spine is 753 Mb/s, and
+the contenders took turns. Figures in bold miss their floor.
+
+| | runs | seconds | over compute | each run's worst loss over DDP's |
+| --- | --- | --- | --- | --- |
+| exchanging nothing | 3 | 17.4 to 18.5 | 1 | |
+| cotune; the floor is 1.4 | 3 | 29.5 to 30.3 | **1.67** | 1.016, 1.024, 1.027 |
+| with `extra_training=0.25`; the floor is 1.25 | 2 | 32.0, 36.0 | **1.79, 2.01** | 1.005, 1.026 |
+| pinned at 0.35 bits, split | 3 | 29.1 to 30.9 | 1.67 | 1.028 |
+| at 0.5 bits, split | 1 | 32.7 | 1.83 | 1.041 |
+| at 0.7 bits, split | 1 | 34.2 | 1.91 | 1.032 |
+| at 1 bit, on time | 1 | 45.0 | 2.52 | 1.008 |
+| Streaming DiLoCo, swept for each model | 2 | 20.9, 21.0 | 1.17 | 1.023 |
+
+- With default options these jobs sum at 16 bits. In single runs, the fleet took 26 s streamed, 195 s at 8 bits, and 392 s
+  or more at 16.
+- **DiLoCo is faster:** its time over cotune's is **0.70**, and the floor is 1.0. It
+  crosses only every several steps, while cotune codes and lands at every step, which is dear beside a step of 35 ms.
+- Every loss of cotune's over 1.011 is `ctc-speech`'s, whose [limit](../docs/figures.md#no-harm) is 4.2%. One job's loss at one seed is noisy.
+- The tuner held every job at 0.35 bits, split, from its first step. So it ties with the best of the pins, at 1.00 of its time, where
+  1.05 is allowed. `largest_move` and the reversals were 0, `tenants_kept` was 1.000, and no promise was broken. Counting
+  changes of priority as moves gives 0.33 to 0.50, and 0.5 to 0.7 reversals a job-minute. `swing` is unmeasured, as this load is never steady.
