@@ -1,8 +1,8 @@
 # Trying to break the cautious form
 
 The cautious form was to become the default at a bound of 0.5. First, somebody who had written none of it read the coder and its kernels, and wrote
-recipes from the code. That broke it in six ways. Two were faults of the coder, and are cured. The other four made the default bound 0.25, and 0.125
-for SGD and some other optimizers. **Two kinds of run can still pass the limit on harm;** see "What is left".
+recipes from the code. That broke it in six ways. Two were faults of the coder, and are cured. The other four brought the bound down to 0.25, and to 0.125
+for SGD and some other optimizers. **Two kinds of run can still pass the limit on harm;** see "What is left". So it did not become the default.
 
 All figures are from real training of small models by the real coder, with the pods emulated. Each is the final held-out loss in percent above exact
 training's, at paired seeds. The limit is 2, or 0.5% of the loss's whole fall if that is more. Unless a figure says otherwise, it is from two pods and
@@ -128,3 +128,18 @@ or oversized payloads were refused. Another 16,592 were damaged under a valid ch
 Two jobs trained live with no option, at a bound of 0.5, on two and four pods of two workers. Each went through SIGKILL of a worker, of rank 0 and of
 a pod, SIGSTOP for 2 and 25 seconds, and switches to bf16, to the bold form and back. All ranks' weights were equal at each of their 2,150 steps.
 Both ended within 0.1% of one exact process.
+These jobs ran while the cautious form was the default. The fuzzer was run again after the cures, and found nothing in 15,372 more sums.
+
+## The denoiser's collapse
+
+At a bound of 0.25, one run of the corpus's `denoiser` ended 713% above exact training. Sums in bf16 collapse at the same seed, and exact training
+fails at another. These are final held-out losses on two pods.
+
+| seed | exact | bf16 | bound 0.25 |
+| --- | --- | --- | --- |
+| 100 | 0.00505 | **0.0411** | **0.0411** |
+| 101 | 0.00522 | 0.00519 | 0.00525 |
+| 102 | 0.00511 | 0.00513 | 0.00506 |
+| 103 | **0.0285** | **0.0411** | **0.0411** |
+
+So the recipe is unstable by itself; journal/streaming-research.md saw 10 of 72 exact runs collapse. Four seeds cannot tell whether the coder changes how often.
