@@ -141,7 +141,9 @@ def make_spec(
     spec = limits.vouch(spec)
     if pod or share_memory(gradients.parameters) or have_extremes(gradients.parameters):
         spec = spec.as_one_model()
-    would_stream = codes and (options.tolerance or options.extra_training) and spec.may_stream
+    has_terms = codes and (options.tolerance or options.extra_training)
+    allowed = filter(spec.terms._replace(pods=2).allow, spec.offered)
+    would_stream = has_terms and any(each.streams for each in allowed)
     if would_stream and not spec.iid_data and launch.rank == 0:
         _log.warning("the job does not stream, as its pods' data may differ. %s", IID_ADVICE)
     return spec
