@@ -88,7 +88,7 @@ class Controller:
         # Those of them that must make room in the store, and how many older checkpoints each keeps.
         self._older_allowed: dict[str, int] = {}
         self._launching: set[Job] = set()
-        self._ticks, self._rushed_until = 0, -inf
+        self._searches_skipped, self._rushed_until = 0, -inf
         self._batch = Batch()
         self._fleet_commands: list[int] = []
         self._fleet_due_at = now + SAVE_EVERY_S
@@ -201,13 +201,12 @@ class Controller:
         for job in filter(self.links.lets_widen, self.jobs.values()):
             job.widen()
             self.links.count(job)
-        self._ticks += 1
         self._launching = {
             it for it in self._launching if it.request and not (it.opening or it.evicting)
         }
-        self.tuner.plan(
-            now, searches=now > self._rushed_until or not self._ticks % _RUSH_PLAN_EVERY
-        )
+        every = 1 if now > self._rushed_until else _RUSH_PLAN_EVERY
+        self._searches_skipped = (self._searches_skipped + 1) % every
+        self.tuner.plan(now, searches=not self._searches_skipped)
         for job in self.jobs.values():
             if job.decision or job.must_save or job.request or _is_ending(job):
                 self._owing[job] = None
