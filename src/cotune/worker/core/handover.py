@@ -244,7 +244,11 @@ def sources(plan: Plan, index: int, holders: Collection[int], slices: int = 0) -
 
 def shard_count(workers: int, gradient_bytes: float) -> int:
     """Few workers still cut a large state up, so that it spreads over the store's disks."""
-    for_disks = min(int(gradient_bytes // (2 * _SHARD_BYTES)), _MOST_SHARDS_FOR_DISKS)
+    for_disks = int(gradient_bytes // (2 * _SHARD_BYTES))
+    if for_disks > workers:
+        # All wait for the worker that has the most shards, so each gets as many.
+        for_disks += -for_disks % workers
+    for_disks = min(for_disks, _MOST_SHARDS_FOR_DISKS)
     return max(min(workers, 1 + int(gradient_bytes // _SHARD_BYTES)), for_disks)
 
 
