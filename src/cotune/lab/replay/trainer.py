@@ -172,11 +172,11 @@ class ReplayTrainer:
 
     async def snapshot(self, shard: int) -> bytes:
         await asyncio.sleep(self._saving.shard_s)
-        size = self._job.checkpoint_bytes // self.shards
-        ballast = np.random.default_rng([self._digest, shard]).bytes(size)
-        return msgspec.msgpack.encode(
-            _Shard(FORMAT, self._replay.cursor, self._digest, ballast, self._replay.credit)
-        )
+        bare = _Shard(FORMAT, self._replay.cursor, self._digest, b"", self._replay.credit)
+        room = self._job.checkpoint_bytes // self.shards - len(msgspec.msgpack.encode(bare))
+        # Even the smallest shards must differ from each other.
+        ballast = np.random.default_rng([self._digest, shard]).bytes(max(room, 8))
+        return msgspec.msgpack.encode(msgspec.structs.replace(bare, ballast=ballast))
 
     async def lend(self, shard: int, apart: bool, with_update: bool = True) -> list[bytes]:
         return [await self.snapshot(shard)]
