@@ -38,14 +38,17 @@ The coder is that of c9ac7bd6, at seeds from 100, which no constant had seen.
 | the corpus's 29 models with stock optimizers, six of them pretrained | 2 | 1 | 27 at 1.1 or less; `resnet18-tune` 4.1; **`denoiser` 713** |
 | the same | 4 | 1 | all at 1.2 or less |
 | six of them | 8 | 1 | five at 0.3 or less; **`denoiser` 5.3,** of 3.7 allowed |
+| `benchmarks/large_model.py`: 101M values, for a schedule of 300 steps | 2 | 1 | 0.03, at 1.5 bits |
 | the reader's run that ends where its loss is steepest | 4, 8 | 4 to 16 | **2.2 to 2.4,** of 2.0 to 2.1 |
 
-`resnet18-tune` is too noisy to judge: at bound 0.5, four seeds gave 1.8 ± 4.9.
+`resnet18-tune` is too noisy to judge: at bound 0.5, four seeds gave 1.8 ± 4.9. `denoiser` also collapses under bf16 at that seed, and under exact sums at another.
 
 ## Before it is turned on
 
-1. Explain `denoiser`.
+1. Find out whether `denoiser` collapses more often under the coder.
 2. Make the grid finer on more than two pods. The reader got 1.0 to 1.3 at a bound of 0.177, and 1.5 to 1.9 with a finer second coding. Neither costs two pods anything.
 3. Give Adam with a large `eps` the bound of SGD.
 4. Run the corpus on 8 pods, and at enough seeds for a standard error of 0.7. One seed of all three pod counts takes about six core-hours.
-5. Finish `benchmarks/large_model.py`, whose runs take an hour each on one core. Its exact runs end at 2.198 and 2.221, at seeds 100 and 101.
+5. Have a reader try the final constants for an hour. `FEEDBACK=0.5` halved the worst find at equal bits, and is worth trying first.
+
+Until then any tolerance above 0 opens the form. That fleet took 4.2 times its compute with `tolerance=0.001`, in one run.
