@@ -24,7 +24,7 @@ from statistics import geometric_mean, median
 
 import numpy as np
 from costs_probes import Probes, Quiet, as_table, typical
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 from xxhash import xxh3_64_intdigest
 
 from cotune.codecs.ladder import RUNGS, spec_of
@@ -38,6 +38,7 @@ from cotune.core.tickets import Ticket
 from cotune.lab.costs import StandIn, round_cost, stream_cost
 from cotune.lab.hardware import transformer
 from cotune.torch.tensors import hashes
+from cotune.transport.segments import shared_zeros
 from cotune.worker.core.crossing import Parcel
 from cotune.worker.parcels import Parcels
 
@@ -56,11 +57,11 @@ def shapes_of(size):
 
 
 class Worker(Quiet):
-    """All workers read one gradient, which saves memory and changes no work."""
-
     def __init__(self, rank, trial):
         self.rank, self.trial = rank, trial
-        self.shapes, self.gradient = trial.shapes, trial.gradient
+        self.shapes, self.gradient = trial.shapes, shared_zeros(sum(map(prod, trial.shapes)))
+        np.random.default_rng(rank).standard_normal(dtype=np.float32, out=self.gradient)
+        self.gradient[self.gradient == 0] = 1e-3  # A dense gradient has no zeros.
 
     async def meet(self):
         """Returns when the last worker came."""
@@ -73,7 +74,8 @@ class Worker(Quiet):
 
     async def probe(self, times):
         """Workers time alike, from when the last of them came, so all get the same figures."""
-        return [await self.probes.hardware(self.trial.cores) for _ in range(times)]
+        found = [await self.probes.hardware(self.trial.cores) for _ in range(times)]
+        return [replace(each, workers_per_machine=self.trial.machine_size) for each in found]
 
     async def run(self):
         """A shared machine's speed drifts, so each rung is judged by the probes next to it."""
@@ -112,7 +114,8 @@ class Worker(Quiet):
     async def joined(self):
         """All must end with the same `result`."""
         trial, ticket = self.trial, Ticket(job="job", key=b"benchmark")
-        self.plan = Plan(trial.pod_of, self.gradient.nbytes)
+        machines = [rank // trial.machine_size for rank in range(len(trial.pod_of))]
+        self.plan = Plan(trial.pod_of, self.gradient.nbytes, machine_of=machines)
         exchange = TreeExchange(ticket, self.rank, "127.0.0.1", self, self)
         self.parcels = Parcels(exchange, self.plan, self.rank, 1)
         trial.addresses[self.rank] = exchange.address
@@ -192,10 +195,7 @@ class Trial:
         self.turns = 5 if megabytes < 100 else 3 if megabytes < 500 else 1
         self.pod_of = [rank * options.pods // workers for rank in range(workers)]
         self.cores = len(os.sched_getaffinity(0)) / workers
-        self.gradient = Scratch(sum(map(prod, self.shapes))).values
-        np.random.default_rng(0).random(dtype=np.float32, out=self.gradient)
-        self.gradient -= 0.5
-        self.gradient[self.gradient == 0] = 1e-3  # A dense gradient has no zeros.
+        self.machine_size = options.machine_size or workers // options.pods
         self.barrier = FORK.Barrier(workers)
         self.came, self.busy, self.digests = (FORK.Array(it, workers, lock=False) for it in "ddQ")
 
@@ -224,6 +224,7 @@ def main():
     add = parser.add_argument
     add("--workers", type=int, default=4, help="an even number")
     add("--pods", type=int, default=2)
+    add("--machine-size", type=int, help="workers that share memory; by default, a pod's")
     add("--megabytes", type=float, nargs="+", default=[40, 250, 1500])
     add("--bits", type=float, nargs="*", default=RUNGS)
     add("--streamed", type=float, nargs="*", default=[2, 1, 0.35, 0.0625], help="bits")

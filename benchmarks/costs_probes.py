@@ -157,15 +157,14 @@ def typical(probed):
 
 def as_table(hardware):
     """For a scenario file."""
-    rates = "encoding", "decoding", "memory", "factoring", "expanding", "sockets", "sealed"
+    rates = "encoding", "decoding", "memory", "sockets", "sealed"
     return "\n".join(
         [
             "[hardware]",
+            f"workers_per_machine = {hardware.workers_per_machine}",
             f"cores = {hardware.cores:g}",
             *(f'{key} = "{getattr(hardware, key) / 1e9:.3g} GB/s"' for key in rates),
             f"socket_cores = {hardware.socket_cores:.2g}",
-            f"gigaflops = {hardware.arithmetic / 1e9:.0f}",
             f'call = "{hardware.call_s * 1e3:.2g} ms"',
-            f'matrix = "{hardware.matrix_s * 1e3:.2g} ms"',
         ]
     )
