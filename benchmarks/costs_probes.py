@@ -17,12 +17,14 @@ from msgspec.structs import asdict
 from cotune.codecs.chunks import split
 from cotune.codecs.ladder import coder
 from cotune.codecs.spec import BF16, CodecSpec, Form
+from cotune.codecs.streaming import Stream
 from cotune.collective import TreeExchange, cores
 from cotune.collective.core.plan import Plan
 from cotune.collective.interface import Arrays
 from cotune.core.configuration import SAFE_BOUND, Grant, Stamp
 from cotune.core.labels import Kind, Label
 from cotune.core.tickets import Ticket
+from cotune.lab.costs import BLOCK_BITS, MEASURE_PASSES
 from cotune.lab.hardware import Hardware
 from cotune.transport.frames import Frame
 from cotune.transport.mesh import Mesh
@@ -78,8 +80,20 @@ class Probes:
         encode_s = await self.on_blocks(lambda n: coders[n].encode(blocks[n], 1))
         decode_s = await self.on_blocks(lambda n: coders[n].finish(payloads[:2], outs[n])) / 2
         speeds = {"memory": size / pass_s, "encoding": size / encode_s, "decoding": size / decode_s}
-        speeds |= await self.links()
+        speeds |= {"streaming": size / await self.streamed_pass_s(pass_s), **await self.links()}
         return Hardware(cores=own_cores, **speeds)
+
+    async def streamed_pass_s(self, pass_s):
+        """Weighing, coding and landing every block are a pass each, beside those over memory."""
+        streams = [Stream([own], [own / 2], 0) for own in self.outs]
+
+        def step(n):
+            pieces = streams[n].code(0, self.blocks[n], BLOCK_BITS, 0, 0)
+            streams[n].land(pieces, [], {0: 0.5})
+
+        await self.on_blocks(step)  # The first surveys all blocks.
+        step_s = await self.on_blocks(step)
+        return max(step_s - (MEASURE_PASSES + 2) * pass_s, step_s / 10) / 3
 
     async def links(self):
         large = [block.data.cast("B") for block in self.blocks]
@@ -157,11 +171,11 @@ def typical(probed):
 
 def as_table(hardware):
     """For a scenario file."""
-    rates = "encoding", "decoding", "memory", "sockets", "sealed"
+    rates = "encoding", "decoding", "streaming", "memory", "sockets", "sealed"
     return "\n".join(
         [
             "[hardware]",
-            f"workers_per_machine = {hardware.workers_per_machine}",
+            f"workers_per_machine = {hardware.workers_per_machine:.0f}",
             f"cores = {hardware.cores:g}",
             *(f'{key} = "{getattr(hardware, key) / 1e9:.3g} GB/s"' for key in rates),
             f"socket_cores = {hardware.socket_cores:.2g}",

@@ -31,7 +31,9 @@ class TreeAttempt:
             seat.slots.begin(self.reducer.gradient)
 
     def ready(self, tensors: int) -> None:
-        if self._can_start(tensors):
+        if asyncio._get_running_loop() is self._loop:
+            self._start(tensors)
+        elif self._can_start(tensors):
             self._loop.call_soon_threadsafe(self._start, tensors)
 
     async def finished(self) -> Report:

@@ -25,6 +25,8 @@ class Hardware(Struct, frozen=True, kw_only=True):
     # Of fp32 values, by the bounded coder.
     encoding: float = inf
     decoding: float = inf
+    # Of fp32 values, in one pass of streaming's coder; by default, as `decoding`.
+    streaming: float | None = None
     # Read plus written.
     memory: float = inf
     # Sent plus received.

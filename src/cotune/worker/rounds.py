@@ -41,6 +41,9 @@ from cotune.worker.trainer import Commit, Contribution
 from cotune.worker.trip import Trip
 
 NOTHING_SENT = Report(0.0, None, (), True)
+# The last chunk of so few floats waits for `settle`. Until then the script's thread has only a
+# little to do, and a second thread would mostly contend with it for the interpreter.
+_MOST_DEFERRED_BYTES = 1 << 22
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(TreeMessage).decode
 _log = logging.getLogger(__name__)
@@ -174,6 +177,7 @@ class Rounds:
     def begin(self, spec: CodecSpec, in_one_trip: bool = False) -> None:
         """Only a step can go `in_one_trip`, as the lead then decides on its own pod's vote."""
         self._spec, self._final_tensors = spec, 0
+        self._defers_last = spec.is_floating and self._plan.gradient_bytes <= _MOST_DEFERRED_BYTES
         if in_one_trip and self.exchange.can_keep(spec):
             self.trip = Trip(self.parcels, self._plan, self._placement.rank, self.stamp)
         self._begin_attempt(spec)
@@ -181,7 +185,8 @@ class Rounds:
     def ready(self, tensors: int) -> None:
         """From any thread. `_redo` writes and reads in the other order, so no count is missed."""
         self._final_tensors = tensors
-        self._attempt.ready(tensors)
+        if tensors < self._tensors or self._ballot or not self._defers_last:
+            self._attempt.ready(tensors)
 
     async def settle(self, contribution: Contribution, digest: int) -> Settled:
         """Wait for the commit. `digest` is of the weights that the gradient was computed on."""

@@ -87,6 +87,7 @@ class HardwareTable(Table):
     workers_per_machine: Annotated[Integer, Field(ge=1)] = 8
     encoding: Rate = 5e9
     decoding: Rate = 5e9
+    streaming: Rate | None = None
     memory: Rate | None = None
     sockets: Rate | None = None
     sealed: Rate | None = None
