@@ -5,8 +5,8 @@
 
 Small probes measure the hardware first, and the model is given nothing else. `worst_ratio` is the
 largest of real over modelled and modelled over real. A streamed step is timed from its
-update until it has landed; its sum inside a pod is a rung's, with `--pods 1`. The defaults need
-20 GB of memory.
+update until each worker has landed all of it; its sum inside a pod is a rung's, with `--pods 1`.
+The defaults need 20 GB of memory.
 """
 
 import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
@@ -97,7 +97,8 @@ class Worker(Quiet):
             parts = Setting(bits, 1, landing=options.landing).parts()
             real_s = await self.time_streaming(*parts)
             probed += await self.probe(1)
-            cost = stream_cost(StandIn(self.gradient.nbytes, typical(probed[-3:])), *parts, sizes)
+            unshared = replace(typical(probed[-3:]), workers_per_machine=1)
+            cost = stream_cost(StandIn(self.gradient.nbytes, unshared), *parts, sizes)
             model_s = cost.coding_s + cost.least_s + cost.landing_s
             row = {"bits": bits, "streams": True, "real_s": real_s, "model_s": model_s}
             rows.append(row | {"real_over_model": real_s / model_s})

@@ -8,7 +8,7 @@ import itertools
 import time
 from functools import partial
 from math import inf
-from statistics import median
+from statistics import median, median_low
 from unittest import mock
 
 import numpy as np
@@ -165,7 +165,7 @@ class Pair(Quiet):
 def typical(probed):
     """Each speed's median."""
     return Hardware(
-        **{key: median(getattr(its, key) for its in probed) for key in asdict(probed[0])}
+        **{key: median_low(getattr(its, key) for its in probed) for key in asdict(probed[0])}
     )
 
 

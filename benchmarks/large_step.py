@@ -8,10 +8,10 @@ A contender is `alone`, `ddp`, `ddp16` (with the bf16 hook), a pin's bits, or `j
 options, which needs `--cluster`). `@FOLDER` takes cotune from another version's source. Only the
 exchange, clipping and a fused AdamW take time. The default needs 18 GB.
 
-On several nodes, named node0, node1 and so on, run the same command on each, with NODE_INDEX and
-NODE_COUNT set. Each prints its own workers' figures. Times are medians over steps: `wall_s` of the
-slowest worker, and `cpu_s` the workers' mean. A page that n workers share counts as 1/n in
-`peak_mb`. It fails if the weights did not move, or differ between the workers that are left.
+On several hosts, run the same command on each, with `--hosts` and its own `--place`. Each prints its
+own workers' figures. Times are medians over steps: `wall_s` of the slowest worker, and `cpu_s` the
+workers' mean. A page that n workers share counts as 1/n in `peak_mb`. It fails if the weights did
+not move, or differ between the workers that are left.
 """
 
 import argparse
@@ -35,7 +35,6 @@ from torch.distributed import DistStoreError, TCPStore
 from cotune.codecs.kernels import add_up
 
 WARM_UP = 3
-NODE, NODES = int(os.environ.get("NODE_INDEX", 0)), int(os.environ.get("NODE_COUNT", 1))
 # For all alike: freed gradients stay in the heap, or page faults would be most of a backward pass.
 MALLOC = {"MALLOC_TRIM_THRESHOLD_": 1 << 34, "MALLOC_MMAP_THRESHOLD_": 1 << 25}
 # Bytes that must pass through memory for each value: on every worker, to make its gradient and
@@ -60,12 +59,15 @@ def bandwidth(threads):
 class Worker:
     def __init__(self, options, contender, place, port, folder):
         name, _, source = contender.partition("@")
-        rank, workers = NODE * options.workers + place, NODES * options.workers
+        rank, workers = (
+            options.place * options.workers + place,
+            len(options.hosts) * options.workers,
+        )
         self.machine = rank // options.machine_size
         variables = MALLOC | {
             "RANK": rank,
             "WORLD_SIZE": workers,
-            "MASTER_ADDR": options.first_node,
+            "MASTER_ADDR": options.hosts[0],
             "MASTER_PORT": port,
             "OMP_NUM_THREADS": 1,
             "COTUNE_PORT": port + 1,
@@ -137,21 +139,21 @@ def figures(workers, options):
     return row | {"peak_mb": max(worker.peak_mb() for worker in workers)}
 
 
-def sums_of_all(store, port, sums):
-    """Waits a while for each node. One may have been destroyed."""
-    store.set(f"{port}/{NODE}", json.dumps(sums))
-    for node in range(NODES):
+def sums_of_all(options, store, port, sums):
+    """Waits a while for each host. One may have been destroyed."""
+    store.set(f"{port}/{options.place}", json.dumps(sums))
+    for host in range(len(options.hosts)):
         try:
-            store.wait([f"{port}/{node}"], timedelta(seconds=60 if sums else 3600))
-            sums = sums + json.loads(store.get(f"{port}/{node}"))
+            store.wait([f"{port}/{host}"], timedelta(seconds=60 if sums else 3600))
+            sums = sums + json.loads(store.get(f"{port}/{host}"))
         except DistStoreError:
-            print(f"node{node} gave no answer", file=sys.stderr)
+            print(f"{options.hosts[host]} gave no answer", file=sys.stderr)
     return set(sums)
 
 
 def launch(options, contender, store, port):
-    """This node's figures; none if all its workers were killed."""
-    if NODE == 0:
+    """This host's figures; none if all its workers were killed."""
+    if options.place == 0:
         store.set(f"{port}/ticket", new_ticket(options.cluster))
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "ticket").write_bytes(store.get(f"{port}/ticket"))
@@ -160,7 +162,7 @@ def launch(options, contender, store, port):
         try:
             workers = wait_for(started, options)
             row = figures(workers, options) if workers else None
-            sums = sums_of_all(store, port, [worker.last()["sum"] for worker in workers])
+            sums = sums_of_all(options, store, port, [worker.last()["sum"] for worker in workers])
             has_moved = all(worker.last()["moved"] for worker in workers)
         finally:
             for worker in started:
@@ -185,7 +187,7 @@ def parse_options():
     )
     add = parser.add_argument
     add("contenders", nargs="+")
-    add("--workers", type=int, default=6, help="on each node")
+    add("--workers", type=int, default=6, help="on each host")
     add("--pods", type=int, default=2)
     add("--machine-size", type=int, help="workers that share memory; by default, all that can")
     add("--millions", type=float, default=100, help="of values")
@@ -193,12 +195,13 @@ def parse_options():
     add("--steps", type=int, default=7, help=f"those that are timed, after {WARM_UP} more")
     add("--kill", type=int, nargs=2, default=(-1, 1 << 30), metavar=("MACHINE", "AFTER_STEP"))
     add("--repeats", type=int, default=1)
-    add("--cluster", help="a running cluster's folder, on the first node, to issue the tickets")
-    add("--first-node", default="node0" if NODES > 1 else "127.0.0.1", help="its address")
+    add("--cluster", help="a running cluster's folder, on the first host, to issue the tickets")
+    add("--hosts", nargs="+", default=["127.0.0.1"], help="all of them, pod by pod")
+    add("--place", type=int, default=0, help="this host's among them")
     add("--port", type=int, default=16_000, help="it and two more for each run are used")
     add("--timeout", type=float, default=550, help="seconds for each run")
     options = parser.parse_args()
-    in_pod = NODES * options.workers // options.pods
+    in_pod = len(options.hosts) * options.workers // options.pods
     options.machine_size = options.machine_size or min(options.workers, in_pod)
     if options.kill[1] <= WARM_UP:
         parser.error(f"kill after step {WARM_UP + 1} or later, so that some step is timed")
@@ -207,7 +210,8 @@ def parse_options():
 
 def main():
     options = parse_options()
-    store = TCPStore(options.first_node, options.port, NODES, NODE == 0, timedelta(hours=1))
+    hosts, is_first = options.hosts, options.place == 0
+    store = TCPStore(hosts[0], options.port, len(hosts), is_first, timedelta(hours=1))
     speed = bandwidth(min(options.workers, len(os.sched_getaffinity(0))))
     print(f"each core moves {speed / 1e9:.1f} GB/s", flush=True)
     rows, ports = {contender: [] for contender in options.contenders}, count(options.port + 1, 2)
@@ -227,7 +231,7 @@ def main():
         for key in ("wall_s", "cpu_s", "peak_mb")
     }
     print(json.dumps(ratios))
-    time.sleep(3 * (NODE == 0 < NODES - 1))  # The others may still be reading its store.
+    time.sleep(3 * (is_first and len(hosts) > 1))  # The others may still be reading its store.
 
 
 if __name__ == "__main__":

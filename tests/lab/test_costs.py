@@ -95,6 +95,18 @@ def test_streamed_coding_is_shared_by_a_pod_but_every_worker_lands_all():
     assert one.landing_s == many.landing_s > 0 == one.late_bytes
 
 
+def test_a_machine_shares_the_update_and_the_landing():
+    def cost(per_machine, workers=8):
+        hardware = Hardware(workers_per_machine=per_machine, memory=1e12, streaming=1e9)
+        setting = Setting(0.5, 1, landing="on-time")
+        return step_cost(StandIn(400 << 20, hardware, MEGABYTE), setting, [8, workers])
+
+    alone, shared, with_a_lone_worker = cost(1), cost(8), cost(8, workers=9)
+    assert shared.stream.landing_s == pytest.approx(alone.stream.landing_s / 8, rel=0.01)
+    assert alone.update_s / 8 < shared.update_s < alone.update_s / 4
+    assert with_a_lone_worker.update_s == alone.update_s
+
+
 def test_a_checkpoint_is_packed_by_those_who_upload_it():
     stand_in, pods = StandIn(10**9, Hardware(packing=1e9, store=1e8)), {0: 4, 1: 4}
     anywhere, in_one = (checkpoint_cost(stand_in, 8 * 10**9, pods, pod) for pod in (None, 0))

@@ -13,7 +13,14 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from cotune.codecs.streaming import layout, piece_bytes
-from cotune.collective.core.plan import BYTES_PER_GATEWAY, MAX_GATEWAYS, Plan, Pod, spine_bytes
+from cotune.collective.core.plan import (
+    BYTES_PER_GATEWAY,
+    MAX_GATEWAYS,
+    MAX_GROUP,
+    Plan,
+    Pod,
+    spine_bytes,
+)
 from cotune.core.configuration import IN_POD_BITS, Setting, in_pod_bits
 from cotune.core.gradients import Shapes
 from cotune.core.jobs import RungCost
@@ -24,9 +31,10 @@ from cotune.worker.core.handover import shard_count, uploaders
 # acknowledgements of the opposite flow. Grants and `Transfer.sent_bytes` count all of these.
 WIRE_OVERHEAD = 1.065
 
-# Times that an array of the gradient's size is read or written. An update gathers the gradient into
-# fresh pages (4), takes two norms (2), clips (2), runs PyTorch's AdamW (20) and hashes (1).
-UPDATE_PASSES = 29
+# Times that an array of the gradient's size is read or written. Each worker gathers its gradient
+# and takes its norm (3). A machine's workers share the rest: the sum's norm (1), clipping (2),
+# PyTorch's AdamW (20), the next weights' copy (2) and their hash (1).
+GATHER_PASSES, UPDATE_PASSES = 3, 26
 LOOKAHEAD_PASSES = 11
 # Surveying reads own and agreed weights, and the gradient: at most, as for tables.
 MEASURE_PASSES = 3
@@ -196,20 +204,27 @@ class StepCost(NamedTuple):
 
 def step_cost(stand_in: StandIn, setting: Setting, pod_sizes: Collection[int]) -> StepCost:
     looks_ahead = setting.form == "bold"
-    update_s = stand_in.passes_s(UPDATE_PASSES + looks_ahead * LOOKAHEAD_PASSES)
+    shared = UPDATE_PASSES + looks_ahead * LOOKAHEAD_PASSES
+    update_s = stand_in.passes_s(GATHER_PASSES + shared / _sharers(stand_in, pod_sizes))
     if not setting.streams:
         return StepCost(round_cost(stand_in, setting.bits, pod_sizes), update_s)
     in_pod = round_cost(stand_in, IN_POD_BITS, [max(pod_sizes)])
     return StepCost(in_pod, update_s, stream_cost(stand_in, *setting.parts(), pod_sizes))
 
 
+def _sharers(stand_in: StandIn, pod_sizes: Collection[int]) -> int:
+    """The workers of the job's emptiest machine."""
+    most = min(stand_in.hardware.workers_per_machine, MAX_GROUP)
+    return min(size % most or most for size in pod_sizes)
+
+
 def stream_cost(
     stand_in: StandIn, on_time_bits: float, late_bits: float, pod_sizes: Collection[int]
 ) -> StreamCost:
-    """Weighing, coding or decoding a block costs about what decoding as many values does."""
+    """Weighing, coding and decoding a block each cost about the same."""
     hardware, pods, values = stand_in.hardware, len(pod_sizes), stand_in.values
     shards, cores = layout.shard_count(int(values)), coding_cores(stand_in)
-    blocks_s = VALUE_BYTES * values / hardware.decoding
+    blocks_s = VALUE_BYTES * values / (hardware.streaming or hardware.decoding)
 
     def waves(count: int) -> float:
         """So many shards' time, as a share of the whole's. Each is one core's work."""
@@ -222,9 +237,13 @@ def stream_cost(
     chosen = min((on_time_bits + late_bits) / BLOCK_BITS, 1)
     measure_s = stand_in.passes_s(MEASURE_PASSES + 2 * chosen)
     coding_s = waves(owned) * (measure_s + passes_over_all * blocks_s)
-    landing_s = waves(shards) * pods * (on_time_bits + late_bits) / BLOCK_BITS * blocks_s
+    sharers = _sharers(stand_in, pod_sizes)
+    held = ceil(shards / sharers)
+    landing_s = waves(held) * pods * (on_time_bits + late_bits) / BLOCK_BITS * blocks_s
     # Besides the update's hash: the agreed weights again, and those of a pod of several.
-    hashing_s = stand_in.passes_s(1 + (max(pod_sizes) > 1))
+    hashing_s = stand_in.passes_s(1 + (max(pod_sizes) > 1)) / sharers
+    # Shared weights land in copies, own and agreed, so that a worker can die halfway.
+    landing_s += stand_in.passes_s(4 * (sharers > 1)) / sharers
 
     pod, small = Pod(range(max(pod_sizes))), stand_in.gradient_bytes // VALUE_BYTES
     handed_on = sum(len(pod.children(pod.head, shard)) for shard in range(shards)) / shards
