@@ -8,7 +8,7 @@ A contender is `alone`, `ddp`, `ddp16` (with the bf16 hook), a pin's bits, or `j
 options, which needs `--cluster`). `@FOLDER` takes cotune from another version's source. Only the
 exchange, clipping and a fused AdamW take time. The default needs 18 GB.
 
-On several hosts, run the same command on each, with `--hosts` and its own `--place`. Each prints its
+On several hosts, run one command on each, with `--hosts` and its own `--place`. Each prints its
 own workers' figures. Times are medians over steps: `wall_s` of the slowest worker, and `cpu_s` the
 workers' mean. A page that n workers share counts as 1/n in `peak_mb`. It fails if the weights did
 not move, or differ between the workers that are left. Without `--cluster`, `--kill` must leave more
