@@ -49,7 +49,6 @@ def test_a_worker_may_leave_its_step_in_a_stash_once_the_job_has_gone_on_from_a_
     assert explore(600499, PINNED).breaches == []
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/a-relaunch-gave-up-a-step-that-was-held.md")
 def test_no_relaunch_gives_up_a_step_that_a_signalled_worker_still_holds():
     assert explore(901234, PINNED).breaches == []
 

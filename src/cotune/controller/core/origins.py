@@ -106,7 +106,7 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
     if job.holders.are_gone(request, job.generation):
         if not wait_s or len(doors) >= spec.workers:
             return None
-        wait_s = job.lease.silent_after_s / 2  # For one whose door is not on file to speak up.
+        wait_s = _least_wait_s(job)  # For one whose door is not on file to speak up.
     return front if job.holders.may_answer(now, job.lease.silence(now) < wait_s) else None
 
 
@@ -119,9 +119,15 @@ def given_up(job: Job, request: GenerationRequest, origin: Origin) -> GivenUp | 
         cause = origin.cause
     elif origin.lost:
         cause = origin.lost
-    elif cause == "silent" and (job.ending or job.holders.are_gone(request, job.generation)):
+    elif cause == "silent" and _are_gone(job, request):
         cause = "gone"
     return GivenUp(last, cause)
+
+
+def _are_gone(job: Job, request: GenerationRequest) -> bool:
+    """That a lead has exited says nothing of its followers, where their doors can be tried."""
+    has_ended = job.ending and not (job.live and job.latest.doors)
+    return bool(has_ended) or job.holders.are_gone(request, job.generation)
 
 
 def _front(job: Job) -> Position:
@@ -141,7 +147,13 @@ def _worth_s(job: Job, request: GenerationRequest, steps: int) -> float:
     if 0 < request.token >> TOKEN_BITS == (job.latest.token or 0) >> TOKEN_BITS:
         return LONGEST_WAIT_S
     recent = [span.seconds for span in job.trace.last_steps(_TIMED_STEPS)]
-    return min(LONGEST_WAIT_S, steps * sum(recent) / max(len(recent), 1))
+    redo_s = steps * sum(recent) / max(len(recent), 1)
+    return min(LONGEST_WAIT_S, max(redo_s, _least_wait_s(job) * bool(steps)))
+
+
+def _least_wait_s(job: Job) -> float:
+    """In which a holder that is only between leads, or briefly held up, is heard again."""
+    return job.lease.silent_after_s / 2
 
 
 def descends(held: Position, checkpoint: Manifest | None, carried: Mapping[int, Position]) -> bool:
