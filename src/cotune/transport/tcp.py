@@ -75,6 +75,14 @@ def tune(sock: socket.socket, patience_s: int = _PATIENCE_S) -> None:
             sock.setsockopt(socket.IPPROTO_TCP, option, value)
 
 
+def block_for(sock: socket.socket, seconds: float) -> None:
+    """A call without MSG_DONTWAIT then waits so long at most, and returns what it has moved."""
+    sock.setblocking(True)
+    timeval = _TIMESPEC.pack(*divmod(max(1, round(seconds * 1e6)), 1_000_000))
+    for option in socket.SO_RCVTIMEO, socket.SO_SNDTIMEO:
+        sock.setsockopt(socket.SOL_SOCKET, option, timeval)
+
+
 def limit_unsent(sock: socket.socket, size: int) -> None:
     """The socket takes more only while fewer bytes than this wait to be sent."""
     sock.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, size)
