@@ -1,5 +1,6 @@
 import os
 
+import pytest
 from hypothesis import settings
 
 # Sums must come out as in a worker, which has one thread; and on a busy machine more only spin.
@@ -12,3 +13,14 @@ settings.load_profile("seeded")
 def pytest_collection_modifyitems(items):
     """The cluster that tests share takes half a core while it idles, so it starts last."""
     items.sort(key=lambda item: "cotune" in item.fixturenames)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_teardown(item):
+    """A passed test's folder is removed. Its name must stay taken, as jobs are named after it."""
+    folder = item.funcargs.get("tmp_path")
+    try:
+        return (yield)
+    finally:
+        if folder:
+            folder.mkdir(exist_ok=True)
