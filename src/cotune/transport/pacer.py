@@ -13,6 +13,8 @@ from cotune.transport.tcp import PACKET_HEADER_BYTES
 # bucket, a write and all that a socket can hold come to less than a quarter.
 BURST_SHARE = 1 / 16
 LARGEST_WRITE = 1 << 21
+# Under a very large grant, a bulk transfer pays for several writes at once: this share of a burst.
+_BATCH_SHARE, LARGEST_BATCH = 1 / 16, 8 * LARGEST_WRITE
 
 _SMALLEST_WRITE = 64
 _ETHERNET_SEGMENT = 1448
@@ -20,6 +22,11 @@ _ETHERNET_SEGMENT = 1448
 
 def wire_bytes(size: int, segment: int = _ETHERNET_SEGMENT) -> int:
     return size + PACKET_HEADER_BYTES * ceil(size / segment)
+
+
+def bulk_quantum(burst_bytes: float) -> int:
+    batch = int(min(burst_bytes * _BATCH_SHARE, LARGEST_BATCH))
+    return batch - batch % LARGEST_WRITE or int(min(burst_bytes, LARGEST_WRITE))
 
 
 class Usage:
@@ -94,7 +101,7 @@ class Pacer:
     async def spend(self, size: int) -> None:
         """Wait until `size` bytes may be written to some other socket that crosses the spine."""
         while size > 0:
-            piece = min(size, self.quantum)
+            piece = min(size, bulk_quantum(self.burst_bytes))
             for bucket in self._uploads, self.bucket:
                 now = time.monotonic()
                 await asyncio.sleep(bucket.take(wire_bytes(piece), now) - now)

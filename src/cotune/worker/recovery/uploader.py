@@ -15,8 +15,8 @@ from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.storage.checkpoints import NeedsGrant, Pacer, Store, StoreError, StoreFull, StoreRefused
 from cotune.transport.metering import WrappedPacer
-from cotune.transport.pacer import LARGEST_WRITE
 from cotune.transport.pacer import Pacer as GatewayPacer
+from cotune.transport.pacer import bulk_quantum
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Uploaded, Uploading
 from cotune.worker.placement import Placement
@@ -42,7 +42,7 @@ class Weighted(NamedTuple):
         burst = (
             self.pacer.burst_bytes if isinstance(self.pacer, GatewayPacer) else self.pacer.quantum
         )
-        return int(min(burst / self.weight, LARGEST_WRITE))
+        return bulk_quantum(burst / self.weight)
 
     @property
     def floor(self) -> float:

@@ -11,9 +11,10 @@ from cotune.storage.checkpoints.failures import UNTRUSTED, Failure, Final
 from cotune.storage.checkpoints.hedging import Progress, finish
 from cotune.storage.checkpoints.nodes.directory import Member
 from cotune.storage.checkpoints.nodes.messages import Busy, Credit, Done, Failed, Get, Go, Put
-from cotune.storage.checkpoints.nodes.wire import Wire
+from cotune.storage.checkpoints.nodes.wire import FRAME_BYTES, Wire
 from cotune.transport import Refused, Revoked
 from cotune.transport.metering import Pacer
+from cotune.transport.pacer import LARGEST_BATCH
 from cotune.transport.sockets import dial
 
 SILENCE_S = 20.0
@@ -80,11 +81,18 @@ class Caller:
         progress: Progress,
         pacer: Pacer | None = None,
     ) -> memoryview:
-        arrived = asyncio.Event()
+        # What has been paid for may leave at once, even if the grant has been cut since.
+        arrived, most = asyncio.Event(), FRAME_BYTES if request.crosses_spine else LARGEST_BATCH
+
+        def credit() -> int:
+            return min(max(pacer.quantum, _LEAST_CREDIT), most) if pacer else most
 
         async def receive() -> None:
             filled = 0
-            while isinstance(news := await _answer(wire, Done, progress, data[filled:]), int):
+            while True:
+                room = data[filled : filled + credit() + FRAME_BYTES]
+                if not isinstance(news := await _answer(wire, Done, progress, room), int):
+                    break
                 progress.moved = filled = filled + news
                 arrived.set()
             if filled < len(data):
@@ -94,7 +102,7 @@ class Caller:
             """Little is paid ahead, as a node that has stood still would send it all at once."""
             paid = 0
             while pacer and paid < len(data):
-                quantum = max(pacer.quantum, _LEAST_CREDIT)
+                quantum = credit()
                 if paid - progress.moved > (_QUANTA_IN_FLIGHT - 1) * quantum:
                     arrived.clear()
                     await arrived.wait()

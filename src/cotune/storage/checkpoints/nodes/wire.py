@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import os
-import select
+import socket
 import struct
+import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -35,16 +36,24 @@ _MAX_MESSAGE_BYTES = 1 << 30
 _PATIENCE_S = 60
 # Bytes that wait in a socket leave in a burst later, which the pacer never allowed.
 _UNSENT_BYTES = 16 << 10
-# Another thread seals or opens so large a record, as one core manages only about 1.5 GB/s and a
-# worker's loop has gradients to move. After so long it leaves the wait for the socket to the loop.
-_LARGE_BYTES, _THREAD_WAIT_S = 256 << 10, 0.02
-# On two cores, handing records over only costs time.
-_THREADS = 8 if len(os.sched_getaffinity(0)) > 2 else 0
+# Another thread moves so large a frame, as one core manages only about 1.5 GB/s and a worker's loop
+# has gradients to move. After so long it leaves the rest, or the wait for the socket, to the loop.
+_LARGE_BYTES, _THREAD_WAIT_S = 256 << 10, 0.03
+# On two cores, handing frames over only costs time.
+_THREADS = 16 if len(os.sched_getaffinity(0)) > 2 else 0
+
+
+class _Thread(threading.local):
+    # It waits inside a socket call, as it must win the interpreter back after each.
+    may_block = False
+
+
+_this_thread = _Thread()
 
 
 @cache
 def _threads() -> ThreadPoolExecutor:
-    return ThreadPoolExecutor(_THREADS, "cotune-store")
+    return ThreadPoolExecutor(_THREADS, "cotune-store", setattr, (_this_thread, "may_block", True))
 
 
 os.register_at_fork(after_in_child=_threads.cache_clear)
@@ -73,6 +82,8 @@ class Buffers:
 _records = Buffers(RECORD_BYTES + _TAG_BYTES, most_kept=16)
 # By pacer, the wires that are writing under it. They share its floor.
 _writers: Counter[Pacer | None] = Counter()
+# It yields True whenever the socket is empty, so any thread can take it further.
+_Read = Iterator[bool]
 
 
 class Wire:
@@ -81,8 +92,13 @@ class Wire:
     def __init__(self, session: Session, most_bytes: int = _MAX_MESSAGE_BYTES) -> None:
         self._socket, self._most_bytes = session.socket, most_bytes
         tcp.tune(self._socket, _PATIENCE_S)
+        tcp.block_for(self._socket, _THREAD_WAIT_S)
         self._sealer, self._opener = Sealer(session.sending_key), Opener(session.receiving_key)
         self._unread = self._unsent = memoryview(b"")
+        # The next frame's header: its bytes, the read of them, and then what they say.
+        self._header = memoryview(bytearray(_HEADER.size))
+        self._header_read: _Read | None = None
+        self._frame: tuple[bool, int] | None = None
         self._throttle: Throttle | None = None
         self._may_write = asyncio.Event()
         self._is_thread_writing = False
@@ -93,7 +109,7 @@ class Wire:
     def is_idle(self) -> bool:
         """Open, with nothing to read."""
         try:
-            self._socket.recv(1)
+            self._socket.recv(1, socket.MSG_DONTWAIT)
         except OSError as error:
             return isinstance(error, BlockingIOError)
         return False
@@ -107,6 +123,7 @@ class Wire:
         self._window.begin(RoundBytes(0))
 
     def close(self) -> None:
+        self._header_read = None
         if self._throttle:
             self._throttle.close()
         if self._socket.fileno() >= 0:
@@ -116,11 +133,13 @@ class Wire:
         """After a last word, which to hang up first could lose."""
         self.silence_s = _PATIENCE_S
         while True:
-            await self._fill(memoryview(bytearray(_UNSENT_BYTES)))
+            await self._finish(self._fill(memoryview(bytearray(_UNSENT_BYTES))))
             await asyncio.sleep(0)
 
     async def send(self, message: object) -> None:
-        await self._send(False, msgspec.msgpack.encode(message))
+        await self._flush()
+        self._seal(False, msgspec.msgpack.encode(message))
+        await self._flush()
 
     def send_if_free(self, message: object) -> None:
         """For a heartbeat, which is needless while other bytes are on their way."""
@@ -147,25 +166,38 @@ class Wire:
         while data:
             if pacer and self._throttle:
                 self._window.floor = pacer.floor / _writers[pacer]
-            size = min(len(data), FRAME_BYTES, max(pacer.quantum, 1) if pacer else FRAME_BYTES)
+            most = pacing.LARGEST_BATCH if self._is_for_a_thread(len(data)) else FRAME_BYTES
+            size = min(len(data), most, max(pacer.quantum, 1) if pacer else most)
             size = await self._allowed(size)
             if meter and pacer:
                 await meter.await_room(self._socket)
                 await pacer.spend(_HEADER.size + size + overhead(size))
             else:
                 await asyncio.sleep(0)
-            await self._send(True, data[:size])
+            await self._send_data(data[:size])
             data = data[size:]
 
     async def receive(self, kind: Any, room: memoryview | None = None) -> Any:
-        """A message of that kind; or the count of bytes of data that have come into `room`."""
-        is_data, size = _HEADER.unpack(await self._read(memoryview(bytearray(_HEADER.size))))
+        """A message of that kind; or the count of bytes of data that have come into `room`.
+
+        It may wait a moment for more data, until `room` has no more than a frame's size left.
+        """
+        await self._finish(iter(self._lacks_header, False))
+        assert self._frame
+        is_data, size = self._frame
         if size > (len(room or b"") if is_data else self._most_bytes) or not size:
             raise Damaged(f"a frame of {size} bytes was not expected")
         if is_data and room:
-            return len(await self._read(room[:size]))
+            sizes: list[int] = []
+            read = self._read_data(room, sizes)
+            if self._is_for_a_thread(size):
+                await in_thread(_threads(), next, read, False)
+            await self._finish(read)
+            return sum(sizes)
+        self._frame, message = None, memoryview(bytearray(size))
+        await self._finish(self._read(message))
         try:
-            return msgspec.msgpack.decode(await self._read(memoryview(bytearray(size))), type=kind)
+            return msgspec.msgpack.decode(message, type=kind)
         except msgspec.DecodeError as error:
             raise Damaged(f"a message cannot be made out: {error}") from None
 
@@ -177,32 +209,31 @@ class Wire:
             await self._may_write.wait()
         return size
 
-    async def _send(self, is_data: bool, content: bytes | memoryview) -> None:
+    async def _send_data(self, data: memoryview) -> None:
         await self._flush()
-        if not self._is_for_a_thread(len(content)):
-            self._seal(is_data, content)
-        else:
-            self._is_thread_writing = True
-            try:
-                await in_thread(_threads(), self._seal_and_push, is_data, content)
-            finally:
-                self._is_thread_writing = False
-        await self._flush()
+        while data:
+            if not self._is_for_a_thread(len(data)):
+                data = self._push_frames(data)
+            else:
+                self._is_thread_writing = True
+                try:
+                    data = await in_thread(_threads(), self._push_frames, data)
+                finally:
+                    self._is_thread_writing = False
+            await self._flush()
 
     def _is_for_a_thread(self, size: int) -> bool:
         return bool(_THREADS) and size >= _LARGE_BYTES and not self._throttle
 
-    def _seal_and_push(self, is_data: bool, content: bytes | memoryview) -> None:
-        self._seal(is_data, content)
-        deadline = time.monotonic() + _THREAD_WAIT_S
-        self._push()
-        while self._unsent and self._polled(select.POLLOUT, deadline):
+    def _push_frames(self, data: memoryview) -> memoryview:
+        """Returns what it has not sealed."""
+        deadline = _deadline()
+        while True:
+            self._seal(True, data[:FRAME_BYTES])
             self._push()
-
-    def _polled(self, event: int, deadline: float) -> bool:
-        (poll := select.poll()).register(self._socket, event)
-        left_s = deadline - time.monotonic()
-        return left_s > 0 and bool(poll.poll(1000 * left_s))
+            data = data[FRAME_BYTES:]
+            if self._unsent or not data or time.monotonic() > deadline:
+                return data
 
     def _seal(self, is_data: bool, content: bytes | memoryview) -> None:
         self._unsent = self._sealer.seal([_HEADER.pack(is_data, len(content)), content])
@@ -210,9 +241,10 @@ class Wire:
             self._throttle.wrote(len(self._unsent), of_frames=False)
 
     def _push(self) -> None:
+        flags = 0 if _this_thread.may_block else socket.MSG_DONTWAIT
         with contextlib.suppress(BlockingIOError):
             if self._unsent:
-                self._unsent = self._unsent[self._socket.send(self._unsent) :]
+                self._unsent = self._unsent[self._socket.send(self._unsent, flags) :]
 
     async def _flush(self) -> None:
         self._push()
@@ -220,59 +252,62 @@ class Wire:
             await self._ready(to_write=True)
             self._push()
 
-    async def _read(self, whole: memoryview) -> memoryview:
-        room = whole
+    def _lacks_header(self) -> bool:
+        if not self._frame:
+            read, self._header_read = self._header_read or self._read(self._header), None
+            if next(read, False):
+                self._header_read = read
+            else:
+                self._frame = _HEADER.unpack(self._header)
+        return not self._frame
+
+    def _read_data(self, room: memoryview, sizes: list[int]) -> _Read:
+        """Adds the size of each frame that it has read."""
+        deadline = _deadline()
+        while self._frame and self._frame[0] and 0 < (size := self._frame[1]) <= len(room):
+            self._frame = None
+            yield from self._read(room[:size])
+            sizes.append(size)
+            room = room[size:]
+            if len(room) <= FRAME_BYTES or time.monotonic() > deadline or self._lacks_header():
+                return
+
+    def _read(self, room: memoryview) -> _Read:
         while room:
             if count := min(len(room), len(self._unread)):
                 room[:count], self._unread = self._unread[:count], self._unread[count:]
                 room = room[count:]
                 continue
-            (size,) = _LENGTH.unpack(await self._fill(memoryview(bytearray(_LENGTH.size))))
-            if not 0 < size <= RECORD_BYTES:
+            yield from self._fill(length := memoryview(bytearray(_LENGTH.size)))
+            if not 0 < (size := _LENGTH.unpack(length)[0]) <= RECORD_BYTES:
                 raise Damaged(f"a sealed record cannot have {size} bytes")
-            if size <= len(room):
-                plain, room = room[:size], room[size:]
-            else:
-                plain = self._unread = memoryview(bytearray(size))
             with _records.lend() as record:
-                rest = sealed = record[: size + _TAG_BYTES]
-                if self._is_for_a_thread(size):
-                    rest = await in_thread(_threads(), self._fill_and_open, sealed, plain)
-                if rest:
-                    await self._fill(rest)
-                    self._opener.open(sealed, plain)
-        return whole
+                yield from self._fill(sealed := record[: size + _TAG_BYTES])
+                if size <= len(room):
+                    room = room[len(self._opener.open(sealed, room)) :]
+                else:
+                    self._unread = self._opener.open(sealed, memoryview(bytearray(size)))
 
-    def _fill_and_open(self, sealed: memoryview, plain: memoryview) -> memoryview:
-        """Returns the room that is left, if the record has not all come in time."""
-        rest, deadline = self._pull(sealed), time.monotonic() + _THREAD_WAIT_S
-        while rest and self._polled(select.POLLIN, deadline):
-            rest = self._pull(rest)
-        if not rest:
-            self._opener.open(sealed, plain)
-        return rest
-
-    def _pull(self, room: memoryview) -> memoryview:
-        """Takes all that has come, and returns the room that is left."""
-        try:
-            while room:
-                if not (count := self._socket.recv_into(room)):
+    def _fill(self, room: memoryview) -> _Read:
+        while room:
+            flags = socket.MSG_WAITALL if _this_thread.may_block else socket.MSG_DONTWAIT
+            with contextlib.suppress(BlockingIOError):
+                if not (count := self._socket.recv_into(room, 0, flags)):
                     raise ConnectionResetError("it hung up")
                 room, self.heard_at = room[count:], time.monotonic()
-        except BlockingIOError:
-            # A delayed acknowledgement would look like a queue to the sender.
-            tcp.acknowledge_now(self._socket)
-        return room
+            if room:
+                # A delayed acknowledgement would look like a queue to the sender.
+                tcp.acknowledge_now(self._socket)
+                yield True
 
-    async def _fill(self, whole: memoryview) -> memoryview:
-        room, since = whole, time.monotonic()
-        while room := self._pull(room):
+    async def _finish(self, read: _Read) -> None:
+        since = time.monotonic()
+        for _ in read:
             if time.monotonic() - max(since, self.heard_at) >= self.silence_s:
                 raise TimeoutError("it fell silent")
             if self._throttle and self._throttle.read_acknowledgements():
                 self._may_write.set()
             await self._ready(to_write=False)
-        return whole
 
     async def _ready(self, to_write: bool) -> None:
         loop, ready, file = asyncio.get_running_loop(), asyncio.Event(), self._socket.fileno()
@@ -283,3 +318,8 @@ class Wire:
         finally:
             timer.cancel()
             (loop.remove_writer if to_write else loop.remove_reader)(file)
+
+
+def _deadline() -> float:
+    """For going on to another frame. The loop has other work, so it never does."""
+    return time.monotonic() + _THREAD_WAIT_S if _this_thread.may_block else -inf
