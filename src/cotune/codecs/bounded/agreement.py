@@ -29,8 +29,8 @@ class Agreement:
         self._means, self._last = np.zeros((4, len(self._places))), np.zeros(len(self._places))
         self._own: Doubles | None = None
         self._total: tuple[Floats, int, float] | None = None
-        # The last sum's energy, and how much its norm has lately changed from step to step.
-        self._energy, self._swing, self._steps = 0.0, 0.0, 0
+        # The last sum's.
+        self._energy, self._steps = 0.0, 0
         ones = np.ones(len(sizes), np.float32)
         self.of_own = self.of_sum = rule.Likeness(ones, ones)
 
@@ -66,8 +66,8 @@ class Agreement:
         excess = np.add.reduceat(pods * own / (total + _TINY), self._starts) / self._counts
         by_value = rule.CHANCE_EXCESS / (excess + _TINY)
         agreement = np.minimum(by_energy, by_value).clip(0, 1).astype(np.float32)
-        self._swing, steadiness = rule.swung(self._swing, self._steps, energy, self._energy)
+        swing = rule.swung(self.of_own.swing.lately, self._steps, energy, self._energy)
         self._energy, self._steps = energy or self._energy, self._steps + 1
-        self.of_own = rule.Likeness(agreement, noise, steadiness)
+        self.of_own = rule.Likeness(agreement, noise, swing)
         # What the pods have in common adds up faster than their noise.
         self.of_sum = self.of_sum._replace(noise=noise / (noise + pods * (1 - noise)))

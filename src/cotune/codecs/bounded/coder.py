@@ -44,8 +44,7 @@ class _Memory(NamedTuple):
     share: float
     # Of the last step that was not all zeros.
     energy: float
-    # How much the gradient's norm has lately changed from step to step.
-    swing: float
+    swing: rule.Swing
     # The spec that the bound was last fitted to, if that has a rate.
     fitted: tuple[CodecSpec, float] | None
     # By tensor.
@@ -118,7 +117,7 @@ class Sender:
         seed, bound = xxh32_intdigest(struct.pack("<4q", *self._identity, step)), self._bound()
         energy = _energy(values) or memory.energy
         share = memory.share * rule.kept_share(spec.form, energy, memory.energy * memory.share**2)
-        swing, steadiness = rule.swung(memory.swing, memory.steps, energy, memory.energy)
+        swing = rule.swung(memory.swing.lately, memory.steps, energy, memory.energy)
         survey = rule.survey(spec, bound, memory.steps, seed, share)
         measured, outcomes = np.empty(tensors, records.MEASURED), np.empty(tensors, records.OUTCOME)
         states, self._has_spiked = (memory.state, self._spare), False
@@ -130,7 +129,7 @@ class Sender:
             return Tag.EXACT, values.data
         shares = layout.fineness * memory.tightness * rule.live_shares(spec, layout.sizes, measured)
         wary = rule.wary_spec(spec, bound, memory.steps)
-        choices = rule.choose(wary, bound, shares, measured, memory.outcomes, likeness, steadiness)
+        choices = rule.choose(wary, bound, shares, measured, memory.outcomes, likeness, swing)
         packed = kernels.encode(work, choices, seed, spec.form is Form.CAUTIOUS, outcomes, sent)
         body = payload.compress(seed, *packed)
         if len(body) >= values.nbytes:
@@ -155,8 +154,8 @@ class Sender:
 
     def _first_memory(self) -> _Memory:
         state, ones = np.zeros(self._layout.count, np.uint32), np.ones_like(self._layout.fineness)
-        outcomes = np.zeros(len(ones), records.OUTCOME)
-        return _Memory(state, 0, 1.0, 0.0, 0.0, None, rule.FIRST_RANK * ones, ones, outcomes)
+        outcomes, ranks = np.zeros(len(ones), records.OUTCOME), rule.FIRST_RANK * ones
+        return _Memory(state, 0, 1.0, 0.0, rule.Swing(), None, ranks, ones, outcomes)
 
 
 class BoundedCoder:

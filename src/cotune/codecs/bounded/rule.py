@@ -29,7 +29,7 @@ BOLD_CAP_GROWTH = 3.0
 LARGE, FINEST_SHARE = 1 << 18, 1 / 8
 # The grid is also finer by this power of the share of a tensor's values that are not zero.
 LIVE_POWER, LEAST_LIVE_SHARE = {Form.CAUTIOUS: 0.5, Form.BOLD: 0.75}, 1 / 16
-# On a finer grid than this, too many values would lie beyond the largest level.
+# Of what the factors leave. On a finer grid, too many values would lie beyond the largest level.
 FINEST_GRID = 1 / 32
 WIDEST_BOUND = {Form.CAUTIOUS: 1.0, Form.BOLD: 5.0}
 # With more than two pods their sum is coded again: at this share of the bound, or, at a rate, in
@@ -59,7 +59,11 @@ LEAST_AGREEMENT, AGREEMENT_STEPS = 0.7, 10
 CHANCE_EXCESS = 1.5
 # A fixed bound is a share of the batch's own sampling noise, so that it is as harmless for a run
 # that mostly swings. That noise counts as at least this share of the values' energy.
-LEAST_NOISE_SHARE = 1 / 32
+LEAST_NOISE_SHARE = 1 / 256
+# Error that a swing leaves uncancelled is alike in all directions, where sampling noise is small in
+# the weak ones. The less of that noise, the weaker the directions that a run can learn. So the grid
+# is also finer where the swing is over this share of the noise's.
+SWING_PER_NOISE = 0.4
 
 MOST_RANK = 64
 # Each step tries so many more directions than the last one sent.
@@ -78,6 +82,15 @@ NOISE_SLACK = {Form.CAUTIOUS: 0.4, Form.BOLD: 2.0}
 TIGHTEST, LOOSENING = 1 / 4, 1.05
 
 
+class Swing(NamedTuple):
+    """How much a gradient's norm changes from step to step."""
+
+    # The running mean of the change's square, as a share.
+    lately: float = 0.0
+    # The last step's energy over the one before, or the other way round if that is more.
+    ratio: float = 1.0
+
+
 class Likeness(NamedTuple):
     """How a sender's values compare with the other pods', for each tensor."""
 
@@ -85,8 +98,8 @@ class Likeness(NamedTuple):
     agreement: Floats
     # The share of the values' energy that is sampling noise: new at each step, and in each pod.
     noise: Floats
-    # As `swung` gives it for the last sum, whose norm is the one that is clipped.
-    steadiness: float = 1.0
+    # That of the sum, whose norm is the one that is clipped.
+    swing: Swing = Swing()
 
 
 def survey(spec: CodecSpec, bound: float, steps: int, seed: int, residual_share: float) -> Survey:
@@ -108,13 +121,12 @@ def kept_share(form: Form, energy: float, last_energy: float) -> float:
     return min(1.0, LARGEST_FALL * energy / last_energy)
 
 
-def swung(swing: float, steps: int, energy: float, last_energy: float) -> tuple[float, float]:
-    """The new running swing, and the share of its usual noise that this step may have."""
+def swung(swing: float, steps: int, energy: float, last_energy: float) -> Swing:
     if not (energy and last_energy):
-        return swing, 1.0
+        return Swing(swing)
     ratio = max(energy / last_energy, last_energy / energy)
     swing += (min(ratio**0.5 - 1, 1) ** 2 - swing) / min(steps + 1, SWING_STEPS)
-    return swing, min((STEADY_SWING / max(swing, STEADY_SWING)) ** 2, 2 * LARGEST_FALL / ratio)
+    return Swing(swing, ratio)
 
 
 def merged_spec(spec: CodecSpec) -> CodecSpec:
@@ -143,16 +155,14 @@ def choose(
     measured: Records,
     last: Records,
     likeness: Likeness,
-    steadiness: float,
+    swing: Swing,
 ) -> Records:
     """Each tensor's grid and rank, given its share of the bound and its `last` outcome."""
     choices = np.zeros(len(measured), CHOICE)
     choices["value_cap"] = VALUE_CAP * _leeway(spec, bound)
     if spec.form is Form.CAUTIOUS:
         cancels = likeness.agreement < LEAST_AGREEMENT
-        steadiness = max(min(steadiness, likeness.steadiness), LEAST_STEADINESS)
-        noise = np.maximum(likeness.noise, LEAST_NOISE_SHARE) * steadiness
-        noise = noise if spec.bound else np.ones_like(noise)
+        noise = _harmless_noise(likeness, swing) if spec.bound else np.ones_like(shares)
         worth = np.minimum(noise, np.where(cancels, likeness.agreement, 1))
         bounds = bound * shares * np.sqrt(worth)
         _choose_cautious(choices, bounds, measured, cancels | spec.whitened)
@@ -163,13 +173,22 @@ def choose(
     return choices
 
 
+def _harmless_noise(likeness: Likeness, own: Swing) -> Floats:
+    """The share of the bound's noise that each tensor may have."""
+    swing, ratio = map(max, own, likeness.swing)
+    noise = np.maximum(likeness.noise, LEAST_NOISE_SHARE)
+    steadiness = min((STEADY_SWING / max(swing, STEADY_SWING)) ** 2, 2 * LARGEST_FALL / ratio)
+    shares = np.minimum(steadiness, SWING_PER_NOISE * noise / swing)
+    return np.asarray(noise * np.maximum(shares, LEAST_STEADINESS), np.float32)
+
+
 def _choose_cautious(choices: Records, bounds: Floats, measured: Records, whitened: Flags) -> None:
     """The grid follows a value's whole size, so factors save bits. The rank saves the most."""
     rows, columns = (np.maximum(measured[side], 1)[:, None] for side in ("rows", "columns"))
     strengths = _strengths(measured)
     ranks = np.arange(strengths.shape[1], dtype=np.float32)
     entries = ranks * (1 / rows + 1 / columns)
-    grids = np.maximum(2 * bounds, FINEST_GRID)[:, None]
+    grids = np.maximum(2 * bounds, FINEST_GRID**2)[:, None]
     # For each rank: the rest's variance, with what rounding the factors adds to it.
     taken = strengths.cumsum(axis=1) - strengths
     rest = np.maximum(measured["energy"][:, None] - taken, 0) / (rows * columns)
@@ -185,8 +204,8 @@ def _choose_cautious(choices: Records, bounds: Floats, measured: Records, whiten
         rank = np.minimum(np.maximum(rank, least * whitened), tried)
     chosen = variance[np.arange(len(rank)), rank]
     left, grid = np.maximum(chosen - floor[:, 0], 0), grids[:, 0]
-    if whitened.any():
-        grid = np.maximum(grid * np.sqrt(np.where(whitened, left.clip(0, 1), 1)), FINEST_GRID**2)
+    size = np.sqrt(left.clip(FINEST_GRID**2, 1))
+    grid = np.maximum(grid * np.where(whitened, size, 1), FINEST_GRID * size)
     choices["grid"], choices["rank"] = grid, rank
     choices["factor_grid"] = FACTOR_GRID * np.sqrt(12 * (left + grid**2 / 17))
 
