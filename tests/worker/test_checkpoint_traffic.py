@@ -16,11 +16,13 @@ from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import StoreAccess
 from cotune.transport import tcp
+from cotune.transport.segments import Segment
 from cotune.transport.sockets import dial
 from cotune.worker.context import Context
 from cotune.worker.core.handover import sources, uploaders
 from cotune.worker.core.round_messages import Source
 from cotune.worker.recovery.relay import Relay
+from cotune.worker.recovery.room import SharedPages
 from cotune.worker.recovery.shards import download_weight
 from cotune.worker.recovery.uploader import Allowance, upload_weight
 from cotune.worker.tasks import Tasks
@@ -165,3 +167,42 @@ def test_across_the_spine_only_one_worker_of_a_pod_ever_goes_to_the_store():
 
 def test_a_damaged_copy_from_a_peer_is_passed_over():
     assert set(restore_all(corrupt=[7])) == {0, 7, 8, 9}
+
+
+def restore_on_one_machine():
+    """What each of three workers gets of the largest shard, which only the first may read."""
+
+    async def read(index):
+        room = await relays[0].room_for(index, len(CONTENTS[-1]))
+        room[:] = CONTENTS[-1]
+        return [room]
+
+    async def main():
+        for place in places(PODS)[:3]:
+            relays.append(Relay(Context(place, None, None, Tasks(), None, None, None, None)))
+        source = Source(relays[0].listen())
+        relays[0].start([None], read, (), None, machine=range(3))
+        for relay in relays[1:]:
+            relay.start([source], None, (), None, machine=range(3))
+        try:
+            return [await relay.get(0) for relay in relays]
+        finally:
+            for relay in relays:
+                relay.close()
+
+    relays = []
+    return asyncio.run(main())
+
+
+def test_a_machine_holds_a_shard_once_and_no_worker_sees_anothers_writes():
+    shards = restore_on_one_machine()
+    assert all(isinstance(each.obj, SharedPages) for each in shards)
+    for rank, shard in enumerate(shards):
+        shard[0] = rank
+    assert shards == [bytes([rank]) + CONTENTS[-1][1:] for rank in range(3)]
+
+
+@pytest.mark.parametrize("refused", ["create", "open"])
+def test_a_shard_that_cannot_be_mapped_is_sent(monkeypatch, refused):
+    monkeypatch.setattr(Segment, refused, refusing := mock.Mock(side_effect=PermissionError))
+    assert restore_on_one_machine() == [CONTENTS[-1]] * 3 and refusing.called

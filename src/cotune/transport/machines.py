@@ -47,8 +47,7 @@ class MachineFinder:
         if self._own is None:
             return 0
         own = self._own.bytes.view(np.int64)
-        pattern = rf"@(cotune-{self._prefix}\w+)-(\d+)-(\d+)"
-        for name, pid, descriptor in re.findall(pattern, _adverts()):
+        for name, pid, descriptor in self._advertised():
             try:
                 with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                     theirs = Segment.open(Handle(int(pid), int(descriptor), name))
@@ -56,6 +55,12 @@ class MachineFinder:
             except OSError as error:
                 self._warn(error)
         return int(own[1])
+
+    def has_company(self) -> bool:
+        return self._own is not None and len(self._advertised()) > 1
+
+    def _advertised(self) -> list[tuple[str, str, str]]:
+        return re.findall(rf"@(cotune-{self._prefix}\w+)-(\d+)-(\d+)", _adverts())
 
     def close(self) -> None:
         self._advert.close()

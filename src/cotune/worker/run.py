@@ -23,11 +23,12 @@ from cotune.worker.membership.notice import Notice
 from cotune.worker.placement import Placement
 from cotune.worker.recorder import Recorder
 from cotune.worker.recovery.holdings import Holdings
+from cotune.worker.recovery.room import Room
 from cotune.worker.recovery.stash import Stash
 from cotune.worker.tasks import Tasks
 from cotune.worker.trainer import ChecksState, Trainer
 
-# Beyond so many workers, a lead might run out of files.
+# Beyond so many workers or shards, a worker might run out of files.
 _WIDE = 128
 _NO_EXTRAS = (
     "COTUNE_MIN_WORKERS needs a job in which any worker can do another's part: one with no "
@@ -51,7 +52,7 @@ async def run_worker(
     raised there, and as a `CotuneError` on the others. Cancelling is like being killed.
     """
     _check(placement, spec)
-    if placement.workers > _WIDE:
+    if max(placement.workers, trainer.shards) > _WIDE:
         allow_many()
     CONTROL_TRAFFIC.set(ControlTraffic())
     randomness, tasks = random.SystemRandom(), Tasks()
@@ -61,10 +62,11 @@ async def run_worker(
     hello = Hello(placement.rank, randomness.getrandbits(63), placement.workers, fingerprint)
     with (
         contextlib.closing(Recorder(placement)) as recorder,
-        _machine(placement, spec) as find,
+        _machine(placement, spec) as (find, has_company),
         keeping_connections(),
     ):
-        holdings = Holdings(Stash(placement, trainer if isinstance(trainer, ChecksState) else None))
+        stash = Stash(placement, trainer if isinstance(trainer, ChecksState) else None)
+        holdings = Holdings(stash, Room(has_company))
         context = Context(
             placement, trainer, recorder, tasks, randomness, exchange, spec, holdings, find
         )
@@ -83,13 +85,15 @@ async def run_worker(
 
 
 @contextlib.contextmanager
-def _machine(placement: Placement, spec: JobSpec) -> Iterator[Callable[[], int]]:
+def _machine(
+    placement: Placement, spec: JobSpec
+) -> Iterator[tuple[Callable[[], int], Callable[[], bool]]]:
     if placement.machine is None or placement.workers == 1:
-        yield lambda: 0
+        yield lambda: 0, lambda: False
         return
     place = placement.ticket.key, placement.pod, placement.machine
     with contextlib.closing(MachineFinder(*place, spec.gradient_bytes)) as finder:
-        yield finder.find
+        yield finder.find, finder.has_company
 
 
 def _check(placement: Placement, spec: JobSpec) -> None:

@@ -19,6 +19,7 @@ from itertools import accumulate, chain, pairwise
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import safetensors.torch
 import torch
 from safetensors import SafetensorError
@@ -42,6 +43,7 @@ from cotune.storage.checkpoints.wholeness import POD, pod_of
 from cotune.storage.checkpoints.wholeness import POD_SHARDS as POD_SHARDS
 from cotune.torch.checkpoint.trees import as_tensor, flatten, rebuild
 from cotune.torch.tensors.memory import raw, to_bytes
+from cotune.worker.recovery.room import SharedPages
 from cotune.worker.trainer import Blob
 
 FORMAT = 2
@@ -168,6 +170,12 @@ def _type_name(dtype: torch.dtype) -> str:
 def _type_named(name: str) -> torch.dtype:
     empty = safetensors_parts({"": {"dtype": name, "shape": [0], "data": b""}})
     return safetensors.torch.load(b"".join(empty))[""].dtype
+
+
+def for_own_update(shard: Blob) -> Blob:
+    """Its moments are then copied out of a machine's memory, which they would keep for ever."""
+    is_shared = isinstance(shard, memoryview) and isinstance(shard.obj, SharedPages)
+    return np.frombuffer(shard, np.uint8).data if is_shared else shard
 
 
 def _tensors_of(shard: Blob) -> dict[str, Tensor]:

@@ -320,6 +320,8 @@ class PostingTrainer:
         self.opened_at = self._learner.state.progress.step
 
     def _load(self, shards: Sequence[Blob]) -> None:
+        if (updater := self._learner.updater).script_steps or not updater.sharding.can_step():
+            shards = list(map(snapshots.for_own_update, shards))
         self.note_start_if_needed()
         self.streamed.reset()
         self._learner.replica.pod = self._pod  # Until a summed step shows that pods are not apart.

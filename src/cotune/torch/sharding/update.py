@@ -59,11 +59,10 @@ class Sharding:
         """Unless it `may_step` the optimizer, only the sum and streamed weights are sharded."""
         joined, self._joined, packing = self._joined, None, self._gradients.packing
         left, self._left = self._left, None
-        are_plain = all(type(it) in PLAIN_TYPES and it.is_cpu for it in packing.parameters)
-        if not (joined and len(joined[0].ranks) > 1 and packing.size >= LEAST_VALUES and are_plain):
+        if not (joined and len(joined[0].ranks) > 1 and self._can_share()):
             return
         self.group = group = MachineGroup(*joined, packing)
-        can_step = may_step and is_elementwise(self._optimizer) and packing.addresses() is not None
+        can_step = may_step and self.can_step()
         size = self._gradients.local.nbytes
         scaled = group.allocate(size) if group.agree("start", can_step) else None
         if summed := group.allocate(size):
@@ -79,6 +78,16 @@ class Sharding:
             left.sharded.move_to(group)
         elif group.agree("unmoved", not self.mapped.has_moved):
             self._share_weights(group, digest())
+
+    def _can_share(self) -> bool:
+        packing = self._gradients.packing
+        are_plain = all(type(it) in PLAIN_TYPES and it.is_cpu for it in packing.parameters)
+        return packing.size >= LEAST_VALUES and are_plain
+
+    def can_step(self) -> bool:
+        """Whether the model and the optimizer allow that."""
+        is_fit = self._can_share() and is_elementwise(self._optimizer)
+        return is_fit and self._gradients.packing.addresses() is not None
 
     def _share_weights(self, group: MachineGroup, digest: int) -> None:
         """Now, or the first step would need each worker's own beside all that they share."""

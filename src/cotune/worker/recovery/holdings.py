@@ -32,8 +32,8 @@ class Unlanded(NamedTuple):
 
 
 class Holdings:
-    def __init__(self, stash: Stash) -> None:
-        self.stash, self.room = stash, Room()
+    def __init__(self, stash: Stash, room: Room | None = None) -> None:
+        self.stash, self.room = stash, room or Room()
         self.unlanded: Unlanded | None = None
         self.landed: tuple[Position, Arrivals] | None = None
         # What the trainer holds. None while it may be loading another state.

@@ -63,7 +63,8 @@ class Opening:
                 return [landing.pack(landed[1])]
             await resumed.wait()
             if carried is None:
-                return [await shards.download(stored[index])]
+                room = await self.relay.room_for(index, stored[index].size)
+                return [await shards.download(stored[index], room)]
             if carried.stashed:
                 return [self._holdings.stash.shards[index if index < pieces - 1 else -1]]
             if not holds_it:
@@ -79,6 +80,7 @@ class Opening:
             stored,
             pacer,
             self._slices and pieces - 2,
+            shards.machine,
         )
         await catch_up(landing.unpack(await self.relay.get(pieces)) if start.lands else None)
         live, is_live = self._holdings.live, carried and carried.shards is None

@@ -1,27 +1,32 @@
-"""Hands a state down a binary tree in each pod, so that it enters each pod at most once.
+"""Hands a state down a binary tree in each pod, so that it enters each pod and machine only once.
 
 Every worker needs all of it, and a store's speed does not grow with the number of workers. A caller
-gives a shard's number as its identity, and gets its size and then its bytes, all sealed.
+gives a shard's number as its identity. It gets the shard's size and then its bytes, all sealed; or,
+on the same machine, the handle of a segment that holds them.
 """
 
 import asyncio
 import contextlib
-import struct
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+import socket
+from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
+from itertools import groupby
+
+from msgspec import Struct
 
 from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
 from cotune.storage.checkpoints import Pacer, is_intact
+from cotune.storage.checkpoints.nodes.wire import FRAME_BYTES, Wire, frame_size
 from cotune.transport import tcp
 from cotune.transport.metering import Meter
-from cotune.transport.sealing import Opener, Sealer
+from cotune.transport.segments import Handle, Segment, use_huge_pages
 from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, Listener, dial
 from cotune.transport.tls import Session
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Source
 from cotune.worker.core.slices import is_slice
-from cotune.worker.recovery.room import Room
+from cotune.worker.recovery.room import LARGE_BYTES, Room, SharedPages
 from cotune.worker.trainer import Blob
 
 # Few, so that the first shards are far down the tree while the store still sends the last.
@@ -29,12 +34,17 @@ _SHARDS_AT_ONCE = 6
 # A source that is silent for this long may be waiting for its own, or may be gone for good.
 _SILENCE_S = 120.0
 _RETRY_S = 0.5
-_HEADER = struct.Struct("!Q")
-_PIECE_BYTES = 1 << 21
 _FAR = " across the spine"
+# Before the rank of a caller that could open a segment.
+_FOR = " for "
 
 # Gives a shard in parts, so that it need not be copied.
 Read = Callable[[int], Awaitable[Sequence[Blob]]]
+
+
+class _Header(Struct, array_like=True):
+    size: int
+    segment: Handle | None = None
 
 
 class Relay:
@@ -52,7 +62,9 @@ class Relay:
         # A pod's head holds one other worker's slice at a time.
         self._passing = asyncio.Lock()
         self._fetches: dict[int, asyncio.Task[Sequence[Blob]]] = {}
-        self._gifts: list[asyncio.Task[None]] = []
+        self._gifts: dict[asyncio.Task[None], socket.socket] = {}
+        # By shard. Nothing writes to one once its shard has arrived.
+        self._segments: dict[int, tuple[Segment, memoryview]] = {}
 
     def listen(self) -> Address:
         ticket, address = self._placement.ticket, Address(self._placement.host, 0)
@@ -66,16 +78,38 @@ class Relay:
         stored: Sequence[Shard],
         pacer: Pacer | None,
         slices: int = 0,
+        machine: Collection[int] = (),
     ) -> None:
-        """`read` gives a shard that has no source. `stored` is given if that is from the store."""
+        """`read` gives a shard that has no source. `stored` is given if that is from the store.
+
+        `machine` has the ranks that share this worker's memory.
+        """
         self._sources, self._read, self._stored = sources, read, stored
         self._pacer, self._meter = pacer, pacer and Meter(pacer)
-        self._slices = slices
+        self._slices, self._machine, self._may_map = slices, machine, len(machine) > 1
         self._started.set()
 
     async def get(self, index: int) -> Blob:
         parts = await self._parts(index)
+        if segment := self._segment_with(index, parts):
+            with contextlib.suppress(OSError):
+                return SharedPages.of(segment, len(parts[0]))
+            return bytes(parts[0])
         return parts[0] if len(parts) == 1 else b"".join(parts)
+
+    async def room_for(self, index: int, size: int) -> memoryview:
+        """Where a shard is to arrive."""
+        is_for_all = len(self._machine) > 1 and not is_slice(index, self._slices)
+        if is_for_all and size >= LARGE_BYTES and not self._room.is_ready_for(size):
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(use_huge_pages, (segment := Segment.create(size)).bytes)
+                self._segments[index] = segment, segment.bytes[:size].data
+                return self._segments[index][1]
+        return self._room.take(size)
+
+    def _segment_with(self, index: int, parts: Sequence[Blob]) -> Segment | None:
+        segment, room = self._segments.get(index, (None, None))
+        return segment if segment and parts[0] is room else None
 
     async def _parts(self, index: int) -> Sequence[Blob]:
         if is_slice(index, self._slices):  # None is kept, as no worker has room for all.
@@ -90,7 +124,10 @@ class Relay:
             self._listener.close()
         for task in (*self._fetches.values(), *self._gifts):
             task.cancel()
-        self._fetches, self._gifts = {}, []
+        for sock in self._gifts.values():  # A thread may still be sealing what may now change.
+            with contextlib.suppress(OSError):
+                sock.shutdown(socket.SHUT_WR)
+        self._fetches, self._gifts, self._segments = {}, {}, {}
 
     async def _fetch(self, index: int) -> Sequence[Blob]:
         source = self._sources[index]
@@ -111,65 +148,68 @@ class Relay:
             return await self._read(index)
 
     async def _take(self, source: Source, index: int) -> Blob:
-        ticket, identity = self._placement.ticket, f"{index}{_FAR * source.far}"
+        ticket, rank = self._placement.ticket, self._may_map and f"{_FOR}{self._placement.rank}"
+        identity = f"{index}{_FAR if source.far else rank or ''}"
         session = await dial(source.relay, identity, ticket.key, HANDSHAKE_TIMEOUT_S, ticket.dscp)
         with session.socket:
-            data = await self._receive(session)
+            data = await self._receive(Wire(session, LARGE_BYTES), index)
         if self._stored and not await is_intact(self._stored[index], data):
             raise ConnectionError("the source has another shard")
         return data
 
-    async def _receive(self, session: Session) -> memoryview:
-        opener, data, filled = Opener(session.receiving_key), None, 0
-        while data is None or filled < len(data):
-            async with asyncio.timeout(_SILENCE_S):
-                count = await self._loop.sock_recv_into(session.socket, opener.space)
-            if not count:
-                raise ConnectionResetError("the source hung up")
-            for _, record in opener.records(count):
-                if data is None:
-                    data = self._room.take(*_HEADER.unpack(opener.open(record)))
-                else:
-                    filled += len(opener.open(record, data[filled:]))
+    async def _receive(self, wire: Wire, index: int) -> memoryview:
+        wire.silence_s = _SILENCE_S
+        if (header := await wire.receive(_Header)).segment:
+            try:
+                return SharedPages.of(Segment.open(header.segment), header.size)
+            except OSError:
+                self._may_map = False
+                raise
+        rest = data = await self.room_for(index, header.size)
+        while rest:
+            rest = rest[await wire.receive(None, rest) :]
         return data
 
     def _on_caller(self, session: Session) -> None:
         gift = self._tasks.start(self._give(session))
         gift.add_done_callback(lambda _: session.socket.close())
-        self._gifts.append(gift)
+        self._gifts[gift] = session.socket
 
     async def _give(self, session: Session) -> None:
         await self._started.wait()
-        number = session.identity.removesuffix(_FAR)
+        number, _, rank = session.identity.removesuffix(_FAR).partition(_FOR)
         if not (number.isdecimal() and int(number) < len(self._sources)):
             return
-        index, is_far = int(number), number != session.identity
+        index, is_far = int(number), session.identity.endswith(_FAR)
         passes_on = is_slice(index, self._slices) and (self._stored or self._sources[index])
         async with self._passing if passes_on and not is_far else contextlib.nullcontext():
-            await self._send(session, await self._parts(index), is_far)
+            parts = await self._parts(index)
+            segment = self._segment_with(index, parts) if rank in map(str, self._machine) else None
+            with contextlib.suppress(OSError):
+                wire = Wire(session)
+                await wire.send(_Header(sum(map(len, parts)), segment.handle if segment else None))
+                if is_far and self._pacer:
+                    await self._send_paced(wire, session.socket, parts)
+                elif not segment:
+                    await _send(wire, parts)
 
-    async def _send(self, session: Session, parts: Sequence[Blob], is_far: bool) -> None:
-        pacer, meter = (self._pacer, self._meter) if is_far else (None, None)
-        if pacer:  # Or after a flood it would stay quiet for about as long again.
-            tcp.tune(session.socket)
-        sealer = Sealer(session.sending_key)
+    async def _send_paced(self, wire: Wire, sock: socket.socket, parts: Sequence[Blob]) -> None:
+        pacer, meter = self._pacer, self._meter
+        assert pacer and meter
+        tcp.tune(sock)  # With the patience to outlast a flood.
+        for pieces in _cut(parts, lambda: pacer.quantum):
+            async with self._writing:
+                await meter.await_room(sock)
+                await pacer.spend(frame_size(sum(map(len, pieces))))
+            await wire.write(memoryview(b"".join(pieces)))
+        await meter.drain(sock)
 
-        async def send(pieces: Sequence[Blob]) -> None:
-            sealed = sealer.seal(pieces)
-            if pacer and meter:
-                async with self._writing:
-                    await meter.await_room(session.socket)
-                    await pacer.spend(len(sealed))
-            else:
-                await asyncio.sleep(0)
-            await self._loop.sock_sendall(session.socket, sealed)
 
-        with contextlib.suppress(OSError):
-            await send([_HEADER.pack(sum(map(len, parts)))])
-            for pieces in _cut(parts, lambda: pacer.quantum if pacer else _PIECE_BYTES):
-                await send(pieces)
-            if meter:
-                await meter.drain(session.socket)
+async def _send(wire: Wire, parts: Sequence[Blob]) -> None:
+    """Large parts go from where they lie, and small ones are joined."""
+    for is_large, run in groupby(parts, lambda part: len(part) >= FRAME_BYTES):
+        for data in run if is_large else map(b"".join, _cut([*run], lambda: FRAME_BYTES)):
+            await wire.write(memoryview(data))
 
 
 def _cut(parts: Sequence[Blob], size: Callable[[], int]) -> Iterator[list[memoryview]]:

@@ -55,12 +55,12 @@ class Shards:
         self._gathered: dict[tuple[int, int], dict[int, bytes]] = {}
         self._plan, self._near_pods = plan, self._placement.near_pods
         self._weight = download_weight(plan, self._placement.rank, self._near_pods)
+        self.machine = plan.pod(self._placement.rank).machine(self._placement.rank)
         self._parts, self._slices = parts, context.slices
         parts.allowance.follow(pacer and Weighted(pacer, self._weight))
         self._checks = self._trainer if isinstance(self._trainer, ChecksState) else None
         # The rank that is to make shard 0, if one has been chosen.
         self._first: int | None = None
-        self._room = context.holdings.room
         self._shared = self._trainer.shards - isinstance(self._trainer, HasOwnPart)
         if self._placement.keeps_checkpoints and self._bytes_of(self._shared) >= LARGE_BYTES:
             makers = self._makers(self._uploaders(False, ()))
@@ -74,8 +74,8 @@ class Shards:
             placement = replace(placement, patience=min(placement.patience, _CROSSING_PATIENCE_S))
         return open_store(placement, self._pacer and Weighted(self._pacer, self._weight))
 
-    async def download(self, shard: Shard) -> Blob:
-        return await self._source.get_into(shard, self._room.take(shard.size))
+    async def download(self, shard: Shard, room: memoryview) -> Blob:
+        return await self._source.get_into(shard, room)
 
     async def saved_parts(self) -> bytes:
         """On the lead: of the checkpoint that this generation began with."""

@@ -1,4 +1,4 @@
-"""One sealed connection to a store node. It carries messages, and data that is opened in place."""
+"""One sealed connection for checkpoints. It carries messages, and data that is opened in place."""
 
 import asyncio
 import contextlib
@@ -171,7 +171,7 @@ class Wire:
             size = await self._allowed(size)
             if meter and pacer:
                 await meter.await_room(self._socket)
-                await pacer.spend(_HEADER.size + size + overhead(size))
+                await pacer.spend(frame_size(size))
             else:
                 await asyncio.sleep(0)
             await self._send_data(data[:size])
@@ -281,7 +281,7 @@ class Wire:
             yield from self._fill(length := memoryview(bytearray(_LENGTH.size)))
             if not 0 < (size := _LENGTH.unpack(length)[0]) <= RECORD_BYTES:
                 raise Damaged(f"a sealed record cannot have {size} bytes")
-            with _records.lend() as record:
+            with _room_for_record(size) as record:
                 yield from self._fill(sealed := record[: size + _TAG_BYTES])
                 if size <= len(room):
                     room = room[len(self._opener.open(sealed, room)) :]
@@ -318,6 +318,17 @@ class Wire:
         finally:
             timer.cancel()
             (loop.remove_writer if to_write else loop.remove_reader)(file)
+
+
+def frame_size(data_bytes: int) -> int:
+    """At most, once it is sealed."""
+    return _HEADER.size + data_bytes + overhead(data_bytes)
+
+
+def _room_for_record(size: int) -> contextlib.AbstractContextManager[memoryview]:
+    if size >= _LARGE_BYTES:
+        return _records.lend()
+    return contextlib.nullcontext(memoryview(bytearray(size + _TAG_BYTES)))
 
 
 def _deadline() -> float:
