@@ -152,7 +152,8 @@ another fair shuffle. It needs no growth: `tests/pytorch/test_shuffle_after_a_ki
   A job whose script has written to its weights shows no average, and so ends one step after the judged weights, as under a sum.
 - **Habits.** Twelve runs went through a signal, a kill and two resumes, and equalled plain PyTorch to the bit at each step. They reseeded, replaced `.data`, buffers and modules, kept `.grad`, or froze a layer within a step.
   Lasting freezes, thaws and a persistent buffer that a resumed model lacks ended in errors. A thaw inside a step's body first had that one step applied wrongly. A buffer that is added midway and is not persistent
-  stayed local, and so differed. After `np.random.set_bit_generator` in mid-run, a resume fails with NumPy's own error.
+  stayed local, and so differed. After `np.random.set_bit_generator` in mid-run, a resume failed with NumPy's own error. The
+  [thaw](bugs/a-thaw-inside-a-step-was-applied.md), the [buffer](bugs/a-late-buffer-stayed-local.md) and the [generator](bugs/another-bit-generator-broke-a-resume.md) have since been fixed.
 - **The cautious coder,** while it was the default. Four workers on a 10 Mb/s link took 220 steps through 19 kills and signals. Ranks never differed, and the export was their last step. Nothing spoiled that comparison as a control.
 
 Several clusters did not start within 60 s, while others started or ran on the same two cores. Power cuts, cut networks and a streaming job under store faults were not tried.

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 import torch
-from torch.utils.data import DataLoader, IterableDataset
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
 from cotune.torch import Job
 from tests.pytorch.killing import on_cluster
@@ -40,8 +40,16 @@ class Stream(Sampler, IterableDataset):
 
 
 class Collate(Counter):
+    """Its state is of no use to another rank."""
+
     def __call__(self, samples):
         return self.next()
+
+    def state_dict(self):
+        return {os.environ["RANK"]: self.at}
+
+    def load_state_dict(self, state):
+        self.at = state.get(os.environ["RANK"], 0)
 
 
 class Stateless(IterableDataset):
@@ -56,6 +64,12 @@ LOADERS = {
     "stream": lambda: DataLoader(Stream()),
     "sampler": lambda: DataLoader(range(100), sampler=Sampler()),
     "collate": lambda: DataLoader(range(EPOCH), collate_fn=Collate()),
+    "dealt collate": lambda: DataLoader(range(2 * EPOCH), collate_fn=Collate()),
+    "strided collate": lambda: DataLoader(
+        range(2 * EPOCH),
+        sampler=DistributedSampler(range(2 * EPOCH), 2, int(os.environ["RANK"])),
+        collate_fn=Collate(),
+    ),
     "loader": Sampler,
     "stateless": lambda: DataLoader(Stateless()),
 }
@@ -64,7 +78,7 @@ LOADERS = {
 def read(kind, killed_in=None):
     model, seen = torch.nn.Linear(2, 2), {}
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
-    job = Job(model, optimizer, LOADERS[kind](), max_steps=STEPS, sharded=True)
+    job = Job(model, optimizer, LOADERS[kind](), max_steps=STEPS, sharded="dealt" not in kind)
     for step in job.steps():
         for batch in step:
             if batch == killed_in:

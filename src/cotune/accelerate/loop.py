@@ -165,7 +165,7 @@ class Loop:
         if job.progress.step:
             parts = (
                 ModelPart(job.model),
-                PassingBuffers(job.model),
+                PassingBuffers(job.model, job.buffers),
                 GroupOptions(job.rates.optimizer),
             )
             objects = *parts, *shared.values(), *options.get("state", {}).values()

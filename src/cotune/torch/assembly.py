@@ -88,7 +88,7 @@ def make_learner(script: Script, data: Opened[Batch], recipe: Recipe) -> Learner
         list(model.parameters()),
         rank,
         recipe,
-        PassingBuffers(model, buffers.dynamic),
+        PassingBuffers(model, buffers),
         options.keep,
         Slices(gradients.parameters, pod.place, pod.size) if pod else None,
     )

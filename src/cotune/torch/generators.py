@@ -16,6 +16,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.utils.data import DataLoader
 
+from cotune.core.errors import InputError
 from cotune.torch.tensors.memory import to_bytes
 
 # By generator: a global one's name, or the path of attributes that leads to it.
@@ -31,6 +32,7 @@ LONGEST = 64
 DEEPEST_HELPER = 3
 # These are searched in their own right, or hold no generator.
 _NO_HELPERS = nn.Module, Tensor, Optimizer, DataLoader
+_displaced: dict[str, np.random.BitGenerator] = {}
 
 
 class Generators:
@@ -201,7 +203,21 @@ def _set_state(generator: Any, state: bytes) -> None:
         version, words, spare_normal = msgspec.msgpack.decode(state)
         generator.setstate((version, tuple(words), spare_normal))
     else:
-        generator.set_state(msgspec.json.decode(state))
+        fields = msgspec.json.decode(state)
+        if generator is np.random:
+            _use_bits(generator, fields["bit_generator"])
+        generator.set_state(fields)
+
+
+def _use_bits(module: Any, kind: str) -> None:
+    """A script may have given NumPy's global generator another kind of bits since it began."""
+    if (now := type(bits := module.get_bit_generator()).__name__) == kind:
+        return
+    _displaced[now] = bits  # The script may hold it too.
+    kinds = {each.__name__: each for each in np.random.BitGenerator.__subclasses__()}
+    if kind not in _displaced | kinds:
+        raise InputError(f"NumPy's global generator was a {kind}: import that before the job runs")
+    module.set_bit_generator(_displaced.get(kind) or kinds[kind]())
 
 
 def _seed(generator: Any, seed: int) -> None:

@@ -276,7 +276,7 @@ class Learner(Generic[Batch]):
     def redo_with_broadcast(self, skipped: StepResult) -> tuple[StepResult, Signals]:
         """Ranks began the step with different buffers, where DDP would have given the lead's."""
         self.buffers.undo()
-        self.buffers.dynamic |= self.buffers.broadcastable()
+        self.buffers.begin_broadcasts()
         self.batches.rewind()
         self._step_is_open = False
         signals = Signals(None, own_steps=self.state.progress.batches_seen)

@@ -1,6 +1,7 @@
 """A model that comes back as it was saved, beyond what PyTorch restores."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
+from itertools import product
 from typing import Any
 
 import torch
@@ -9,7 +10,10 @@ from torch.nn.utils import prune
 
 from cotune.storage.checkpoints.weights import uncompiled_name
 from cotune.torch.checkpoint.compiled import named_like, uncompiled
-from cotune.torch.tensors.buffers import ROOM_BYTES
+from cotune.torch.tensors.buffers import ROOM_BYTES, Buffers
+
+# Before the name of a buffer that a new process's model may lack.
+_ADDED = "added "
 
 
 class ModelPart:
@@ -57,23 +61,33 @@ class PassingBuffers:
     They all come from one rank, as must the `dynamic` ones, which may differ between steps.
     """
 
-    def __init__(self, model: nn.Module, dynamic: Collection[str] = ()) -> None:
-        self._model, self._dynamic = model, dynamic
+    def __init__(self, model: nn.Module, buffers: Buffers) -> None:
+        self._model, self._dynamic, self._added = model, buffers.dynamic, buffers.updated
 
     def state_dict(self) -> dict[str, Tensor]:
         return {
-            f"{prefix}.{name}": buffer
+            self._key(f"{prefix}.{name}"): buffer
             for prefix, module in self._model.named_modules()
             for name, buffer in module.named_buffers(recurse=False)
             if buffer.layout == torch.strided
             if name in module._non_persistent_buffers_set or self._may_differ(prefix, name, buffer)
         }
 
+    def _key(self, path: str) -> str:
+        return _ADDED + path if path.removeprefix(".") in self._added else path
+
     def _may_differ(self, prefix: str, name: str, buffer: Tensor) -> bool:
         return f"{prefix}.{name}".removeprefix(".") in self._dynamic and buffer.nbytes <= ROOM_BYTES
 
     def load_state_dict(self, saved: Mapping[str, Tensor]) -> None:
+        added = [_path(name) for name in saved if name.startswith(_ADDED)]
         saved = {_path(name): value for name, value in saved.items()}
+        for path, (prefix, module) in product(added, self._model.named_modules()):
+            name = path.rpartition(".")[2]
+            if _path(f"{prefix}.{name}") == path:
+                self._added.add(f"{prefix}.{name}".removeprefix("."))
+                if getattr(module, name, None) is None:
+                    module.register_buffer(name, saved[path].clone(), persistent=False)
         for key, buffer in self._model.named_buffers(remove_duplicate=False):
             name = _path(key)
             # One of another size is a cache, which its module fills again.
@@ -83,4 +97,4 @@ class PassingBuffers:
 
 
 def _path(name: str) -> str:
-    return uncompiled_name(name).removeprefix(".")
+    return uncompiled_name(name.removeprefix(_ADDED)).removeprefix(".")

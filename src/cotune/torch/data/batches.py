@@ -116,7 +116,11 @@ class Batches(Source[Batch]):
     @property
     def is_irreplaceable(self) -> bool:  # type: ignore[override]
         """A backup is of an earlier step, and no replay brings a state exactly up to date."""
-        return not self.elastic and (self.reader.has_state or self.reader.trainer_has_states)
+        if not self.elastic:
+            return self.reader.has_state or self.reader.trainer_has_states
+        # All draw the whole order, but a dataset or collate function sees only this rank's samples.
+        parts = self.reader.parts
+        return self._indexed and self.workers > 1 and parts.parts.keys() > parts.unread.keys()
 
     @property
     def per_epoch(self) -> int | None:

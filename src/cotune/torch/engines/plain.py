@@ -90,9 +90,9 @@ class OnDDP(Alone):
         if self._owns_group:
             # On a cluster the script has no group unless it made one, so it has none here.
             dist.group.WORLD = None
-        learner.buffers.room = math.inf
+        learner.buffers.room, learner.buffers.may_redo = math.inf, False
         learner.adopt_start(self._broadcast(learner.offer_start(), 0))
-        learner.buffers.dynamic |= learner.buffers.broadcastable()  # No step can come again here.
+        learner.buffers.dynamic |= learner.buffers.broadcastable()
         self._reduced = False
         self._is_reentrant: bool | None = None
         tables = (m for m in model.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag))

@@ -24,16 +24,20 @@ ROOM_BYTES = 768 * 1024
 # For a tensor's type, shape and hash.
 ENTRY_BYTES = 40
 RUNNING_AVERAGES = "running_mean", "running_var"
+# Among the dynamic buffers, it stands for those that not all workers know of yet.
+_ANY_NEW = "*"
 _TABLES = attrgetter("_modules", "_buffers")
 _KEYS, _VALUES = methodcaller("keys"), methodcaller("values")
 
 
-class Value(msgspec.Struct, frozen=True, array_like=True):
+class Value(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     dtype: str
     shape: tuple[int, ...]
     digest: int
     # None if there was no room for it.
     data: bytes | None = None
+    # In the first offer of a buffer that was added in training, and is not persistent.
+    is_late: bool = False
 
     @classmethod
     def of(cls, tensor: Tensor, room: float) -> "Value":
@@ -46,7 +50,7 @@ class Value(msgspec.Struct, frozen=True, array_like=True):
         return self.shape == other.shape and self.dtype == other.dtype
 
     def without_data(self) -> "Value":
-        return Value(self.dtype, self.shape, self.digest)
+        return Value(self.dtype, self.shape, self.digest, None, self.is_late)
 
     def tensor(self) -> Tensor:
         assert self.data is not None
@@ -83,13 +87,20 @@ class Buffers:
 
     The others take those only before their next forward pass, as the script may first use its own.
     What it has written meanwhile comes from the lead, in a broadcast. journal/buffers.md says why.
-    A buffer that is not persistent and changes its shape is a cache, which each worker keeps.
+    A buffer that is not persistent is a cache, which each worker keeps, if it changes its shape or
+    is added with another shape than the lead's.
     """
 
     def __init__(self, model: nn.Module) -> None:
         self.room: float = ROOM_BYTES
         self._model = model
         self._caches: set[str] = set()
+        # Added in training, and not persistent. The module of a new process makes such a buffer
+        # again, so that is given only the ones that training has `updated` since.
+        self._late: set[str] = set()
+        self.updated: set[str] = set()
+        # False if no step can come again, so that a broadcast cannot wait until it is needed.
+        self.may_redo = True
         # As all workers held them after the last step; as this one began the step; and ended it.
         self._agreed: dict[str, Value] = {}
         self._before: dict[str, Value] = {}
@@ -144,17 +155,25 @@ class Buffers:
         """The hashes of those that began this step otherwise than agreed, with no broadcast."""
         if self.dynamic:
             return {}
-        written = (
-            (n, it) for n, it in self._before.items() if not it.equals(self._agreed.get(n, it))
-        )
+        written = ((n, it) for n, it in self._before.items() if not it.equals(self._agreed.get(n)))
         return {name: it.digest for name, it in written if self._is_shared(name, it)}
 
     def broadcastable(self) -> set[str]:
         """The same on all workers."""
         return {name for name, value in self._agreed.items() if self._is_shared(name, value)}
 
+    def begin_broadcasts(self) -> None:
+        """The workers have begun a step with different buffers, and will do it again."""
+        if not self.may_redo:
+            raise InputError(
+                "a buffer that was added between two steps differs between workers: register it "
+                "before the job starts, or keep it as a plain attribute if each needs its own"
+            )
+        self.dynamic |= self.broadcastable() | {_ANY_NEW}
+
     def _is_shared(self, name: str, value: Value) -> bool:
-        is_cache = value.shape != self._agreed[name].shape and not self._is_persistent(name)
+        is_reshaped = value.shape != self._agreed.get(name, value).shape
+        is_cache = is_reshaped and not self._is_persistent(name)
         return not (is_cache or isinstance(self._owner(name)[0], _NormBase))
 
     def offer_changes(self) -> Offered:
@@ -162,12 +181,14 @@ class Buffers:
         for name, buffer, view in self._all_views():
             value, agreed = view.value(self.room), self._agreed.get(name)
             self._at_vote[name] = value, _version(buffer)
-            if (agreed is None or agreed.shape != value.shape) and not self._is_persistent(name):
+            if agreed is None and not self._is_persistent(name):
+                self._changed[name] = msgspec.structs.replace(value, is_late=True)
+            elif agreed and agreed.shape != value.shape and not self._is_persistent(name):
                 self._caches.add(name)
             elif not value.equals(agreed):
                 self._changed[name] = value
         fitted = self._fit(self._changed).items() if self._changed else ()
-        self._too_large = {name: value.digest for name, value in fitted if value.data is None}
+        self._too_large = {name: value.digest for name, value in fitted if _is_unsent(value)}
         return dict(self._in_brief(name, value) for name, value in fitted)
 
     def too_large(self) -> dict[str, int]:
@@ -187,7 +208,9 @@ class Buffers:
         values = self._in_full(offered)
         due = self._agree_on(values)
         others = {name for name in due if not isinstance(self._owner(name)[0], _NormBase)}
-        self.dynamic |= others & values.keys()
+        self.dynamic |= others & {
+            n for n, it in values.items() if not (it.is_late and self.may_redo)
+        }
         self._pending = {name: due.pop(name) for name in others}
         self._write(due, unless_written=True)
         is_behind = any(not it.equals(self._changed.get(n)) for n, it in self._pending.items())
@@ -213,11 +236,22 @@ class Buffers:
 
     def _agree_on(self, values: dict[str, Value]) -> dict[str, Value]:
         """Returns them, with the old values of what only this worker has changed."""
+        self._sort_out_late(values)
         kept = {name: self._agreed[name] for name in self._changed.keys() & self._agreed.keys()}
         self._agreed |= values
         changed = self._changed.items()
         self.overruled |= {name for name, own in changed if not own.equals(self._agreed.get(name))}
         return kept | values
+
+    def _sort_out_late(self, values: dict[str, Value]) -> None:
+        late = {name for name, it in chain(self._changed.items(), values.items()) if it.is_late}
+        self.updated |= self._late & values.keys() - late
+        self._late |= late
+        for name in late:
+            own, theirs = self._changed.get(name), values.get(name)
+            if not (own and theirs and own.is_shaped_as(theirs)):
+                self._caches.add(name)
+                self._changed.pop(name, None)
 
     def _before_forward(self, module: nn.Module, _: object) -> None:
         """An evaluation between two steps may call only parts of the model."""
@@ -301,7 +335,8 @@ class Buffers:
         return ([*map(len, tables)], names, [*map(id, parts)]), parts
 
     def _read(self) -> dict[str, Value]:
-        return {name: view.value(self.room) for name, _, view in self._all_views()}
+        remade = self._late - self.updated
+        return {n: view.value(self.room) for n, _, view in self._all_views() if n not in remade}
 
     def _all_views(self) -> list[tuple[str, Tensor, _View]]:
         named = self._named_buffers()
@@ -365,6 +400,8 @@ class Buffers:
     def _owner(self, name: str) -> tuple[nn.Module, str]:
         path, dot, attribute = name.rpartition(".")
         known = self._modules.get(path + dot)
+        if known is None and name in self._late:  # Only another worker may have its module.
+            known = nn.Module()
         return self._model.get_submodule(path) if known is None else known, attribute
 
 
@@ -377,7 +414,8 @@ def refuse_differing(names: Iterable[str]) -> InputError:
 
 
 def _is_unsent(value: Value | bytes) -> bool:
-    return isinstance(value, Value) and value.data is None
+    """A late one may be a cache, so its hash counts only where the shape is the same."""
+    return isinstance(value, Value) and value.data is None and not value.is_late
 
 
 def _version(tensor: Tensor) -> object:

@@ -38,6 +38,11 @@ from cotune.torch.tensors.memory import (
 from cotune.torch.tensors.scaling import UNMEASURED, scale_into
 from cotune.torch.tensors.tripwire import Tripwire
 
+_OTHER_PARAMETERS = (
+    "the trained parameters changed; make a new Job, with a new ticket, after "
+    "(un)freezing, or hold a parameter group still with a rate of 0"
+)
+
 
 class SharedSum(Protocol):
     """The sum over workers, where a machine has only one copy of it."""
@@ -76,6 +81,8 @@ class Gradients:
         self._names = [name for name, _ in named]
         self.parameters = [parameter for _, parameter in named]
         self.frozen = [each for each in model.parameters() if id(each) not in self._trained]
+        for parameter in self._unsummed():
+            parameter.grad = None
         self.shapes = self._shapes()
         self.packing = Packing(self.parameters)
         self.shared: SharedSum | None = None
@@ -142,10 +149,7 @@ class Gradients:
         """Unless the exchange goes `by_tiles`, gradients are taken in fewer and longer runs."""
         self._by_tiles = by_tiles
         if self._trained_now() != self._trained:
-            raise CotuneError(
-                "the trained parameters changed; make a new Job, with a new ticket, after "
-                "(un)freezing, or hold a parameter group still with a rate of 0"
-            )
+            raise CotuneError(_OTHER_PARAMETERS)
         for parameter in self.parameters:
             parameter.grad = None
         self._leave_kept_gradients()
@@ -209,6 +213,8 @@ class Gradients:
         if self._in_backward:
             raise CotuneError("end the step after the loop over its micro-batches, not inside")
         self._refuse_strays()
+        if any(each.grad is not None for each in self._unsummed()):
+            raise CotuneError(_OTHER_PARAMETERS)
         self._in_step = False
         self._take(range(self._final if self._waits_in_fp32 else 0, len(self.parameters)))
         for view in compress(self._own_views, map(not_, self.used.tolist())):
@@ -407,6 +413,13 @@ class Gradients:
             move_storage(lent[0])
         self._lent.clear()
         self._lends = False
+
+    def _unsummed(self) -> list[Tensor]:
+        """The optimizer would step these by this worker's gradient alone."""
+        groups = [group["params"] for group in self._optimizer.param_groups]
+        if sum(map(len, groups)) == len(self._trained):
+            return []
+        return [each for each in chain(*groups) if id(each) not in self._trained]
 
     def _trained_now(self) -> set[int]:
         """By `id`, as a tensor's own hash runs Python."""
