@@ -204,8 +204,8 @@ def _choose_cautious(choices: Records, bounds: Floats, measured: Records, whiten
         rank = np.minimum(np.maximum(rank, least * whitened), tried)
     chosen = variance[np.arange(len(rank)), rank]
     left, grid = np.maximum(chosen - floor[:, 0], 0), grids[:, 0]
-    size = np.sqrt(left.clip(FINEST_GRID**2, 1))
-    grid = np.maximum(grid * np.where(whitened, size, 1), FINEST_GRID * size)
+    size = np.sqrt(left.clip(0, 1))
+    grid = np.maximum(grid * np.where(whitened, size, 1), FINEST_GRID * size.clip(FINEST_GRID))
     choices["grid"], choices["rank"] = grid, rank
     choices["factor_grid"] = FACTOR_GRID * np.sqrt(12 * (left + grid**2 / 17))
 
