@@ -31,7 +31,7 @@ from cotune.worker import run_worker
 from rigs.live import Live
 from rigs.toy import Toy, toy_spec
 
-ROUNDS = 12
+ROUNDS = 30
 CROWDING = 15
 
 
@@ -47,6 +47,11 @@ class Noting(Toy):
 
     def is_right(self, commit, ranks):
         return commit.tally[0] == len(ranks)
+
+    async def restore(self, fetch, shards):
+        if fetch:
+            self.fetched.touch()
+        return await super().restore(fetch, shards)
 
     async def apply(self, commit):
         applied = await super().apply(commit)
@@ -79,6 +84,7 @@ class SlowLoop(asyncio.SelectorEventLoop):
 def work(placements, folder, profile):
     async def run(placement):
         trainer = Noting(placement.rank, placement.workers, steps=sys.maxsize)
+        trainer.fetched = folder / "fetched"
         if placement.rank < 2:
             trainer.log = folder / f"steps-{placement.rank}"
         if profile and placement.rank == 0:
@@ -106,8 +112,12 @@ async def measure(live, options):
 
     def cost(before, after):
         spent = {"wall_s": after.at - before.at, "lead_cpu_s": after.cpu_s - before.cpu_s}
+        spent = {name: round(seconds, 2) for name, seconds in spent.items()}
+        # A pod that the loss leaves a step behind takes the whole state from the other.
+        spent["pod_fetched"] = (mark := live.folder / "fetched").exists()
+        mark.unlink(missing_ok=True)
         print(spent, file=sys.stderr)
-        return {name: round(seconds, 2) for name, seconds in spent.items()}
+        return spent
 
     workers, hosts = options.workers, options.processes
     placements = await live.placements(workers, checkpoint_every=1e6)

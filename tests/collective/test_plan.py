@@ -1,5 +1,8 @@
 import random
+from collections import Counter
+from functools import partial
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -39,6 +42,22 @@ def test_a_chunks_trees_hold_every_worker_once_and_use_only_links_that_exist(
             hop = plan.next_hop(rank, merger, chunk)
             assert hop in plan.peers(rank)
             rank = hop
+
+
+@pytest.mark.parametrize("size", [65, 128, 500, 2048])
+def test_no_worker_of_a_wide_pod_hears_over_six_others_and_all_carry_about_the_same(size):
+    plan, heard = Plan([0] * size, LARGE), Counter()
+    pod = plan.pods[0]
+    chunks = range(pod.lanes * len(pod.groups) if size < 200 else 3)
+    peers = [plan.peers(rank) for rank in pod.ranks]
+    for chunk in chunks:
+        assert sorted(below(partial(pod.children, chunk=chunk), pod.owner(chunk))) == [*pod.ranks]
+        for rank in pod.ranks:
+            children = pod.children(rank, chunk)
+            assert len(children) <= 6 and peers[rank] >= {*children}
+            assert all(pod.parent(child, chunk) == rank for child in children)
+            heard[rank] += len(children)
+    assert size > 200 or max(heard.values()) < 1.1 * len(chunks)
 
 
 @given(layouts, st.booleans(), st.sampled_from([1000, LARGE]), machine_counts)

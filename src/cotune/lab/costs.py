@@ -154,6 +154,10 @@ def load(bits: float, stand_in: StandIn, size: int, sizes: Collection[int]) -> L
     if shares_memory := len(pod.machine(pod.head)) > 1:
         in_group, to_parent = 0.0, summed - owned
     to_children = (members - 1) * in_group + (groups - 1) * owned
+    if pod.is_deep:  # In a whole turn of the trees, each worker hears as many as there are others.
+        turns, rest = divmod(chunks, pod.lanes * groups)
+        heard = (sum(len(pod.children(it, n)) for n in range(rest)) for it in range(MAX_GATEWAYS))
+        to_children = (turns * (size - 1) + max(heard)) / chunks
     whole = values * in_pod_bits(bits) / 8
 
     rung = passes(hardware, bits)

@@ -16,7 +16,9 @@ from cotune.core.configuration import FULL_BITS
 
 MAX_GROUP = 16
 # With more groups than this, they sum in several levels, so that few report to any one worker.
-MAX_FLAT_GROUPS, DEEP_FAN_IN = 16, 4
+MAX_FLAT_GROUPS, DEEP_FAN_IN = 16, 3
+# The same holds with more groups of lone workers than this, and then inside each of them too.
+MAX_FLAT_LONE_GROUPS = 4
 MAX_GATEWAYS = 4
 # Smaller gradients get fewer gateways, as a few packets on each of many flows suit TCP badly.
 BYTES_PER_GATEWAY = 8_000_000
@@ -42,7 +44,8 @@ class Pod:
         self._machines = {rank: group for group in shared for rank in group}
         self._groups = {rank: group for group in self.groups for rank in group}
         self._numbers = {rank: n for n, group in enumerate(self.groups) for rank in group}
-        self._fan_in = MAX_FLAT_GROUPS if len(self.groups) <= MAX_FLAT_GROUPS else DEEP_FAN_IN
+        self.is_deep = len(self.groups) > MAX_FLAT_GROUPS or len(lone) > MAX_FLAT_LONE_GROUPS
+        self._fan_in = DEEP_FAN_IN if self.is_deep else MAX_FLAT_GROUPS
 
     @property
     def head(self) -> int:
@@ -60,18 +63,20 @@ class Pod:
         return self._summer_at(0, chunk)
 
     def parent(self, rank: int, chunk: int) -> int | None:
-        if rank != (summer := self._summer(self._groups[rank], chunk)):
-            return summer
+        members, fan_in = self._group_tree(rank, chunk)
+        if index := members.index(rank):
+            return members[(index - 1) // fan_in]
         place = self._place(rank, chunk)
         return self._summer_at((place - 1) // self._fan_in, chunk) if place else None
 
     def children(self, rank: int, chunk: int) -> tuple[int, ...]:
-        group = self._groups[rank]
-        if rank != self._summer(group, chunk):
-            return ()
+        members, fan_in = self._group_tree(rank, chunk)
+        in_group = members[members.index(rank) * fan_in + 1 :][:fan_in]
+        if rank != members[0]:
+            return in_group
         first = self._place(rank, chunk) * self._fan_in + 1
         places = range(first, min(first + self._fan_in, len(self.groups)))
-        return *(it for it in group if it != rank), *(self._summer_at(it, chunk) for it in places)
+        return *in_group, *(self._summer_at(it, chunk) for it in places)
 
     def neighbours(self, rank: int) -> set[int]:
         """Every worker next to `rank` in some chunk's tree."""
@@ -81,6 +86,14 @@ class Pod:
             for other in self.groups if lane < self.lanes else ():
                 found.update(other[lane : lane + 1] or other)
         return found - {rank}
+
+    def _group_tree(self, rank: int, chunk: int) -> tuple[tuple[int, ...], int]:
+        """Its group, level by level, and the fan-in. Shared memory is read in one level."""
+        group = self._groups[rank]
+        first = group.index(self._summer(group, chunk))
+        if rank in self._machines or not self.is_deep:
+            return (group[first], *group[:first], *group[first + 1 :]), MAX_GROUP
+        return group[first:] + group[:first], self._fan_in
 
     def _place(self, rank: int, chunk: int) -> int:
         """Of its group in the chunk's tree, level by level. The owner's is 0."""
