@@ -39,7 +39,6 @@ from cotune.controller.web import authorization, viewer_password
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.storage.ledger import Ledger
 
-HOSTS = 2
 SAMPLE_EVERY_S = 30.0
 PATIENCE_S = 300.0
 OUT_OF_REACH = "out of reach"
@@ -48,6 +47,7 @@ LOSSES = {
     "leader_paused": signal.SIGSTOP,
     "leader_out_of_reach": OUT_OF_REACH,
 }
+KINDS = ("all_redial", *LOSSES, "all_killed")
 
 
 class Bench:
@@ -75,8 +75,8 @@ class Bench:
     def start_jobs(self):
         options = self.options
         threading.Thread(target=self.read_events, daemon=True).start()
-        for host in range(HOSTS):
-            slots, pods = range(host, options.jobs, HOSTS), range(host, options.pods, HOSTS)
+        for host in range(hosts := options.processes):
+            slots, pods = range(host, options.jobs, hosts), range(host, options.pods, hosts)
             arguments = (
                 self.cluster.folder,
                 slots,
@@ -102,11 +102,25 @@ class Bench:
     def log(self, node):
         return self.cluster.folder / f"{node.kind}-{node.number}.log"
 
-    def changes_saved(self):
+    def changes_saved(self, since):
+        """The time and reason of each change that a leader elected after `since` has saved."""
         for node in self.replicas:
-            for line in self.log(node).read_text().split("\n")[-5000:-1]:
-                if '"kind": "change"' in line:
-                    yield datetime.fromisoformat(json.loads(line)["time"]).timestamp()
+            is_new = False
+            for line in self.log(node).read_text().split("\n")[:-1]:
+                if '"event": "elected"' in line:
+                    is_new = time_of(line) > since
+                elif is_new and '"kind": "change"' in line:
+                    yield time_of(line), json.loads(line)["reason"]
+
+    def terms(self):
+        return sum(self.log(node).read_text().count('"event": "elected"') for node in self.replicas)
+
+    async def until_tuned(self, since):
+        """Seconds until a change is saved that is the tuner's own."""
+        async with asyncio.timeout(PATIENCE_S):
+            while not (found := [at for at, why in self.changes_saved(since) if why != "pinned"]):
+                await asyncio.sleep(1)
+        return round(min(found) - since, 2)
 
     async def fleet(self):
         if not all(process.is_alive() for process in self.hosts):
@@ -138,6 +152,7 @@ class Bench:
         result = {"all_tickets_s": await until_all("ticket")}
         self.redial_at.value, cpu_s = time.time(), sum(leader.cpu_times()[:2])
         result["all_start_s"] = await until_all("begun")
+        print(f"launched at {self.redial_at.value:.2f}: {result}", file=sys.stderr)
         return result | {"start_leader_cpu_s": round(sum(leader.cpu_times()[:2]) - cpu_s, 2)}
 
     async def leader(self):
@@ -152,20 +167,24 @@ class Bench:
         idle = [job for job in (await self.fleet()).jobs if job.current and not job.pending]
         tuned = [job for job in idle if job.state == "running" and job.current.setting != job.own]
         job = max(tuned, key=lambda job: job.step_s or 0)
+        terms, lost_at = self.terms(), time.time()
         for node in nodes:
             if how == OUT_OF_REACH:
                 self.unheard_port.value = self.cluster.table(node).address.port
             else:
                 self.signal(node, how)
-        lost_at = time.time()
         if len(nodes) == len(self.replicas):
             for node in nodes:
                 self.start(node)
-        since = await self.until_replaced(nodes[0]) if how == OUT_OF_REACH else lost_at
+        if how == OUT_OF_REACH:
+            await self.until_replaced(nodes[0])
         await self.operator.command(Pin(job.name, job.own))
         all_back_s = await self.until_all_run(lost_at)
-        await asyncio.sleep(2)
-        saved_at = min(at for at in self.changes_saved() if at > since)
+        result = {"all_leads_s": all_back_s, "tuned_again_s": await self.until_tuned(lost_at)}
+        saved_at, _ = min(self.changes_saved(lost_at))
+        result["next_configuration_s"] = round(saved_at - lost_at, 2)
+        result["elections"] = self.terms() - terms
+        print(f"lost at {lost_at:.2f}: {result}", file=sys.stderr)
         self.unheard_port.value = 0
         await self.operator.command(Pin(job.name, None))
         for node in nodes:
@@ -174,15 +193,14 @@ class Bench:
             elif node not in self.nodes:
                 self.start(node)
         await wait_until_ready(self.cluster)
-        await asyncio.sleep(5)
-        return {"next_configuration_s": round(saved_at - lost_at, 2), "all_leads_s": all_back_s}
+        await asyncio.sleep(self.options.between)
+        return result
 
     async def until_replaced(self, node):
         ledger = Ledger(self.cluster.ledger)
         while await ledger.leader() == node.number:
             await asyncio.sleep(0.1)
         await ledger.close()
-        return time.time()
 
     async def redial(self):
         """Every lead drops its three channels at once, and calls again."""
@@ -253,12 +271,20 @@ class Bench:
         result |= await self.steady()
         print(result, file=sys.stderr)
         repeats = range(self.options.faults)
-        result["all_redial_s"] = [await self.redial() for _ in repeats]
-        for name, how in LOSSES.items():
-            result[name] = summary([await self.lose([await self.leader()], how) for _ in repeats])
-            print(name, result[name], file=sys.stderr)
-        restarts = [await self.lose(self.replicas, signal.SIGKILL) for _ in repeats[:3]]
-        return result | {"all_killed": summary(restarts), "alarms": self.counts["alarm"]}
+        for kind in self.options.kinds:
+            result[kind] = summary([await self.suffer(kind) for _ in repeats])
+        return result | {"alarms": self.counts["alarm"]}
+
+    async def suffer(self, kind):
+        if kind == "all_redial":
+            return {"all_leads_s": await self.redial()}
+        if kind == "all_killed":
+            return await self.lose(self.replicas, signal.SIGKILL)
+        return await self.lose([await self.leader()], LOSSES[kind])
+
+
+def time_of(line):
+    return datetime.fromisoformat(json.loads(line)["time"]).timestamp()
 
 
 def histogram(gained, name):
@@ -286,6 +312,9 @@ def main():
         "--minutes", type=float, default=5, help="of steady running; 0 only launches"
     )
     parser.add_argument("--faults", type=int, default=5, help="of each kind")
+    parser.add_argument("--kinds", nargs="+", choices=KINDS, default=KINDS)
+    parser.add_argument("--between", type=float, default=15, help="seconds between faults")
+    parser.add_argument("--processes", type=int, default=2, help="that the leads share")
     parser.add_argument("--keep", type=Path, help="a new folder for the cluster and its logs")
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()

@@ -5,8 +5,12 @@ import msgspec
 import pytest
 
 from cotune.controller import slices, switchboard
+from cotune.controller.core.work import Pin
 from cotune.controller.switchboard import Switchboard
-from cotune.core.messages import JOB, Presence, Report, Update, encode
+from cotune.core.configuration import Setting
+from cotune.core.entries import Manifest
+from cotune.core.measurements import Measurement, Signals
+from cotune.core.messages import JOB, OPERATOR, Presence, Report, Update, encode
 from cotune.transport import ChannelClosed
 from tests.controller.core.world import fleet_of
 from tests.controller.rig import synchronous
@@ -40,6 +44,25 @@ async def test_a_new_leader_can_keep_its_seat_after_every_10_ms_of_reports(repor
 @synchronous
 async def test_short_reports_do_not_each_wait_for_a_turn_that_other_work_may_make_slow():
     assert (await turns_and_reports(0.0001)).count("turn") < 20
+
+
+@synchronous
+async def test_after_a_failover_a_job_that_waits_is_heard_before_others_backlogs():
+    heard, board = [], Switchboard(fleet_of(), int)
+    board.leader = mock.Mock(term=mock.Mock(number=1), report=lambda job, _: heard.append(job))
+    board.leader.answer = mock.AsyncMock(return_value=None)
+
+    def call(identity, message):
+        receive = mock.AsyncMock(side_effect=[encode(message), ChannelClosed()])
+        return board.handle(mock.Mock(identity=identity, receive=receive))
+
+    def lead(job, **asks):
+        step = Measurement(job, 1, 1, 1, Setting(32, 1), 1.0, 0.5, 0.0, (), Signals(1.0))
+        return call(JOB + job, Report(generation=1, measurements=(step,), **asks))
+
+    leads = lead("a"), lead("b"), lead("saves", checkpoint=Manifest(1, 1, ())), lead("pinned")
+    await asyncio.gather(*leads, call(OPERATOR, Pin("pinned", None)))
+    assert heard == ["pinned", "saves", "a", "b"]
 
 
 def calling(*messages):

@@ -182,7 +182,8 @@ def test_no_price_makes_it_pay_to_send_as_much_for_the_same_progress_but_more_sl
     unbarred = dict.fromkeys(Outlook._fields, 0 * ones) | {"recipe": 0, "recipe_work_s": 0.0}
     useless = {"own_s": grid.accumulation, "sent_bytes": ones, "progress_left": 1.0}
     board = Board(
-        [JobEntry("job", grid, ones[:1], ones < 0, Outlook(**unbarred | useless), float)], None
+        [JobEntry("job", grid, ones[:1], ones < 0, lambda: Outlook(**unbarred | useless), float)],
+        None,
     )
     assert board.costs(ones[:1] / 10, price * ones[:1], slice(None)).argmin() == 0
 
@@ -192,7 +193,8 @@ def test_a_move_to_streaming_at_the_same_bits_counts_against_the_jobs_that_may_m
     alike = dict.fromkeys(Outlook._fields, ones) | {"recipe": 0, "recipe_work_s": 0.0}
     outlook = Outlook(**alike | {"progress_left": 1.0})
     board = Board(
-        [JobEntry(str(n), grid, ones[:1], ones < 0, outlook, float) for n in range(20)], None
+        [JobEntry(str(n), grid, ones[:1], ones < 0, lambda: outlook, float) for n in range(20)],
+        None,
     )
     planner = Planner(board, ones[:1], True)
     assert sum(planner.move(row, 1) for row in range(20)) == 2

@@ -178,7 +178,7 @@ class Collector:
 
     async def _serve(self) -> None:
         while True:
-            if (job := next((job for job in self._due if job not in self._busy), None)) is None:
+            if (job := self._next_job()) is None:
                 self._work.clear()
                 await self._work.wait()
                 continue
@@ -191,6 +191,10 @@ class Collector:
             else:
                 self._missed_since.pop(job, None)
             self._busy.remove(job)
+
+    def _next_job(self) -> str | None:
+        free = [collect for job, collect in self._due.items() if job not in self._busy]
+        return next((it for it in free if it.is_awaited), free[0]).job if free else None
 
     async def _collect(self, collect: Collect) -> None:
         job, record = collect.job, collect.record

@@ -44,8 +44,8 @@ from cotune.storage.checkpoints import StoreError
 from cotune.storage.ledger.term import Term
 from cotune.tuning.policies import make_policy
 
-# Time for leads to report to a new leader, before its first plan.
-_GATHERING_S = 0.1
+# Time for leads to report to a new leader, before its first plan; and more for each job.
+_GATHERING_S, _GATHERING_EACH_S = 0.1, 0.002
 # A lead hears of a checkpoint once the store has its record too, or after this long.
 _FILING_S = 2.0
 _ROOM_CHECK_S = 5.0
@@ -258,7 +258,7 @@ class Leader:
 
     async def _tick(self) -> None:
         interval = self.controller.fleet.control_interval
-        due = now() + min(_GATHERING_S, interval)
+        due = now() + min(_GATHERING_S + _GATHERING_EACH_S * len(self.controller.jobs), interval)
         while True:
             await asyncio.sleep(due - now())
             with self._metrics.plan_s.time():

@@ -32,6 +32,9 @@ from cotune.transport.revocations import Revocations
 from cotune.transport.sockets import allow_many
 from cotune.tuning.policies import make_policy
 
+# By default it is 700, and a burst of reports then sets off one full collection after another.
+_OBJECTS_A_COLLECTION = 10_000
+
 _log = structlog.get_logger()
 
 
@@ -65,6 +68,7 @@ async def run_replica(plan: ReplicaPlan) -> None:
     replica = _Replica(plan)
     # Imported modules live for ever, and walking them would be most of each full collection.
     gc.freeze()
+    gc.set_threshold(_OBJECTS_A_COLLECTION)
     await replica.run()
 
 

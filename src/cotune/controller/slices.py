@@ -5,32 +5,48 @@ was deposed. But with one message for each turn, they starve whenever other work
 """
 
 import asyncio
+import heapq
+import itertools
 import time
-from collections import deque
 from collections.abc import Callable
+from math import inf
+from typing import NamedTuple
 
 SLICE_S = 0.01
 
 
+class _Waiting(NamedTuple):
+    due_at: float
+    number: int
+    caller: str
+    work: Callable[[], None]
+    done: asyncio.Future[float]
+
+
 class Slices:
-    """Does work in order, and lets the loop turn whenever it has had a slice."""
+    """Does first the work that is due first, and lets the loop turn whenever it has had a slice."""
 
     def __init__(self) -> None:
-        self._waiting = deque[tuple[Callable[[], None], asyncio.Future[float]]]()
+        self._waiting: list[_Waiting] = []
+        self._numbers = itertools.count()
 
-    async def do(self, work: Callable[[], None]) -> float:
+    async def do(self, work: Callable[[], None], caller: str, due_at: float) -> float:
         """Returns the seconds that it took. A pause of this process is not counted."""
         loop = asyncio.get_running_loop()
         if not self._waiting:
             loop.call_soon(self._serve)
         done: asyncio.Future[float] = loop.create_future()
-        self._waiting.append((work, done))
+        heapq.heappush(self._waiting, _Waiting(due_at, next(self._numbers), caller, work, done))
         return await done
+
+    def promote(self, caller: str) -> None:
+        waiting = (it._replace(due_at=-inf) if it.caller == caller else it for it in self._waiting)
+        self._waiting = sorted(waiting)
 
     def _serve(self) -> None:
         ends_at = time.monotonic() + SLICE_S
         while self._waiting:
-            work, done = self._waiting.popleft()
+            *_, work, done = heapq.heappop(self._waiting)
             if done.cancelled():
                 continue
             began = time.thread_time()

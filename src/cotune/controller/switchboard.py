@@ -46,6 +46,8 @@ _BURST_S = 0.5
 _LEAST_COST = 0.001
 # A replica is swamped for a while after a message has waited so long, or so many jobs have called.
 _SWAMPED_WAIT_S, _SWAMPED_CALLS = 0.5, 20
+# A report that nobody waits on gives way for this long to those that ask for something.
+_STEPS_CAN_WAIT_S = 3.0
 # Steady clocks drift apart by less than this.
 _CLOCK_DRIFT = 1e-3
 
@@ -58,6 +60,23 @@ _log = structlog.get_logger()
 
 class BadMessage(Exception):
     pass
+
+
+class _Outline(msgspec.Struct):
+    """Of a `Report`. It is read in a small part of the time."""
+
+    measurements: msgspec.Raw = msgspec.Raw()
+    request: msgspec.Raw = msgspec.Raw()
+    checkpoint: msgspec.Raw = msgspec.Raw()
+    ending: msgspec.Raw = msgspec.Raw()
+
+
+def _has_only_steps(data: bytes) -> bool:
+    try:
+        report = msgspec.msgpack.decode(data, type=_Outline)
+    except msgspec.DecodeError:  # It is refused in its turn.
+        return False
+    return bool(report.measurements) and not (report.request or report.checkpoint or report.ending)
 
 
 @dataclass
@@ -198,7 +217,8 @@ class Switchboard:
                 continue
             hear = self._from_lead if identity.startswith(JOB) else self._from_monitor
             arrived = now()
-            worked_s = await self._slices.do(partial(hear, channel, caller, data))
+            due_at = arrived + _STEPS_CAN_WAIT_S * _has_only_steps(data)
+            worked_s = await self._slices.do(partial(hear, channel, caller, data), identity, due_at)
             ended = caller.channels[channel] = now()
             if ended - arrived > _SWAMPED_WAIT_S:
                 self._lagged_at = ended
@@ -255,6 +275,7 @@ class Switchboard:
             elif isinstance(request, InTouch):
                 reply = Answer(msgspec.Raw(encode(None if self._is_swamped else self.in_touch())))
             elif self.leader:
+                self._slices.promote(JOB + getattr(request, "job", ""))
                 reply = Answer(msgspec.Raw(encode(await self.leader.answer(request))))
         except StoreError as error:
             reply = Rejection(str(error), store_is_away=True)

@@ -6,7 +6,7 @@ batches that its setting needs. Whichever is behind is taken to go on at its mea
 """
 
 from collections.abc import Iterable
-from math import isfinite
+from math import isclose, isfinite
 from typing import NamedTuple
 
 from msgspec import Struct, field
@@ -76,7 +76,7 @@ class Totals(Struct):
 
     @property
     def seconds(self) -> float:
-        return sum(self.parts.values())
+        return float(sum(astuple(self)[:8]))
 
     @property
     def unpriced_s(self) -> float:
@@ -90,6 +90,11 @@ class Totals(Struct):
     @property
     def added_noise(self) -> float | None:
         return self.coded_noise / self.coded_batches if self.coded_noise else None
+
+    def without(self, part: "Totals") -> "Totals":
+        """Where nothing is left, that is exactly 0."""
+        pairs = zip(astuple(self), astuple(part), strict=True)
+        return Totals(*(0.0 if isclose(whole, its) else whole - its for whole, its in pairs))
 
 
 def fleet_totals(jobs: Iterable[tuple[Totals, int]]) -> Totals:
@@ -229,8 +234,11 @@ class Account(Struct, omit_defaults=True):
         """For a job that is not tuned: the setting that it would last have been given."""
         return self.quote.tuned.setting if self.quote and self.quote.is_forecast else None
 
-    def add(self, step: Measurement, ended_at: float) -> None:
-        """A step may be given twice, as after a failover, and counts once."""
+    def add(self, step: Measurement, ended_at: float, settles: bool = True) -> None:
+        """A step may be given twice, as after a failover, and counts once.
+
+        Unless it `settles`, the savings are out of date until `settle` is called.
+        """
         if (step.generation, step.step) <= self.position:
             return
         totals, seconds = self.totals, step.step_s
@@ -272,7 +280,8 @@ class Account(Struct, omit_defaults=True):
         self.has_summed |= not step.setting.streams and step.signals.sent_bits is None
         if self.quote and (self.has_summed or not step.signals.is_sparse):
             self._run(self.quote, step, seconds, sent, batches)
-        self._settle()
+        if settles:
+            self.settle()
 
     def redate(self, clock: LeadClock, began_at: float) -> None:
         """Another leader dated the last step, so the workers' clocks time the stop since then too.
@@ -343,7 +352,7 @@ class Account(Struct, omit_defaults=True):
             totals.saved_bytes += made / own.setting.batches * own.sent_bytes * links - sent
             totals.extra_batches += batches - made
 
-    def _settle(self) -> None:
+    def settle(self) -> None:
         totals, races = self.totals, (self.race, self.forecast)
         race, forecast = (Race() if each.is_contradicted else each for each in races)
         totals.contradicted_s = sum([each.seconds for each in races if each.is_contradicted], 0.0)

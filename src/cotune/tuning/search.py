@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
 
 import numpy as np
 from msgspec import Struct
@@ -55,9 +56,8 @@ class SearchPolicy:
         belief = self._knowledge.admit(spec, memory)
         uses = np.isin(self._network.pods, spine_pods(spec)).astype(float)
         off_limits = self._levers.off_limits(belief.grid)
-        seat = JobEntry(
-            spec.name, belief.grid, uses, off_limits, self._outlook(belief), belief.inertia
-        )
+        outlook = partial(self._outlook, belief)
+        seat = JobEntry(spec.name, belief.grid, uses, off_limits, outlook, belief.inertia)
         self._seats[spec.name], self._is_reseated = seat, True
         self._granter.shares.add(spec)
 
@@ -70,6 +70,7 @@ class SearchPolicy:
 
     def observe_step(self, now: float, measurement: Measurement) -> None:
         if belief := self._beliefs.get(measurement.job):
+            _ = self._seats[measurement.job].outlook  # It says what progress a step makes.
             belief.observe(measurement)
 
     def observe_link(self, now: float, sample: LinkSample) -> None:

@@ -82,7 +82,7 @@ class Bookkeeper:
         is_first = newest and stay and step.version == newest.version and step.setting != stay[0]
         if newest and is_first and newest.reason.code == "stalled":
             account.stalled()
-        account.add(step, ended_at)
+        account.add(step, ended_at, settles=False)
         account.odometer.thin(checkpoint.step for checkpoint in checkpoints)
         # A replay's errors of other rungs can be most of a step's size.
         own = tuple(each for each in step.signals.codec_errors if each[0] == step.setting.bits)

@@ -106,7 +106,7 @@ class Controller:
         """Of every job that the ledger holds."""
         specs = ((job, job.latest.spec) for job in self.jobs.values())
         present = [(job.books.account.totals, spec.workers) for job, spec in specs if spec]
-        return fleet_totals([*present, *self._retention.accounts()])
+        return fleet_totals([*present, (self._retention.totals(), 1)])
 
     def find(self, now: float, name: str) -> Job | None:
         """The job, which is brought back from the archive if it is there."""
@@ -129,7 +129,7 @@ class Controller:
             work = self._hear(now, job, report)
         is_waiting = is_stranger or report.request or job.behind or report.witnessed > job.number
         if is_waiting and self._is_unsurveyed(job) and not self.is_emptying(name):
-            work.append(Collect(name, job.with_account(job.saved)))
+            work.append(Collect(name, job.with_account(job.saved), is_awaited=True))
         return work
 
     def _hear(self, now: float, job: Job, report: Report) -> list[Work]:

@@ -84,6 +84,10 @@ class Links:
         newest = max(grant.usable(rations.share) for grant in job.grants)
         return max(newest + stranded, job.granted * rations.share / rations.due)
 
+    def pods_booked(self, job: Job) -> set[int]:
+        pods = self._held(job).union(*(self._used(it.pods) for it in job.rations.silent))
+        return {pod for pod in pods if self.booked(job, pod)}
+
     def stranded(self, job: Job, pod: int) -> float:
         silent = job.rations.silent
         return sum(it.ceiling * it.share for it in silent if pod in self._used(it.pods))

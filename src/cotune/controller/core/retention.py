@@ -21,7 +21,7 @@ from cotune.controller.core.findings import Findings
 from cotune.controller.core.job import Job
 from cotune.controller.core.records import Doom, FleetRecord, JobRecord
 from cotune.controller.core.work import Collect
-from cotune.core.accounts import Totals
+from cotune.core.accounts import Totals, fleet_totals
 
 WHOLE_ENDED_JOBS = 50
 # Forgetting pauses at this many, until the store has caught up.
@@ -60,7 +60,8 @@ class Retention:
         self.is_due = self.has_news = False
         self._unwritten: list[str] = []
         self._retry_at = -inf
-        self._accounts: dict[bytes, tuple[Totals, int]] = {}
+        # Of the archive, once it has been asked for.
+        self._totals: Totals | None = None
 
     def refusal(self, job: Job) -> str | None:
         """A launch that expects to resume must not start afresh."""
@@ -120,9 +121,7 @@ class Retention:
     def revive(self, name: str, now: float, control_interval: float) -> Job | None:
         if name not in self.archive:
             return None
-        job = Job(name, self._record(name), now, control_interval, archived=True)
-        del self.archive[name]
-        self._ages.pop(name, None)
+        job = Job(name, self._take(name), now, control_interval, archived=True)
         if self._most_kept is None:  # No review comes to it, and it has no more to lose.
             self._holdings[name] = "newest"
         return job
@@ -132,14 +131,20 @@ class Retention:
         names = list(self.archive) if self._most_kept is not None else []
         return ((name, self._record(name)) for name in names if name in self.archive)
 
-    def accounts(self) -> Iterable[tuple[Totals, int]]:
-        """The totals and workers of each archived job."""
-        known = self._accounts
-        self._accounts = {
-            record: known.get(record) or _account(self._record(name))
-            for name, record in self.archive.items()
-        }
-        return self._accounts.values()
+    def totals(self) -> Totals:
+        """Of the archived jobs together."""
+        if self._totals is None:
+            self._totals = fleet_totals(_account(self._record(name)) for name in self.archive)
+        return self._totals
+
+    def _take(self, name: str) -> JobRecord:
+        """Out of the archive."""
+        record = self._record(name)
+        del self.archive[name]
+        self._ages.pop(name, None)
+        if self._totals:
+            self._totals = self._totals.without(fleet_totals([_account(record)]))
+        return record
 
     def expire(self, jobs: dict[str, Job], busy: Container[Job], batch: Batch) -> None:
         """Move the oldest ended jobs out of `jobs`, and the oldest of all out of the archive."""
@@ -156,6 +161,8 @@ class Retention:
                 record = replace(job.saved, checkpoints=kept, account=job.books.account)
                 self.archive[job.name] = batch.archive(job.name, record)
                 self._note_age(job.name, record)
+                if self._totals:
+                    self._totals = fleet_totals([(self._totals, 1), _account(record)])
                 del jobs[job.name]
         for name in self._holdings.keys() - jobs.keys() - self._ages.keys():
             del self._holdings[name]
@@ -163,8 +170,7 @@ class Retention:
             return
         for name in self._beyond(self._most_kept, ages | self._ages):
             if name in self.archive and len(self.uncollected) < _MAX_UNCOLLECTED:
-                self.forget(name, self._record(name))
-                del self.archive[name], self._ages[name]
+                self.forget(name, self._take(name))
 
     def _note_age(self, name: str, record: JobRecord) -> None:
         if self._most_kept and not record.is_stopped:

@@ -1,5 +1,6 @@
 """What an operator sees of the fleet and of one job. Its steps are those that its script counts."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 from math import inf, isfinite
 from typing import Literal, get_args
@@ -11,6 +12,7 @@ from cotune.controller.core.advice import advise, terms_of, why_not
 from cotune.controller.core.commands import unknown_job
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.job import Job
+from cotune.controller.core.links import Links
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.trace import Span
 from cotune.core.accounts import Account, Hold, Totals, is_overdue
@@ -156,11 +158,16 @@ _LOSS_STEPS = 10
 
 
 def fleet_status(controller: Controller, now: float) -> FleetStatus:
+    users = defaultdict[int, list[Job]](list)
+    for job in controller.jobs.values():
+        for pod in controller.links.pods_booked(job):
+            users[pod].append(job)
+    links = controller.links
     return FleetStatus(
         policy=controller.fleet.policy,
         frozen=controller.tuner.frozen,
         jobs=tuple(job_status(job, now) for _, job in sorted(controller.jobs.items())),
-        links=tuple(_link_status(controller, pod, now) for pod in controller.links.specs),
+        links=tuple(_link_status(links, pod, users[pod], now) for pod in links.specs),
         archived=tuple(controller.archived),
         totals=controller.totals(),
     )
@@ -332,10 +339,8 @@ def _steps(span: Span, odometer: Odometer) -> Steps:
     )
 
 
-def _link_status(controller: Controller, pod: int, now: float) -> LinkStatus:
-    links = controller.links
+def _link_status(links: Links, pod: int, jobs: list[Job], now: float) -> LinkStatus:
     link, is_stale = links.specs[pod], links.is_stale(now, pod)
-    jobs = [job for job in controller.jobs.values() if links.booked(job, pod)]
     load, fleet_rate = None, sum(_send_rate(job, pod) for job in jobs if job.running)
     if not is_stale and (sample := links.samples.get(pod)):
         load = sample.total_bytes / sample.seconds / link.capacity

@@ -73,12 +73,14 @@ class Tuner:
     def observe(self, now: float, job: Job, report: Report, prices: bool = True) -> None:
         if not job.admitted and job.live and job.latest.spec:
             self._admit(now, job, job.latest.spec)
-        ends = job.books.ends(now, report)
+        ends, counted = job.books.ends(now, report), job.books.account.position
         for measurement, ended_at in zip(report.measurements, ends, strict=True):
             if job.admitted and prices:
                 job.books.price(now, job.admitted, measurement.setting, self.policy, self.planned)
             if job.take_in(measurement, ended_at) and job.admitted:
                 self.policy.observe_step(now, measurement)
+        if job.books.account.position > counted:
+            job.books.account.settle()
 
     def open_generation(self, now: float, job: Job, request: GenerationRequest) -> Decision:
         if job.admitted != request.spec:

@@ -97,6 +97,8 @@ class Collect(Struct, frozen=True):
 
     job: str
     record: JobRecord | None
+    # A launch cannot begin without it.
+    is_awaited: bool = False
 
 
 class Done(Struct, frozen=True):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from bisect import bisect_left, bisect_right, insort
 from collections import deque
 from typing import NamedTuple
 
@@ -39,6 +40,8 @@ class Term:
         self.number = start.revision
         # The whole ledger, as saved. Callers only read it.
         self.values: dict[str, bytes] = {}
+        # In order, so that a deletion need not look at them all.
+        self._keys: list[str] = []
         self._checksum = 0
         self._members, self._seat, self._cluster_id = members, seat, start.cluster_id
         self._waiting: deque[_Waiting] = deque()
@@ -49,7 +52,7 @@ class Term:
 
     async def load(self) -> None:
         self.values = await read_checked(self._members)
-        self._checksum = checksum(self.values)
+        self._keys, self._checksum = sorted(self.values), checksum(self.values)
 
     def commit(self, transaction: Transaction) -> asyncio.Future[Outcome]:
         """After DEPOSED or UNKNOWN the term is over. Raises ValueError if it is too large."""
@@ -119,18 +122,25 @@ class Term:
                 break
             self._waiting.popleft()
             if holds := transaction.holds(self.values):
-                changes = {**dict.fromkeys(transaction.deletes(self.values)), **transaction.put}
+                deleted = (key for it in transaction.delete_prefixes for key in self._under(it))
+                changes = {**dict.fromkeys(deleted), **transaction.put}
                 batch |= changes
                 size += _size(changes)
             verdicts.append((outcome, Outcome.SAVED if holds else Outcome.CONFLICT))
         return batch, verdicts
 
+    def _under(self, prefix: str) -> list[str]:
+        end = bisect_right(self._keys, prefix, key=lambda key: key[: len(prefix)])
+        return self._keys[bisect_left(self._keys, prefix) : end]
+
     def _remember(self, changes: Changes) -> None:
         for key, value in changes.items():
             if value is None:
-                del self.values[key]
-            else:
-                self.values[key] = value
+                del self.values[key], self._keys[bisect_left(self._keys, key)]
+                continue
+            if key not in self.values:
+                insort(self._keys, key)
+            self.values[key] = value
 
     def _depose_waiting(self, _writer: object) -> None:
         while self._waiting:

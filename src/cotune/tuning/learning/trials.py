@@ -33,14 +33,19 @@ class Trials:
         self._grid, self._family, self._memory = grid, family, memory
         self.can_hurt = np.array([spec.needs_evidence(each) for each in grid.settings])
         self._harmless_reach = grid.knobs[~self.can_hurt].max(axis=0, initial=-np.inf)
+        # Every step asks, so the answer is kept until the family has tried more.
+        self._tried: list[float] | None = None
 
     @property
     def must_rest(self) -> bool:
         return self._memory.on_trial_s > _ENDS_AFTER_S / 2
 
-    def unproven(self, at: int | slice = slice(None)) -> Mask:
-        reach = np.maximum(self._harmless_reach, self._family.heritage.tried or -np.inf)
-        return np.asarray(self.can_hurt[at] & (self._grid.knobs[at] > reach + 1e-9).any(axis=-1))
+    def unproven(self) -> Mask:
+        if (tried := self._family.heritage.tried) != self._tried:
+            self._tried, reach = list(tried), np.maximum(self._harmless_reach, tried or -np.inf)
+            self._unproven: Mask = self.can_hurt & (self._grid.knobs > reach + 1e-9).any(axis=-1)
+            self._unproven.flags.writeable = False
+        return self._unproven
 
     def barred(self) -> Mask:
         """Those that the job may not begin a trial of. One that was cut short is not made again."""
@@ -53,7 +58,7 @@ class Trials:
 
     def observe(self, step: Measurement) -> None:
         memory, setting = self._memory, step.setting
-        is_trial = bool(self.unproven(self._grid.index[setting]))
+        is_trial = bool(self.unproven()[self._grid.index[setting]])
         memory.on_trial_s = max(memory.on_trial_s + (1 if is_trial else -1) * step.step_s, 0.0)
         if not is_trial or memory.first_skipped or setting in (f.setting for f in memory.failures):
             return

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 
 import numpy as np
 
@@ -29,9 +30,14 @@ class JobEntry:
     # 1 for each link that the job crosses.
     uses: Reals
     off_limits: Mask
-    outlook: Outlook
+    first_outlook: Callable[[], Outlook]
     inertia: Callable[[], float]
     momentum: Momentum = field(default_factory=Momentum)
+
+    @cached_property
+    def outlook(self) -> Outlook:
+        """The first waits until it is needed, as a new leader admits all jobs at once."""
+        return self.first_outlook()
 
     def barred(self) -> Reals:
         """What keeps the job from staying at each setting."""
