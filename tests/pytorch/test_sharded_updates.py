@@ -11,7 +11,7 @@ import time
 from collections import Counter
 from copy import deepcopy
 from functools import partial
-from itertools import count
+from itertools import count, product
 from math import nan
 from unittest import mock
 
@@ -342,13 +342,20 @@ def struck(folder, make_optimizer, pin, number=None, sent=signal.SIGKILL):
             chance(f"after {phase}")
         return notes
 
-    def copy_shard(group, target, source, copy=MachineGroup.copy_shard):
-        for index, start, stop in group.shard:
+    def tear(group, *targets):
+        for target, (index, start, stop) in product(targets, group.shard):
             target.flat[index][start:stop] = float("nan")
         chance("amid a write")
-        for index, start, stop in group.shard:
+        for target, (index, start, stop) in product(targets, group.shard):
             target.flat[index][start:stop] = float("inf")
+
+    def copy_shard(group, target, source, copy=MachineGroup.copy_shard):
+        tear(group, target)
         copy(group, target, source)
+
+    def step_adam(sharded, state, *rest, step=ShardedOptimizer._step_adam):
+        tear(sharded._group, rest[-1], *state._new.moments.values())
+        step(sharded, state, *rest)
 
     def until(step):
         steps.append(step)
@@ -358,6 +365,7 @@ def struck(folder, make_optimizer, pin, number=None, sent=signal.SIGKILL):
         return number is not None and len(steps) > 4
 
     MachineGroup.gather, MachineGroup.copy_shard = gather, copy_shard
+    ShardedOptimizer._step_adam = step_adam
     steps_taken, state = train(make_optimizer, pin, until=until)
     assert_like_plain(state, plain(make_optimizer, steps_taken), pin)
 

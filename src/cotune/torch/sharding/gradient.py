@@ -1,5 +1,6 @@
 """The sum of the workers' gradients, of which a machine has one copy."""
 
+from array import array
 from collections.abc import Sequence
 
 import numpy as np
@@ -14,8 +15,9 @@ from cotune.collective.memory import Scratch
 from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats, Values
 from cotune.torch.sharding.group import MachineGroup
-from cotune.torch.tensors.flat import Copy, Packing
+from cotune.torch.tensors.flat import Copy, Ints, Packing
 from cotune.torch.tensors.memory import address, to_array
+from cotune.torch.tensors.rows import describe
 from cotune.torch.tensors.scaling import scale_into
 from cotune.transport.segments import Segment, Window
 
@@ -65,11 +67,23 @@ class SharedGradient:
 
     def changed(self) -> dict[int, Tensor | None]:
         """By parameter, each `.grad` that may not be its part of `scaled`."""
-        gradients = enumerate(each.grad for each in self._packing.parameters)
+        gradients, at = [each.grad for each in self._packing.parameters], self._shown_at
         if not self._window.is_unwritten:
-            return dict(gradients)
-        at = self._shown_at
-        return {n: it for n, it in gradients if it is None or it.is_sparse or address(it) != at[n]}
+            return dict(enumerate(gradients))
+        if (rows := describe(gradients)) and array("q", rows)[::4] == at:  # type: ignore[arg-type]
+            return {}
+        return {
+            n: it
+            for n, it in enumerate(gradients)
+            if it is None or it.is_sparse or address(it) != at[n]
+        }
+
+    def places(self, changed: dict[int, Tensor | None]) -> Ints:
+        """The address of each flat `.grad`, which is 0 only if there is none."""
+        places = self.scaled.address + 4 * self._packing.starts
+        for index, gradient in changed.items():
+            places[index] = 0 if gradient is None else address(gradient) or places[index]
+        return places
 
     def give_up_lent(self) -> None:
         self._window.keep()
@@ -79,7 +93,7 @@ class SharedGradient:
         size = self._packing.size
         self._window, self._alone = Window(4 * size), Scratch(size)
         self._shown: Floats = self._window.bytes.view(np.float32)[:size]
-        self._shown_at = (self._shown.ctypes.data + 4 * self._packing.starts).tolist()
+        self._shown_at = array("q", self._shown.ctypes.data + 4 * self._packing.starts)
 
     def _scale(self, factor: float, spans: Sequence[slice], into: Floats) -> None:
         targets, sources = (

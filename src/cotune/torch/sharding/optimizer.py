@@ -1,4 +1,4 @@
-"""Steps this worker's shard of the parameters, by the optimizer's own code."""
+"""Steps this worker's shard of the parameters just as the optimizer would."""
 
 import inspect
 from collections import defaultdict
@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from itertools import groupby
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor
 from torch.optim import Optimizer
@@ -14,7 +15,8 @@ from cotune.torch.sharding.elementwise import state_names
 from cotune.torch.sharding.gradient import SharedGradient
 from cotune.torch.sharding.group import MachineGroup
 from cotune.torch.sharding.state import Names, SharedState, Unit, fits
-from cotune.torch.tensors.flat import Copy
+from cotune.torch.tensors.flat import Copy, Ints, copy_bytes
+from cotune.torch.update import adam
 from cotune.torch.update.lookahead import OFFSET, Lookahead, Move
 
 # An unfused step makes many passes, and so few values stay in a core's cache.
@@ -86,11 +88,45 @@ class ShardedOptimizer:
         False if the script has given some tensor a form that cannot be sharded.
         """
         self._ahead, state, offsets = ahead, self._state, self._begin_offsets(ahead)
-        stepped, fit = self._views_of(into), self._packing.addresses() is not None
-        if not (state and offsets is not None and fit and self._set_gradients(stepped, gradient)):
+        places, changed = (
+            self._packing.addresses(),
+            gradient.changed(),
+        )  # As a hook may any `.grad`.
+        fit = all(it is None or fits(it, self._packing.shapes[n]) for n, it in changed.items())
+        if not (state and offsets is not None and places is not None and fit):
             return False
-        if (states := state.begin(self._optimizer.state)) is None:
+        if not state.begin(self._optimizer.state):
             return False
+        if not ahead and (options := adam.options_of(self._optimizer)):
+            old = shown.address + 4 * self._packing.starts if shown else places
+            self._step_adam(state, options, gradient.places(changed), old, into)
+        else:
+            self._set_gradients(self._views_of(into), gradient, changed)
+            self._step_copies(state, shown, into, offsets)
+        state.end()
+        return True
+
+    def _step_adam(
+        self, state: SharedState, options: adam.Options, gradients: Ints, weights: Ints, into: Copy
+    ) -> None:
+        """It reads the old values where they lie. Each array has a parameter's address."""
+        at, counts = state.indices, state.stops - state.starts
+        wholes = weights, into.address + 4 * self._packing.starts
+        parts = [it[at] + 4 * state.starts for it in wholes], *map(state.places, adam.MOMENTS)
+        old, new = np.array(parts).transpose(1, 2, 0)
+        groups, (_, steps) = np.array(self.grouping.groups)[at], state.places("step")
+        runs = adam.runs_of(
+            counts, groups, gradients[at] + 4 * state.starts, steps, old, new, 0 * new
+        )
+        self._group.make_ready(into.values)
+        idle = gradients[at] == 0
+        copy_bytes(new[idle].ravel(), old[idle].ravel(), 4 * counts[idle].repeat(len(parts)))
+        options.step(runs[~idle])
+
+    def _step_copies(
+        self, state: SharedState, shown: Copy | None, into: Copy, offsets: list[dict[str, Tensor]]
+    ) -> None:
+        stepped, states = self._views_of(into), state.copies()
         if shown:
             self._group.copy_shard(into, shown)
         else:
@@ -107,8 +143,6 @@ class ShardedOptimizer:
             for number, move in moves.items():
                 if (offset := move.finish(proportional=True)) is not None:
                     offsets[number][OFFSET].copy_(offset)
-        state.end()
-        return True
 
     def commit(self) -> None:
         assert self._state
@@ -137,7 +171,8 @@ class ShardedOptimizer:
             return []
         names: Names = [(OFFSET,)] * len(self._packing.parameters)
         self._offsets = self._offsets or SharedState.allocate(self._group, names, self._units)
-        return self._offsets.begin(ahead.state) if self._offsets else None
+        offsets = self._offsets
+        return offsets.copies() if offsets and offsets.begin(ahead.state) else None
 
     def _moves(
         self, group: int, numbers: range, stepped: list[Tensor], offsets: list[dict[str, Tensor]]
@@ -148,18 +183,15 @@ class ShardedOptimizer:
         had = {n: None if self._units[n].tensor in fresh else offsets[n][OFFSET] for n in moved}
         return {number: Move(stepped[number], offset, updates) for number, offset in had.items()}
 
-    def _set_gradients(self, stepped: Sequence[Tensor], shared: SharedGradient) -> bool:
-        """A hook may have changed any `.grad`."""
-        changed, shapes = shared.changed(), self._packing.shapes
-        if not all(it is None or fits(it, shapes[index]) for index, it in changed.items()):
-            return False
+    def _set_gradients(
+        self, stepped: Sequence[Tensor], shared: SharedGradient, changed: dict[int, Tensor | None]
+    ) -> None:
         views = self._views_of(shared.scaled)
         for each, view, (index, span) in zip(stepped, views, self._units, strict=True):
             if index not in changed:
                 each.grad = view
             else:
                 each.grad = None if (its := changed[index]) is None else its.view(-1)[span]
-        return True
 
     def _views_of(self, copy: Copy) -> list[Tensor]:
         if copy not in self._views:

@@ -4,7 +4,9 @@ The machine has it twice. A step reads one *half* and fills the other, so one th
 spoiled nothing. The script's dictionaries hold views of a window on the committed half.
 """
 
+from array import array
 from collections.abc import Iterable, Sequence
+from operator import is_, itemgetter
 from typing import Any, NamedTuple, Self, TypeAlias, TypeGuard
 
 import numpy as np
@@ -14,8 +16,9 @@ from torch import Tensor
 from cotune.core.gradients import Floats
 from cotune.torch.sharding.elementwise import SCALARS
 from cotune.torch.sharding.group import MachineGroup
-from cotune.torch.tensors.flat import Copy, Packing
+from cotune.torch.tensors.flat import Copy, Ints, Packing
 from cotune.torch.tensors.memory import address, holders, is_flat
+from cotune.torch.tensors.rows import describe
 from cotune.transport.segments import Segment, Window, whole_pages
 
 States: TypeAlias = dict[Tensor, dict[str, Any]]
@@ -45,8 +48,15 @@ class _Half:
         return self.moments[name].view(index)
 
 
+class _Mapped(NamedTuple):
+    """The tensors of one name that view the window, by their parameters' ids."""
+
+    tensors: dict[int, Tensor]
+    addresses: "array[int]"
+
+
 class SharedState:
-    """A step is `begin`, changes to what that gives, `end`, a wait for the others, and `commit`."""
+    """A step is `begin`, changes through `copies` or `places`, `end`, a wait, and `commit`."""
 
     @classmethod
     def allocate(cls, group: MachineGroup, names: Names, units: Sequence[Unit]) -> Self | None:
@@ -66,11 +76,11 @@ class SharedState:
 
     def assign(self, group: MachineGroup, units: Sequence[Unit]) -> None:
         self._group, self._units = group, units
-        self._indices = np.array([unit.tensor for unit in units], np.intp)
-        self._firsts = np.array([unit.span.start == 0 for unit in units], np.bool_)
+        spans = [(index, span.start, span.stop) for index, span in units]
+        self.indices, self.starts, self.stops = np.array(spans, np.int64).reshape(-1, 3).T
         # Each unit counts its steps by itself.
         self._scalars = np.zeros((len(SCALARS), len(units)), np.float32)
-        self._by_unit = [[self._of(n, half) for n in range(len(units))] for half in self._halves]
+        self._by_unit: dict[_Half, list[dict[str, Tensor]]] = {}
         # In this step, the parameters that have no state yet, and those whose state lies elsewhere.
         self.fresh: set[int] = set()
         self._foreign: dict[int, dict[str, Any]] = {}
@@ -81,77 +91,113 @@ class SharedState:
 
     def unwritten(self, name: str, states: States) -> Copy | None:
         """Just what those hold under that name. It is mapped already, and their window is not."""
-        is_all = all(name in each for each in self._mapped)
+        is_all = name in self._mapped and len(self._mapped[name].tensors) == len(self.names)
         is_same = is_all and self._is_intact(states) and self._window.is_unwritten
         return self._halves[self._committed].moments[name] if is_same else None
 
-    def begin(self, states: States) -> list[dict[str, Tensor]] | None:
-        """For each unit, a copy of its state as the script sees it. None if that does not fit."""
+    def begin(self, states: States) -> bool:
+        """Takes the state as the script sees it. False if that does not fit."""
         if not self._is_intact(states):  # The script may keep what it has taken out.
             self._window.keep()
             self._open_window()
         self.fresh, self._foreign = set(), {}
-        for index, parameter in enumerate(self._parameters):
+        for index in self._unmapped:
+            parameter = self._parameters[index]
             names, state = self.names[index], states.get(parameter, {})
-            if len(self._mapped[index]) == len(names):
-                continue
             if all(state.get(name) is None for name in names):
                 self.fresh.add(index)
             elif all(fits(state.get(it), () if it in SCALARS else parameter.shape) for it in names):
                 self._foreign[index] = state
             else:
-                return None
-        self._group.make_ready(self._halves[1 - self._committed].memory)
+                return False
+        self._new = self._halves[1 - self._committed]
+        self._group.make_ready(self._new.memory)
         # Reading through the window would fault all its pages in, at every step.
-        old = self._halves[self._committed] if self._window.is_unwritten else self._shown
+        self._old = self._halves[self._committed] if self._window.is_unwritten else self._shown
+        self._scalars[:] = self._old.scalars[:, self.indices]
+        return True
+
+    def copies(self) -> list[dict[str, Tensor]]:
+        """Of each unit's state."""
         if len(self.fresh) + len(self._foreign) < len(self.names):
-            for name, new in self._halves[1 - self._committed].moments.items():
-                self._group.copy_shard(new, old.moments[name])
-            self._scalars[:] = old.scalars[:, self._indices]
-        copies = self._by_unit[1 - self._committed]
+            for name, new in self._new.moments.items():
+                self._group.copy_shard(new, self._old.moments[name])
+        if self._new not in self._by_unit:
+            self._by_unit[self._new] = [self._of(n, self._new) for n in range(len(self._units))]
+        copies = self._by_unit[self._new]
         for (index, span), copy in zip(self._units, copies, strict=True) if self._foreign else ():
             for name, tensor in copy.items() if index in self._foreign else ():
                 whole = self._foreign[index][name]
                 tensor.copy_(whole if name in SCALARS else whole.view(-1)[span])
         return copies
 
+    def places(self, name: str) -> tuple[Ints, Ints]:
+        """By unit, the addresses of its old values and of its new. A fresh state's are zeros."""
+        if name in SCALARS:
+            values, at = self._scalars[SCALARS.index(name)], np.arange(len(self._units))
+            old = values.ctypes.data + 4 * at
+        else:
+            values = self._new.moments[name].values
+            at = self._group.packing.starts[self.indices] + self.starts
+            old = self._old.moments[name].address + 4 * at
+        new = values.ctypes.data + 4 * at
+        for number, (index, span) in enumerate(self._units if self._unmapped else ()):
+            if index in self.fresh:
+                values[at[number] :][: 1 if name in SCALARS else span.stop - span.start] = 0
+                old[number] = new[number]
+            elif index in self._foreign and name in SCALARS:
+                values[number] = self._foreign[index][name]
+            elif index in self._foreign:
+                old[number] = address(self._foreign[index][name]) + 4 * span.start
+        return old, new
+
     def end(self) -> None:
-        scalars = self._halves[1 - self._committed].scalars
-        scalars[:, self._indices[self._firsts]] = self._scalars[:, self._firsts]
+        firsts = self.starts == 0
+        self._new.scalars[:, self.indices[firsts]] = self._scalars[:, firsts]
 
     def commit(self, states: States, begun: Iterable[int]) -> None:
         """`begun` are the `fresh` parameters that now have a state."""
         self._committed = 1 - self._committed
         self._window.show(self._segment, self._committed * len(self._window.bytes))
         for index in sorted({*self._foreign, *begun}, reverse=True):  # In the model's order.
-            state = states.setdefault(self._parameters[index], {})
+            state, key = states.setdefault(self._parameters[index], {}), id(self._parameters[index])
+            self._unmapped.discard(index)
             for name in self.names[index]:
-                if name in self._mapped[index]:
+                if key in (mapped := self._mapped[name]).tensors:
                     continue
                 view = self._shown.tensor(name, index)
                 if state.get(name) is None:
                     state[name] = view
                 elif holders(state[name]) > 1:  # Moving it would cut the script's views loose.
                     state[name].copy_(view)
+                    self._unmapped.add(index)
                     continue
                 else:  # The script may hold that object.
                     state[name].data = view
-                self._mapped[index][name] = state[name], address(view)
+                mapped.tensors[key] = state[name]
+                mapped.addresses.append(address(view))
         self._foreign = {}
 
     def _open_window(self) -> None:
         self._window = Window(len(self._segment.bytes) // 2)
         memory = self._window.bytes.view(np.float32)
         self._shown = _Half(self._group.packing, _moments(self.names), memory)
-        # By parameter: the tensors of its state that view the window, with their addresses.
-        self._mapped: list[dict[str, tuple[Tensor, int]]] = [{} for _ in self.names]
+        self._mapped = {name: _Mapped({}, array("q")) for each in set(self.names) for name in each}
+        # The parameters that have, or may get, some state outside the window.
+        self._unmapped = {index for index, names in enumerate(self.names) if names}
 
     def _is_intact(self, states: States) -> bool:
-        for parameter, mapped in zip(self._parameters, self._mapped, strict=True):
-            state = states.get(parameter, {})
-            for name, (tensor, place) in mapped.items():
-                if state.get(name) is not tensor or address(tensor) != place:
-                    return False
+        """It runs no Python for each tensor."""
+        by_id = dict(zip(map(id, states), states.values(), strict=True))
+        for name, (tensors, places) in self._mapped.items():
+            try:
+                held = [*map(itemgetter(name), map(by_id.__getitem__, tensors))]
+            except KeyError:
+                return False
+            if not all(map(is_, held, tensors.values())) or (rows := describe(held)) is None:
+                return False
+            if array("q", rows)[::4] != places:
+                return False
         return True
 
     def _of(self, number: int, half: _Half) -> dict[str, Tensor]:

@@ -407,9 +407,10 @@ class Streamed:
         # A longer step would overshoot a bound.
         match = 1.0 if self._will_unite else self._match.rate(self._pod)
         is_whole = not learner.gradients.shared
-        learner.optimizer_part.begin_update(copies_state=is_whole)
-        if is_whole:
-            weights.begin_update()
+        with learner.updater.sparing():
+            learner.optimizer_part.begin_update(copies_state=is_whole)
+            if is_whole:
+                weights.begin_update()
 
         def step_sharded() -> bool:
             if is_whole or weights.update_in_shards(self._sharding.step_into):

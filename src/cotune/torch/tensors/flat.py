@@ -1,7 +1,9 @@
 """Flat fp32 copies of a model's parameters, and quick ways to fill them."""
 
 import ctypes
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
 from functools import cached_property, partial
 from math import prod
 from operator import attrgetter
@@ -34,6 +36,7 @@ _ALIGNMENT = 16
 # So much would leave the cache before it is read again.
 _UNCACHED_BYTES = 1 << 24
 _SHAPE = attrgetter("shape", "dtype")
+_put_off: ContextVar[list[bytes] | None] = ContextVar("put off", default=None)
 
 
 def copy_bytes(targets: Ints, sources: Ints, sizes: Ints, is_spare: bool = False) -> None:
@@ -45,10 +48,33 @@ def copier(targets: Ints, sources: Ints, sizes: Ints, is_spare: bool = False) ->
     """As `copy_bytes`, at each call. A copy that `is_spare` is kept out of the cache."""
     table = np.stack([targets, sources, sizes], axis=1)
     ends = np.cumsum(table[:, 2])
-    if not len(ends) or ends[-1] < _UNCACHED_BYTES:
-        return partial(copy_runs, table, is_spare)
-    cuts = np.flatnonzero(np.diff(ends // _UNCACHED_BYTES)) + 1
-    return partial(cores.each, lambda part: copy_runs(part, True), np.split(table, cuts))
+    copy: Callable[[], Any] = partial(copy_runs, table, is_spare)
+    if len(ends) and ends[-1] >= _UNCACHED_BYTES:
+        cuts = np.flatnonzero(np.diff(ends // _UNCACHED_BYTES)) + 1
+        copy = partial(cores.each, copy_spares, np.split(table, cuts))
+    return partial(_copy_or_put_off, copy, table.tobytes()) if is_spare else copy
+
+
+def copy_spares(table: Ints) -> None:
+    """Each row has a target, a source and a size."""
+    copy_runs(table, True)
+
+
+@contextmanager
+def putting_off_spares(tables: list[bytes] | None) -> Iterator[None]:
+    """In here, the table of a spare copy is added to any `tables`, and the caller must make it."""
+    token = _put_off.set(tables)
+    try:
+        yield
+    finally:
+        _put_off.reset(token)
+
+
+def _copy_or_put_off(copy: Callable[[], Any], table: bytes) -> None:
+    if (tables := _put_off.get()) is None:
+        copy()
+    else:
+        tables.append(table)
 
 
 class Places:
@@ -115,11 +141,13 @@ class Copy:
 
     @cached_property
     def shaped(self) -> list[Tensor]:
-        return [self.view(index) for index in range(len(self.flat))]
+        return [self.view(index) for index in range(len(self._packing.shapes))]
 
     def view(self, index: int) -> Tensor:
         """It has a storage of its own, so saving or sharing it leaves the others alone."""
-        return torch.from_numpy(self.flat[index].reshape(self._packing.shapes[index]))
+        packing = self._packing
+        values = self.values[packing.starts[index] :][: packing.sizes[index]]
+        return torch.from_numpy(values.reshape(packing.shapes[index]))
 
     def renew(self) -> None:
         """It is then zeros, in other memory."""

@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
-from itertools import chain, compress
+from itertools import chain, compress, count
 from math import prod, sqrt
 from operator import not_
 from typing import Protocol
@@ -35,7 +35,7 @@ from cotune.torch.tensors.memory import (
     move_storage,
     shaped_like,
 )
-from cotune.torch.tensors.scaling import UNMEASURED, scale_into
+from cotune.torch.tensors.scaling import UNMEASURED, Views, scale_into
 from cotune.torch.tensors.tripwire import Tripwire
 
 _OTHER_PARAMETERS = (
@@ -90,8 +90,9 @@ class Gradients:
         self._total_memory = Scratch(len(self.bf16.whole))
         self.local, self.total = self.bf16.whole, self._total_memory.values
         flats = torch.from_numpy(self.local), torch.from_numpy(self.total), self.bf16.own
-        self._local_views, self._summed_views, self._half_views = map(self._views, flats)
         sizes = np.array([*map(prod, self.shapes)])
+        views = (Views(flat, sizes, self._views) for flat in flats)
+        self._local_views, self._summed_views, self._half_views = views
         self._overlaps_itself = 2 * sizes > sizes.cumsum()
         # By the address of a total: a tensor over it, and the views of that which become `.grad`.
         self._lent: dict[int, tuple[Tensor, list[Tensor]]] = {}
@@ -217,8 +218,8 @@ class Gradients:
             raise CotuneError(_OTHER_PARAMETERS)
         self._in_step = False
         self._take(range(self._final if self._waits_in_fp32 else 0, len(self.parameters)))
-        for view in compress(self._own_views, map(not_, self.used.tolist())):
-            view.zero_()
+        for index in compress(count(), map(not_, self.used.tolist())):
+            self._own_views.zero(index)
         self._halve(slice(self._final, None))
         if unscale != 1:
             (self.bf16.own if self.is_halved else torch.from_numpy(self.local)).mul_(unscale)
@@ -291,6 +292,11 @@ class Gradients:
             self.local, self.summed = self.summed, self.local
             self._local_views, self._summed_views = self._summed_views, self._local_views
 
+    @property
+    def lends_total(self) -> bool:
+        """Whether each `.grad` will be a view of `total`, and no copy."""
+        return self._lends and not self.shared and self.packing.addresses() is not None
+
     def hand_to_optimizer(self, used_anywhere: Floats) -> None:
         """A parameter that no worker used keeps no gradient, so momentum and decay leave it be."""
         all_alike = self.packing.addresses() is not None
@@ -314,12 +320,12 @@ class Gradients:
 
     @torch.no_grad()
     def offer_weights(self) -> None:
-        for parameter, view in zip(self.parameters, self._local_views, strict=True):
+        for parameter, view in zip(self.parameters, self._local_views.tensors, strict=True):
             view.copy_(local(parameter))
 
     @torch.no_grad()
     def adopt_weights(self) -> None:
-        for parameter, view in zip(self.parameters, self._summed_views, strict=True):
+        for parameter, view in zip(self.parameters, self._summed_views.tensors, strict=True):
             local(parameter).copy_(view)
 
     def _on_tile(self, parameter: Tensor) -> None:
@@ -375,9 +381,9 @@ class Gradients:
 
     def _halve(self, final: slice) -> None:
         """In order, so that in `local` each tensor overwrites only earlier ones, or itself."""
-        if not (self._waits_in_fp32 and (bf16 := self._half_views[final])):
+        if not (self._waits_in_fp32 and (bf16 := self._half_views.tensors[final])):
             return
-        sources = self._own_views[final]
+        sources = self._own_views.tensors[final]
         if self._own_views is self._local_views:
             for index in np.flatnonzero(self._overlaps_itself[final]).tolist():
                 sources[index] = sources[index].clone()
@@ -395,8 +401,7 @@ class Gradients:
             (further if self.used[index] else first)[index] = gradient
             self.used[index] = 1
         for taken in filter(None, (first, further)):
-            views, adds = [self._own_views[index] for index in taken], taken is further
-            squares = scale_into(views, [*taken.values()], self.weight, adds, self._is_large)
+            squares = self._own_views.fill(taken, self.weight, taken is further, self._is_large)
             self._squares[[*taken]] = squares
 
     def _shapes(self) -> Shapes:

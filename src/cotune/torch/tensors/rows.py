@@ -11,7 +11,9 @@ from functools import partial
 from itertools import chain
 from typing import TypeAlias
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 from torch.nn import Parameter
 
@@ -27,6 +29,12 @@ def describe_slowly(tensors: list[Tensor]) -> bytes | None:
     if not all(type(it) in PLAIN_TYPES and it.layout is torch.strided for it in tensors):
         return None
     return array("q", chain.from_iterable(map(_row, tensors))).tobytes()
+
+
+def rows_in(flat: Tensor, starts: NDArray[np.int64], sizes: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Of some stretches of a flat tensor."""
+    place, _, width, form = _row(flat)
+    return np.column_stack(np.broadcast_arrays(place + width * starts, sizes, width, form))
 
 
 def _row(tensor: Tensor) -> tuple[int, int, int, int]:

@@ -2,17 +2,21 @@
 
 import math
 from collections.abc import Callable, Generator, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Literal, TypeAlias, TypeVar
 
 import msgspec
+import numpy as np
 
 from cotune.core.configuration import Setting
 from cotune.torch.checkpoint.state import Progress
 from cotune.torch.sharding.elementwise import has_elementwise_type, is_elementwise
 from cotune.torch.sharding.update import Sharding
+from cotune.torch.tensors.flat import copy_spares, putting_off_spares
 from cotune.torch.tensors.gradients import Gradients
+from cotune.torch.update import adam
 from cotune.torch.update.clipping import Clipping
 from cotune.torch.update.lookahead import Lookahead
 from cotune.torch.update.optimizers import (
@@ -97,7 +101,9 @@ class Updater:
     sharding: Sharding = field(init=False)
     lookahead: Lookahead = field(init=False)
     _has_stepped: bool = False
-    _is_delayed: bool = False
+    # What is left to Adam's one pass: the gradient's factor, and tables of spare copies.
+    _factor: float = 1.0
+    _copies: list[bytes] = field(default_factory=list)
 
     def __post_init__(self) -> None:
         self.sharding = Sharding(self.gradients, self.schedule.optimizer)
@@ -125,21 +131,23 @@ class Updater:
         gradient's size. One that is known to gets it back at full size, as its long memory would
         blur a changing match. A pod also has its own `count` to divide by, and `step_sharded`.
         """
-        scale, self._is_delayed = self.gradients.scale_total, skipped.setting.form == "bold"
+        may_wait = self._is_one_pass and self.gradients.lends_total
+        scale = partial(setattr, self, "_factor") if may_wait else self.gradients.scale_total
         count = (count or tally.count) * match
         surveyed = self.gradients.survey_total(skipped.setting, skipped.step)
         then = match if match != 1 and ignores_scale(self.schedule.optimizer) else 1.0
         grad_norm = self.clipping.apply(scale, count, tally.norm_sketch, surveyed, then)
         if math.isinf(grad_norm):
+            self._catch_up()
             return replace(skipped, grad_norm=grad_norm)
         self.gradients.hand_to_optimizer(tally.used)
         self.before_update()
         with self.rates(progress, skipped.setting, match) as (lr, factor):
-            self.lookahead.plan(self._is_delayed)
+            self.lookahead.plan(skipped.setting.form == "bold")
             if step_sharded() if step_sharded else self.sharding.step(self.lookahead):
                 self.has_bounded = False
             else:
-                yield from self._step(skipped.setting, skipped.step)
+                yield from self._step(skipped.setting, skipped.step, tally)
             self.after_update()
         if self.script_steps or not is_elementwise(self.schedule.optimizer):
             self.gradients.take_back()
@@ -151,6 +159,32 @@ class Updater:
             lr=lr,
             lr_factor=factor,
         )
+
+    def sparing(self) -> AbstractContextManager[None]:
+        """Just before an `update`, around spare copies. They are made by the time that it ends."""
+        self._copies.clear()
+        return putting_off_spares(self._copies if self._is_one_pass else None)
+
+    @property
+    def _is_one_pass(self) -> bool:
+        """No code of the script's runs before the optimizer does, so nothing is needed sooner."""
+        is_seen = self.script_steps or self.before_update is not bool
+        return not (is_seen or self.gradients.shared) and adam.may_serve(self.schedule.optimizer)
+
+    def _step_in_one_pass(self, tally: Tally) -> bool:
+        owed = self._factor, b"".join(self._copies), int(np.count_nonzero(tally.used))
+        can_step = self._is_one_pass and not self.lookahead.updates
+        if has_stepped := can_step and adam.step(self.schedule.optimizer, *owed):
+            self._factor, self._copies = 1.0, []
+        self._catch_up()
+        return has_stepped
+
+    def _catch_up(self) -> None:
+        while self._copies:
+            copy_spares(np.frombuffer(self._copies.pop(), np.int64).reshape(-1, 3))
+        if self._factor != 1:
+            self.gradients.scale_total(self._factor)
+            self._factor = 1.0
 
     @property
     def matches_by_rate(self) -> bool:
@@ -193,7 +227,7 @@ class Updater:
         except StopIteration as end:
             return end.value  # type: ignore[no-any-return]
 
-    def _step(self, setting: Setting, step: int) -> Updating[None]:
+    def _step(self, setting: Setting, step: int, tally: Tally) -> Updating[None]:
         optimizer, weights = self.schedule.optimizer, self.gradients.parameters
         self.has_bounded = False
         is_checked = self.could_stream and (is_watched(step) or setting.streams)
@@ -208,7 +242,7 @@ class Updater:
             self.has_bounded = not watch.saw_only_moves
             hides_decay = watch.saw_decay and not names_its_decay(optimizer)
             self.needs_one_model |= self.has_bounded or hides_decay or state != read_state()
-        else:
+        elif not self._step_in_one_pass(tally):
             yield
         if self.could_stream and not self._has_stepped:
             self._has_stepped = True
