@@ -197,7 +197,8 @@ def _tensors_of(shard: Blob) -> dict[str, Tensor]:
     for name, span in spans.items():
         dtype, data = _type_named(layout[name]["dtype"]), shard[span.start : span.stop]
         view = torch.frombuffer(data, dtype=dtype) if span else torch.empty(0, dtype=dtype)
-        view = view.reshape(layout[name]["shape"])
+        # With a base, it would look as if the script held a view, and so could never be moved.
+        view = view.reshape(layout[name]["shape"]).detach()
         # Loading copies weights into memory that the job has already.
         tensors[name] = view if _is_weight(name) or name in kept else view.clone()
     return tensors
