@@ -43,7 +43,7 @@ class Backend(Protocol):
     async def put(self, upload: Upload) -> None: ...
 
     async def get(self, shard: Shard, room: memoryview) -> Blob:
-        """The very bytes that were put. They may be in `room`, which has the shard's size."""
+        """The very bytes that were put, in `room`, which has the shard's size."""
 
     async def read(self, key: str, start: int, stop: int, digest: str = "") -> bytes:
         """With a `digest`, the range must cover the object, and is checked."""

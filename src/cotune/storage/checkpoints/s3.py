@@ -9,6 +9,7 @@ from functools import partial
 from typing import TypeVar
 
 import aiohttp
+import numpy as np
 
 from cotune.core.entries import Shard
 from cotune.core.tickets import StoreAccess
@@ -85,7 +86,9 @@ class S3:
         async def get_verified(bucket: Bucket) -> bytes:
             return await _verified(await bucket.get(shard.key, shard.size), shard.digest)
 
-        return await self._quickest(lambda _: get_verified, shard.size)
+        data = await self._quickest(lambda _: get_verified, shard.size)
+        await asyncio.to_thread(np.copyto, np.asarray(room), np.frombuffer(data, np.uint8))
+        return room
 
     async def read(self, key: str, start: int, stop: int, digest: str = "") -> bytes:
         async def read_at(bucket: Bucket) -> bytes:

@@ -152,7 +152,7 @@ class Store:
         return bytes(await self.get_into(shard, np.empty(shard.size, np.uint8).data))
 
     async def get_into(self, shard: Shard, room: memoryview) -> Blob:
-        """As `get`, but the result may be `room`, which has the shard's size."""
+        """As `get`, but the result is `room`, which has the shard's size."""
         async with self._grant.turn():
             try:
                 attempt = partial(self._backend.get, shard, room)
