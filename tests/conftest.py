@@ -17,7 +17,7 @@ def pytest_collection_modifyitems(items):
 
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_teardown(item):
-    """A passed test's folder is removed. Its name must stay taken, as jobs are named after it."""
+    """A passed test's folder is removed. An empty one keeps later tests from getting its path."""
     folder = item.funcargs.get("tmp_path")
     try:
         return (yield)

@@ -5,7 +5,7 @@ import mmap
 
 HUGE_PAGE_BYTES = 2 << 20
 # For a pass over a whole state that training waits for. One core has a part of memory's speed.
-PASS_THREADS = 4
+PASS_THREADS = 8
 
 
 def mapping(size: int, *advice: str) -> mmap.mmap:

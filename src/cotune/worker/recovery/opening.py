@@ -178,7 +178,7 @@ class Opening:
             if isinstance(trainer, TakesRoom) and index < trainer.shards - 1 and not live.pods:
                 parts = (await trainer.lend_snapshot([index], apart=False))[index]
                 await staging.begin(sum(map(len, parts)))
-                shard = await staging.copy(parts)
+                (shard,) = await staging.copy(parts)
             else:
                 shard = await self._make(index, live.position, kept, of_pod=bool(live.pods))
             return shard if steady() is live else None

@@ -146,7 +146,7 @@ class Shards:
         self, position: Position, apart: bool, mine: Sequence[int], mirrors: Mapping[int, int]
     ) -> None:
         """If no step waits for the copies, each shard leaves as soon as it is made."""
-        uploader, shards = self.uploader, dict[int, Blob]()
+        uploader = self.uploader
         mirrored = [index for index, rank in mirrors.items() if rank == self._placement.rank]
         order = [
             index for pair in zip_longest(mine, mirrored) for index in pair if index is not None
@@ -156,17 +156,19 @@ class Shards:
         lent: dict[int, list[Blob]] = {}
         if order and isinstance(self._trainer, TakesRoom):
             lent = await self._trainer.lend_snapshot(order, apart)
-        for index in order:
-            making = uploader.staging.copy(lent.pop(index)) if lent else self._make(index, apart)
-            shards[index] = await making
-            if index == order[-1] or (uploader.is_last and len(shards[index]) >= LARGE_BYTES):
-                large = {n for n, data in shards.items() if len(data) >= LARGE_BYTES}
-                for each in large.intersection(mirrored):
-                    uploader.mirror(position, shards[each])
-                pods = {n: self._plan.pod_of[mirrors[n]] for n in large.intersection(mirrors)}
-                if own := {n: data for n, data in shards.items() if n in mine}:
-                    uploader.add(position, own, None, pods)
-                shards = {}
+        is_one_by_one = uploader.is_last and size >= LARGE_BYTES
+        for batch in ([index] for index in order) if is_one_by_one else [order]:
+            if lent:
+                made = await uploader.staging.copy(*map(lent.pop, batch))
+            else:
+                made = [await self._make(index, apart) for index in batch]
+            shards = dict(zip(batch, made, strict=True))
+            large = {n for n, data in shards.items() if len(data) >= LARGE_BYTES}
+            for each in large.intersection(mirrored):
+                uploader.mirror(position, shards[each])
+            pods = {n: self._plan.pod_of[mirrors[n]] for n in large.intersection(mirrors)}
+            if own := {n: data for n, data in shards.items() if n in mine}:
+                uploader.add(position, own, None, pods)
 
     async def _make(self, index: int, apart: bool) -> Blob:
         trainer = self._trainer

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
 import numpy as np
@@ -43,19 +44,26 @@ class Staging:
             self._make_room(max(size, self._used))
         self._used = 0
 
-    async def copy(self, parts: Sequence[Blob]) -> Blob:
-        if (size := sum(map(len, parts))) < LARGE_BYTES:
-            return b"".join(parts)
-        room, self._used = self._memory[self._used : self._used + size], self._used + size
-        room = room if len(room) == size else _unshared(size)
-        arrays = [np.frombuffer(part, np.uint8) for part in parts]
-        cuts = pairwise(size * number // PASS_THREADS for number in range(PASS_THREADS + 1))
-        loop = asyncio.get_running_loop()
-        copying = [loop.run_in_executor(None, _copy_span, arrays, room, *cut) for cut in cuts]
-        # The parts must not change under the threads, even if the generation ends.
-        await outlast(*copying)
+    async def copy(self, *shards: Sequence[Blob]) -> list[Blob]:
+        """Joins the parts of each."""
+        loop, copies, copying = asyncio.get_running_loop(), list[Blob](), []
+        with ThreadPoolExecutor(PASS_THREADS) as threads:
+            for parts in shards:
+                if (size := sum(map(len, parts))) < LARGE_BYTES:
+                    copies.append(b"".join(parts))
+                    continue
+                arrays, room = [np.frombuffer(part, np.uint8) for part in parts], self._take(size)
+                for cut in pairwise(size * n // PASS_THREADS for n in range(PASS_THREADS + 1)):
+                    copying.append(loop.run_in_executor(threads, _copy_span, arrays, room, *cut))
+                copies.append(room.data)
+            # The parts must not change under the threads, even if the generation ends.
+            await outlast(*copying)
         await asyncio.gather(*copying)
-        return room.data
+        return copies
+
+    def _take(self, size: int) -> NDArray[np.uint8]:
+        room, self._used = self._memory[self._used : self._used + size], self._used + size
+        return room if len(room) == size else _unshared(size)
 
     def _make_room(self, size: int) -> None:
         if len(self._memory) < size:  # What is never used of it costs nothing.
