@@ -128,10 +128,21 @@ def signal_inside_a_step(done):
         time.sleep(60)
 
 
-def test_a_save_from_inside_a_step_has_the_reader_as_it_was_before(issue_ticket, tmp_path):
+def signal_only_rank_0(done):
+    if done == 9 and os.environ["RANK"] == "0":
+        os.kill(os.getpid(), signal.SIGTERM)
+        time.sleep(60)
+
+
+@pytest.mark.parametrize(("ended", "inside"), [(2, signal_inside_a_step), (1, signal_only_rank_0)])
+def test_a_save_from_inside_a_step_has_the_reader_as_it_was_before(
+    issue_ticket, tmp_path, ended, inside
+):
     launcher = on_cluster(issue_ticket, tmp_path)
-    for worker in [launcher.start(rank, loop, "cursor", signal_inside_a_step) for rank in (0, 1)]:
+    workers = [launcher.start(rank, loop, "cursor", inside) for rank in (0, 1)]
+    for worker in workers[:ended]:
         worker.process.join()
+    workers[1].kill()
     for found, steps, _ in launcher.run(loop, "cursor"):
         assert steps[0].step == 10
         np.testing.assert_allclose(found, stock(), atol=2e-6)

@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import sys
+import time
 from functools import partial
 from types import FunctionType
 from unittest.mock import patch
@@ -77,6 +78,16 @@ def test_the_scripts_own_export_resumes(tmp_path):
     assert_as_stock(ranks, lambda first: first == 8)
 
 
+def has_been_ended(worker, number=signal.SIGTERM):
+    """By that signal, or by the error of a collective with a worker that was."""
+    with pytest.raises((EOFError, RuntimeError)) as raised:
+        worker.result()
+    worker.process.join()
+    if raised.type is RuntimeError:
+        return raised.match("gloo|lost a worker")
+    return worker.process.exitcode == -number
+
+
 def signal_one(rank, number, step):
     if step == 9 and os.environ["RANK"] == str(rank):
         os.kill(os.getpid(), number)
@@ -93,11 +104,46 @@ def test_if_one_worker_is_ended_all_save_the_last_step_and_exit(
     )
     workers = [launcher.start(each, run, "hsdp", way, {}, end) for each in range(4)]
     for worker in workers:
-        with pytest.raises((EOFError, RuntimeError)):
-            worker.result()
-        worker.process.join()
+        assert has_been_ended(worker, number if worker is workers[rank] else signal.SIGTERM)
     lasts = (9, 10) if number == signal.SIGTERM else (9,)
     assert_as_stock(launcher.run(run, "hsdp", way, {}), lambda first: first - 1 in lasts)
+
+
+def leaving(ranks, where):
+    model = sharded.shard(sharded.network(), sharded.mesh_of_pods())
+    job = Job(model, torch.optim.SGD(model.parameters(), 0.1), points(96), max_steps=12)
+    steps = []
+
+    def leaves(here):
+        return (where, job.progress.step) == (here, 9) and job.rank in ranks
+
+    for step in job.steps():
+        if leaves("top"):
+            break
+        for inputs, labels in step:
+            step.backward(nn.functional.cross_entropy(model(inputs), labels), count=1)
+        steps.append(step.commit().step)
+        job.step_done()
+        if leaves("end"):
+            time.sleep(job.rank / 4)
+            break
+    sharded.whole_weights(model)  # It waits for its pod.
+    return steps
+
+
+@pytest.mark.parametrize(("rank", "where"), [(3, "end"), (0, "top")])
+def test_so_they_do_if_one_leaves_its_loop(issue_ticket, tmp_path, rank, where):
+    launcher = in_pods(on_cluster(issue_ticket, tmp_path), 4, 2)
+    workers = [launcher.start(each, leaving, [rank], where) for each in range(4)]
+    assert all(map(has_been_ended, workers))
+    assert launcher.run(leaving, [], where) == [[10, 11, 12]] * 4
+
+
+@pytest.mark.parametrize("where", ["end", "top"])
+def test_but_all_may_leave_at_one_place(issue_ticket, tmp_path, where):
+    launcher = in_pods(on_cluster(issue_ticket, tmp_path), 4, 2)
+    assert launcher.run(leaving, range(4), where) == [[*range(1, 10)]] * 4
+    assert launcher.run(leaving, [], where) == [[10, 11, 12]] * 4
 
 
 @pytest.mark.parametrize("bits", [16, 4])

@@ -3,6 +3,7 @@
 A save needs every rank's thread. One that has had no signal would stay in its evaluation or its
 hook, and there wait in the process group for the rank that has stopped to save. A rank's death is
 passed on as a signal too: the group cannot take it back, so the launcher must start all again.
+So is its leaving the loop, but only once another rank has gone further, as all may leave there.
 """
 
 import logging
@@ -13,6 +14,8 @@ import socket
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from enum import IntEnum
+from math import inf
 from threading import Thread, current_thread, main_thread
 from typing import Any
 
@@ -23,8 +26,10 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cotune.core.tickets import derive_key
 
 # On a line, any other word is a signal's number.
-_GOODBYE, _DEATH = 0, 255
-_NONCE_BYTES, _TAG_BYTES, _NUMBER_BYTES = 12, 16, 4
+_GOODBYE, _DESERTION, _DEATH = 0, 254, 255
+# Plus the place at which a script has left its loop.
+_LEFT = 256
+_NONCE_BYTES, _TAG_BYTES, _NUMBER_BYTES = 12, 16, 8
 _GREETING_S, _CONNECT_S = 30.0, 300.0
 # A machine that is gone closes nothing. It is given up after half an hour, as by the process group.
 _KEEPALIVE = {socket.TCP_KEEPIDLE: 30, socket.TCP_KEEPINTVL: 30, socket.TCP_KEEPCNT: 60}
@@ -34,11 +39,18 @@ _LOOK_SHARE, _LOOK_S = 0.05, (0.00005, 0.02)
 _log = logging.getLogger(__name__)
 
 
+class Phase(IntEnum):
+    """How far a script has come since its last step."""
+
+    STEPPED, ASKED, COMPUTING, COMMITTING = range(4)
+
+
 class Peers:
     """Make it on all ranks together. Each has a line to rank 0 at `host`, which relays."""
 
     def __init__(self, host: str, secret: bytes = b"") -> None:
         self.has_lost_one = self._has_told = self._is_closed = False
+        self._place, self._first_left = 0, inf
         self._pid, (self._lines, self._seal) = os.getpid(), _connect(host, secret)
         for line in self._lines:
             line.settimeout(None)
@@ -54,6 +66,20 @@ class Peers:
         if not self._has_told:
             self._has_told = True  # First, as rank 0 passes it back too.
             self._send(number)
+
+    def reach(self, step: int, phase: Phase) -> None:
+        """An aborted step does not take this rank back, as another may not have heard of that."""
+        place = step * len(Phase) + phase
+        self._place = max(place, self._place) if step == self._place // len(Phase) else place
+        self._compare()
+
+    def leave(self) -> None:
+        if not self._has_told:
+            self._send(_LEFT + self._place)
+
+    def _compare(self) -> None:
+        if self._place > self._first_left and not (self._has_told or self._is_closed):
+            self._hear(_DESERTION)
 
     def close(self) -> None:
         if self._is_closed or os.getpid() != self._pid:
@@ -80,15 +106,25 @@ class Peers:
                     if word in (_GOODBYE, _DEATH):
                         selector.unregister(ready.data)
                         ready.data.close()
-                    if word != _GOODBYE and not (self._has_told or self._is_closed):
+                    if word >= _LEFT:
+                        self._hear_of_leaving(word)
+                    elif word != _GOODBYE and not (self._has_told or self._is_closed):
                         self._hear(word)
 
     def _hear(self, word: int) -> None:
         self.tell(word)
-        if word == _DEATH:
+        if loss := {_DEATH: "died", _DESERTION: "left its loop alone"}.get(word):
             self.has_lost_one = True
-            _log.error("a worker has died, so the others save the job and exit: launch all again")
-        os.kill(self._pid, signal.SIGTERM if word == _DEATH else word)
+            _log.error(
+                "a worker has %s, so the others save the job and exit: launch all again", loss
+            )
+        os.kill(self._pid, signal.SIGTERM if loss else word)
+
+    def _hear_of_leaving(self, word: int) -> None:
+        if word - _LEFT < self._first_left:
+            self._first_left = word - _LEFT
+            self._send(word)
+            self._compare()
 
 
 class _Seal:

@@ -30,7 +30,7 @@ from cotune.torch.holding import Holding
 from cotune.torch.hybrid.pod import ShardedPod
 from cotune.torch.hybrid.trainer import SlicedTrainer
 from cotune.torch.learner import Learner
-from cotune.torch.peers import Peers
+from cotune.torch.peers import Peers, Phase
 from cotune.torch.rate_limiter import RateLimiter
 from cotune.torch.tensors.hashes import Glimpse
 from cotune.torch.tools import at_exit
@@ -126,6 +126,7 @@ class Tuned(Engine):
     def next_step(self) -> Setting | None:
         self._trainer.is_set_up = True
         self._preemption.arm()
+        self._reach(Phase.ASKED)
         with self._serving():
             self._look_over()
             while True:
@@ -139,7 +140,12 @@ class Tuned(Engine):
                     assert isinstance(request, Compute)
                     self._trainer.note_start_if_needed()
                     self._computing, self._learner.assignment = request, request.assignment
+                    self._reach(Phase.ASKED)  # A restore may have moved the step.
                     return request.setting
+
+    def _reach(self, phase: Phase) -> None:
+        if self._peers:
+            self._peers.reach(self._learner.state.progress.step, phase)
 
     def _look_over(self) -> None:
         """The script has done what it does after a step, so all of its state is of that step."""
@@ -175,6 +181,7 @@ class Tuned(Engine):
 
     def begin(self, setting: Setting) -> None:
         self._trainer.is_in_step = True
+        self._reach(Phase.COMPUTING)
         if setting.streams:
             self._digest = None
             if self._streamed.begin():
@@ -194,6 +201,7 @@ class Tuned(Engine):
 
     def commit(self, contribution: Contribution, setting: Setting) -> Updating[StepResult | None]:
         assert self._computing is not None
+        self._reach(Phase.COMMITTING)
         with self._serving():
             self._trainer.note_order()
             if not (setting.streams or self._learner.voted_digest):
@@ -267,6 +275,9 @@ class Tuned(Engine):
         error, preemption = sys.exception(), self._preemption
         try:
             if self._custody.has_step:
+                if self._peers and not isinstance(error, Exception):  # That ends the job by itself.
+                    self._reach(Phase.STEPPED)
+                    self._peers.leave()
                 may_follow = self._learner.workers > 1 and not preemption.pending
                 with preemption.deaf_to_children():
                     time.sleep(SIGNAL_LAG_S * may_follow)
