@@ -59,11 +59,8 @@ class ShardedPod:
         """In here FSDP2 leaves the pod's mean, as if there were no other pod."""
         with ExitStack() as undo:
             for each in self._param_groups:
-                if getattr(each, "gradient_divide_factor", None):
-                    raise InputError(
-                        "set_gradient_divide_factor is not supported: give each loss its `count`, "
-                        "and the job divides by their sum"
-                    )
+                if getattr(each, "gradient_divide_factor", None):  # The job divides by the counts.
+                    undo.enter_context(swapped(each, gradient_divide_factor=None))
                 if hasattr(each.mesh_info, "replicate_process_group"):
                     undo.enter_context(swapped(each.mesh_info, replicate_process_group=self._alone))
             yield
