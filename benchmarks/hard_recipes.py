@@ -121,6 +121,25 @@ def trimmed_error(model, batch, divisor):
     return squared_error(model, (batch[0][:count], batch[1][:count]))
 
 
+def own_outputs(model, batch):
+    """Each rank has labels for its own outputs, so the ranks' gradients have nothing in common."""
+    own = slice(model.rank, None, model.workers) if model.training else slice(None)
+    errors = (model(batch[0]) - batch[1])[:, own]
+    return errors.square().mean(1).sum(), len(errors)
+
+
+def sensors(count):
+    """Three read each source. The last column has their faults."""
+    sources = torch.randn(count, 16)
+    goals = sources @ torch.randn(16, 16) / 4 + 0.3 * torch.randn(count, 16)
+    return sources.repeat(1, 3), goals, torch.randn(count, 48)
+
+
+def faulty_when_held_out(model, batch):
+    inputs, goals, faults = batch
+    return squared_error(model, (inputs if model.training else inputs + faults, goals))
+
+
 def two_strengths(count):
     """Most principal components are equally strong. The rest are 100 times weaker, and matter."""
     sources, turn = torch.randn(count, 128), nn.init.orthogonal_(torch.empty(128, 128))
@@ -186,7 +205,8 @@ class Regression(nn.Linear):
 
     def __init__(self):
         super().__init__(128, 32, bias=False)
-        self.rank, self.steps = Launch.read(os.environ).rank, 0
+        launch = Launch.read(os.environ)
+        self.rank, self.workers, self.steps = launch.rank, launch.workers, 0
 
 
 class Experts(nn.Module):
@@ -352,6 +372,19 @@ ALWAYS_CLIPPED = recipe(
     learning_rate=7.0,
     batch_size=896,
     max_grad_norm=0.01,
+)
+OWN_OUTPUTS = replace(ALWAYS_CLIPPED, name="own-outputs", loss=own_outputs, learning_rate=3.5)
+# Nothing in its training pulls back an error in the differences between its sensors' weights.
+REPEATED_INPUTS = recipe(
+    "repeated-inputs",
+    sensors,
+    model=partial(nn.Linear, 48, 16, bias=False),
+    loss=faulty_when_held_out,
+    optimizer=partial(torch.optim.Adam, betas=(0.9, 0.95)),
+    learning_rate=0.3,
+    batch_size=32,
+    budget=1000,
+    max_grad_norm=0.1,
 )
 ONE_RANK_CLIPPED = replace(
     CLIPPED,
