@@ -9,7 +9,7 @@ from torch import nn
 from torch.utils.data import DataLoader
 
 from cotune.core.configuration import SAFE_BITS, Setting
-from cotune.torch import Job
+from cotune.torch import Job, Resumable, Session
 from tests.pytorch.launching import Launcher
 
 
@@ -24,6 +24,23 @@ def train(options):
             step.backward((model(batch) - batch).square().sum(), count=batch.numel())
         results.append(step.commit())
     return results, job.metrics()
+
+
+def centre_gradients(options):
+    torch.manual_seed(0)
+    model = nn.Linear(256, 256)
+    optimizer = torch.optim.AdamW(model.parameters())
+    loader = Resumable(DataLoader(3 + torch.randn(4000, 256), 32, shuffle=True))
+    session, sent = Session(model, optimizer, loader, max_steps=4, **options), []
+    for step in session.steps():
+        for batch in step:
+            (loss := (model(batch) - batch).square().mean()).backward()
+            step.record(loss)
+        with step.update():
+            model.weight.grad -= model.weight.grad.mean(1, keepdim=True)
+            optimizer.step()
+        sent.append((step.result.setting, session.metrics().get("cotune/sent_bits")))
+    return sent
 
 
 @pytest.fixture
@@ -52,6 +69,15 @@ def test_every_step_is_in_the_cautious_form_and_explain_tells_its_real_bits(slow
     assert results[-1].loss < results[0].loss / 2
     assert 1 < gauges["cotune/sent_bits"] < 6
     assert "Coded sums took" in slow_link("explain", "job")
+
+
+def test_a_script_that_edits_its_gradients_gets_no_coding_noise(slow_link, tmp_path):
+    launcher = Launcher(tmp_path, "cotune")
+    launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "job.ticket"
+    slow_link("ticket", "job", "--out", ticket)
+    sent, _ = launcher.run(centre_gradients, {"min_bits": SAFE_BITS})
+    first, *later = (bits for setting, bits in sent if setting.bits == SAFE_BITS)
+    assert first < 8 and later and min(later) >= 32
 
 
 def test_a_job_with_no_option_keeps_to_floats(slow_link, tmp_path):

@@ -10,12 +10,12 @@ from cotune.core.gradients import Shapes
 RUNGS = tuple(sorted({FULL_BITS / 2**power for power in range(11)} | {*BOUNDED_RUNGS}))[::-1]
 
 
-def spec_of(setting: Setting, whitened: bool = False) -> CodecSpec:
+def spec_of(setting: Setting, whitened: bool = False, noise_share: float = 1.0) -> CodecSpec:
     """The codec of a setting's sum."""
     if not setting.form:
         return FP32 if setting.gradient_bits >= FULL_BITS else BF16
     bound, bits = (setting.bound, None) if setting.bound else (None, setting.bits)
-    return CodecSpec(Form(setting.form), bound, bits, whitened)
+    return CodecSpec(Form(setting.form), bound, bits, whitened, noise_share)
 
 
 def coder(

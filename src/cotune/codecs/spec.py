@@ -32,6 +32,8 @@ class CodecSpec(Struct, frozen=True):
     # For an optimizer that magnifies a matrix's weak directions, as Muon does. The bound is then a
     # share of what is left after the strong directions, which takes more bits.
     whitened: bool = False
+    # Of the noise that the bound allows, what this sender may add. At 0 it sends exact values.
+    noise_share: float = 1.0
 
     def __post_init__(self) -> None:
         given = [number for number in (self.bound, self.bits) if number is not None]

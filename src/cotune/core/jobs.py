@@ -152,6 +152,10 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         batch_is_free = setting.accumulation == self.default.accumulation or not self.fixed_batch
         return warrant == "evidence" and batch_is_free and not self.needs_word(setting)
 
+    def guards(self, setting: Setting) -> bool:
+        """Whether it must stay harmless at any cost in bits. A pinned one is the owner's risk."""
+        return setting != self.default and setting.is_cautious_within(self.safe_bound)
+
     def vouched(
         self,
         min_bits: float | None,

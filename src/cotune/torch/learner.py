@@ -29,6 +29,7 @@ from cotune.torch.source import Batch, Sizes, Source
 from cotune.torch.tensors.buffers import Buffers, Offered, Value, refuse_differing
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.memory import is_sharded, local
+from cotune.torch.update.caution import noise_share
 from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.statistics import Statistics
 from cotune.torch.update.tally import Tally, digits_agree, spread
@@ -127,6 +128,10 @@ class Learner(Generic[Batch]):
     @property
     def _target(self) -> float:
         return math.inf if self.goal.target_loss is None else self.goal.target_loss
+
+    @property
+    def noise_share(self) -> float:
+        return 0.0 if self.updater.edits.are_seen else noise_share(self.state.progress)
 
     @property
     def has_ended(self) -> bool:

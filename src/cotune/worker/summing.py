@@ -16,7 +16,14 @@ from cotune.worker.broadcast import broadcast_buffers
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Committed, Orders, OwnPart, Ready
 from cotune.worker.rounds import Rounds, as_commit
-from cotune.worker.trainer import Applied, Assignment, Contribution, HasBf16Gradient, HasOwnPart
+from cotune.worker.trainer import (
+    Applied,
+    Assignment,
+    Contribution,
+    HasBf16Gradient,
+    HasOwnPart,
+    LimitsNoise,
+)
 
 
 class Decided(NamedTuple):
@@ -67,7 +74,10 @@ async def summed_step(
     digest: int,
 ) -> Decided:
     await broadcast_buffers(context, rounds, plan)
-    spec = spec_of(rounds.configuration.setting, context.spec.whitens)
+    setting, noise_share = rounds.configuration.setting, 1.0
+    if context.spec.guards(setting) and follows(context.trainer, LimitsNoise):
+        noise_share = context.trainer.noise_share
+    spec = spec_of(setting, context.spec.whitens, noise_share)
     if follows(context.trainer, HasBf16Gradient):
         context.trainer.sums_in_bf16 = spec != FP32
     rounds.begin(spec, in_one_trip=True)

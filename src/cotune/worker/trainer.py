@@ -241,6 +241,13 @@ class HasBf16Gradient(Protocol):
 
 
 @runtime_checkable
+class LimitsNoise(Protocol):
+    @property
+    def noise_share(self) -> float:
+        """As in `CodecSpec`, for the next step."""
+
+
+@runtime_checkable
 class Resizes(Protocol):
     @property
     def resizable(self) -> int:

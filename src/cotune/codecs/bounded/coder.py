@@ -111,6 +111,8 @@ class Sender:
         self, values: Floats, step: int, likeness: rule.Likeness, sent: Floats
     ) -> tuple[Tag, Payload]:
         spec, layout, tensors = self._spec, self._layout, len(self._layout.sides)
+        if not spec.noise_share:
+            return Tag.EXACT, values.data
         memory = self._memory = self._memory or self._first_memory()
         if self._spare is None:
             self._spare = np.empty_like(memory.state)

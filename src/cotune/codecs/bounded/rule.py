@@ -164,7 +164,7 @@ def choose(
         cancels = likeness.agreement < LEAST_AGREEMENT
         noise = _harmless_noise(likeness, swing) if spec.bound else np.ones_like(shares)
         worth = np.minimum(noise, np.where(cancels, likeness.agreement, 1))
-        bounds = bound * shares * np.sqrt(worth)
+        bounds = bound * shares * np.sqrt(worth * spec.noise_share)
         _choose_cautious(choices, bounds, measured, cancels | spec.whitened)
         if bound > UNDAMPED_BOUND:
             choices["damping"] = DAMPING * np.fmin(last["noise"] / (last["sampled"] + 1), bounds**2)

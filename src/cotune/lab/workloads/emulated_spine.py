@@ -21,8 +21,8 @@ class EmulatedSpine:
         self, shapes: Shapes, pods: int = 2, map: Callable[..., Iterable[Any]] = map
     ) -> None:
         self._chunks, self._pods, self._map = split(shapes), pods, map
-        # As `JobSpec.whitens`.
-        self.whitened = False
+        # As in `CodecSpec`.
+        self.whitened, self.noise_share = False, 1.0
         self._spec: CodecSpec | None = None
         # By chunk, then by pod.
         self._coders: list[list[Coder]] = [[] for _ in self._chunks]
@@ -37,7 +37,7 @@ class EmulatedSpine:
         finite: bool = True,
     ) -> None:
         """Unless the pods' parts and their sum are `finite`, the residuals stay as they were."""
-        if (spec := ladder.spec_of(setting, self.whitened)) != self._spec:
+        if (spec := ladder.spec_of(setting, self.whitened, self.noise_share)) != self._spec:
             self._change_codec(spec)
 
         def add_chunk(chunk: Chunk, coders: list[Coder]) -> tuple[int, bool]:

@@ -123,6 +123,10 @@ class PostingTrainer:
         return self._learner.gradients.arrays(self.sums_in_bf16).result
 
     @property
+    def noise_share(self) -> float:
+        return self._learner.noise_share
+
+    @property
     def gathers(self) -> bool:
         return not self._learner.gradients.shared
 

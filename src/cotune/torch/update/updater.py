@@ -17,6 +17,7 @@ from cotune.torch.sharding.update import Sharding
 from cotune.torch.tensors.flat import copy_spares, putting_off_spares
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.update import adam
+from cotune.torch.update.caution import GradientEdits
 from cotune.torch.update.clipping import Clipping
 from cotune.torch.update.lookahead import Lookahead
 from cotune.torch.update.optimizers import (
@@ -97,6 +98,7 @@ class Updater:
     # A trainer's hooks. They may write a rate, so they come before the job scales it.
     before_update: Callable[[], object] = bool
     after_update: Callable[[], object] = bool
+    edits: GradientEdits = field(default_factory=GradientEdits)
     clipping: Clipping = field(init=False)
     sharding: Sharding = field(init=False)
     lookahead: Lookahead = field(init=False)
@@ -141,8 +143,9 @@ class Updater:
             self._catch_up()
             return replace(skipped, grad_norm=grad_norm)
         self.gradients.hand_to_optimizer(tally.used)
-        self.before_update()
-        with self.rates(progress, skipped.setting, match) as (lr, factor):
+        self._before_step(skipped)
+        watching = self.edits.until_stepped(self.schedule.optimizer)
+        with self.rates(progress, skipped.setting, match) as (lr, factor), watching:
             self.lookahead.plan(skipped.setting.form == "bold")
             if step_sharded() if step_sharded else self.sharding.step(self.lookahead):
                 self.has_bounded = False
@@ -185,6 +188,14 @@ class Updater:
         if self._factor != 1:
             self.gradients.scale_total(self._factor)
             self._factor = 1.0
+
+    def _before_step(self, coming: StepResult) -> None:
+        may_edit = self.script_steps or self.before_update is not bool
+        if may_edit and coming.setting.bound and is_watched(coming.step):
+            self.edits.sample(self.gradients.parameters)
+        self.before_update()
+        if not self.script_steps:
+            self.edits.compare(self.gradients.parameters)
 
     @property
     def matches_by_rate(self) -> bool:
@@ -296,6 +307,8 @@ class Updater:
 
 
 def smooth_loss(progress: Progress, loss: float, micro_batches_each: float) -> None:
+    if progress.first_loss is None:
+        progress.first_loss = loss
     kept = LOSS_DECAY**micro_batches_each
     progress.loss_sum = kept * progress.loss_sum + (1 - kept) * loss
     progress.loss_weight = kept * progress.loss_weight + (1 - kept)

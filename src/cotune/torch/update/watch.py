@@ -5,7 +5,7 @@ weights, but not for those that land. journal/unknown-optimizers.md has the opti
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from typing import Any
 
 import torch
@@ -34,6 +34,11 @@ def is_watched(step: int) -> bool:
     return step <= _FIRST_STEPS or step % _INTERVAL == 0
 
 
+def uncompiled() -> AbstractContextManager[object]:
+    # Before PyTorch 2.6, compiled code gives way to a mode by itself.
+    return getattr(torch.compiler, "set_stance", nullcontext)("force_eager")
+
+
 class Watch(TorchDispatchMode):
     """It also finds writes that go round PyTorch, as through numpy."""
 
@@ -52,9 +57,7 @@ class Watch(TorchDispatchMode):
     @contextmanager
     def over_step(self, trusted: Iterable[Optimizer] = ()) -> Iterator[None]:
         """The steps of the `trusted` only move weights that are plain, so those go unwatched."""
-        # Before PyTorch 2.6, compiled code gives way to a mode by itself.
-        eager = getattr(torch.compiler, "set_stance", nullcontext)
-        with eager("force_eager"), self, ExitStack() as hooks, self._blindness:
+        with uncompiled(), self, ExitStack() as hooks, self._blindness:
             for optimizer in trusted:
                 hooks.enter_context(optimizer.register_step_pre_hook(self._look_away))
                 hooks.enter_context(optimizer.register_step_post_hook(self._look_back))

@@ -1,0 +1,69 @@
+"""A run that cannot bear the cautious form's usual noise gets less."""
+
+import pytest
+import torch
+from torch import nn
+from torch.nn.utils import clip_grad_norm_
+
+from cotune.torch.checkpoint.state import Progress
+from cotune.torch.update.caution import GradientEdits, noise_share
+from cotune.torch.update.updater import smooth_loss
+
+
+@pytest.mark.parametrize(
+    ("first", "later", "share"),
+    [
+        (2, 1, 1),
+        (2, 3.5, 1),
+        (2, 5, 1 / 4),
+        (2, 20, 1 / 64),
+        (-2, -9, 1),
+        (-2, 5, 1 / 16),
+        (0, 0, 1),
+    ],
+)
+def test_noise_falls_as_the_loss_rises_far_above_its_first(first, later, share):
+    progress = Progress()
+    assert noise_share(progress) == 1
+    for loss in [first] + [later] * 300:
+        smooth_loss(progress, loss, 1)
+    assert noise_share(progress) == share
+
+
+def test_a_loss_that_begins_at_zero_is_still_coded():
+    progress = Progress()
+    for loss in 0.0, 1e30:
+        smooth_loss(progress, loss, 1)
+    assert 0 < noise_share(progress) < 1e-5
+
+
+def orthogonalise(weight):
+    left, _, right = torch.linalg.svd(weight.grad, full_matrices=False)
+    weight.grad = left @ right
+
+
+@pytest.mark.parametrize(
+    ("change", "is_edit"),
+    [
+        (lambda weight: None, False),
+        (lambda weight: clip_grad_norm_(weight, 1e-3), False),
+        (lambda weight: weight.grad.mul_(torch.rand(64, 96) < 0.5), False),
+        (lambda weight: weight.grad.zero_(), False),
+        (lambda weight: setattr(weight, "grad", None), False),
+        (orthogonalise, True),
+        (lambda weight: weight.grad.sub_(weight.grad.mean(1, keepdim=True)), True),
+    ],
+)
+def test_only_a_change_of_direction_is_an_edit(change, is_edit):
+    torch.manual_seed(0)
+    weights = [nn.Parameter(torch.zeros(64, 96)), nn.Parameter(torch.zeros(()))]
+    optimizer, edits = torch.optim.SGD(weights), GradientEdits()
+    for weight in weights:
+        weight.grad = 3 + torch.randn_like(weight)
+    edits.sample(weights)
+    with edits.until_stepped(optimizer):
+        change(weights[0])
+        optimizer.step()
+        optimizer.zero_grad()
+    assert edits.are_seen == is_edit
+    assert not optimizer._optimizer_step_pre_hooks
