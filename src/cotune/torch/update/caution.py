@@ -16,7 +16,8 @@ from cotune.torch.update.watch import uncompiled
 _SAMPLED_VALUES = 256
 # A gradient is edited if a multiple of the one given leaves over this share of its energy.
 _EDITED_SHARE = 0.05
-_MOST_DOUBLINGS = 10
+# From so many times the first loss, even the finest grid adds too much.
+_EXACT_RATIO = 256
 
 
 def noise_share(progress: Progress) -> float:
@@ -27,8 +28,8 @@ def noise_share(progress: Progress) -> float:
     if (first := progress.first_loss) is None:
         return 1.0
     rise = progress.loss_sum / progress.loss_weight - first
-    ratio = min(1 + max(rise, 0.0) / (abs(first) or math.ulp(0)), 2**_MOST_DOUBLINGS)
-    return 0.25 ** int(math.log2(ratio)) if ratio > 1 else 1.0
+    ratio = 1 + max(rise, 0.0) / (abs(first) or math.ulp(0))
+    return 0.25 ** int(math.log2(ratio)) if ratio < _EXACT_RATIO else 0.0
 
 
 class GradientEdits:
