@@ -362,7 +362,9 @@ class PostingTrainer:
         # A commit that still waits must return first, or the script counts its step twice.
         step = snapshots.header_of(packed[0], "progress")[1]["step"]
         is_other_step = step != self._learner.state.progress.step
-        await self._call(lambda: self._load(packed), follows_script=is_other_step)
+        # Some error's traceback may keep the request, which must not then keep a whole state.
+        unloaded, packed = [packed], ()
+        await self._call(lambda: self._load(unloaded.pop()), follows_script=is_other_step)
         return await self._call(self._learner.state.digest)
 
     async def offer_weights(self) -> None:
