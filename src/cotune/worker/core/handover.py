@@ -226,6 +226,7 @@ def sources(plan: Plan, index: int, holders: Collection[int], slices: int = 0) -
     """For each rank that lacks a shard, the rank that gives it. Left out, it goes to the store.
 
     It passes down a binary tree in each pod. A pod that lacks it gets it once, from a gateway.
+    Only one worker of a machine is in the tree, and the others there map what that one has.
     """
     if is_slice(index, slices):
         return slice_sources(plan, holders)
@@ -234,7 +235,12 @@ def sources(plan: Plan, index: int, holders: Collection[int], slices: int = 0) -
     for pod in plan.pods.values():
         have = [rank for rank in pod.ranks if rank in holders]
         turn = index % max(len(have), 1)
-        order = [*have[turn:], *have[:turn], *(r for r in pod.ranks if r not in holders)]
+        order, firsts = [*have[turn:], *have[:turn]], dict[int, int]()
+        for rank in (it for it in pod.ranks if it not in holders):
+            if (first := firsts.setdefault(pod.machine(rank)[0], rank)) == rank:
+                order.append(rank)
+            else:
+                found[rank] = first
         if exporters and not have:
             found[order[0]] = exporters[index % len(exporters)]
         roots = max(len(have), 1)
