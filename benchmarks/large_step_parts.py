@@ -32,7 +32,7 @@ PARTS = {
     "norm": (["cotune.collective.core.norms:fold"], 0, 2, 0),
     "scale": (["cotune.torch.tensors.gradients:Gradients.scale_total"], 0, 6, 0),
     "copy": (["cotune.torch.sharding.group:MachineGroup.copy_shard"], 0, 16, 0),
-    "AdamW": (["cotune.torch.update.adam:step_runs"], 0, 28, 0),
+    "AdamW": (["cotune.torch.update.native:step_runs"], 0, 28, 0),
     "hash": (["cotune.torch.tensors.hashes:_hash"], 0, 4, 0),
     "sockets": (
         [f"cotune.transport.connection:Connection.{name}" for name in ("flush", "_read")],

@@ -353,7 +353,7 @@ def struck(folder, make_optimizer, pin, number=None, sent=signal.SIGKILL):
         tear(group, target)
         copy(group, target, source)
 
-    def step_adam(sharded, state, *rest, step=ShardedOptimizer._step_adam):
+    def step_natively(sharded, state, *rest, step=ShardedOptimizer._step_natively):
         tear(sharded._group, rest[-1], *state._new.moments.values())
         step(sharded, state, *rest)
 
@@ -365,7 +365,7 @@ def struck(folder, make_optimizer, pin, number=None, sent=signal.SIGKILL):
         return number is not None and len(steps) > 4
 
     MachineGroup.gather, MachineGroup.copy_shard = gather, copy_shard
-    ShardedOptimizer._step_adam = step_adam
+    ShardedOptimizer._step_natively = step_natively
     steps_taken, state = train(make_optimizer, pin, until=until)
     assert_like_plain(state, plain(make_optimizer, steps_taken), pin)
 

@@ -16,8 +16,8 @@ from cotune.torch.sharding.gradient import SharedGradient
 from cotune.torch.sharding.group import MachineGroup
 from cotune.torch.sharding.state import Names, SharedState, Unit, fits
 from cotune.torch.tensors.flat import Copy, Ints, copy_bytes
-from cotune.torch.update import adam
 from cotune.torch.update.lookahead import OFFSET, Lookahead, Move
+from cotune.torch.update.native import NativeStep, runs_of
 
 # An unfused step makes many passes, and so few values stay in a core's cache.
 _BATCH_VALUES = 1 << 17
@@ -97,31 +97,31 @@ class ShardedOptimizer:
             return False
         if not state.begin(self._optimizer.state):
             return False
-        if not ahead and (options := adam.options_of(self._optimizer)):
+        native = None if ahead else NativeStep.of(self._optimizer)
+        if native and (native.starts_at_zero or not state.fresh):
             old = shown.address + 4 * self._packing.starts if shown else places
-            self._step_adam(state, options, gradient.places(changed), old, into)
+            self._step_natively(state, native, gradient.places(changed), old, into)
         else:
             self._set_gradients(self._views_of(into), gradient, changed)
             self._step_copies(state, shown, into, offsets)
         state.end()
         return True
 
-    def _step_adam(
-        self, state: SharedState, options: adam.Options, gradients: Ints, weights: Ints, into: Copy
+    def _step_natively(
+        self, state: SharedState, native: NativeStep, gradients: Ints, weights: Ints, into: Copy
     ) -> None:
         """It reads the old values where they lie. Each array has a parameter's address."""
         at, counts = state.indices, state.stops - state.starts
         wholes = weights, into.address + 4 * self._packing.starts
-        parts = [it[at] + 4 * state.starts for it in wholes], *map(state.places, adam.MOMENTS)
-        old, new = np.array(parts).transpose(1, 2, 0)
-        groups, (_, steps) = np.array(self.grouping.groups)[at], state.places("step")
-        runs = adam.runs_of(
-            counts, groups, gradients[at] + 4 * state.starts, steps, old, new, 0 * new
-        )
+        (_, steps), *moments = (state.places(it) if it else (0 * at, 0 * at) for it in native.names)
+        parts = [it[at] + 4 * state.starts for it in wholes], *moments
+        (old, new), groups = np.array(parts).transpose(1, 2, 0), np.array(self.grouping.groups)[at]
+        runs = runs_of(counts, groups, gradients[at] + 4 * state.starts, steps, old, new, 0 * new)
         self._group.make_ready(into.values)
         idle = gradients[at] == 0
-        copy_bytes(new[idle].ravel(), old[idle].ravel(), 4 * counts[idle].repeat(len(parts)))
-        options.step(runs[~idle])
+        kept = idle[:, None] & (new != 0)
+        copy_bytes(new[kept], old[kept], 4 * counts[kept.nonzero()[0]])
+        native.run(runs[~idle])
 
     def _step_copies(
         self, state: SharedState, shown: Copy | None, into: Copy, offsets: list[dict[str, Tensor]]

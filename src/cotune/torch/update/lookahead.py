@@ -20,7 +20,7 @@ from torch import Tensor
 from torch.optim import Optimizer
 
 from cotune.core.gradients import Floats
-from cotune.torch.update import adam
+from cotune.torch.update import native
 from cotune.torch.update.optimizers import is_stock, momentum_of
 
 # Momentum m delays a gradient by m / (1 - m) steps, and the best offset is about a quarter of that.
@@ -98,7 +98,7 @@ class Lookahead:
         for group, _, raised in rates:
             group["lr"] = raised
         try:
-            if not adam.step(self._optimizer):
+            if not native.step(self._optimizer):
                 self._optimizer.step()
         finally:
             for group, own, raised in rates:

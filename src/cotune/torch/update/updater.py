@@ -16,7 +16,7 @@ from cotune.torch.sharding.elementwise import has_elementwise_type, is_elementwi
 from cotune.torch.sharding.update import Sharding
 from cotune.torch.tensors.flat import copy_spares, putting_off_spares
 from cotune.torch.tensors.gradients import Gradients
-from cotune.torch.update import adam
+from cotune.torch.update import native
 from cotune.torch.update.caution import GradientEdits
 from cotune.torch.update.clipping import Clipping
 from cotune.torch.update.lookahead import Lookahead
@@ -103,7 +103,7 @@ class Updater:
     sharding: Sharding = field(init=False)
     lookahead: Lookahead = field(init=False)
     _has_stepped: bool = False
-    # What is left to Adam's one pass: the gradient's factor, and tables of spare copies.
+    # What is left to a native step: the gradient's factor, and tables of spare copies.
     _factor: float = 1.0
     _copies: list[bytes] = field(default_factory=list)
 
@@ -150,7 +150,7 @@ class Updater:
             if step_sharded() if step_sharded else self.sharding.step(self.lookahead):
                 self.has_bounded = False
             else:
-                yield from self._step(skipped.setting, skipped.step, tally)
+                yield from self._step(skipped.setting, skipped.step)
             self.after_update()
         if self.script_steps or not is_elementwise(self.schedule.optimizer):
             self.gradients.take_back()
@@ -172,12 +172,12 @@ class Updater:
     def _is_one_pass(self) -> bool:
         """No code of the script's runs before the optimizer does, so nothing is needed sooner."""
         is_seen = self.script_steps or self.before_update is not bool
-        return not (is_seen or self.gradients.shared) and adam.may_serve(self.schedule.optimizer)
+        return not (is_seen or self.gradients.shared) and native.may_serve(self.schedule.optimizer)
 
-    def _step_in_one_pass(self, tally: Tally) -> bool:
-        owed = self._factor, b"".join(self._copies), int(np.count_nonzero(tally.used))
+    def _step_in_one_pass(self) -> bool:
+        owed = self._factor, b"".join(self._copies)
         can_step = self._is_one_pass and not self.lookahead.updates
-        if has_stepped := can_step and adam.step(self.schedule.optimizer, *owed):
+        if has_stepped := can_step and native.step(self.schedule.optimizer, *owed):
             self._factor, self._copies = 1.0, []
         self._catch_up()
         return has_stepped
@@ -238,7 +238,7 @@ class Updater:
         except StopIteration as end:
             return end.value  # type: ignore[no-any-return]
 
-    def _step(self, setting: Setting, step: int, tally: Tally) -> Updating[None]:
+    def _step(self, setting: Setting, step: int) -> Updating[None]:
         optimizer, weights = self.schedule.optimizer, self.gradients.parameters
         self.has_bounded = False
         is_checked = self.could_stream and (is_watched(step) or setting.streams)
@@ -253,7 +253,7 @@ class Updater:
             self.has_bounded = not watch.saw_only_moves
             hides_decay = watch.saw_decay and not names_its_decay(optimizer)
             self.needs_one_model |= self.has_bounded or hides_decay or state != read_state()
-        elif not self._step_in_one_pass(tally):
+        elif not self._step_in_one_pass():
             yield
         if self.could_stream and not self._has_stepped:
             self._has_stepped = True

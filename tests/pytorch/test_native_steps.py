@@ -1,6 +1,7 @@
-"""The native step of Adam gives PyTorch's bits, or leaves the step to PyTorch."""
+"""A native step gives PyTorch's bits, or leaves the step to PyTorch."""
 
 from copy import deepcopy
+from itertools import product
 
 import numpy as np
 import pytest
@@ -8,7 +9,7 @@ import torch
 from torch import optim
 
 from cotune.torch.tensors.flat import Backup, putting_off_spares
-from cotune.torch.update import adam
+from cotune.torch.update import native
 
 SHAPES = (3,), (), (0, 4), (64,), (65, 7), (40_003,), (17, 8)
 
@@ -43,8 +44,19 @@ def bits(tensors):
     return [it if it is None else it.resolve_neg().numpy().tobytes() for it in tensors]
 
 
-@pytest.mark.parametrize("way", [{}, {"fused": True}, {"foreach": True}], ids=str)
-@pytest.mark.parametrize("kind", [optim.Adam, optim.AdamW])
+WAYS = {}, {"foreach": True}, {"fused": True}
+MOMENTA = {}, {"momentum": 0.9, "dampening": 0.1}, {"momentum": 0.9, "nesterov": True}
+SERVED = [
+    *product([optim.Adam, optim.AdamW], WAYS),
+    *product([optim.Adamax, optim.Adagrad, optim.RMSprop], WAYS[:1]),
+    *((optim.SGD, way | momentum) for way, momentum in product(WAYS, MOMENTA)),
+    (optim.Adam, {"decoupled_weight_decay": True}),
+    (optim.RMSprop, {"momentum": 0.8}),
+    (optim.Adagrad, {"lr_decay": 0.1, "initial_accumulator_value": 0.1}),
+]
+
+
+@pytest.mark.parametrize(("kind", "way"), SERVED, ids=str)
 def test_it_scales_copies_and_steps_as_pytorch_does(kind, way):
     ours, stock, backup = stepped_once(kind, **way), stepped_once(kind, **way), Backup()
     for seed in range(1, 12):
@@ -55,7 +67,7 @@ def test_it_scales_copies_and_steps_as_pytorch_does(kind, way):
         with putting_off_spares(tables):
             copies = backup.take(held(ours))
         assert tables
-        assert adam.step(ours, factor, b"".join(tables), len(SHAPES) - 1)
+        assert native.step(ours, factor, b"".join(tables))
         torch._foreach_mul_([it.grad for it in weights_of(stock) if it.grad is not None], factor)
         stock.step()
         assert bits(held(ours)) == bits(held(stock))
@@ -87,10 +99,10 @@ CHANGES = {
 @pytest.mark.parametrize("change", CHANGES)
 def test_it_changes_nothing_where_it_cannot_serve(change):
     optimizer = stepped_once()
-    assert adam.step(optimizer)
+    assert native.step(optimizer)
     CHANGES[change](optimizer, weights_of(optimizer)[4])
     before = bits(deepcopy(held(optimizer)))
-    assert not adam.step(optimizer)
+    assert not native.step(optimizer)
     assert bits(held(optimizer)) == before
 
 
@@ -98,6 +110,6 @@ def test_it_does_not_serve_a_pytorch_that_rounds_otherwise(monkeypatch):
     def unfused_lerp(start, end, weight):
         return start.add_((end - start) * np.float32(weight))
 
-    assert adam._is_exact.__wrapped__(None, None, True)
+    assert native._tried.__wrapped__(optim.AdamW, (("fused", False),))
     monkeypatch.setattr(torch.Tensor, "lerp_", unfused_lerp)
-    assert not adam._is_exact.__wrapped__(None, None, True)
+    assert not native._tried.__wrapped__(optim.AdamW, (("fused", False),))

@@ -1,4 +1,4 @@
-/* Adam's step, which also scales the gradient and keeps the old values. See adam.py.
+/* An optimizer's step, which also scales the gradient and keeps the old values. See native.py.
  * Each operation is rounded where PyTorch's is, so build it with -ffp-contract=off. */
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
@@ -9,28 +9,31 @@
 enum { WEIGHTS, FIRST, SECOND, PARTS };
 /* PyTorch's fused step rounds otherwise in what is left after its vectors. */
 enum { TORCH_LANES = 8, AHEAD = 512 };
+enum { ADAM, ADAMAX, RMSPROP, SGD };
 
+/* What an optimizer does not keep is NULL. */
 typedef struct {
     int64_t count, group;
     float *gradient, *step, *from[PARTS], *to[PARTS], *kept[PARTS];
 } Run;
-typedef struct { double rate, beta1, beta2, eps, decay, is_decoupled; } Group;
-typedef struct { float factor, decay, shrink, gain1, beta2, gain2, root, eps, stride; } Terms;
+typedef struct {
+    double rule, rate, decay, shrink, beta1, gain1, beta2, gain2, eps, rate_decay, nesterov, fused;
+} Group;
+typedef struct {
+    int rule, is_nesterov, is_fused;
+    float factor, decay, shrink, beta1, gain1, beta2, gain2, eps, root, stride;
+} Terms;
 
-static Terms terms_of(const Group *group, double step, float factor, int is_fused) {
-    double first = 1 - pow(group->beta1, step), second = 1 - pow(group->beta2, step);
-    return (Terms){
-        .factor = factor,
-        .decay = group->is_decoupled ? 0 : group->decay,
-        .shrink = group->is_decoupled ? 1 - group->rate * group->decay : 1,
-        .gain1 = 1 - group->beta1,
-        .beta2 = group->beta2,
-        .gain2 = 1 - group->beta2,
-        .root = is_fused ? sqrt(second) : pow(second, 0.5),
-        .eps = group->eps,
-        .stride = -(group->rate / first),
-    };
+static Terms terms_of(Group it, double step, float factor) {
+    double divisor = 1 + (step - 1) * it.rate_decay, square = 1;
+    if (it.rule == ADAM || it.rule == ADAMAX) divisor = 1 - pow(it.beta1, step);
+    if (it.rule == ADAM) square = 1 - pow(it.beta2, step);
+    double root = it.fused ? sqrt(square) : pow(square, 0.5);
+    return (Terms){it.rule, it.nesterov, it.fused, factor, it.decay, it.shrink, it.beta1,
+                   it.gain1, it.beta2, it.gain2, it.eps, root, -(it.rate / divisor)};
 }
+
+INLINE float steps_of(const Run *run) { return run->step ? *run->step : 0; }
 
 INLINE void load(const Run *run, int part, size_t at, size_t count, float *block) {
     fetch_block(run->from[part] + at + AHEAD, 4 * BLOCK);
@@ -45,33 +48,63 @@ INLINE void save(const Run *run, int part, size_t at, size_t count, const float 
     store((char *)(to + at), block, 4 * count, count == BLOCK && is_elsewhere && is_aligned(to));
 }
 
-INLINE void move_moments(const Run *run, Terms by, size_t at, size_t count, int is_fused,
-                         float *restrict first, float *restrict second) {
-    float gradient[BLOCK];
-    size_t whole = is_fused ? count - count % TORCH_LANES : count;
+#define EACH(start, stop) for (size_t i = start; i < stop; i++)
+
+/* Gives the update's direction in `first`, and what it is to be divided by in `second`. */
+INLINE void move_moments(const Run *run, Terms by, size_t at, size_t count, float *restrict first,
+                         float *restrict second) {
+    float slope[BLOCK];
+    size_t whole = by.is_fused ? count - count % TORCH_LANES : count;
     fetch_block(run->gradient + at + AHEAD, 4 * BLOCK);
-    for (size_t i = 0; i < count; i++) gradient[i] = run->gradient[at + i] * by.factor;
-    if (by.factor != 1) memcpy(run->gradient + at, gradient, 4 * count);
-    if (by.decay)
-        for (size_t i = 0; i < count; i++)
-            gradient[i] = fmaf(run->from[WEIGHTS][at + i], by.decay, gradient[i]);
-    load(run, FIRST, at, count, first);
+    EACH(0, count) slope[i] = run->gradient[at + i] * by.factor;
+    if (by.factor != 1) memcpy(run->gradient + at, slope, 4 * count);
+    if (by.decay) EACH(0, count) slope[i] = fmaf(run->from[WEIGHTS][at + i], by.decay, slope[i]);
+
+    if (by.rule == RMSPROP || !run->from[FIRST]) {
+        memcpy(first, slope, 4 * count);
+    } else if (by.rule == SGD) {
+        load(run, FIRST, at, count, first);
+        EACH(0, whole) first[i] = fmaf(slope[i], by.gain1, first[i] * by.beta1);
+        EACH(whole, count) first[i] = fmaf(first[i], by.beta1, slope[i] * by.gain1);
+        save(run, FIRST, at, count, first);
+        if (by.is_nesterov) EACH(0, count) first[i] = fmaf(first[i], by.beta1, slope[i]);
+    } else {
+        load(run, FIRST, at, count, first);
+        EACH(0, count) first[i] = fmaf(by.gain1, slope[i] - first[i], first[i]);
+        save(run, FIRST, at, count, first);
+    }
+    if (by.rule == SGD) return;
+
     load(run, SECOND, at, count, second);
-    for (size_t i = 0; i < count; i++) first[i] = fmaf(by.gain1, gradient[i] - first[i], first[i]);
-    for (size_t i = 0; i < whole; i++)
-        second[i] = fmaf(by.gain2 * gradient[i], gradient[i], second[i] * by.beta2);
-    for (size_t i = whole; i < count; i++)
-        second[i] = fmaf(second[i], by.beta2, by.gain2 * gradient[i] * gradient[i]);
-    save(run, FIRST, at, count, first);
+    if (by.rule == ADAMAX) {
+        EACH(0, count) {
+            float old = second[i] * by.beta2, size = fabsf(slope[i]) + by.eps;
+            second[i] = (old > size) | (old != old) ? old : size;
+        }
+    } else {
+        EACH(0, whole) second[i] = fmaf(by.gain2 * slope[i], slope[i], second[i] * by.beta2);
+        EACH(whole, count) second[i] = fmaf(second[i], by.beta2, by.gain2 * slope[i] * slope[i]);
+    }
     save(run, SECOND, at, count, second);
 }
 
 INLINE void move_weights(const Run *run, Terms by, size_t at, size_t count, const float *first,
                          const float *roots) {
-    float weights[BLOCK];
+    float weights[BLOCK], momenta[BLOCK];
     load(run, WEIGHTS, at, count, weights);
-    for (size_t i = 0; i < count; i++)
-        weights[i] = weights[i] * by.shrink + by.stride * first[i] / (roots[i] / by.root + by.eps);
+    if (by.rule == SGD) {
+        EACH(0, count) weights[i] = fmaf(first[i], by.stride, weights[i]);
+    } else if (by.rule == ADAMAX) {
+        EACH(0, count) weights[i] += by.stride * first[i] / roots[i];
+    } else if (by.rule == RMSPROP && run->from[FIRST]) {
+        load(run, FIRST, at, count, momenta);
+        EACH(0, count) momenta[i] = momenta[i] * by.beta1 + first[i] / (roots[i] + by.eps);
+        save(run, FIRST, at, count, momenta);
+        EACH(0, count) weights[i] = fmaf(momenta[i], by.stride, weights[i]);
+    } else {
+        EACH(0, count) weights[i] *= by.shrink;
+        EACH(0, count) weights[i] += by.stride * first[i] / (roots[i] / by.root + by.eps);
+    }
     save(run, WEIGHTS, at, count, weights);
 }
 
@@ -83,10 +116,10 @@ INLINE void move_block(const Run *run, Terms by, Phase phase, size_t at, size_t 
     if (phase == REST) return move_weights(run, by, at, count, first, second);
     if (phase == MOMENTS) {
         fetch_block(run->from[WEIGHTS] + at, 4 * BLOCK);
-        return move_moments(run, by, at, count, 0, first, second);
+        return move_moments(run, by, at, count, first, second);
     }
-    move_moments(run, by, at, count, 1, own_first, own_second);
-    for (size_t i = 0; i < count; i++) own_second[i] = sqrtf(own_second[i]);
+    move_moments(run, by, at, count, own_first, own_second);
+    if (by.rule == ADAM) EACH(0, count) own_second[i] = sqrtf(own_second[i]);
     move_weights(run, by, at, count, own_first, own_second);
 }
 
@@ -106,8 +139,8 @@ FOR_EACH_PROCESSOR static Cursor move(const Step *step, Cursor from, Phase phase
     Terms by = {0};
     for (const Run *next = from.run; next < step->end; next++, at = 0) {
         const Run run = *next;
-        if (next == from.run || run.group != next[-1].group || *run.step != *next[-1].step)
-            by = terms_of(step->groups + run.group, *run.step, step->factor, phase == ALL);
+        if (next == from.run || run.group != next[-1].group || steps_of(next) != steps_of(next - 1))
+            by = terms_of(step->groups[run.group], steps_of(next), step->factor);
         for (size_t count; (count = run.count - at); at += count) {
             if (phase != ALL && used + BLOCK > step->room) return (Cursor){next, at};
             float *first = step->first + used, *second = step->second + used;
@@ -130,7 +163,8 @@ static PyObject *step_runs(PyObject *Py_UNUSED(module), PyObject *args) {
     const Run *end = at.run + runs.len / sizeof(Run);
     Step step = {end, groups.buf, factor, scratch.buf, (float *)scratch.buf + room, room};
     PyThreadState *thread = PyEval_SaveThread();
-    for (const Run *run = at.run; run < end; run++) *run->step += 1;
+    for (const Run *run = at.run; run < end; run++)
+        if (run->step) *run->step += 1;
     if (take_roots == Py_None) at = move(&step, at, ALL);
     while (at.run < end) {
         move(&step, at, MOMENTS);
@@ -154,6 +188,6 @@ static PyMethodDef methods[] = {
 };
 
 static struct PyModuleDef definition = {
-    .m_base = PyModuleDef_HEAD_INIT, .m_name = "_adam", .m_methods = methods};
+    .m_base = PyModuleDef_HEAD_INIT, .m_name = "_native", .m_methods = methods};
 
-PyMODINIT_FUNC PyInit__adam(void) { return PyModule_Create(&definition); }
+PyMODINIT_FUNC PyInit__native(void) { return PyModule_Create(&definition); }
