@@ -10,6 +10,7 @@ from torch import optim
 
 from cotune.torch.tensors.flat import Backup, putting_off_spares
 from cotune.torch.update import native
+from cotune.torch.update.scripts_step import ScriptsStep
 
 SHAPES = (3,), (), (0, 4), (64,), (65, 7), (40_003,), (17, 8)
 
@@ -49,7 +50,7 @@ MOMENTA = {}, {"momentum": 0.9, "dampening": 0.1}, {"momentum": 0.9, "nesterov":
 SERVED = [
     *product([optim.Adam, optim.AdamW], WAYS),
     *product([optim.Adamax, optim.Adagrad, optim.RMSprop], WAYS[:1]),
-    *((optim.SGD, way | momentum) for way, momentum in product(WAYS, MOMENTA)),
+    *((optim.SGD, way | momentum) for way, momentum in product(WAYS[::2], MOMENTA)),
     (optim.Adam, {"decoupled_weight_decay": True}),
     (optim.RMSprop, {"momentum": 0.8}),
     (optim.Adagrad, {"lr_decay": 0.1, "initial_accumulator_value": 0.1}),
@@ -104,6 +105,40 @@ def test_it_changes_nothing_where_it_cannot_serve(change):
     before = bits(deepcopy(held(optimizer)))
     assert not native.step(optimizer)
     assert bits(held(optimizer)) == before
+
+
+def test_only_a_scripts_first_plain_call_is_taken():
+    optimizer, calls = stepped_once(), []
+    optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+    own, step = optimizer.step, ScriptsStep(optimizer)
+
+    def take():
+        calls.append("taken")
+        return native.step(optimizer)
+
+    with step.taken_by(take):
+        (kept := optimizer.step)()
+        kept()
+    with step.taken_by(take):
+        optimizer.step(lambda: calls.append("closure"))
+    kept()
+    assert calls == ["taken", "closure"] and optimizer.step is own
+    assert {float(it["step"]) for it in optimizer.state.values()} == {5}
+
+
+def test_a_compiled_step_is_not_compiled_anew():
+    optimizer, graphs = stepped_once(optim.SGD), []
+    compiled = torch.compile(
+        lambda: optimizer.step(), backend=lambda it, _: graphs.append(it) or it
+    )
+    step, counts = ScriptsStep(optimizer), set()
+    for _ in range(3):
+        before = bits(held(optimizer))
+        with step.taken_by(lambda: native.step(optimizer)):
+            compiled()
+        counts.add(len(graphs))
+        assert bits(held(optimizer)) != before
+    assert counts == {1}
 
 
 def test_it_does_not_serve_a_pytorch_that_rounds_otherwise(monkeypatch):

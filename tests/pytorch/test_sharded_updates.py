@@ -26,9 +26,10 @@ from cotune.history.files import read_history
 from cotune.history.results.regroups import regroups
 from cotune.torch import Job, Resumable, Session
 from cotune.torch.sharding import update
-from cotune.torch.sharding.gradient import SharedGradient
 from cotune.torch.sharding.group import MachineGroup
 from cotune.torch.sharding.optimizer import ShardedOptimizer
+from cotune.torch.streaming.streamed import Streamed
+from cotune.torch.tensors.flat import Backup
 from cotune.torch.update import statistics
 from cotune.torch.update.statistics import Statistics
 from cotune.worker.machine import Machine
@@ -91,6 +92,42 @@ def train(make_optimizer, pin, between=None, until=None, **options):
             between and between(result.step, model, optimizer, kept)
             until and until(result.step) and job.stop()
     return job.progress.own_steps, state_of(model, optimizer)
+
+
+def train_in_session(make_optimizer, pin, between=None, until=None):
+    """The script steps by itself, and calls `between` before its update ends."""
+    update.LEAST_VALUES = 0
+    (model, optimizer, scheduler), kept = made(make_optimizer), {}
+    options = {"max_steps": 10**6 if until else STEPS, "accumulation": pin[1], "pin": pin}
+    data = Resumable(DataLoader(range(1 << 16)))
+    session = Session(model, optimizer, data, shared={"lr": scheduler}, **options)
+    for step in session.steps():
+        number = session.progress.step + 1
+        for _ in step:
+            (loss := model.loss(number)).backward()
+            step.record(loss)
+        with step.update() as has_gradients:
+            if has_gradients:
+                optimizer.step()
+                between and between(number, model, optimizer, kept)
+        for _ in range(step.schedule_steps):
+            scheduler.step()
+        step.result.applied and until and until(number) and session.stop()
+    return session.progress.own_steps, state_of(model, optimizer)
+
+
+def keeps_gradients(step, model, optimizer, kept):
+    kept[step] = model[0].grad, model[0].grad.clone()
+    assert all(torch.equal(*each) for each in kept.values())
+
+
+def goes_on_after_its_step(step, model, optimizer, kept):
+    if step % 3 == 0:
+        model[0].data.add_(optimizer.state[model[0]]["exp_avg"].mul_(0.5), alpha=RATE)
+    if step == 4:  # At the same rates, whether the scheduler has stepped or not.
+        first, second = (mock.patch.dict(it, lr=RATE) for it in optimizer.param_groups)
+        with first, second:
+            optimizer.step()
 
 
 def edits_state(step, model, optimizer, kept):
@@ -191,6 +228,13 @@ CASES = {
     "subclass": (Subclass, HALVED, None, 0),
     "streamed": (ADAMW, STREAMED, None, STEPS),
     "streamed subclass": (Subclass, STREAMED, None, 0),
+    "session": (optim.AdamW, EXACT, keeps_gradients, STEPS),
+    "session at 16 bits": (ADAMW, HALVED, keeps_gradients, STEPS),
+    "session of NAdam": (optim.NAdam, HALVED, goes_on_after_its_step, STEPS),
+    "session with edited state": (ADAMW, HALVED, edits_state, STEPS),
+    "session that streams": (ADAMW, STREAMED, keeps_gradients, STEPS),
+    "session that streams and edits": (ADAMW, STREAMED, goes_on_after_its_step, STEPS),
+    "session of a subclass": (Subclass, STREAMED, None, 0),
 }
 
 
@@ -209,7 +253,7 @@ def all_cases(ports):
     for (name, (make_optimizer, pin, between, _)), port in zip(CASES.items(), ports, strict=True):
         ShardedOptimizer.commit = lambda self, name=name: (commits.update([name]), commit(self))
         os.environ["COTUNE_PORT"] = str(port)
-        _, state = train(make_optimizer, pin, between)
+        _, state = (train_in_session if "session" in name else train)(make_optimizer, pin, between)
         try:
             if pin != BOLD:
                 assert_like_plain(state, plain(make_optimizer, STEPS, between), pin)
@@ -283,32 +327,24 @@ def test_the_noise_scale_is_weighed_by_the_moments_that_the_script_sees(tmp_path
     assert launcher.run(weighs_both_ways) == [[False, False, False, True, False, True]] * 2
 
 
-def in_sessions(ports):
-    """The script steps by itself, and keeps each gradient. Returns how many sums were shared."""
-    update.LEAST_VALUES, scale, scaled = 0, SharedGradient.scale, []
-    SharedGradient.scale = lambda *arguments: scaled.append(1) or scale(*arguments)
-    for pin, port in zip((EXACT, HALVED, STREAMED), ports, strict=True):
-        os.environ |= {"COTUNE_PORT": str(port), "COTUNE_HISTORY": ""}
-        (model, optimizer, scheduler), kept = made(ADAMW), []
-        data, options = Resumable(DataLoader(range(99))), {"max_steps": STEPS, "pin": pin}
-        session = Session(model, optimizer, data, shared={"lr": scheduler}, **options)
-        for step in session.steps():
-            for _ in step:
-                (loss := model.loss(len(kept) + 1)).backward()
-                step.record(loss)
-            with step.update():
-                kept.append((model[0].grad, model[0].grad.clone()))
-                optimizer.step()
-            for _ in range(step.schedule_steps):
-                scheduler.step()
-        assert all(torch.equal(*each) for each in kept)
-        assert_like_plain(state_of(model, optimizer), plain(ADAMW), pin)
-    return len(scaled)
+def shows_its_undo():
+    """Returns how many tensors were copied in each step, so that it could be taken back."""
+    land, take, copied, before = Streamed.land, Backup.take, [], [{}]
+
+    def checked(self, *arguments):
+        part = self._learner.optimizer_part
+        torch.testing.assert_close(part.state_dict()["state"], before[-1], rtol=0, atol=0)
+        before.append(deepcopy(part.uncommitted()["state"]))
+        return land(self, *arguments)
+
+    Streamed.land = checked
+    Backup.take = lambda self, them: copied.append(len(them)) or take(self, them)
+    train_in_session(ADAMW, STREAMED, goes_on_after_its_step)
+    return copied
 
 
-def test_a_session_shares_the_sum_and_ends_as_plain_pytorch_does(tmp_path):
-    shared = on_one_machine(tmp_path, 4).run(in_sessions, [free_port() for _ in range(3)])
-    assert shared == [3 * STEPS] * 4
+def test_a_streaming_session_copies_its_state_only_once_it_has_written_there(tmp_path):
+    assert on_one_machine(tmp_path, 4).run(shows_its_undo) == [[0, 0, 0, 21, 21, 0]] * 4
 
 
 def writes_on_one_rank(step, model, *_):
@@ -322,7 +358,7 @@ def test_a_write_on_one_rank_is_not_hidden(tmp_path):
         launcher.run(train, ADAMW, EXACT, writes_on_one_rank)
 
 
-def struck(folder, make_optimizer, pin, number=None, sent=signal.SIGKILL):
+def struck(folder, loop, make_optimizer, pin, number=None, sent=signal.SIGKILL):
     """In its third step, this process signals itself at the chance with that `number`.
 
     There is one before and after each wait for the machine, and one amid each shard's writing.
@@ -366,7 +402,7 @@ def struck(folder, make_optimizer, pin, number=None, sent=signal.SIGKILL):
 
     MachineGroup.gather, MachineGroup.copy_shard = gather, copy_shard
     ShardedOptimizer._step_natively = step_natively
-    steps_taken, state = train(make_optimizer, pin, until=until)
+    steps_taken, state = loop(make_optimizer, pin, until=until)
     assert_like_plain(state, plain(make_optimizer, steps_taken), pin)
 
 
@@ -384,16 +420,18 @@ def await_file(path):
 
 
 @pytest.mark.parametrize(
-    ("make_optimizer", "pin", "phases"),
+    ("loop", "make_optimizer", "pin", "phases"),
     [
-        (ADAMW, (16, 3), {"scale", "step"}),
-        (ADAMW, (8, 3, "on-time"), {"scale", "step", "commit", "copy", "move"}),
-        (Subclass, (8, 3, "on-time"), {"follow", "commit", "copy", "move"}),
+        (train, ADAMW, (16, 3), {"scale", "step"}),
+        (train, ADAMW, (8, 3, "on-time"), {"scale", "step", "commit", "copy", "move"}),
+        (train_in_session, ADAMW, (8, 3, "on-time"), {"follow", "step", "commit", "move"}),
+        (train, Subclass, (8, 3, "on-time"), {"follow", "commit", "copy", "move"}),
     ],
-    ids=["summed", "streamed", "streamed subclass"],
+    ids=["summed", "streamed", "streamed session", "streamed subclass"],
 )
-def test_a_kill_in_any_phase_loses_nothing(tmp_path, make_optimizer, pin, phases):
-    launcher, arguments, met = on_one_machine(tmp_path, 4), (tmp_path, make_optimizer, pin), set()
+def test_a_kill_in_any_phase_loses_nothing(tmp_path, loop, make_optimizer, pin, phases):
+    launcher, arguments = on_one_machine(tmp_path, 4), (tmp_path, loop, make_optimizer, pin)
+    met = set()
     workers = [launcher.start(rank, struck, *arguments) for rank in range(3)]
     try:
         for number in count():
@@ -414,7 +452,7 @@ def test_a_kill_in_any_phase_loses_nothing(tmp_path, make_optimizer, pin, phases
 
 @pytest.mark.parametrize("pin", [(16, 3), (8, 3, "on-time")], ids=["summed", "streamed"])
 def test_a_writer_that_wakes_after_the_others_went_on_spoils_nothing(tmp_path, pin):
-    launcher, arguments = on_one_machine(tmp_path, 4), (tmp_path, ADAMW, pin)
+    launcher, arguments = on_one_machine(tmp_path, 4), (tmp_path, train, ADAMW, pin)
     workers = [launcher.start(rank, struck, *arguments) for rank in range(3)]
     workers.append(launcher.start(3, struck, *arguments, "amid a write", signal.SIGSTOP))
     try:

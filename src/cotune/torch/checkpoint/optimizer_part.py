@@ -9,7 +9,7 @@ import torch
 from torch import Tensor
 from torch.optim import Optimizer
 
-from cotune.torch.checkpoint.optimizer_undo import Undo, is_simple
+from cotune.torch.checkpoint.optimizer_undo import Earlier, Undo, is_simple
 from cotune.torch.generators import parts_of
 from cotune.torch.tensors.flat import Backup
 from cotune.torch.update.optimizers import tensors_in
@@ -52,9 +52,9 @@ class OptimizerPart:
         if copies_state:
             self.copy_state()
 
-    def copy_state(self) -> None:
+    def copy_state(self, earlier: Earlier | None = None) -> None:
         if isinstance(self._before, Undo):
-            self._before.copy_state()
+            self._before.copy_state(earlier)
 
     def commit_update(self) -> None:
         self._before = None

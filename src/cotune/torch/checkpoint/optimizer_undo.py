@@ -1,11 +1,11 @@
 """What it takes to undo one step of an optimizer that holds only tensors and numbers."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from copy import deepcopy
 from itertools import chain
 from operator import attrgetter
-from typing import Any
+from typing import Any, TypeAlias
 
 import torch
 from torch import Tensor
@@ -13,6 +13,9 @@ from torch.optim import Optimizer
 
 from cotune.torch.tensors.flat import Backup
 from cotune.torch.update.several import BY_PLACE
+
+# Copies a parameter's state of some name, as that was, from memory which still holds it.
+Earlier: TypeAlias = Callable[[Tensor, str], Tensor]
 
 _CONSTANTS = frozenset((type(None), bool, int, float, str))
 _LAYOUT = attrgetter("layout")
@@ -43,14 +46,14 @@ class Undo:
     def __init__(self, optimizer: Optimizer, backup: Backup) -> None:
         self._optimizer, self._backup = optimizer, backup
         self._groups = [_copied(group) for group in optimizer.param_groups]
-        self._state: tuple[list[Tensor], list[dict[str, Any]], list[Tensor]] | None = None
+        self._state: tuple[list[Tensor], list[dict[str, Any]], list[Tensor] | Earlier] | None = None
 
-    def copy_state(self) -> None:
+    def copy_state(self, earlier: Earlier | None = None) -> None:
         if self._state is None:
             states = [*map(dict, self._optimizer.state.values())]
-            held = chain.from_iterable(map(dict.values, states))
+            held = () if earlier else chain.from_iterable(map(dict.values, states))
             copies = self._backup.take([each for each in held if type(each) is Tensor])
-            self._state = [*self._optimizer.state], states, copies
+            self._state = [*self._optimizer.state], states, earlier or copies
 
     @contextmanager
     def shown(self) -> Iterator[None]:
@@ -60,9 +63,11 @@ class Undo:
         optimizer.param_groups = self._groups
         if self._state:
             parameters, states, copies = self._state
-            left = iter(copies)
+            left = iter(() if callable(copies) else copies)
+            earlier = copies if callable(copies) else lambda *_: next(left)
             old = (
-                {k: next(left) if type(v) is Tensor else v for k, v in it.items()} for it in states
+                {k: earlier(parameter, k) if type(v) is Tensor else v for k, v in state.items()}
+                for parameter, state in zip(parameters, states, strict=True)
             )
             optimizer.state = dict(zip(parameters, old, strict=True))  # type: ignore[assignment]
         try:

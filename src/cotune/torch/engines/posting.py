@@ -324,7 +324,7 @@ class PostingTrainer:
         self.opened_at = self._learner.state.progress.step
 
     def _load(self, shards: Sequence[Blob]) -> None:
-        if (updater := self._learner.updater).script_steps or not updater.sharding.can_step():
+        if not self._learner.updater.sharding.can_step():
             shards = list(map(snapshots.for_own_update, shards))
         self.note_start_if_needed()
         self.streamed.reset()
@@ -381,7 +381,7 @@ class PostingTrainer:
         await self._call(lambda: self._learner.adopt_start(offer))
         await self._call(lambda: self.note_order(anew=True))
         updater, digest = self._learner.updater, self._learner.state.digest
-        await self._call(lambda: updater.sharding.start(not updater.script_steps, digest))
+        await self._call(lambda: updater.sharding.start(updater.script_steps, digest))
         return await self._call(self._learner.state.digest)
 
     async def _in_commit(

@@ -25,8 +25,8 @@ from cotune.transport.segments import Segment, Window
 class SharedGradient:
     """Each worker's exchange writes its shard of the sum. `scale` makes `.grad` of that.
 
-    That is shared too if it has `scaled` memory. Else each worker makes its own, as one that steps
-    the whole model may well write to it.
+    That is shared too if it has `scaled` memory. Else each worker makes its own, as a script that
+    steps by itself may well write to it.
     """
 
     def __init__(self, group: MachineGroup, summed: Segment, scaled: Segment | None) -> None:
@@ -34,9 +34,10 @@ class SharedGradient:
         self._packing = packing = Packing(group.packing.parameters, alignment=1)
         self.in_fp32: Floats = summed.bytes.view(np.float32)[: packing.size]
         self.in_bf16 = summed.bytes.view(np.uint16)[: packing.size]
-        if scaled:
-            self.scaled = Copy(packing, scaled.bytes.view(np.float32)[: packing.size])
         self._renew_lent()
+        # Where a sharded step reads each `.grad` that has not `changed`.
+        memory = scaled.bytes.view(np.float32)[: packing.size] if scaled else self._alone.values
+        self.scaled = Copy(packing, memory)
         self._spans = _spans(group.tiles)
 
     def expect(self, in_bf16: bool) -> None:
@@ -53,7 +54,7 @@ class SharedGradient:
     def survey(self, setting: Setting, step: int) -> Survey:
         return survey(self._values, setting, step, self._group.spread)
 
-    def scale(self, factor: float, spare: Floats | None) -> tuple[Floats, Floats]:
+    def scale(self, factor: float, spare: Floats) -> tuple[Floats, Floats]:
         """The scaled sum, to read, and to lend to the script. It may use `spare` memory."""
         if self._scaled and self._group.is_active:
             self._group.make_ready(self.scaled.values)
@@ -61,14 +62,18 @@ class SharedGradient:
             if self._group.gather("scale"):
                 self._window.show(self._scaled)
                 return self.scaled.values, self._shown
-        alone = self._alone.values if self._scaled or spare is None else spare
+        alone = self._alone.values if self._scaled else spare
         self._scale(factor, _spans(layout_of(tuple(self._packing.shapes)).tiles), alone)
+        if not self._scaled and alone is not self.scaled.values:
+            self.scaled = Copy(self._packing, alone)
         return alone, alone
 
     def changed(self) -> dict[int, Tensor | None]:
         """By parameter, each `.grad` that may not be its part of `scaled`."""
-        gradients, at = [each.grad for each in self._packing.parameters], self._shown_at
-        if not self._window.is_unwritten:
+        gradients = [each.grad for each in self._packing.parameters]
+        lent = self._shown if self._scaled else self.scaled.values
+        at = array("q", (lent.ctypes.data + 4 * self._packing.starts).tobytes())
+        if self._scaled and not self._window.is_unwritten:
             return dict(enumerate(gradients))
         if (rows := describe(gradients)) and array("q", rows)[::4] == at:  # type: ignore[arg-type]
             return {}
@@ -93,7 +98,6 @@ class SharedGradient:
         size = self._packing.size
         self._window, self._alone = Window(4 * size), Scratch(size)
         self._shown: Floats = self._window.bytes.view(np.float32)[:size]
-        self._shown_at = array("q", self._shown.ctypes.data + 4 * self._packing.starts)
 
     def _scale(self, factor: float, spans: Sequence[slice], into: Floats) -> None:
         targets, sources = (

@@ -11,6 +11,7 @@ import torch
 from torch import Tensor
 from torch.optim import Optimizer
 
+from cotune.torch.checkpoint.optimizer_undo import Earlier
 from cotune.torch.sharding.elementwise import state_names
 from cotune.torch.sharding.gradient import SharedGradient
 from cotune.torch.sharding.group import MachineGroup
@@ -78,6 +79,9 @@ class ShardedOptimizer:
 
     def moment(self, name: str) -> Copy | None:
         return self._state.unwritten(name, self._optimizer.state) if self._state else None
+
+    def lasting_state(self) -> Earlier | None:
+        return self._state.lasting(self._optimizer.state) if self._state else None
 
     @torch.no_grad()
     def step(

@@ -5,7 +5,8 @@ spoiled nothing. The script's dictionaries hold views of a window on the committ
 """
 
 from array import array
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from itertools import count
 from operator import is_, itemgetter
 from typing import Any, NamedTuple, Self, TypeAlias, TypeGuard
 
@@ -94,6 +95,16 @@ class SharedState:
         is_all = name in self._mapped and len(self._mapped[name].tensors) == len(self.names)
         is_same = is_all and self._is_intact(states) and self._window.is_unwritten
         return self._halves[self._committed].moments[name] if is_same else None
+
+    def lasting(self, states: States) -> Callable[[Tensor, str], Tensor] | None:
+        """Gives copies from the committed half, if that has all that those hold."""
+        is_all = sum(map(len, states.values())) == sum(
+            len(it.tensors) for it in self._mapped.values()
+        )
+        if not (is_all and self._is_intact(states) and self._window.is_unwritten):
+            return None
+        half, indices = self._halves[self._committed], dict(zip(map(id, self._parameters), count()))
+        return lambda parameter, name: half.tensor(name, indices[id(parameter)]).clone()
 
     def begin(self, states: States) -> bool:
         """Takes the state as the script sees it. False if that does not fit."""

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from torch.optim import Optimizer
 
 from cotune.collective import cores
+from cotune.torch.checkpoint.optimizer_undo import Earlier
 from cotune.torch.sharding.elementwise import is_elementwise
 from cotune.torch.sharding.gradient import SharedGradient
 from cotune.torch.sharding.group import MachineGroup
@@ -55,19 +56,18 @@ class Sharding:
     def join(self, machine: Machine) -> None:
         self._joined = machine, asyncio.get_running_loop()
 
-    def start(self, may_step: bool, digest: Callable[[], int]) -> None:
-        """Unless it `may_step` the optimizer, only the sum and streamed weights are sharded."""
+    def start(self, script_steps: bool, digest: Callable[[], int]) -> None:
+        """If the `script_steps`, it may write all of `.grad`, so each worker has its own."""
         joined, self._joined, packing = self._joined, None, self._gradients.packing
         left, self._left = self._left, None
         if not (joined and len(joined[0].ranks) > 1 and self._can_share()):
             return
         self.group = group = MachineGroup(*joined, packing)
-        can_step = may_step and self.can_step()
-        size = self._gradients.local.nbytes
-        scaled = group.allocate(size) if group.agree("start", can_step) else None
+        can_step, size = group.agree("start", self.can_step()), self._gradients.local.nbytes
+        scaled = group.allocate(size) if can_step and not script_steps else None
         if summed := group.allocate(size):
             self._gradients.share(gradient := SharedGradient(group, summed, scaled))
-            if scaled:
+            if can_step:
                 self._gradient, self.mapped.shows_shared = gradient, True
         if not self._gradient:
             return
@@ -120,18 +120,22 @@ class Sharding:
         """That part of the optimizer's state, to read at once; if it is shared and unwritten."""
         return self._sharded.moment(name) if self._sharded else None
 
+    def lasting_state(self) -> Earlier | None:
+        """The optimizer's, if shared memory holds just that until the end of the next step."""
+        return self._sharded.lasting_state() if self._sharded else None
+
     def compare(self, digest: int) -> None:
         """Before a summed step. Each owner steps its own copy, which would hide a difference."""
         self.spread = cores.each
         if self.group:
             self.group.require_equal(digest)
 
-    def step(self, lookahead: Lookahead) -> bool:
+    def step(self, lookahead: Lookahead | None) -> bool:
         """In place of the optimizer's, for a summed step. If False, nothing has changed."""
-        if not (self.group and self._gradient) or lookahead.is_ending:
+        if not (self.group and self._gradient) or (lookahead and lookahead.is_ending):
             return False
         self._weights = self._weights or self.group.allocate_copies(2)
-        ahead = lookahead if any(lookahead.updates.values()) else None
+        ahead = lookahead if lookahead and any(lookahead.updates.values()) else None
         if not (self._weights and self.step_into(self._weights[0], ahead)):
             return False
         self.commit()

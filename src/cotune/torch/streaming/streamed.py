@@ -411,8 +411,15 @@ class Streamed:
             learner.optimizer_part.begin_update(copies_state=is_whole)
             if is_whole:
                 weights.begin_update()
+        if learner.updater.script_steps and not is_whole:
+            weights.begin_update()
+            learner.optimizer_part.copy_state(self._sharding.lasting_state())
 
         def step_sharded() -> bool:
+            if learner.updater.script_steps:
+                has_stepped = weights.step_in_shards(self._sharding.step_into)
+                self._sharding.commit()
+                return has_stepped
             if is_whole or weights.update_in_shards(self._sharding.step_into):
                 return not is_whole
             weights.begin_update()

@@ -161,6 +161,14 @@ class PodWeights:
         self._may_be_written, self.is_updated = False, True
         return True
 
+    def step_in_shards(self, step_into: Callable[[Copy], bool]) -> bool:
+        """In place of only the step between, so the model then holds its outcome."""
+        if not (self._group and step_into(self._spare)):
+            return False
+        self.own, self._spare = self._spare, self.own
+        self._show(self.own)
+        return True
+
     def take_update_back(self) -> None:
         """While the model holds the agreed weights."""
         self._check_model()

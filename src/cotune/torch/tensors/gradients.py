@@ -56,7 +56,7 @@ class SharedSum(Protocol):
 
     def survey(self, setting: Setting, step: int) -> Survey: ...
 
-    def scale(self, factor: float, spare: Floats | None) -> tuple[Floats, Floats]: ...
+    def scale(self, factor: float, spare: Floats) -> tuple[Floats, Floats]: ...
 
     def give_up_lent(self) -> None: ...
 
@@ -97,8 +97,6 @@ class Gradients:
         # By the address of a total: a tensor over it, and the views of that which become `.grad`.
         self._lent: dict[int, tuple[Tensor, list[Tensor]]] = {}
         self._lends = True
-        # What a shared sum may overwrite, once a streaming pod has it.
-        self._spare: Floats | None = None
         # Where this step's micro-batches are added.
         self._own_views = self._local_views
         # Where the exchange writes its sum.
@@ -161,7 +159,6 @@ class Gradients:
             self.alternate()
         self.is_halved, self._own_views = halved, self._half_views if halved else self._local_views
         self.total = self._lendable = self.summed
-        self._spare = None
         if self.shared:
             self.shared.expect(in_bf16=halved)
         if self._is_large:
@@ -262,7 +259,7 @@ class Gradients:
 
     def scale_total(self, factor: float) -> None:
         if self.shared:
-            self.total, self._lendable = self.shared.scale(factor, self._spare)
+            self.total, self._lendable = self.shared.scale(factor, self.local)
         else:
             torch.from_numpy(self.total).mul_(factor)
 
@@ -276,7 +273,6 @@ class Gradients:
     def take_pods_for_total(self) -> None:
         """For a streamed step, which is halved unless this worker is alone in its pod."""
         if self.shared:
-            self._spare = self.local
             return
         if self.is_halved:
             self.bf16.widen()

@@ -219,6 +219,8 @@ def _tried(kind: Any, switches: Switches) -> NativeStep | None:
     options: dict[str, Any] = {**_TRIED, **on, "momentum": 0.6 * on.get("momentum", False)}
     options["dampening"] *= not on.get("nesterov")
     options["nesterov"] = on.get("nesterov") and on.get("momentum")
+    if options["nesterov"] and on["foreach"]:  # That step writes to `.grad`.
+        return None
     known = inspect.signature(kind).parameters
     values = np.random.default_rng(0).standard_normal((5, sum(sizes)), np.float32)
     for is_native in False, True:

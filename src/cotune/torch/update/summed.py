@@ -16,10 +16,11 @@ def apply_sum(
     before, learner.voted_digest = learner.voted_digest or learner.state.digest(), 0
     sharding = learner.updater.sharding
     sharding.compare(before)
+    own = learner.gradients.values(learner.gradients.is_halved)  # The update may overwrite it.
+    is_sparse = bool(setting.form and learner.leads) and learner.statistics.is_sparse(own)
     result, signals = yield from learner.apply(commit, setting)
-    if setting.form and learner.leads:
-        own = learner.gradients.values(learner.gradients.is_halved)
-        signals = replace(signals, is_sparse=learner.statistics.is_sparse(own))
+    if is_sparse:
+        signals = replace(signals, is_sparse=True)
     share = learner.updater.clipping.take_residual_share()
     digest = learner.state.digest(sharding.spread)
     ends = learner.has_ended, learner.reached_target

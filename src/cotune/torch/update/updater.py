@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Generator, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Literal, TypeAlias, TypeVar
@@ -28,6 +28,7 @@ from cotune.torch.update.optimizers import (
     names_its_decay,
 )
 from cotune.torch.update.rates import Rates
+from cotune.torch.update.scripts_step import ScriptsStep
 from cotune.torch.update.several import members
 from cotune.torch.update.tally import Tally
 from cotune.torch.update.watch import Watch, is_watched
@@ -109,6 +110,7 @@ class Updater:
 
     def __post_init__(self) -> None:
         self.sharding = Sharding(self.gradients, self.schedule.optimizer)
+        self._scripts_step = ScriptsStep(self.schedule.optimizer)
         self.reset()
 
     def reset(self) -> None:
@@ -147,10 +149,12 @@ class Updater:
         watching = self.edits.until_stepped(self.schedule.optimizer)
         with self.rates(progress, skipped.setting, match) as (lr, factor), watching:
             self.lookahead.plan(skipped.setting.form == "bold")
-            if step_sharded() if step_sharded else self.sharding.step(self.lookahead):
+            ahead = None if self.script_steps else self.lookahead
+            step_sharded = step_sharded or partial(self.sharding.step, ahead)
+            if not self.script_steps and step_sharded():
                 self.has_bounded = False
             else:
-                yield from self._step(skipped.setting, skipped.step)
+                yield from self._step(skipped.setting, skipped.step, step_sharded)
             self.after_update()
         if self.script_steps or not is_elementwise(self.schedule.optimizer):
             self.gradients.take_back()
@@ -238,7 +242,9 @@ class Updater:
         except StopIteration as end:
             return end.value  # type: ignore[no-any-return]
 
-    def _step(self, setting: Setting, step: int) -> Updating[None]:
+    def _step(
+        self, setting: Setting, step: int, step_sharded: Callable[[], bool]
+    ) -> Updating[None]:
         optimizer, weights = self.schedule.optimizer, self.gradients.parameters
         self.has_bounded = False
         is_checked = self.could_stream and (is_watched(step) or setting.streams)
@@ -248,17 +254,34 @@ class Updater:
             state = read_state()
             trusts = not is_watched(step) and self.gradients.packing.addresses() is not None
             trusted = [*filter(is_elementwise, members(optimizer))] if trusts else []
-            with (watch := Watch(weights)).over_step(trusted):
+            watch = Watch(weights)
+            with watch.over_step(trusted), self._serving_script(step_sharded, watch.trusting):
                 yield
             self.has_bounded = not watch.saw_only_moves
             hides_decay = watch.saw_decay and not names_its_decay(optimizer)
             self.needs_one_model |= self.has_bounded or hides_decay or state != read_state()
         elif not self._step_in_one_pass():
-            yield
+            with self._serving_script(step_sharded, nullcontext):
+                yield
         if self.could_stream and not self._has_stepped:
             self._has_stepped = True
             self.needs_one_model |= holds_weights(optimizer, weights)
         self.needs_one_model |= self.could_stream and not may_stream(optimizer)
+
+    def _serving_script(
+        self, step_sharded: Callable[[], bool], trusting: Callable[[], AbstractContextManager[None]]
+    ) -> AbstractContextManager[None]:
+        optimizer = self.schedule.optimizer
+
+        def take() -> bool:
+            if not is_elementwise(optimizer):
+                return False
+            self.edits.compare(self.gradients.parameters)
+            with trusting():
+                return step_sharded() or native.step(optimizer)
+
+        may_gain = self.script_steps and (self.sharding.group or native.may_serve(optimizer))
+        return self._scripts_step.taken_by(take) if may_gain else nullcontext()
 
     def count(self, progress: Progress, tally: Tally, accumulation: float) -> None:
         """Moves the schedule and the counts of samples on by a step."""

@@ -64,7 +64,14 @@ class Watch(TorchDispatchMode):
             yield
         self._rehash(self._weights, expects_change=False)
 
-    def _look_away(self, _: Optimizer, arguments: Sequence[Any], named: Mapping[str, Any]) -> None:
+    @contextmanager
+    def trusting(self) -> Iterator[None]:
+        """Around such a step that calls no hooks."""
+        self._look_away(None, (), {})
+        yield
+        self._look_back()
+
+    def _look_away(self, _: object, arguments: Sequence[Any], named: Mapping[str, Any]) -> None:
         if not any((*arguments[1:], *named.values())):  # A closure is the script's code.
             self._blindness.enter_context(no_dispatch())
             self._is_blind = True
