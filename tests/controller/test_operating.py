@@ -137,8 +137,8 @@ async def test_a_host_that_is_newer_than_a_ticket_finds_its_pod(tmp_path, monkey
             await asyncio.to_thread(pod_of, "stranger")
         with pytest.raises(InputError, match="issue it again"):
             await asyncio.to_thread(pod_of, "new-host", pods=1)
-        crowd = (locate(rig.ticket("job"), ("new-host",)) for _ in range(64))
-        assert await asyncio.gather(*crowd) == [1] * 64 and not job.stopped
+        crowd = (locate(rig.ticket("job"), ("new-host",)) for _ in range(512))
+        assert await asyncio.gather(*crowd) == [1] * 512 and not job.stopped
 
 
 class Novelty(msgspec.Struct, tag=True):

@@ -19,7 +19,7 @@ from cotune.core import messages
 from cotune.core.entries import Manifest
 from cotune.core.errors import CotuneError
 from cotune.core.measurements import LinkSample, Measurement, Signals
-from cotune.core.messages import JOB, MONITOR, Reading, Report, encode
+from cotune.core.messages import JOB, MONITOR, Presence, Reading, Report, encode
 from cotune.transport import ChannelClosed, Refused, connect
 from cotune.transport.certificates import issue
 from cotune.transport.uplink import Uplink
@@ -155,6 +155,8 @@ async def test_jobs_are_served_through_floods_of_connections_and_reports(monkeyp
     async with Rig() as rig:
         idle = [await asyncio.open_connection(*rig.replicas[0]) for _ in range(200)]
         channels = [await call(rig, JOB + "noisy") for _ in range(switchboard.CHANNELS_PER_JOB + 1)]
+        for channel in channels:
+            channel.send(encode(Presence()))
         await is_hung_up_on(channels[0])
         flood = 100_000
         for _ in range(flood):

@@ -13,7 +13,7 @@ from cotune.core.measurements import Measurement, Signals
 from cotune.core.messages import JOB, OPERATOR, Presence, Report, Update, encode
 from cotune.transport import ChannelClosed
 from tests.controller.core.world import fleet_of
-from tests.controller.rig import synchronous
+from tests.controller.rig import synchronous, until
 
 
 async def turns_and_reports(report_s):
@@ -88,6 +88,23 @@ async def test_a_lead_is_told_which_field_of_its_report_cannot_be_read():
     await Switchboard(fleet_of(), int).handle(channel)
     answer = msgspec.msgpack.decode(channel.send.call_args.args[0], type=Update)
     assert "generation" in answer.refusal.text
+
+
+@synchronous
+async def test_a_complaint_counts_only_from_a_lead_that_answers_heartbeats():
+    board, complaint = Switchboard(fleet_of(), int), Presence(is_unled=True, is_answer=False)
+
+    def lead(job, *messages):
+        queue = asyncio.Queue()
+        for message in messages:
+            queue.put_nowait(encode(message))
+        return asyncio.create_task(board.handle(mock.Mock(identity=JOB + job, receive=queue.get)))
+
+    leads = lead("deaf", complaint), lead("answers", Presence(), complaint)
+    await until(board.unled)
+    assert board.unled() == board.in_touch() == {"answers"}
+    for task in leads:
+        task.cancel()
 
 
 @pytest.mark.parametrize("was_repelled", [False, True])

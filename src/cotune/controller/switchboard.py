@@ -38,6 +38,8 @@ from cotune.transport import Channel, ChannelClosed
 
 # A job has one lead, but a new one may call before the old one's channel has timed out.
 CHANNELS_PER_JOB = 4
+# Every worker on a host that is newer than its ticket calls at once, to ask for its pod.
+_UNHEARD_CHANNELS_PER_JOB = 256
 MAX_MESSAGE_BYTES = 2 << 20
 # One identity gets this share of the replica's time, after a burst. Past that it has to wait.
 _TIME_SHARE = 0.05
@@ -45,7 +47,7 @@ _BURST_S = 0.5
 # A message costs at least this share of a control interval, since it may cause a write.
 _LEAST_COST = 0.001
 # A replica is swamped for a while after a message has waited so long, or so many jobs have called.
-_SWAMPED_WAIT_S, _SWAMPED_CALLS = 0.5, 20
+_SWAMPED_WAIT_S, _SWAMPED_CALLS = 1.0, 20
 # A report that nobody waits on gives way for this long to those that ask for something.
 _STEPS_CAN_WAIT_S = 3.0
 # Steady clocks drift apart by less than this.
@@ -85,16 +87,47 @@ class _Caller:
 
     # When each channel was last heard, the oldest channel first.
     channels: dict[Channel, float] = field(default_factory=dict)
+    # Those of them that have yet to speak.
+    unheard: list[Channel] = field(default_factory=list)
     # For a job: when each channel last answered a heartbeat, and its last report.
     answered_at: dict[Channel, float] = field(default_factory=dict)
     reports: dict[Channel, Report] = field(default_factory=dict)
     # The channels whose last answer was that they hear no leader.
     unled: set[Channel] = field(default_factory=set)
+    # When an operator last named it.
+    named_at: float = -inf
     # When its share of time will have paid for all that it has sent.
     paid_up_at: float = -inf
     # For a monitor: the least seen of our clock less its clock.
     clock_offset: float = inf
     offset_at: float = 0.0
+
+    def greet(self, channel: Channel) -> None:
+        if len(self.unheard) >= _UNHEARD_CHANNELS_PER_JOB:
+            self.unheard.pop(0).abort()
+        self.unheard.append(channel)
+
+    def seat(self, channel: Channel) -> None:
+        """It has spoken, and means to stay."""
+        if channel not in self.unheard:
+            return
+        unheard = set(self.unheard)
+        seated = [each for each in self.channels if not (each.closed or each in unheard)]
+        self.unheard.remove(channel)
+        if len(seated) >= CHANNELS_PER_JOB:
+            # A crowd of new processes must not push their job's lead out.
+            leads = {each for each, last in self.reports.items() if not last.inquires}
+            spare = min(seated, key=leads.__contains__)
+            self.reports.pop(spare, None)  # It is not the lead that hangs up.
+            spare.abort()
+
+    def forget(self, channel: Channel) -> None:
+        del self.channels[channel]
+        self.answered_at.pop(channel, None)
+        self.unled.discard(channel)
+        self.reports.pop(channel, None)
+        if channel in self.unheard:
+            self.unheard.remove(channel)
 
 
 class Switchboard:
@@ -162,13 +195,8 @@ class Switchboard:
     async def handle(self, channel: Channel) -> None:
         identity = channel.identity
         caller = self._callers.setdefault(identity, _Caller())
-        open_channels = [each for each in caller.channels if not each.closed]
-        if identity != messages.OPERATOR and len(open_channels) >= CHANNELS_PER_JOB:
-            # A crowd of new processes must not push their job's lead out.
-            leads = {each for each, last in caller.reports.items() if not last.inquires}
-            spare = min(open_channels, key=leads.__contains__)
-            caller.reports.pop(spare, None)  # It is not the lead that hangs up.
-            spare.abort()
+        if identity != messages.OPERATOR:
+            caller.greet(channel)
         caller.channels[channel], caller.clock_offset = now(), inf
         channel.send(self._presence())
         if len(caller.channels) == 1 and identity.startswith(JOB):
@@ -180,10 +208,7 @@ class Switchboard:
         except (BadMessage, msgspec.DecodeError) as error:
             self._note_bad_message(identity, error)
         finally:
-            del caller.channels[channel]
-            caller.answered_at.pop(channel, None)
-            caller.unled.discard(channel)
-            caller.reports.pop(channel, None)
+            caller.forget(channel)
             if self.leader and identity.startswith(JOB) and not caller.channels:
                 self.leader.disconnected(identity.removeprefix(JOB))
 
@@ -217,7 +242,8 @@ class Switchboard:
                 continue
             hear = self._from_lead if identity.startswith(JOB) else self._from_monitor
             arrived = now()
-            due_at = arrived + _STEPS_CAN_WAIT_S * _has_only_steps(data)
+            can_wait = arrived > caller.named_at + _STEPS_CAN_WAIT_S and _has_only_steps(data)
+            due_at = arrived + _STEPS_CAN_WAIT_S * can_wait
             worked_s = await self._slices.do(partial(hear, channel, caller, data), identity, due_at)
             ended = caller.channels[channel] = now()
             if ended - arrived > _SWAMPED_WAIT_S:
@@ -235,12 +261,15 @@ class Switchboard:
             report = decode_known(_FROM_LEAD, data, _KINDS)
         except msgspec.DecodeError as error:
             _refuse(channel, f"it cannot be read: {error}")
-        if isinstance(report, Presence):
-            caller.answered_at[channel] = now()
-            (caller.unled.add if report.is_unled else caller.unled.discard)(channel)
-        elif isinstance(report, Locate):
+        if isinstance(report, Locate):
             pods = (self._host_pods[name] for name in report.names if name in self._host_pods)
             channel.send(encode(Location(next(pods, None))))
+            return channel.close()
+        caller.seat(channel)
+        if isinstance(report, Presence):
+            if report.is_answer:
+                caller.answered_at[channel] = now()
+            (caller.unled.add if report.is_unled else caller.unled.discard)(channel)
         elif report and self.leader:
             if fault := report_fault(job, report):
                 _refuse(channel, fault)
@@ -249,6 +278,7 @@ class Switchboard:
 
     def _from_monitor(self, channel: Channel, caller: _Caller, data: bytes) -> None:
         identity, reading = channel.identity, decode_known(_FROM_MONITOR, data, _KINDS)
+        caller.seat(channel)
         if not isinstance(reading, Reading):
             return
         sample = reading.sample
@@ -275,7 +305,7 @@ class Switchboard:
             elif isinstance(request, InTouch):
                 reply = Answer(msgspec.Raw(encode(None if self._is_swamped else self.in_touch())))
             elif self.leader:
-                self._slices.promote(JOB + getattr(request, "job", ""))
+                self._promote(JOB + getattr(request, "job", ""))
                 reply = Answer(msgspec.Raw(encode(await self.leader.answer(request))))
         except StoreError as error:
             reply = Rejection(str(error), store_is_away=True)
@@ -284,6 +314,12 @@ class Switchboard:
         except TermOver:
             pass
         channel.send(encode(reply))
+
+    def _promote(self, identity: str) -> None:
+        """A new leader can do nothing for a job until it has heard its backlog."""
+        if caller := self._callers.get(identity):
+            caller.named_at = now()
+            self._slices.promote(identity)
 
     def _presence(self) -> bytes:
         return encode(Presence(self.leader.term.number if self.leader else None))

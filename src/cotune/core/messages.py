@@ -199,6 +199,8 @@ class Presence(Struct, frozen=True, tag=True):
     term: int | None = None
     # From a caller: it has long heard no leader.
     is_unled: bool = False
+    # It says that unasked too, which does not show that it hears the replica.
+    is_answer: bool = True
 
 
 class Locate(Struct, frozen=True, tag=True):

@@ -86,6 +86,7 @@ class Uplink:
     ) -> None:
         self._replicas, self._identity, self._key, self._dscp = replicas, identity, key, dscp
         self._on_leader, self._on_update = on_leader, on_update
+        self._open: set[Channel] = set()
         self._terms: dict[Channel, int] = {}
         self._leader: Channel | None = None
         self._term: int | None = None
@@ -126,11 +127,20 @@ class Uplink:
     async def run(self) -> None:
         """Until cancelled or `Revoked`. Raises `Refused` if all refuse, and none ever accepted."""
         tasks = [asyncio.create_task(self._keep_open(address)) for address in self._replicas]
+        tasks += [asyncio.create_task(self._complain())] if tasks else []
         try:
             await asyncio.gather(*tasks)
         finally:
             for task in tasks:
                 task.cancel()
+
+    async def _complain(self) -> None:
+        """Tells the standbys as soon as no leader is heard. They would ask only a while later."""
+        while True:
+            left_s = self._led_at + CUT_OFF_S - time.monotonic()
+            for channel in self._open if left_s <= 0 else ():
+                channel.send(messages.encode(Presence(is_unled=True, is_answer=False)))
+            await asyncio.sleep(left_s if left_s > 0 else CUT_OFF_S)
 
     async def _keep_open(self, address: Address) -> None:
         afresh = partial(pauses, _FIRST_PAUSE_S, _LONGEST_PAUSE_S, self._random)
@@ -162,6 +172,7 @@ class Uplink:
             _log.warning("%s", refusal)
 
     async def _listen(self, channel: Channel, address: Address) -> None:
+        self._open.add(channel)
         try:
             while True:
                 async with asyncio.timeout(SILENCE_S):
@@ -182,6 +193,7 @@ class Uplink:
             pass
         finally:
             channel.abort()
+            self._open.remove(channel)
             claimed = self._terms.pop(channel, None)
         if claimed is not None:
             self._follow(channel, None)

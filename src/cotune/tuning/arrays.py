@@ -1,6 +1,7 @@
 """Array types and the grid of settings that tuning works on."""
 
 from collections.abc import Iterable
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -53,3 +54,9 @@ class Grid:
 
     def __len__(self) -> int:
         return len(self.settings)
+
+
+@lru_cache(maxsize=32)
+def shared_grid(settings: tuple[Setting, ...]) -> Grid:
+    """Most of a fleet's jobs offer the same settings."""
+    return Grid(settings)

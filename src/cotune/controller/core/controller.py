@@ -5,6 +5,7 @@ All that is owed goes out in one transaction at a time, and no lead hears of it 
 """
 
 from collections.abc import Collection, Iterator, Mapping
+from itertools import islice
 from math import inf
 
 from msgspec.structs import replace
@@ -49,6 +50,7 @@ from cotune.tuning.policy import Policy
 
 # What has been learned is saved with each change of setting, and this often. Leads keep the rest.
 SAVE_EVERY_S = 30.0
+_TRACES_A_WRITE = 8
 # A report costs about as much as the step in it, so a large fleet sends fewer, fuller ones.
 _REPORTS_AN_INTERVAL = 300
 # While so many launches wait for the leader itself, or its reports queue up, it prices no steps and
@@ -85,7 +87,9 @@ class Controller:
         self._writer = Writer(stored.get(records.SERIAL))
         # Jobs that may owe the ledger something, the longest waiting first.
         self._owing: dict[Job, None] = {}
-        # Those of them that must make room in the store, and how many older checkpoints each keeps.
+        # Those that owe only their latest steps, for which no entry should wait.
+        self._unsaved: dict[Job, None] = {}
+        # Jobs that must make room in the store, and how many older checkpoints each keeps.
         self._older_allowed: dict[str, int] = {}
         self._launching: set[Job] = set()
         self._searches_skipped, self._rushed_until = 0, -inf
@@ -144,7 +148,12 @@ class Controller:
         if report.more:
             job.lost_touch()
             return []
+        was_in_touch = job.in_touch
         owes = job.hear(now, report)
+        # A pin may have reached a new leader before the job's lead did.
+        if job.pinned and not was_in_touch and (correction := self.tuner.correction(now, job)):
+            job.propose(correction)
+            owes = True
         if report.needs_room and older_of(job.latest.checkpoints):
             self._older_allowed[job.name], owes = 0, True
         refusal = report.request and self._hear_request(job, report.request)
@@ -210,6 +219,8 @@ class Controller:
         for job in self.jobs.values():
             if job.decision or job.must_save or job.request or _is_ending(job):
                 self._owing[job] = None
+            if job.saved_trace.lags and job.saved_trace.is_due(now):
+                self._unsaved[job] = None
         retries = [] if self._writer.busy else self._retention.retries(now)
         return [*retries, *self._write(now)]
 
@@ -418,11 +429,16 @@ class Controller:
             self.hurry(now)
         if self._writer.busy:
             return []
-        batch = self._batch = Batch(len(self._launching))
+        batch = self._batch = Batch(max(len(self._launching), len(self._owing)))
         while self._owing and not batch.full:
             job = next(iter(self._owing))
             del self._owing[job]
             self._stage(now, job, batch)
+        for job in list(islice(self._unsaved, _TRACES_A_WRITE)):
+            del self._unsaved[job]
+            if job not in batch.jobs and self.jobs.get(job.name) is job:
+                job.save_steps()
+                self._stage(now, job, batch)
         if self._retention.is_due or any(not job.live for job in batch.jobs):
             self._retention.expire(self.jobs, self._owing, batch)
         self._retention.stage_forgotten(batch)
@@ -456,6 +472,7 @@ class Controller:
         if due or (before and job.newest and switches(before, job.newest)):
             batch.put_memory(job, self.tuner.memory(job))
         if due:
+            self._unsaved.pop(job, None)
             batch.put_trace(job)
             job.saved_trace.schedule(now + SAVE_EVERY_S)
 

@@ -60,7 +60,7 @@ class Job:
         self.proven = record.proven
         self.pinned, self.weight = record.pinned, record.weight
         self.cancelled = record.cancelled
-        self.lapsed = record.lapsed
+        self.lapsed, self._last_words = record.lapsed, record.last_words
         self._silent_s = record.silent_s
         self.rations = record.rations
         self.concluded = record.concluded
@@ -334,6 +334,9 @@ class Job:
             self._unbook(newest.generation)
         if report.generation != newest.generation or not self.live or report.is_stuck:
             return self.must_save
+        # Others may have its share by now, which a report that was held up must not take back.
+        if self.lapsed == "exited" and (report.generation, report.clock) <= self._last_words:
+            return self.must_save
         self.in_touch = self.surveyed = True
         self._unbook(newest.generation)
         if report.announced >= self.progress.announced:
@@ -407,13 +410,13 @@ class Job:
         if asked_for_it or self.generation in (last.generation, last.left):
             self.in_touch = False
             self.lease.hung_up(now, held_s)
+            self._last_words = max(self._last_words, (last.generation, last.clock))
             self.leaderless_until = now + held_s
         for silent in self.rations.silent:
             if silent.generation == last.generation:
                 self._stops_at[silent.generation] = now + max(ANSWER_S, held_s)
 
     def tick(self, now: float, may_be_sending: bool) -> None:
-        self.must_save |= self.saved_trace.is_due(now) and self.saved_trace.lags
         for generation in [each for each, at in self._stops_at.items() if at <= now]:
             self._unbook(generation)
         if not self.live:
@@ -430,6 +433,9 @@ class Job:
             self._silent_s, self.must_save = 0.0, True
         elif is_awaited and not self.lapsed and silence >= self._silent_s + SILENCE_SAVED_EVERY_S:
             self._silent_s, self.must_save = silence, True
+
+    def save_steps(self) -> None:
+        self.must_save = True
 
     def survey(self, findings: Findings) -> None:
         self.findings, self.surveyed = findings, True
@@ -546,6 +552,7 @@ class Job:
             weight=self.weight,
             cancelled=self.cancelled,
             lapsed=self.lapsed,
+            last_words=self._last_words,
             silent_s=self._silent_s,
             rations=self.rations,
             concluded=self.concluded,

@@ -127,6 +127,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     went_back: int = 0
     # The operator's, in place of the owner's.
     weight: float | None = None
+    # The generation and clock in the last report of a lead that has exited.
+    last_words: tuple[int, float] = (0, 0.0)
 
     @property
     def is_live(self) -> bool:

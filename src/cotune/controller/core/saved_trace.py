@@ -9,6 +9,8 @@ from cotune.core.measurements import Measurement
 
 # A trace is saved whole, and then this many times as only the steps since.
 TRACE_PARTS = 8
+# A new leader goes through all unsaved steps again, so a job with this many is saved sooner.
+_MANY_STEPS, _SOONER_S = 64, 20.0
 
 
 class SavedTrace:
@@ -40,7 +42,7 @@ class SavedTrace:
         self._steps += 1
 
     def is_due(self, now: float) -> bool:
-        return now >= self._due_at
+        return now >= self._due_at - _SOONER_S * (self._steps >= _MANY_STEPS)
 
     def schedule(self, when: float = -inf) -> None:
         self._due_at = when

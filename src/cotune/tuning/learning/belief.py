@@ -7,7 +7,7 @@ import numpy as np
 from cotune.core.configuration import Configuration
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement, Signals
-from cotune.tuning.arrays import Grid, Mask, Reals, code
+from cotune.tuning.arrays import Mask, Reals, code, shared_grid
 from cotune.tuning.learning.failures import Failure
 from cotune.tuning.learning.family import Family
 from cotune.tuning.learning.fit import estimate
@@ -45,7 +45,7 @@ _USUAL_PROGRESS = 500.0
 class Belief:
     def __init__(self, spec: JobSpec, family: Family, memory: JobMemory) -> None:
         self.spec, self.family, self.memory = spec, family, memory
-        self.grid = grid = Grid(spec.offered)
+        self.grid = grid = shared_grid(spec.offered)
         self.default = grid.index.get(spec.default, len(grid) - 1)
         self._observer = Observer(memory)
         self._other_batch = grid.accumulation != spec.default.accumulation
