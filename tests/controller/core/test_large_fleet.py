@@ -8,7 +8,7 @@ from cotune.controller.core.lease import EXIT_GRACE_S
 from cotune.controller.core.links import Links
 from cotune.controller.core.work import Pin
 from cotune.core.jobs import FleetSpec, LinkSpec
-from tests.controller.core.world import CAPACITY, FAST, World
+from tests.controller.core.world import CAPACITY, FAST, World, fleet_of
 
 
 def test_a_change_does_not_wait_while_other_jobs_steps_are_saved():
