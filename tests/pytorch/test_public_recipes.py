@@ -16,6 +16,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.optim.lr_scheduler import LambdaLR
 
 from cotune.torch import Session
+from cotune.torch.update.optimizers import may_magnify_rounding
 from tests.pytorch.killing import killed_and_relaunched, on_cluster
 from tests.pytorch.sharded import mesh_of_pods, whole_weights
 from tests.pytorch.test_sharded import in_pods
@@ -125,7 +126,9 @@ class OnFabric(Recipe):
         return self.fabric.setup(network())
 
     def make_optimizer(self):
-        return self.fabric.setup_optimizers(super().make_optimizer())
+        wrapped = self.fabric.setup_optimizers(super().make_optimizer())
+        assert not may_magnify_rounding(wrapped)
+        return wrapped
 
     def backward(self, inputs, share, is_last):
         with self.fabric.no_backward_sync(self.model, enabled=not is_last):

@@ -20,6 +20,7 @@ from torch import Tensor
 from torch.optim import Optimizer
 
 from cotune.core.gradients import Floats
+from cotune.torch.tensors.memory import local
 from cotune.torch.update import native
 from cotune.torch.update.optimizers import is_stock, momentum_of
 
@@ -121,10 +122,11 @@ class Move:
         # The rows in which some weight has no gradient: where, and their weights and offsets.
         self._idle: tuple[Tensor, Tensor, Tensor, Tensor] | None = None
         if offset is None:
-            self._start = parameter.clone()
+            self._start = local(parameter).clone()
             return
         assert parameter.grad is not None
-        if len(rows := _rows_with_zeros(gradient := _in_rows(parameter.grad))):
+        parameter, gradient = local(parameter), _in_rows(local(parameter.grad))
+        if len(rows := _rows_with_zeros(gradient)):
             weights, offsets = _in_rows(parameter), _in_rows(offset)
             self._idle = rows, gradient[rows] == 0, weights[rows], offsets[rows]
         self._start = offset.copy_(parameter.sub_(offset))
@@ -132,7 +134,8 @@ class Move:
     @torch.no_grad()
     def finish(self, proportional: bool) -> Tensor | None:
         """The new offset. A weight with no gradient that the optimizer left alone keeps its old."""
-        parameter, share = self.parameter, proportional * self._updates / (1 + self._updates)
+        parameter = local(self.parameter)
+        share = proportional * self._updates / (1 + self._updates)
         update = torch.sub(parameter, self._start, out=self._start)
         if self._idle is None:
             return update.mul_(share) if share else None

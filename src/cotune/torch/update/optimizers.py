@@ -21,6 +21,11 @@ _BEAR_NOISE = {"adadelta", "adagrad", "adam", "adamax", "adamw", "asgd", "nadam"
 _BEAR_NOISE |= {"rmsprop", "sgd"}
 # The steps of these grow with the gradient. So do the others', under a larger `eps`.
 _LINEAR, _USUAL_EPS = {"adadelta", "asgd", "sgd"}, 1e-5
+# The steps of these modules only call that of the optimizer in this attribute.
+_WRAPPERS = {
+    "torch.distributed.optim.zero_redundancy_optimizer": "optim",
+    "lightning.fabric.wrappers": "optimizer",
+}
 _USUAL_MOMENTUM = 0.95 + 1e-6
 # Pooling serves a memory of 50 steps, and a longer one is slow to follow the gradient's size.
 _LONG_MEMORY = 0.98
@@ -68,11 +73,19 @@ def momentum_of(group: Mapping[str, Any]) -> float:
 def runs_unknown_code(optimizer: Optimizer) -> bool:
     if isinstance(optimizer, Optimizers):
         return any(map(runs_unknown_code, optimizer.members))
+    if (inner := _unwrapped(optimizer)) is not optimizer:
+        hooks = optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks
+        return any(hooks) or runs_unknown_code(inner)
     return not _home_of_step(optimizer).startswith("torch.optim.") or _has_own_code(optimizer)
 
 
 def _home_of_step(optimizer: Optimizer) -> str:
-    return getattr(type(optimizer).step, "__module__", None) or ""
+    return getattr(type(_unwrapped(optimizer)).step, "__module__", None) or ""
+
+
+def _unwrapped(optimizer: Optimizer) -> Optimizer:
+    home = getattr(type(optimizer).step, "__module__", "")
+    return getattr(optimizer, _WRAPPERS[home]) if home in _WRAPPERS else optimizer
 
 
 def may_stream(optimizer: Optimizer) -> bool:
