@@ -8,6 +8,7 @@ from torch.optim import Optimizer
 from cotune.collective.core.norms import Survey
 from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats, Shapes
+from cotune.torch.hybrid.heap import Heap
 from cotune.torch.hybrid.pod import ShardedPod
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.memory import as_shard_of, local, sharded_dim, to_array
@@ -20,6 +21,7 @@ class ShardGradients(Gradients):
         self._pod, self.pod_shards = pod, pod.size
         super().__init__(model, optimizer)
         self.weight = pod.size  # FSDP2 leaves a mean.
+        self._heap = Heap(self.local.nbytes)
 
     @property
     def alternates(self) -> bool:
@@ -29,6 +31,8 @@ class ShardGradients(Gradients):
     def begin(self, halved: bool = False, by_tiles: bool = True) -> None:
         self._pod.reshard()
         super().begin(halved)
+        if self._is_large:
+            self._heap.trim_if_grown()
 
     def end(self, unscale: float = 1.0) -> None:
         super().end(unscale)

@@ -125,7 +125,7 @@ class Move:
             self._start = local(parameter).clone()
             return
         assert parameter.grad is not None
-        parameter, gradient = local(parameter), _in_rows(local(parameter.grad))
+        gradient, parameter = _in_rows(local(parameter.grad)), local(parameter)
         if len(rows := _rows_with_zeros(gradient)):
             weights, offsets = _in_rows(parameter), _in_rows(offset)
             self._idle = rows, gradient[rows] == 0, weights[rows], offsets[rows]
