@@ -11,12 +11,14 @@ from cotune.worker.core.bit_rate import LEAST_SHARE, MOST_SHARE, BitRate
 BITS, OWN_S = 0.4, 0.5
 
 
-def bits_sent(capacities, queues=None, clock_ahead_s=0.0, straggling_s=0.0, least=inf):
+def bits_sent(
+    capacities, queues=None, clock_ahead_s=0.0, straggling_s=0.0, least=inf, floor=inf, bits=BITS
+):
     """A capacity is the bits that cross in a step's own time. They land a step late."""
     rate, now, sent = BitRate(), 0.0, [0.0]
     for capacity, queued_s in zip(capacities, queues or [0.0] * len(capacities), strict=True):
         waited_s = straggling_s + 0.01 + max(queued_s, OWN_S * (sent[-1] / capacity - 1))
-        sent.append(rate.choose(BITS, least_bits=least))
+        sent.append(rate.choose(bits, least_bits=least, floor_bits=floor))
         rate.hear({1: now + straggling_s + clock_ahead_s}, now + waited_s)
         rate.observe(OWN_S, now, now + waited_s)
         now += waited_s + OWN_S
@@ -34,6 +36,19 @@ def test_no_link_takes_a_run_below_the_bits_of_its_setting(capacities):
 def test_bits_that_need_no_credit_keep_under_the_setting_and_over_both_floors(capacities, least):
     sent = bits_sent(capacities, least=least)
     assert max(least, LEAST_FITTING_SHARE * BITS) <= min(sent) <= max(sent) <= BITS * (1 + 1e-9)
+    sent = bits_sent(capacities, least=least / 2, floor=0.0, bits=0.25)
+    assert max(least / 2, 1 / 128) <= min(sent) <= max(sent) <= 0.25 * (1 + 1e-9)
+
+
+def test_a_queue_takes_a_job_under_an_eighth_of_its_bits_only_where_its_floor_is_that_low():
+    link = [5.0] * 50, [0.0] + [0.3] * 49
+    assert bits_sent(*link, least=0.001, floor=1.0, bits=0.25)[-1] == pytest.approx(1 / 32)
+    assert bits_sent(*link, least=0.001, floor=0.06, bits=0.25)[-1] == pytest.approx(0.02)
+
+
+def test_a_job_puts_up_with_a_short_queue_once_its_bits_are_few():
+    sent = bits_sent([5.0] * 300, [0.0] + [0.02] * 299, least=0.001, floor=0.0)
+    assert BITS / 4 < min(sent) < BITS / 2
 
 
 def test_without_need_of_credit_a_job_sends_what_fits_for_good_and_soon_recovers():

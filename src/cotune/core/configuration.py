@@ -35,6 +35,8 @@ _ON_TIME_OF_ONE_BIT = 0.09
 _CALM_RATE, _LEAST_CALM_BITS, _CALM_ON_TIME_EVERY = 0.5, 0.3, 4
 # A job that streams to its target sends what fits its link, down to this share of its bits.
 LEAST_FITTING_SHARE = 1 / 8
+# On a scarce link, a setting of up to so many bits goes on down to this share.
+_SCARCE_BITS, _SCARCE_SHARE = 0.25, 1 / 32
 
 # How the bounded coder rounds a sum of under 16 bits. It is empty for floats, and for streaming.
 #   cautious: each value's error is independent noise, and next to nothing arrives late
@@ -59,6 +61,11 @@ _LEAST_CAUTIOUS_BITS = 1.5
 def in_pod_bits(rung: float) -> float:
     """What moves between a pod's machines. Only the spine is worth coding for."""
     return FULL_BITS if rung >= FULL_BITS else IN_POD_BITS
+
+
+def fewest_fitting(bits: float) -> float:
+    """The fewest that workers may come down to from a streamed setting's bits, on any link."""
+    return bits * (_SCARCE_SHARE if bits <= _SCARCE_BITS else LEAST_FITTING_SHARE)
 
 
 class Setting(

@@ -59,7 +59,7 @@ class Signals(Struct, frozen=True, array_like=True):
     dropped_distances: int = 0
     # Of a streamed or coded step: floats would leave zeros out, and only they can show how many.
     is_sparse: bool = False
-    # Under the bounded coder: what a pod's payloads really took for each value.
+    # For each value: what the bounded coder's payloads really took, or what the lead streamed.
     sent_bits: float | None = None
 
 

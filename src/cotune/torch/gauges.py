@@ -27,7 +27,7 @@ class Gauges:
         self.setting: Setting | None = None
         self._sums = self._read_at = _Sums()
         self._means: dict[str, float] = {}
-        # Of the last step, if the bounded coder made its sum.
+        # Of the last step, if it was coded or streamed.
         self._coding: dict[str, float] = {}
 
     def add(self, step: Measurement) -> None:
@@ -36,8 +36,9 @@ class Gauges:
         sent = sum(transfer.sent_bytes for transfer in step.transfers)
         added = 1, step.step_s, max(waiting_s, 0.0), step.parts.spine_s, sent
         self._sums = _Sums(*map(sum, zip(self._sums, added, strict=True)))
-        bits, noise = step.signals.sent_bits, step.codec_error or 0.0
-        self._coding = {} if bits is None else {"sent_bits": bits, "added_noise": noise}
+        noise = {} if step.setting.streams else {"added_noise": step.codec_error or 0.0}
+        bits = step.signals.sent_bits
+        self._coding = {} if bits is None else {"sent_bits": bits, **noise}
 
     def read(self) -> dict[str, float]:
         """Means over the steps since the last reading, which stands if there have been none."""

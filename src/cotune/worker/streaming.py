@@ -24,7 +24,7 @@ from cotune.core.labels import Kind
 from cotune.worker.broadcast import broadcast_buffers
 from cotune.worker.context import Context
 from cotune.worker.core.ballots import count, pack, unpack
-from cotune.worker.core.bit_rate import BitRate
+from cotune.worker.core.bit_rate import BitRate, floor_bits
 from cotune.worker.core.crossing import Parcel
 from cotune.worker.core.round import TALLY_TYPE, Decide, Sequel
 from cotune.worker.core.round_messages import Ballot, Committed, Orders, Ready, Spread, Start
@@ -116,7 +116,7 @@ class Streaming:
             verdict.non_finite_ranks,
             verdict.offer,
         )
-        landing = partial(self._land, arrivals)
+        landing = partial(self._land, arrivals, sum(bits))
         return Decided(verdict, foreign_stamps, landing, busy_s + waited_s, vote)
 
     async def settle(self, spread: Spread) -> int:
@@ -163,16 +163,17 @@ class Streaming:
         """Each worker's own choice, for the shards that it codes. A pin's bits do not yield."""
         configuration, setting = self._rounds.configuration, self._rounds.configuration.setting
         is_pinned = len(self._context.spec.offered) == 1 or configuration.warrant == "pin"
-        limits = setting.step_bits, self._elsewhere, self._least_bits
+        floor = floor_bits(self._context.spec, configuration.grant, self._own_s)
+        limits = setting.step_bits, self._elsewhere, self._least_bits, floor
         bits = None if is_pinned else self._rate.choose(*limits)
         return setting.parts(bits, stamp.step, self._rate_share)
 
-    async def _land(self, arrivals: Arrivals) -> Applied:
+    async def _land(self, arrivals: Arrivals, sent_bits: float) -> Applied:
         applied = await land(self._trainer, self._context.holdings, arrivals)
         self._rate_share = applied.rate_share
         if applied.signals.rate_has_fallen:  # Harm may then last.
             self._least_bits = inf
-        return applied
+        return replace(applied, signals=replace(applied.signals, sent_bits=sent_bits))
 
     def _decide_in_pod(self, vote: Ready) -> Sequel:
         if vote.digest is None:

@@ -17,6 +17,9 @@ from cotune.lab.scenario.recording import Row, Run
 SIGNAL_NOISE = 0.3
 _LOG_SIGMA = math.sqrt(math.log1p(SIGNAL_NOISE**2))
 _DRAWS_AT_ONCE = 64
+# Of the progress that fewer streamed bits cost, this share has only not landed yet. It does within
+# about so many steps, once the bits are back. journal/late-bits.md has the measurements.
+_UNLANDED_SHARE, _LANDING_STEPS = 0.6, 20
 
 
 def job_random(seed: int, job: str, purpose: str) -> np.random.Generator:
@@ -49,6 +52,7 @@ class Replay:
         # The part of a round that the cursor is ahead of the samples, as a negative number.
         self.credit = 0.0
         self.job = job
+        self._unlanded = 0.0
         self._last_setting: Setting | None = None
         summed = {setting.bits for setting in job.offered if not setting.streams}
         self._precisions = sorted(summed, reverse=True)
@@ -84,6 +88,19 @@ class Replay:
             return
         self._last_setting = setting
         self.cursor = advance(self.cursor, self.job.recording, setting)
+        while self.credit >= 1:
+            self.credit -= 1
+            self.cursor = advance(self.cursor, self.job.recording, setting)
+
+    def stream(self, setting: Setting, bits: float, share: float = 1.0) -> None:
+        """As `advance`, for a streamed step that really sent `bits`."""
+        worth = self.worth(setting, bits)
+        behind = _UNLANDED_SHARE * (1 - worth)
+        # As much as would wait, had the whole run sent so few.
+        lasting = behind and behind * (self.cursor.position + 1) / worth
+        landed = max(self._unlanded - lasting, 0.0) / _LANDING_STEPS
+        self._unlanded += behind - landed
+        self.advance(setting, share * worth + landed)
 
     def worth(self, setting: Setting, bits: float) -> float:
         """Of a streamed step with fewer bits than its setting's, by the runs that had as few."""
@@ -102,7 +119,7 @@ class Replay:
         own, fewer = np.interp(np.log([setting.bits, bits]), *self._costs[kind])
         return min(math.exp(own - fewer), 1.0)
 
-    def signals(self) -> Signals:
+    def signals(self, streamed_bits: float | None = None) -> Signals:
         """What the workers report of the last round."""
         setting, loss = self.cursor.setting, self.cursor.loss
         if setting is None or math.isnan(loss):
@@ -116,7 +133,7 @@ class Replay:
             _or_absent(self._now.noise_scale * factors[-1]),
             tuple([(bits, error * factor) for (bits, error), factor in errors]),
             _or_absent(self._now.learning_rate),
-            sent_bits=self.job.stand_in.bits_sent_at(setting.bits) if is_coded else None,
+            sent_bits=self.job.stand_in.bits_sent_at(setting.bits) if is_coded else streamed_bits,
         )
 
     def _look_up(self, setting: Setting) -> None:

@@ -273,6 +273,7 @@ class JobActor:
     def _obey(self, version: int, grant: Grant) -> None:
         self._count_bytes()
         self._gateways.obey(grant)
+        self._steps.grant = grant
         gateway = self.job.name, 0, self.job.pods[0]
         self._record(ev.GrantHeard(self._clock.now, *gateway, version, 1, self._generation))
 
@@ -315,8 +316,10 @@ class JobActor:
     def _apply(self) -> Measurement:
         now, name, steps = self._clock.now, self.job.name, self._steps
         stamp, setting, parts = self._stamp(), self._configuration.setting, steps.parts
-        worth = self.replay.worth(setting, steps.streamed_bits) if setting.streams else 1.0
-        self.replay.advance(setting, self._share * worth)
+        if streamed_bits := steps.streamed_bits if setting.streams else None:
+            self.replay.stream(setting, streamed_bits, self._share)
+        else:
+            self.replay.advance(setting, self._share)
         self._live = stamp.generation, stamp.step
         self._digest = hash((self._digest, stamp.step, stamp.version))
         measurement = Measurement(
@@ -329,7 +332,7 @@ class JobActor:
             compute_s=steps.compute_s,
             codec_s=parts.coding_s,
             transfers=steps.transfers,
-            signals=self.replay.signals(),
+            signals=self.replay.signals(streamed_bits),
             attempts=steps.attempts,
             parts=parts,
         )

@@ -6,7 +6,7 @@ A streamed step waits only for its on-time bytes, behind the late ones of the st
 from collections.abc import Callable
 from functools import cache, partial
 
-from cotune.core.configuration import Setting
+from cotune.core.configuration import Grant, Setting
 from cotune.core.measurements import Parts, Transfer
 from cotune.lab.costs import WIRE_OVERHEAD, StepCost, StreamCost, step_cost
 from cotune.lab.scenario.model import ReplayJob
@@ -15,10 +15,12 @@ from cotune.lab.simulator.clock import Timer
 from cotune.lab.simulator.gateways import Gateways
 from cotune.lab.simulator.outbox import Outbox
 from cotune.lab.simulator.world import World
-from cotune.worker.core.bit_rate import BitRate
+from cotune.worker.core.bit_rate import BitRate, floor_bits
 
 # The votes go up the tree, and the verdict comes down. On a busy link they wait in its queue too.
 VERDICT_S = 0.005
+# A streamed step's vote and headers, as counted live.
+_BALLOT_BYTES = 800
 
 
 class Steps:
@@ -39,7 +41,8 @@ class Steps:
         self._cost_of = cache(partial(step_cost, job.stand_in, pod_sizes=job.pod_sizes.values()))
         self._state_bytes = job.checkpoint_bytes
         self._outbox, self._rate = Outbox(world.clock, gateways, self._round_trip_s), BitRate()
-        self._least_bits = job.spec().least_fitting_bits
+        self._spec, self.grant = job.spec(), Grant(0.0, 0.0)
+        self._least_bits = self._spec.least_fitting_bits
         self._timer: Timer | None = None
         self._computed_at = self._ready_at = 0.0
         # When the step would have been settled, on a link without limit.
@@ -102,12 +105,15 @@ class Steps:
         setting, outbox = self._setting, self._outbox
         assert setting
         now = self._clock.now
-        self.streamed_bits = self._rate.choose(setting.bits, least_bits=self._least_bits)
+        floor = floor_bits(self._spec, self.grant, self._own_s)
+        self.streamed_bits = self._rate.choose(setting.bits, 0.0, self._least_bits, floor)
         on_time, late = setting.parts(self.streamed_bits)
         self._own_s, self._posted_at = now - self.began + stream.landing_s, now
         bytes_a_bit = WIRE_OVERHEAD * (stream.on_time_bytes + stream.late_bytes) / setting.bits
         outbox.post(on_time * bytes_a_bit, partial(self._settle, 0.0))
-        outbox.post(late * bytes_a_bit, behind=on_time * bytes_a_bit)
+        outbox.post(
+            bytes_a_bit and late * bytes_a_bit + _BALLOT_BYTES, behind=on_time * bytes_a_bit
+        )
 
     def _settle(self, after_s: float) -> None:
         sent, busy_s, capped_s = self._outbox.take_usage()

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from cotune.core.configuration import LEAST_FITTING_SHARE, Configuration, Reason, Setting
+from cotune.core.configuration import Configuration, Reason, Setting, fewest_fitting
 from cotune.core.harm import MILD_BITS
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.tuning.arrays import Grid, Reals, knobs
@@ -108,7 +108,7 @@ class Hazards:
                 bars[alike & (self._grid.bits <= failure.setting.bits)] = 1.0
                 if failure.setting.streams and self._spec.least_fitting_bits < math.inf:
                     # Nor may its workers come down to them.
-                    dips = LEAST_FITTING_SHARE * self._grid.bits < failure.setting.bits
+                    dips = np.vectorize(fewest_fitting)(self._grid.bits) < failure.setting.bits
                     bars[alike & dips] = 1.0
         for age, failure in enumerate(self.failures):
             if failure.kind != "interrupted" and failure.setting in index:

@@ -5,13 +5,14 @@ steps that send more earn the credit on which later ones send less. With none le
 journal/streaming.md has the measurements.
 
 A job that ends only at its target pays for harm in time, and a wait costs it more. So its setting's
-bits are a ceiling, and it sends what fits: journal/sending-what-fits.md.
+bits are a ceiling, and it sends what fits: journal/sending-what-fits.md and journal/late-bits.md.
 """
 
 from collections.abc import Mapping
 from math import inf
 
-from cotune.core.configuration import LEAST_FITTING_SHARE
+from cotune.core.configuration import FULL_BITS, LEAST_FITTING_SHARE, Grant, fewest_fitting
+from cotune.core.jobs import JobSpec
 
 # Of the setting's bits.
 LEAST_SHARE, MOST_SHARE = 0.25, 1.5
@@ -19,18 +20,32 @@ LEAST_SHARE, MOST_SHARE = 0.25, 1.5
 MOST_CREDIT = 200.0
 # A wait of up to this share of a step's own time is let pass, and the bits then rise by as much.
 HARMLESS_WAIT = 0.04
-# They rise by this share where they are only a ceiling.
-_FITTING_RISE = 0.1
+# Where they are only a ceiling, the wait that is let pass is this share, and this over the bits:
+# the fewer are sent, the more each is worth. That also levels the jobs that share a queue.
+_LEAST_WAIT, _WAIT_AT_ONE_BIT = 0.02, 0.0007
+# They then rise by this share for each step since the last such wait, up to the second share.
+_FITTING_RISE, _MOST_RISE = 0.05, 0.25
+# Or they fall by so many times the excess wait, but only this share below what would have fitted.
+_FITTING_FALL, _MOST_UNDERSHOOT = 3, 0.05
+# Other tenants' queue holds up any step, however little it sends. So they fall under their usual
+# least share only as far as they need to, to fit into this part of the job's floor.
+_PART_OF_FLOOR = 1 / 3
 # More than two clocks drift apart in a second.
 _DRIFT = 2e-4
 # Far more bits than any setting has, so that the strain never wears down to nothing.
 _LEAST_STRAIN = 1e-3
 
 
+def floor_bits(spec: JobSpec, grant: Grant, step_s: float) -> float:
+    """What the job's guaranteed rate carries in a step; infinite until a step has been timed."""
+    whole = spec.gradient_bytes * (len(spec.pod_sizes) - 1)
+    return FULL_BITS * grant.floor * step_s / whole if step_s and whole > 0 else inf
+
+
 class BitRate:
     def __init__(self) -> None:
         self._credit = self._bits = self._bits_before = self._due_at = 0.0
-        self._rise = HARMLESS_WAIT
+        self._fits, self._rise = False, 0.0
         # By pod, the least that this worker's clock was ahead of a ballot's, and when.
         self._offsets: dict[int, tuple[float, float]] = {}
         # One over the bits that would just fit on their way here.
@@ -44,22 +59,37 @@ class BitRate:
     def observe(self, own_s: float, posted_at: float, now: float) -> None:
         """The step's pieces are in too. `own_s` is its time without waiting."""
         held_s = now - max(posted_at, self._due_at)
-        if held_s > HARMLESS_WAIT * own_s and self._bits_before:
+        if self._fits and own_s > 0:
+            self._follow(held_s / own_s)
+        elif held_s > HARMLESS_WAIT * own_s and self._bits_before:
             self.strain = max(self.strain, (1 + held_s / own_s) / self._bits_before)
         else:
-            self.strain = max(self.strain / (1 + self._rise), _LEAST_STRAIN)
+            self.strain = max(self.strain / (1 + HARMLESS_WAIT), _LEAST_STRAIN)
 
-    def choose(self, bits: float, elsewhere: float = 0.0, least_bits: float = inf) -> float:
+    def choose(
+        self, bits: float, elsewhere: float = 0.0, least_bits: float = inf, floor_bits: float = inf
+    ) -> float:
         """`elsewhere` is the highest `strain` in the other pods. `least_bits` need no credit."""
-        if least_bits < bits:
-            self._rise, chosen = _FITTING_RISE, self._fit(bits, least_bits, elsewhere)
+        self._fits = least_bits < bits
+        if self._fits:
+            enough = min(LEAST_FITTING_SHARE * bits, _PART_OF_FLOOR * floor_bits)
+            chosen = self._fit(bits, max(least_bits, enough), elsewhere)
         else:
-            self._rise, chosen = HARMLESS_WAIT, self._on_credit(bits, elsewhere)
+            chosen = self._on_credit(bits, elsewhere)
         self._bits_before, self._bits = self._bits, chosen
         return chosen
 
+    def _follow(self, wait: float) -> None:
+        allowed = _LEAST_WAIT + _WAIT_AT_ONE_BIT / self._bits
+        if wait > allowed:
+            cut = 1 + min(_FITTING_FALL * (wait - allowed), wait + _MOST_UNDERSHOOT)
+            self.strain, self._rise = max(self.strain, cut / (self._bits_before or inf)), 0.0
+        else:
+            self._rise = min(self._rise + _FITTING_RISE, _MOST_RISE)
+            self.strain /= 1 + self._rise * (1 - max(wait, 0.0) / allowed)
+
     def _fit(self, most_bits: float, least_bits: float, elsewhere: float) -> float:
-        least = max(LEAST_FITTING_SHARE * most_bits, least_bits)
+        least = max(fewest_fitting(most_bits), least_bits)
         self.strain = min(max(self.strain, 1 / most_bits), 1 / least)
         return max(1 / max(self.strain, elsewhere), least)
 
