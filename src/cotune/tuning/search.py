@@ -31,8 +31,9 @@ from cotune.tuning.policy import Assessment, Decision, JobView
 
 # Bounds the time of a pass; the other jobs' outlooks wait for the next.
 _MOST_OUTLOOKS = 16
-# A job that averages opens at these streamed bits, or at what crosses in this share of an interval.
-_OPENING_BITS, _OPENING_CROSSING = 0.25, 0.25
+# A job that averages opens at these streamed bits, or at what crosses in so many intervals. From
+# the least, its workers come down to the ladder's end by themselves.
+_OPENING_BITS, _LEAST_OPENING_BITS, _OPENING_INTERVALS = 0.25, 1 / 16, 1.5
 
 
 class SharedMemory(Struct, array_like=True):
@@ -193,7 +194,8 @@ class SearchPolicy:
         can_stream = grid.streams & (grid.accumulation == spec.default.accumulation)
         if delay[belief.default] and spec.averages and (can_stream & ~seat.off_limits).any():
             # No sum would make up for the average, and its workers send only what fits.
-            excess = np.log(crossing_s / (_OPENING_CROSSING * interval_s)).clip(0)
+            first_s = crossing_s / belief.planned_share * (_LEAST_OPENING_BITS / grid.bits).clip(1)
+            excess = np.log(first_s / (_OPENING_INTERVALS * interval_s)).clip(0)
             apart = np.abs(np.log(grid.bits / _OPENING_BITS)) + 2 * excess
             return np.asarray(apart + RULED_OUT / 10 * ~can_stream)
         if delay[belief.default] and (streamed := _first_streamed(spec)):

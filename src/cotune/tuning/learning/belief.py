@@ -34,7 +34,7 @@ _REUNION_GAIN, _STATE_SIZE, _HELD_UP = 0.25, 3, 4
 _INERTIA, _HASTE = 0.5, 0.2
 # Workers that send what fits ride out a spike by themselves, and the rest of their bits use what is
 # free. So only this share of their first so many is planned for. More would only crowd the link.
-_FITTING_SHARE, _FITTING_BITS = 1 / 6, 0.25
+_FITTING_SHARE, _FITTING_BITS = 1 / 16, 0.25
 # What a script gains by judging averaged weights, which the training loss does not show. The
 # average has removed the noise that a larger batch would, so that costs this much more an e-fold.
 _AVERAGING_GAIN, _AVERAGING_LOST = 0.25, 0.35
