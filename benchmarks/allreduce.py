@@ -65,6 +65,9 @@ class Worker:
     def on_message(self, peer, message):
         pass
 
+    def on_outage(self, peer, is_so):
+        pass
+
     def on_quiet(self, peer):
         pass
 

@@ -56,6 +56,9 @@ class Gateway:
     def on_message(self, peer, message):
         pass
 
+    def on_outage(self, peer, is_so):
+        pass
+
     def on_quiet(self, peer):
         pass
 

@@ -25,7 +25,7 @@ from cotune.transport.pacer import Pacer
 from rigs.explorer.loop import CURRENT
 from rigs.explorer.network import Network
 
-SILENCE_S = 2.0
+SILENCE_S, OUTAGE_S = 2.0, 1.0
 # Or a pod with no micro-batch could commit in the instant that it applied the step before.
 ADDING_S = 1e-6
 
@@ -41,6 +41,7 @@ class Link:
         self._epoch = 0
         # The ends that know of the present connection.
         self._up: set[Exchange] = set()
+        self._cut_at = 0.0
         network.connections.append(self)
         self._dial()
 
@@ -61,6 +62,24 @@ class Link:
             return
         self._up.add(end)
         end.linked(self._other(end).rank, self)
+
+    @property
+    def is_open(self) -> bool:
+        return self._network.is_open_both_ways(*(end.process.node for end in self._ends))
+
+    def on_cut(self) -> None:
+        self._cut_at = self._network.loop.time()
+        for end in self._ends:
+            end.process.after(1.5 * OUTAGE_S, self._watch_outage, end, False)
+
+    def _watch_outage(self, end: Exchange, was_out: bool) -> None:
+        if end.closed or end not in self._up:
+            return
+        is_out = not self.is_open and self._network.loop.time() - self._cut_at >= OUTAGE_S
+        if is_out != was_out:
+            end.outage(self._other(end).rank, is_out)
+        if is_out:
+            end.process.after(OUTAGE_S, self._watch_outage, end, True)
 
     def is_alive(self, end: Exchange) -> bool:
         other = self._other(end)
@@ -201,6 +220,9 @@ class Exchange:
     def unlinked(self, peer: int) -> None:
         self._events.on_break(peer)
         self.trouble(peer, "the connection broke")
+
+    def outage(self, peer: int, is_so: bool) -> None:
+        self._events.on_outage(peer, is_so)
 
     def collect(self, stamp: Stamp, label: Label, payload: memoryview) -> None:
         self._events.on_parcel(stamp, label, payload)

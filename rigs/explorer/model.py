@@ -101,7 +101,8 @@ class Model(Toy):
 
     async def apply(self, commit: Commit) -> Applied:
         self.note_applying()
-        await asyncio.sleep(self._world.network.delay())
+        world = self._world
+        await asyncio.sleep(world.network.delay() + world.slow_updates.get(self.rank, 0))
         self.applied = self.configuration.generation, self.state.step + 1
         return await super().apply(commit)
 

@@ -19,6 +19,11 @@ Blocks = Callable[[Hashable, Hashable], bool]
 
 
 class Connection(Protocol):
+    @property
+    def is_open(self) -> bool: ...
+
+    def on_cut(self) -> None: ...
+
     def reset(self) -> None: ...
 
 
@@ -39,7 +44,11 @@ class Network:
 
     def cut(self, blocks: Blocks) -> None:
         """`blocks(source, target)` says which nodes cannot send to which, until `heal`."""
+        were_open = [each for each in self.connections if each.is_open]
         self._cuts.append(blocks)
+        for each in were_open:
+            if not each.is_open:
+                each.on_cut()
 
     def heal(self, blocks: Blocks) -> None:
         self._cuts.remove(blocks)
@@ -54,6 +63,9 @@ class Network:
 
     def is_open(self, source: Hashable, target: Hashable) -> bool:
         return source == target or not any(blocks(source, target) for blocks in self._cuts)
+
+    def is_open_both_ways(self, one: Hashable, other: Hashable) -> bool:
+        return self.is_open(one, other) and self.is_open(other, one)
 
     def carry(
         self, source: Hashable, target: Process, callback: Callable[..., object], *args: Any
@@ -112,7 +124,7 @@ class Network:
         server, deadline = self._servers[address], self.loop.time() + timeout
         nodes = CURRENT.get().node, server.process.node
         await asyncio.sleep(self.delay())
-        while not (self.is_open(*nodes) and self.is_open(*reversed(nodes))):
+        while not self.is_open_both_ways(*nodes):
             if self.loop.time() >= deadline:
                 return "silent"
             await asyncio.sleep(timeout / 4)
@@ -126,7 +138,7 @@ class Network:
             return False
         nodes = caller.node, host.process.node
         is_paused = server and server.process.alive and not server.process.running
-        return bool(is_paused) or not (self.is_open(*nodes) and self.is_open(*reversed(nodes)))
+        return bool(is_paused) or not self.is_open_both_ways(*nodes)
 
 
 class Server:
@@ -172,10 +184,24 @@ class Channel:
         self._closed = False
         self._in_flight: deque[object] = deque()
         self._received: asyncio.Queue[object] = asyncio.Queue()
+        self._cut_at = self._sent_at = network.loop.time()
         process.on_death.append(self.close)
+
+    @property
+    def is_open(self) -> bool:
+        return self._network.is_open_both_ways(self._process.node, self.other._process.node)
+
+    def on_cut(self) -> None:
+        self._cut_at = self.other._cut_at = self._network.loop.time()
+
+    def is_unanswered(self, seconds: float) -> bool:
+        now = self._network.loop.time()
+        is_owed = self._cut_at < self._sent_at and now - self._cut_at >= seconds
+        return is_owed and not self.is_open
 
     def send(self, message: object) -> None:
         if not self._closed:
+            self._sent_at = self._network.loop.time()
             self._in_flight.append(message)
             self._network.carry(self._process.node, self.other._process, self._deliver)
 

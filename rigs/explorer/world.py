@@ -220,6 +220,8 @@ class World:
         # By rank, and the number of its process: "unknown pod" or "failed load".
         self.mistakes: dict[tuple[int, int], str] = {}
         self.slowness: dict[int, float] = {}
+        # By rank, what each of its summed updates takes.
+        self.slow_updates: dict[int, float] = {}
         self.first_weights: Callable[[int], int] = lambda rank: 0
         # The newest (generation, step) that any worker has begun.
         self.front = (0, 0)

@@ -35,6 +35,9 @@ class Member:
     def on_message(self, peer, message):
         self.messages.append((peer, message))
 
+    def on_outage(self, peer, is_so):
+        pass
+
     def on_quiet(self, peer):
         pass
 

@@ -81,4 +81,4 @@ def test_a_far_slower_worker_is_given_nothing_and_tried_ever_more_seldom():
             paces[3] = 1.0
             tried.append(now)
         quotas.observe(now, paces.items(), 0.01)
-    assert tried == [0, 1, 2, 3, 4, 125, 366, 847]
+    assert tried == [0, 1, 2, 3, 124, 365, 846]

@@ -105,6 +105,9 @@ class Arrivals:
     def on_quiet(self, peer: int) -> None:
         self._events.on_quiet(peer)
 
+    def on_outage(self, peer: int, is_so: bool) -> None:
+        self._events.on_outage(peer, is_so)
+
     def on_break(self, peer: int, why: str) -> None:
         self._events.on_break(peer)
         self.object_to(peer, why)

@@ -92,7 +92,8 @@ class TreeExchange:
 
     async def drained(self) -> None:
         for link in self._mesh.links.values():
-            await link.drained.wait()
+            if link.connection:
+                await link.drained.wait()
 
     def can_keep(self, spec: CodecSpec) -> bool:
         return self._seat.plan.can_keep(spec.expected_bits)

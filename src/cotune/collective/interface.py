@@ -76,6 +76,9 @@ class Events(Protocol):
     def on_quiet(self, peer: int) -> None:
         """Its heartbeats are overdue, though the connection stands."""
 
+    def on_outage(self, peer: int, is_so: bool) -> None:
+        """Not even its machine answers any more; or it does again, on the same connection."""
+
     def on_break(self, peer: int) -> None:
         """A connection has ended."""
 
@@ -137,7 +140,7 @@ class Exchange(Protocol):
         """On a gateway, what was posted since the last call."""
 
     async def drained(self) -> None:
-        """Returns once all that was posted has left."""
+        """Returns once all that was posted has left, but for peers with no connection."""
 
     def can_keep(self, spec: CodecSpec) -> bool:
         """Whether a step with this codec can have a courier. All workers say the same."""

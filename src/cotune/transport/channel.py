@@ -89,6 +89,10 @@ class Channel:
     def closed(self) -> bool:
         return self._writer.is_closing()
 
+    def is_unanswered(self, seconds: float) -> bool:
+        """Whether the other machine owes an acknowledgement, and has sent nothing for so long."""
+        return tcp.is_unanswered(self._socket, seconds)
+
     def send(self, message: bytes) -> None:
         """Never waits. On a closed channel it does nothing: `receive` reports the end."""
         if len(message) > MAX_MESSAGE_BYTES:

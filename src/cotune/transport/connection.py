@@ -117,6 +117,9 @@ class Connection:
             is_stray = 0 < self._received.size - before.size < _BULK_BYTES
             self.heard |= self._received.packets != before.packets and not is_stray
 
+    def is_unanswered(self, seconds: float) -> bool:
+        return tcp.is_unanswered(self._socket, seconds)
+
     def heed_cut(self) -> None:
         """What the kernel holds from before a cut must leave soon or never.
 

@@ -28,7 +28,7 @@ from cotune.transport.tls import Session
 TICK_S = 1.0
 QUIET_TICKS, SILENT_TICKS = 4, 7
 
-_DIAL_TIMEOUT_S = 5.0
+_OUTAGE_S, _DIAL_TIMEOUT_S = 1.0, 5.0
 _FIRST_REDIAL_S, _LAST_REDIAL_S = 0.02, 1.0
 _SCRATCH_BYTES = 1 << 16
 
@@ -47,6 +47,9 @@ class MeshEvents(Protocol):
 
     def on_quiet(self, peer: int) -> None:
         """Its heartbeats are overdue, though the connection stands."""
+
+    def on_outage(self, peer: int, is_so: bool) -> None:
+        """Not even its machine answers any more; or it does again, on the same connection."""
 
     def on_break(self, peer: int, why: str) -> None:
         """A connection has ended, and anything sent over it may be lost."""
@@ -76,7 +79,7 @@ class Link:
         # The peer's, if this end is the one that calls.
         self.host: str | None = None
         self.resuming: Idle | None = None
-        self._used = used
+        self._used, self._is_out = used, False
         self.drained.set()
         # With these, a link is its reader's `Sink`.
         self.on_frame = partial(events.on_frame, peer)
@@ -98,7 +101,7 @@ class Link:
     def _use(self, connection: Connection) -> None:
         self.connection, self._outbox = connection, connection.outbox
         connection.redirect(self, self.drained.set, partial(self._break, connection))
-        self._silent_ticks = 0
+        self._silent_ticks, self._is_out = 0, False
         self.down.clear()
         self._events.on_link(self.peer)
         connection.flush()
@@ -135,6 +138,9 @@ class Link:
         self._silent_ticks = 0 if connection.heard else self._silent_ticks + 1
         idle = not connection.spoke and not len(self._outbox)
         connection.heard = connection.spoke = False
+        if self._is_out != (self._silent_ticks > 0 and connection.is_unanswered(_OUTAGE_S)):
+            self._is_out = not self._is_out
+            self._events.on_outage(self.peer, self._is_out)
         if self._silent_ticks == QUIET_TICKS:
             self._events.on_quiet(self.peer)
         if self._silent_ticks >= SILENT_TICKS:

@@ -1,6 +1,7 @@
 """Opening authenticated TCP connections, and accepting them."""
 
 import asyncio
+import contextlib
 import errno
 import logging
 import os
@@ -25,8 +26,8 @@ BACKLOG = 4096
 _ACCEPTS_PER_TURN = 16
 _OUT_OF_FILES_PAUSE_S = 0.1
 
-# A probe begins anew this often, as the kernel would repeat a lost packet only after a second.
-_PROBE_TRIES = 4
+# A probe calls this often, as the kernel would repeat a lost packet only after a second.
+_PROBE_TRIES = 8
 
 Reply = Literal["listening", "vacant", "silent"]
 
@@ -69,19 +70,26 @@ async def _dial(address: Address, identity: str, key: Key, dscp: int) -> Session
 
 async def probe(address: Address, timeout: float, dscp: int = 0) -> Reply:
     """By TCP's handshake alone: its packets are small, and a busy process's kernel answers too."""
-    loop = asyncio.get_running_loop()
-    for _ in range(_PROBE_TRIES):
-        until = loop.time() + timeout / _PROBE_TRIES
+    replies: asyncio.Queue[Reply] = asyncio.Queue()
+
+    async def call() -> None:
         try:
-            async with asyncio.timeout_at(until):
-                host = await resolve(address.host)
-                with _new_socket(host, dscp) as sock:
-                    await loop.sock_connect(sock, (host, address.port))
-                    return "listening"
-        except ConnectionRefusedError:
-            return "vacant"
-        except OSError:
-            await asyncio.sleep(until - loop.time())
+            host = await resolve(address.host)
+            with _new_socket(host, dscp) as sock:
+                await asyncio.get_running_loop().sock_connect(sock, (host, address.port))
+        except OSError as error:
+            if isinstance(error, ConnectionRefusedError):
+                replies.put_nowait("vacant")
+        else:
+            replies.put_nowait("listening")
+
+    # Earlier calls stay open, as their answers may only be waiting in a long queue.
+    with contextlib.ExitStack() as calls:
+        for _ in range(_PROBE_TRIES):
+            calls.callback(asyncio.create_task(call()).cancel)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout / _PROBE_TRIES):
+                    return await replies.get()
     return "silent"
 
 

@@ -27,6 +27,8 @@ _STAMP_ACKNOWLEDGEMENTS = 1 << 4 | 1 << 7 | 1 << 9 | 1 << 11
 _INFO = struct.Struct("=16xI 48xI 28xI 32xI 8xI 48xQ Q I")
 # And bytes_received, data_segs_in.
 _RECEIVED = struct.Struct("=128xQ 16xI")
+# And retransmits, probes, last_data_recv, last_ack_recv.
+_SILENCE = struct.Struct("=2xBB 48xII")
 _TIMESPEC = struct.Struct("@ll")
 # Of struct sock_extended_err: ee_data, the offset of the last byte acknowledged.
 _EXTENDED_ERROR = struct.Struct("=12xI")
@@ -112,6 +114,19 @@ def info(sock: socket.socket) -> Info:
 def received(sock: socket.socket) -> Received:
     raw = sock.getsockopt(socket.IPPROTO_TCP, _TCP_INFO, _RECEIVED.size)
     return Received(*_RECEIVED.unpack(raw.ljust(_RECEIVED.size, b"\0")))
+
+
+def is_unanswered(sock: socket.socket, seconds: float) -> bool:
+    """Whether the kernel has had to repeat itself, and no packet has come back for so long.
+
+    A busy or paused process never causes this, as its kernel answers for it.
+    """
+    try:
+        raw = sock.getsockopt(socket.IPPROTO_TCP, _TCP_INFO, _SILENCE.size)
+    except OSError:
+        return False
+    repeats, probes, *ages_ms = _SILENCE.unpack(raw.ljust(_SILENCE.size, b"\0"))
+    return bool(repeats + probes and min(ages_ms) >= 1000 * seconds)
 
 
 def unacknowledged(sock: socket.socket) -> int:

@@ -153,7 +153,11 @@ class Rounds:
 
     @property
     def down(self) -> tuple[int, ...]:
-        return tuple(sorted(self._broken))
+        return tuple(sorted(self._broken | self._reach.out)) if self._overdue else ()
+
+    @property
+    def has_outage(self) -> bool:
+        return bool(self._overdue) and self._reach.has_outage
 
     @property
     def is_waiting(self) -> bool:
@@ -161,6 +165,9 @@ class Rounds:
         has_voted = self._verdict and not self._verdict.done()
         # An attempt listens for other pods before the script has done its part.
         return bool(has_voted or (self._overdue and not self._spec and self.parcels.is_awaited))
+
+    def take_recovery(self) -> bool:
+        return bool(self._overdue) and self._reach.take_recovery()
 
     def hears(self, rank: int) -> bool:
         return bool(self._overdue) and self._reach.hears(rank)
@@ -234,7 +241,7 @@ class Rounds:
                 case Worry():
                     self.worry()
                 case LinksDown():
-                    self._perform([*self._reach.receive(peer, decoded)])
+                    self._spread(self._reach.receive(peer, decoded))
                 case _:
                     self._perform(self._pair.receive(peer, decoded))
         except Exception as error:  # The event loop would only log it, and the job would hang.
@@ -254,6 +261,14 @@ class Rounds:
     def on_quiet(self, peer: int) -> None:
         """So that a lost worker has missed its pings too by the time that its links break."""
         self.worry()
+
+    def on_outage(self, peer: int, is_so: bool) -> None:
+        self._spread(self._reach.outage(peer, is_so))
+
+    def _spread(self, news: list[Send]) -> None:
+        self._perform([*news])
+        if news and self.has_outage:
+            self._on_worry()
 
     def _on_overdue(self) -> None:
         self._broken |= self._unmade

@@ -20,7 +20,7 @@ from cotune.history.events import GenerationEntered, InPod, RoundApplied
 from cotune.transport.control_traffic import CONTROL_TRAFFIC
 from cotune.worker.context import Context
 from cotune.worker.core.ballots import NO_DIGEST
-from cotune.worker.core.heartbeat import Doubt
+from cotune.worker.core.heartbeat import Doubt, Usual
 from cotune.worker.core.round import TALLY_TYPE
 from cotune.worker.core.round_messages import (
     Activity,
@@ -87,9 +87,12 @@ class Generation:
         # It ends when training has.
         self.training: asyncio.Task[None] | None = None
         self.finished = False
+        self.usual_step, self.usual_update = Usual(), Usual()
 
     @property
     def doubt(self) -> Doubt:
+        if self._rounds.has_outage:
+            return Doubt.OUTAGE
         if self._rounds.troubled or (self._streaming and self._streaming.in_pod.troubled):
             return Doubt.TROUBLE
         return Doubt.NONE if self._stepping else Doubt.IDLE
@@ -103,6 +106,10 @@ class Generation:
     def hears(self, rank: int) -> bool:
         """Whether a chain of the exchange's live links leads to it."""
         return self._rounds.hears(rank)
+
+    def take_recovery(self) -> bool:
+        """Whether an outage has ended since the last call."""
+        return self._rounds.take_recovery()
 
     def doing(self) -> tuple[Activity, tuple[int, ...]]:
         """What this worker is doing, and the peers to which it has no link."""
@@ -258,8 +265,11 @@ class Generation:
                 self._context, rounds, self._plan, assignment, orders, self._digest
             )
         await self._stands()
+        committed = self._clock()
         async with self._applying:
             applied = await step.apply()
+        self.usual_step.add((now := self._clock()) - began)
+        self.usual_update.add(now - committed)
         verdict = step.verdict
         skipped = bool(verdict.non_finite_ranks or not verdict.result_finite)
         self._note(applied, verdict.stamp, configuration, skipped, step.foreign_stamps)

@@ -48,7 +48,6 @@ def test_one_that_then_falls_silent_is_dropped_as_soon_as_ever(monkeypatch, capl
     assert [sign in text for text in seen] == [False, True]
 
 
-@pytest.mark.xfail(strict=True, reason="a link that answers no ping in 2.4 s counts as a partition")
 def test_a_flood_that_breaks_every_link_and_delays_each_answer_costs_no_worker():
     world = calm(steps=100)
 

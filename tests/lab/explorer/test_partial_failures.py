@@ -103,6 +103,74 @@ def test_a_flapping_worker_is_taken_back_once_and_then_only_when_it_is_steady(ra
     assert world.of(Regrouped)[-1].at > 97 + 15
 
 
+@pytest.mark.parametrize("up_s", [0.7, 1, 1.3, 2, 3])
+@pytest.mark.parametrize("down_s", [2, 3, 5, 12])
+@pytest.mark.parametrize("rank", [0, 3])
+def test_a_link_that_flaps_at_any_rate_soon_costs_no_more_than_its_worker(rank, down_s, up_s):
+    world = calm(steps=200, step_s=0.5)
+    for turn in range(int(90 / (down_s + up_s)) + 1):
+        cut_off(world, rank, 3 + turn * (down_s + up_s), down_s)
+    finish(world)
+    assert training(world, 60, 90) == {0, 1, 2, 3} - {rank}
+    assert not [each for each in world.of(Regrouped) if 60 < each.at < 90]
+
+
+@pytest.mark.parametrize("lost", [{3}, {0}, {0, 1}])
+def test_a_silent_machine_costs_five_seconds_even_with_the_lead_and_its_neighbour(lost):
+    world = in_pods([0, 0, 1, 1, 2, 2], 100)
+    for rank in lost:
+        cut_off(world, rank, 3, 10)
+    finish(world)
+    assert longest_wait(world) < 5.5
+
+
+def test_outages_that_are_short_and_rare_cost_no_worker():
+    world = calm(steps=300, step_s=0.5)
+    for began in range(3, 150, 15):
+        cut_off(world, 3, began, 2)
+    finish(world)
+    assert not world.of(Regrouped)
+
+
+def test_after_outages_have_come_and_gone_a_longer_one_is_waited_out():
+    world = calm(steps=100)
+    for began, seconds in ((3, 2), (6, 2), (9, 3), (13, 5), (19, 7)):
+        sever(world, [({0, 1}, {2, 3})], began, began + seconds)
+    finish(world)
+    assert not world.of(Regrouped)
+
+
+@pytest.mark.parametrize("update_s", [0, 0.5])
+@pytest.mark.parametrize("rank", [0, 3])
+def test_a_far_slower_worker_is_set_aside_only_if_its_update_is_slow_too(rank, update_s):
+    world = calm(steps=200)
+    world.slowness[rank], world.slow_updates[rank] = 10, update_s
+    finish(world)
+    assert (rank in training(world, 30, 50)) == (not update_s)
+    assert steps(world, 30, 50) > 35
+
+
+def test_a_slow_worker_is_tried_again_and_stays_once_it_has_recovered():
+    world = calm(steps=400, step_s=1)
+    world.slowness[3], world.slow_updates[3] = 10, 1
+    world.at(200, world.slow_updates.clear)
+    finish(world)
+    assert [each.absent for each in world.of(Regrouped)] == [(3,), (), (3,), ()]
+    gaps = [later.at - earlier.at for earlier, later in pairwise(world.of(Regrouped))]
+    assert gaps[::2] == pytest.approx([120, 240], abs=5)
+
+
+def test_a_streaming_pod_that_has_only_given_its_lead_up_is_waited_for(monkeypatch):
+    streaming(monkeypatch)
+    for tenths in range(25, 45):
+        world = in_pods([0, 0, 1], 40, checkpoint_every=600)
+        world.streams = True
+        cut_off(world, 2, 3, tenths / 10)
+        cut_off(world, 2, 3.01 + tenths / 10, 3)
+        finish(world)
+        assert not given_up(world)
+
+
 def test_the_wait_grows_with_each_failure():
     world = calm(steps=500, step_s=1)
     for began in range(3, 400, 100):

@@ -6,7 +6,7 @@ from cotune.core.jobs import JobSpec
 from cotune.lab.simulator.world import Nodes
 from cotune.transport.mesh import SILENT_TICKS
 from cotune.transport.mesh import TICK_S as LINK_TICK_S
-from cotune.worker.core.heartbeat import TICK_S, UNANSWERED_PINGS
+from cotune.worker.core.heartbeat import TICK_S
 from cotune.worker.core.quotas import Quotas
 from cotune.worker.core.round_roster import LOST_AFTER_S
 from cotune.worker.placement import QUORUM
@@ -14,7 +14,7 @@ from cotune.worker.trainer import Assignment
 
 # From a worker's death, or the start of its silence, until the lead goes on without it.
 DEAD_S = LOST_AFTER_S + TICK_S / 2
-SILENT_S = (SILENT_TICKS + 0.5) * LINK_TICK_S + UNANSWERED_PINGS * TICK_S
+SILENT_S = (SILENT_TICKS + 1) * LINK_TICK_S + TICK_S / 2
 
 
 class Participants:

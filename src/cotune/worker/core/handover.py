@@ -15,7 +15,7 @@ from cotune.worker.core.round_messages import Held, OwnPart, Present, Stashed, W
 from cotune.worker.core.slices import can_make, is_slice, slice_sources
 
 # If the lead is lost, one of these takes its place: the first few ranks, and one of each machine.
-_FIRST_HEIRS, _MOST_HEIRS = 4, 16
+_FIRST_HEIRS, _MOST_HEIRS, _MOST_NEAR = 4, 16, 64
 # Of weights; the optimizer's state adds about twice that.
 _SHARD_BYTES = 32_000_000
 _MOST_SHARDS_FOR_DISKS = 256
@@ -285,6 +285,13 @@ def copied_shards(plan: Plan, rank: int, shared: int, slices: int = 0) -> Sequen
         return 0, 1 + rank % slices
     ranks = plan.pod(rank).ranks
     return range(ranks.index(rank) % shared, shared, len(ranks))
+
+
+def near(lead: int, doors: Mapping[int, Address], pods: Sequence[int]) -> dict[int, Address]:
+    """The doors of its machine, and then of its pod."""
+    ranks = (rank for rank in doors if rank != lead and pods[rank] == pods[lead])
+    nearest = sorted(ranks, key=lambda rank: doors[rank].host != doors[lead].host)
+    return {rank: doors[rank] for rank in nearest[:_MOST_NEAR]}
 
 
 def heirs(doors: Mapping[int, Address], pods: Sequence[int]) -> dict[int, Address]:

@@ -29,12 +29,14 @@ class Probation:
     def wait_s(self, rank: int) -> float:
         return wait_after(self._failures[rank])
 
-    def blame(self, now: float, rank: int) -> None:
+    def blame(self, now: float, rank: int, least_wait_s: float = 0.0) -> None:
         if rank in self._waiting:
             return
         if now - self._cleared_at.get(rank, now) > FORGIVEN_S:
             self.forget(rank)
         self._failures[rank] += 1
+        while self.wait_s(rank) < least_wait_s:
+            self._failures[rank] += 1
         self._cleared_at[rank] = now
         if self.wait_s(rank):
             self._waiting[rank] = None
@@ -47,6 +49,10 @@ class Probation:
         self._waiting[rank] = since, now
         if now - since >= self.wait_s(rank):
             self.pardon(now, [rank])
+
+    def lapse(self, ranks: Collection[int]) -> None:
+        """Their waits begin anew."""
+        self._waiting |= dict.fromkeys(self._waiting.keys() & ranks)
 
     def pardon(self, now: float, ranks: Collection[int]) -> None:
         for rank in [rank for rank in self._waiting if rank in ranks]:

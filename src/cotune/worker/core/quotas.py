@@ -17,6 +17,8 @@ TIMED_EVERY_S = 1.0
 _TIMINGS = 5
 # Its time for a micro-batch over the usual worker's.
 _SLOW = 1.4
+# Each step with one that is far slower costs so much that two timings will do, if this far apart.
+_FAR_SLOWER, _FAR_SLOWER_FOR_S = 3.0, 2.5
 # A slow worker that is given nothing cannot be timed, so it is tried again after this long, and
 # after twice as long each time that it is still slow.
 _BENCHED_S, _LONGEST_BENCHED_S = 120.0, 1800.0
@@ -42,17 +44,29 @@ class Quotas:
         pods: Sequence[int] = (),
         even: bool = False,
     ) -> None:
-        self._workers, self._participants, self._keeps_batch = (
-            workers,
-            sorted(participants),
-            keeps_batch,
-        )
-        self._pods, self._is_even = pods, even
+        self._workers, self._keeps_batch, self._is_even = workers, keeps_batch, even
         self._ratios: dict[int, deque[float]] = defaultdict(lambda: deque(maxlen=_TIMINGS))
         # By slow rank: how many times slower, and when it was last timed.
         self.slowness: dict[int, float] = {}
         self._timed_at: dict[int, float] = {}
         self._benched_s: dict[int, float] = {}
+        # By rank that was far slower in its last timing, since when it has been.
+        self._crawls_since: dict[int, float] = {}
+        self.regroup(participants, pods)
+
+    @property
+    def far_slower(self) -> set[int]:
+        slow = {rank for rank, times in self.slowness.items() if times >= _FAR_SLOWER}
+        return set() if self._is_even else slow.intersection(self._participants if slow else ())
+
+    def regroup(
+        self, participants: Sequence[int], pods: Sequence[int], new: Iterable[int] = ()
+    ) -> None:
+        """What is known of a slow worker stands, unless a `new` process has taken its rank."""
+        self._participants, self._pods = sorted(participants), pods
+        for rank in new:
+            for record in (self._ratios, self.slowness, self._benched_s, self._crawls_since):
+                record.pop(rank, None)
         self._asked_at = -inf
         self._by_accumulation: dict[tuple[int, bool], tuple[int, ...]] = {}
         self._sizes: dict[tuple[int, int, bool], tuple[int, ...]] = {}
@@ -101,11 +115,12 @@ class Quotas:
         for rank, pace in by_rank.items():
             ratios, self._timed_at[rank] = self._ratios[rank], now
             ratios.append(pace / usual if pace - usual > least_s else 1.0)
-            known = slowness.get(rank)
+            known, crawls = slowness.get(rank), self._crawls(now, rank)
             if not known and ratios[-1] < _SLOW:
                 self._benched_s.pop(rank, None)
                 continue
-            seen, is_steady = median(ratios), len(ratios) == _TIMINGS and min(ratios) >= _SLOW
+            seen = median(ratios)
+            is_steady = crawls or (len(ratios) == _TIMINGS and min(ratios) >= _SLOW)
             if known and seen < _SLOW / _NOTABLE:
                 del slowness[rank]
             elif known and not known / _NOTABLE < seen < known * _NOTABLE:
@@ -115,6 +130,17 @@ class Quotas:
                 slowness[rank], self._benched_s[rank] = seen, min(wait_s, _LONGEST_BENCHED_S)
         if slowness != self.slowness:
             self.slowness, self._by_accumulation, self._sizes = slowness, {}, {}
+
+    def _crawls(self, now: float, rank: int) -> bool:
+        """Whether it has been far slower for long enough. Its earlier timings are then dropped."""
+        ratios = self._ratios[rank]
+        if ratios[-1] < _FAR_SLOWER:
+            self._crawls_since.pop(rank, None)
+            return False
+        if crawls := now - self._crawls_since.setdefault(rank, now) >= _FAR_SLOWER_FOR_S:
+            while min(ratios) < _FAR_SLOWER:
+                ratios.popleft()
+        return crawls
 
     def _resize(self, usual: int, all_costs: dict[int, float], streams: bool) -> dict[int, int]:
         """Every rank keeps a sample, so it has as many micro-batches, and can still be timed."""

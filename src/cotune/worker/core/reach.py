@@ -18,6 +18,20 @@ class Reach:
         self._peers, self._unmade = self._linked(rank), self._linked(rank)
         self._news = {rank: LinksDown(rank, 0, ())}
         self._heard: set[int] | None = None
+        # Peers with no connection, and those whose machines have stopped answering.
+        self._broken: set[int] = set()
+        self.out: set[int] = set()
+        self._has_recovered = False
+
+    def take_recovery(self) -> bool:
+        """Whether some worker's outages have ended since the last call."""
+        has_recovered, self._has_recovered = self._has_recovered, False
+        return has_recovered
+
+    @property
+    def has_outage(self) -> bool:
+        """Whether some worker has a peer whose machine has stopped answering."""
+        return any(news.has_outage for news in self._news.values())
 
     def hears(self, rank: int) -> bool:
         if self._heard is None:
@@ -25,12 +39,19 @@ class Reach:
         return rank in self._heard
 
     def link(self, peer: int) -> list[Send]:
-        self._unmade.discard(peer)
-        missed = [Send((peer,), it) for it in self._news.values() if it.serial]
-        return [*missed, *self._declare(self._down - {peer})] if peer in self._peers else []
+        for peers in (self._unmade, self._broken, self.out):
+            peers.discard(peer)
+        missed = self._news.values() if peer in self._peers else ()
+        return [*(Send((peer,), it) for it in missed if it.serial), *self._declare()]
+
+    def outage(self, peer: int, is_so: bool) -> list[Send]:
+        self._has_recovered |= not is_so
+        (self.out.add if is_so else self.out.discard)(peer)
+        return self._declare()
 
     def unlink(self, peers: Iterable[int]) -> list[Send]:
-        return self._declare(self._down | self._peers.intersection(peers))
+        self._broken.update(peers)
+        return self._declare()
 
     def overdue(self) -> list[Send]:
         """Links that have not been made by now are down."""
@@ -39,18 +60,16 @@ class Reach:
     def receive(self, sender: int, news: LinksDown) -> list[Send]:
         if (known := self._news.get(news.rank)) and known.serial >= news.serial:
             return []
+        self._has_recovered |= bool(known and known.has_outage and not news.has_outage)
         self._news[news.rank], self._heard = news, None
         return [Send(tuple(sorted(self._peers - {sender})), news)]
 
-    @property
-    def _down(self) -> set[int]:
-        return set(self._news[self._rank].peers)
-
-    def _declare(self, down: set[int]) -> list[Send]:
-        if down == self._down:
+    def _declare(self) -> list[Send]:
+        said = self._news[self._rank]
+        news = tuple(sorted((self._broken | self.out) & self._peers)), bool(self.out)
+        if news == (said.peers, said.has_outage):
             return []
-        serial = self._news[self._rank].serial + 1
-        return self.receive(self._rank, LinksDown(self._rank, serial, tuple(sorted(down))))
+        return self.receive(self._rank, LinksDown(self._rank, said.serial + 1, *news))
 
     def _linked(self, rank: int) -> set[int]:
         """The vote tree, and every gateway's link to the lead's pod. More would flood the spine."""

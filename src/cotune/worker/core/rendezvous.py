@@ -8,7 +8,7 @@ from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
 from cotune.core.entries import leads_to
 from cotune.core.jobs import JobSpec
-from cotune.worker.core.handover import Inventory, heirs, sources
+from cotune.worker.core.handover import Inventory, heirs, near, sources
 from cotune.worker.core.lead_work import Begin
 from cotune.worker.core.round_health import NON_FINITE_LIMIT
 from cotune.worker.core.round_messages import Held, Present, Source, Start
@@ -147,7 +147,8 @@ class Rendezvous:
         carried = {pod: self.carried(begin, its.head) for pod, its in plan.pods.items()}
         slices = self._inventory.slices and len(holders) - 2  # A checkpoint may be of another mesh.
         givers = [sources(plan, index, ranks, slices) for index, ranks in enumerate(holders)]
-        doors = heirs({rank: answer.ports.door for rank, answer in answers.items()}, self.pods)
+        all_doors = {rank: answer.ports.door for rank, answer in answers.items()}
+        doors, near_lead = heirs(all_doors, self.pods), near(plan.lead, all_doors, self.pods)
         lacking = self._inventory.lacking_own_part(begin.carried)
         landing = self._inventory.landing if self._inventory.is_live(begin.carried) else set()
         pieces = sources(plan, 0, self._inventory.landed) if landing else {}
@@ -182,6 +183,7 @@ class Rendezvous:
                 self._source(self._above(rank), rank),
                 _has_stashed_part(answers[rank], begin, carried[self.pods[rank]]),
                 plan.machine_of,
+                near_lead if rank in doors else {},
             )
 
         return {rank: start(rank) for rank in self.participants}

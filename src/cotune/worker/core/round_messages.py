@@ -127,6 +127,8 @@ class LinksDown(Message, frozen=True):
     rank: int
     serial: int
     peers: tuple[int, ...]
+    # The machine of some peer, which need not be one of those, has stopped answering.
+    has_outage: bool = False
 
 
 class OwnPart(Message, frozen=True):
@@ -427,6 +429,8 @@ class Pong(Message, frozen=True):
     # To the lead: what this rank is doing, and the peers to which it has no link.
     activity: Activity = "waiting"
     down: tuple[int, ...] = ()
+    # What it usually needs for an update, and to wake for a message; 0 if it cannot tell yet.
+    lag_s: float = 0.0
 
 
 class Probed(Message, frozen=True):
@@ -506,6 +510,8 @@ class Start(Message, frozen=True):
     has_stashed_part: bool = False
     # As `machine_of` in `Plan`.
     machines: tuple[int, ...] = ()
+    # For an heir: the doors of those that are most likely to be lost with the lead.
+    near_lead: dict[int, Address] = {}
 
     @property
     def is_apart(self) -> bool:
@@ -534,10 +540,11 @@ class Spare(Message, frozen=True):
 
 
 class Probe(Message, frozen=True):
-    """Try these doors, by rank."""
+    """Try these doors, by rank, for so long."""
 
     survey: int
     doors: dict[int, Address]
+    seconds: float
 
 
 class Hung(Message, frozen=True):

@@ -79,6 +79,8 @@ class Roster:
         self._starts: Mapping[int, Start] = {}
         # Those of the last group that have not hung up. One that does holds back at once.
         self._senders = set(range(workers))
+        # Those that have, and whose process may yet live: it may only have given this lead up.
+        self.strays: set[int] = set()
         # Until when no group is gathered, unless one of these ranks answers.
         self._awaited: dict[int, float] = {}
         self._ration = Ration(1.0)
@@ -89,7 +91,11 @@ class Roster:
         self.probation = Probation()
         # Others cannot reach all the rest. By rank, until when a roll call waits for their answer.
         self._apart: dict[int, float] = {}
-        self._unblamed: set[int] = set()
+        # Those that have been blamed since they last connected.
+        self._blamed: set[int] = set()
+        # Those that have fallen silent since the last generation began, and how often most have.
+        self._silenced: set[int] = set()
+        self.isolations = 0
 
     @property
     def cause(self) -> StartCause:
@@ -198,24 +204,26 @@ class Roster:
         self._apart = {rank: until for rank, until in self._apart.items() if rank not in together}
         for rank in ranks:
             self._apart.setdefault(rank, now + LOST_AFTER_S)
-            if rank in self._starts:
-                self.probation.blame(now, rank)
+        self.blame(now, self._starts.keys() & ranks)
 
     def give_up(self, now: float, rank: int) -> None:
-        """Its process is known to be dead."""
+        """Its process is known to be dead, or out of reach."""
+        self._sought.discard(rank)
+        self.strays.discard(rank)
         if rank in self._lost_at:
             self._lost_at[rank] = min(self._lost_at[rank], now)
 
     def wait_for(self, now: float, pods: Collection[Collection[int]], seconds: float) -> bool:
-        """Holds the next group back if each of these groups has a rank that is only silent."""
-        silent = [self.unheard.intersection(ranks, self._lost_at) for ranks in pods]
+        """Holds the next group back if each of these groups has a rank that may come back."""
+        away = (self.unheard | self.strays) & self._lost_at.keys()
+        silent = [away.intersection(ranks) for ranks in pods]
         awaited = set().union(*silent) if all(silent) else ()
         self._awaited = {rank: self._lost_at[rank] + seconds for rank in awaited}
         return self._is_waiting(now)
 
     def _is_waiting(self, now: float) -> bool:
         is_due = not self.is_asked_to_save and any(now < until for until in self._awaited.values())
-        return is_due and self._awaited.keys() <= self.unheard - self._present.keys()
+        return is_due and (self.unheard | self.strays) - {*self._present} >= self._awaited.keys()
 
     def leaving_for(self, now: float) -> float:
         return now - min(now, self.launch.must_save_since, *self._leaving.values())
@@ -258,11 +266,13 @@ class Roster:
         self._lost_at.pop(rank, None)
         self._present.pop(rank, None)
         self._leaving.pop(rank, None)
+        self._blamed.discard(rank)
         before = self._processes.setdefault(rank, hello.process)
         if before != hello.process:
             self._processes[rank] = hello.process
             self._displaced.setdefault(rank, set()).add(before)
             self._apart.pop(rank, None)
+            self.strays.discard(rank)
             self.probation.forget(rank)
         if not self._starts:
             return [(rank, self._call)]
@@ -306,20 +316,29 @@ class Roster:
         self._present.pop(rank, None)
         self._leaving.pop(rank, None)
         self._lost_at[rank] = now + LOST_AFTER_S * (not silent)
+        self._silenced |= {rank} if silent else set()
         if not silent:
+            self.strays |= self._senders & {rank}
             self._senders.discard(rank)
-        elif rank in self._unblamed:
-            self._unblamed.remove(rank)
-            self.probation.blame(now, rank)
+        elif not self._starts and rank not in self._apart:  # It has held up a roll call.
+            self.blame(now, [rank])
+
+    def blame(self, now: float, ranks: Collection[int], least_wait_s: float = 0.0) -> None:
+        """One fault counts once, in however many ways it shows."""
+        for rank in () if self._was_isolated else set(ranks) - self._blamed:
+            self.probation.blame(now, rank, least_wait_s)
+        self._blamed.update(ranks)
+
+    @property
+    def _was_isolated(self) -> bool:
+        """If most fall silent, the fault is more likely the lead's own."""
+        return 2 * len(self._silenced) > len(self._processes)
 
     def review(self, now: float) -> Mail:
         """Ends a generation that has lost a worker, if the others can go on."""
         lost = sorted(self.lost(now) & self._starts.keys())
         if lost and not self.launch.is_ending and self.suffice(now, self.connected):
-            # Those that have fallen silent together are not all given up in the same tick.
-            self._unblamed = set(self._starts) - set(lost)
-            for rank in lost:
-                self.probation.blame(now, rank)
+            self.blame(now, lost)
             return self.end_generation("lost-worker", f"ranks {lost} were lost")
         return []
 
@@ -327,7 +346,9 @@ class Roster:
         assert starts.keys() <= self._present.keys(), "a generation needs its workers' answers"
         self.course.on(purpose)
         self._starts, self._senders, self.recovery = starts, set(starts), Recovery()
-        self._awaited, self._unblamed, self._sought = {}, set(), set()
+        self._awaited, self._blamed, self._sought = {}, self._blamed - starts.keys(), set()
+        self.isolations += self._was_isolated
+        self.strays, self._silenced = set(), set()
         self._apart = {rank: until for rank, until in self._apart.items() if rank not in starts}
         return [*(self.share(self._ration) if self._ration.share < 1 else ()), *starts.items()]
 

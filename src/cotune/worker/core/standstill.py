@@ -51,9 +51,16 @@ class Progress:
         if pong.down:
             self._down[rank] = {peer: before.get(peer, now) for peer in pong.down}
 
+    @property
+    def step_s(self) -> float:
+        """The shortest of late, as a step that met a fault says nothing of the next."""
+        return min(self._step_s, default=0.0)
+
+    def is_past_computing(self, now: float) -> bool:
+        return now - self.stepped_at > min(self._compute_s, default=0.0)
+
     def is_still(self, now: float) -> bool:
-        # The shortest, as a step that met a fault says nothing of the next.
-        usual_s = max([min(self._step_s, default=0.0), *self._compute_s])
+        usual_s = max([self.step_s, *self._compute_s])
         return now - self.stepped_at > max(STILL_S, _STILL_STEPS * usual_s)
 
     def links_down(self, since: float) -> list[tuple[int, int]]:

@@ -26,6 +26,12 @@ class Steering:
         self.step_s = math.inf
         # The step that is to be decided next is streamed.
         self.streams = False
+        self._quotas = Quotas(workers, (), spec.keeps_batch, (), spec.even_shares)
+
+    @property
+    def far_slower(self) -> set[int]:
+        """The ranks whose micro-batches take several times as long as the others'."""
+        return self._quotas.far_slower
 
     def enter(
         self,
@@ -33,6 +39,7 @@ class Steering:
         pods: tuple[int, ...],
         redone: int,
         carried: Held | None,
+        new: set[int],
     ) -> None:
         """`redone`: the micro-batches of the first step, if some pod has updated with them."""
         self._active_pods, self._redone, self.streams = (
@@ -45,9 +52,7 @@ class Steering:
         self._apart = carried if carried and carried.apart else None
         # Of the last streamed step that was ordered, or that any pod has updated for.
         self._shares = self._apart.spread.shares if self._apart and self._apart.spread else None
-        self._quotas = Quotas(
-            self._workers, participants, self.spec.keeps_batch, pods, self.spec.even_shares
-        )
+        self._quotas.regroup(participants, pods, new)
 
     def unites(self, following: Setting) -> bool:
         """Whether the pods must go back to one model first."""

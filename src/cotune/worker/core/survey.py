@@ -25,7 +25,10 @@ class Site(NamedTuple):
 
 
 class Survey:
-    """Of the ranks in `sites`, those that are `connected` try the machines of the `suspects`."""
+    """Of the ranks in `sites`, those that are `connected` try the machines of the `suspects`.
+
+    They do so for `spare_s` longer than usual.
+    """
 
     def __init__(
         self,
@@ -34,7 +37,9 @@ class Survey:
         sites: Mapping[int, Site],
         connected: Collection[int],
         suspects: Collection[int],
+        spare_s: float,
     ) -> None:
+        self._probe_s, self._ends_at = PROBE_S + spare_s, now + PROBE_S + ANSWER_S + 1.5 * spare_s
         self.began, self._number, self.ranks = now, number, set(sites)
         machines = defaultdict(list)
         for rank, (pod, door) in sites.items():
@@ -46,7 +51,7 @@ class Survey:
         self._missed: dict[int, set[int]] = {}
 
     def questions(self) -> list[tuple[int, Probe]]:
-        probe = Probe(self._number, self._doors)
+        probe = Probe(self._number, self._doors, self._probe_s)
         return [(rank, probe) for rank in self._asked]
 
     def hear(self, rank: int, answer: Probed) -> None:
@@ -54,7 +59,7 @@ class Survey:
             self._missed[rank] = set(answer.missed)
 
     def is_over(self, now: float) -> bool:
-        return len(self._missed) == len(self._asked) or now - self.began >= PROBE_S + ANSWER_S
+        return len(self._missed) == len(self._asked) or now >= self._ends_at
 
     @property
     def alive(self) -> set[int]:

@@ -142,13 +142,14 @@ async def try_door(ticket: Ticket, door: Address, asks_recipe: bool = False) -> 
         return await _greet(channel, Whereabouts(0, door, "waits", asks_recipe=asks_recipe))
 
 
-async def probe_door(placement: Placement, door: Address) -> Reply:
-    return await probe(seen_from(placement.lead, door), PROBE_S, placement.ticket.dscp)
+async def probe_door(placement: Placement, door: Address, seconds: float = PROBE_S) -> Reply:
+    return await probe(seen_from(placement.lead, door), seconds, placement.ticket.dscp)
 
 
 async def probe_doors(placement: Placement, order: Probe) -> Probed:
     ranks = [rank for rank in order.doors if rank != placement.rank]
-    replies = await asyncio.gather(*(probe_door(placement, order.doors[rank]) for rank in ranks))
+    probes = (probe_door(placement, order.doors[rank], order.seconds) for rank in ranks)
+    replies = await asyncio.gather(*probes)
     missed = (rank for rank, reply in zip(ranks, replies, strict=True) if reply != "listening")
     return Probed(order.survey, tuple(missed))
 

@@ -3,12 +3,12 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 
 import msgspec
 
 from cotune.transport import Channel, ChannelClosed
-from cotune.worker.core.heartbeat import Doubt, Naps, Pulse
+from cotune.worker.core.heartbeat import Doubt, Naps, Pulse, Senses
 from cotune.worker.core.round_messages import (
     Finished,
     Given,
@@ -46,9 +46,10 @@ class Gathering:
         on_change: Callable[[], None],
         on_uploaded: Callable[[Uploaded], None],
         on_failed: Callable[[Stop], None],
-        hears: Callable[[int], bool],
+        senses: Senses,
     ) -> None:
-        self._roster, self._own_rank, self._hears = roster, own_rank, hears
+        self._roster, self._own_rank, self._hears = roster, own_rank, senses.hears
+        self.spare_s = senses.spare_s
         self._on_change, self._on_uploaded, self._on_failed = on_change, on_uploaded, on_failed
         self.on_answer: Callable[[int, Pong | Probed], None] = lambda *_: None
         self.on_hang_up: Callable[[int], None] = lambda _: None
@@ -76,14 +77,18 @@ class Gathering:
         before, self._doubt, self._was_short = self._doubt, doubt, None
         if not (doubt or before):
             return
-        is_short = bool(doubt) and self._is_short
+        is_short, spare_s = bool(doubt) and self._is_short, self.spare_s()
         for rank in self._channels.keys() - {self._own_rank}:
-            sign = self._pulses[rank].tick(doubt)
+            sign = self._pulses[rank].tick(doubt, spare_s)
             if sign == "ping":
                 self.post([(rank, Ping(is_short=is_short or self._pulses[rank].is_faint))])
             elif sign == "silent" and self._roster.may_lose_some:
                 self._drop(rank, "it is silent", silent=True).abort()
         self._was_short = None
+
+    def out(self, ranks: Iterable[int]) -> set[int]:
+        """Those whose machines have not acknowledged the last tick's ping."""
+        return {rank for rank in ranks if rank in self._channels and self._pulses[rank].is_out}
 
     def ping(self, ranks: Collection[int]) -> None:
         ping = Ping(is_short=bool(ranks) and self._is_short)
@@ -140,7 +145,7 @@ class Gathering:
         if earlier := self._channels.get(rank):
             earlier.abort()
         self._channels[rank], self._processes[rank] = channel, hello.process
-        self._pulses[rank] = Pulse(lambda: self._hears(rank))
+        self._pulses[rank] = Pulse(lambda: self._hears(rank), channel.is_unanswered)
         self._to_see_off.add(rank)
         self._roster.found(self._clock(), rank)
         self.post(self._roster.hello(hello))

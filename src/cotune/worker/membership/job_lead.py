@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import time
 from collections.abc import Callable, Iterable
 
@@ -12,29 +11,26 @@ from cotune.core.configuration import Setting
 from cotune.core.entries import Ending, Manifest, outcome_of
 from cotune.core.jobs import StartCause
 from cotune.core.measurements import Measurement
-from cotune.core.messages import ORIGIN, TOKEN_BITS, Report
-from cotune.history.events import CheckpointAcknowledged, GenerationAsked, RecipeDeclared, Regrouped
+from cotune.core.messages import ORIGIN, Report
+from cotune.history.events import CheckpointAcknowledged, RecipeDeclared, Regrouped
 from cotune.transport import Channel
 from cotune.worker.abilities import follows
 from cotune.worker.context import Context
 from cotune.worker.core import lead_work as ledger_side
 from cotune.worker.core.digests import differing_step
-from cotune.worker.core.handover import Inventory, uploaders
-from cotune.worker.core.heartbeat import TICK_S, Doubt
+from cotune.worker.core.handover import uploaders
+from cotune.worker.core.heartbeat import TICK_S, Doubt, Senses
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.life import CourseEvent
 from cotune.worker.core.pauses import PauseDetector
-from cotune.worker.core.pod_state import wait_s
-from cotune.worker.core.rendezvous import UNKNOWN_POD, Rendezvous, newest_of
+from cotune.worker.core.rendezvous import newest_of
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_health import NON_FINITE_LIMIT, Health
 from cotune.worker.core.round_messages import (
     Cut,
-    Finished,
     Hello,
     Objection,
     Orders,
-    Present,
     Ready,
     Setback,
     Start,
@@ -47,16 +43,13 @@ from cotune.worker.core.solo_lead import SoloLead
 from cotune.worker.core.spine_wait import SpineWait
 from cotune.worker.core.steering import Steering
 from cotune.worker.membership.controller_link import ControllerLink
-from cotune.worker.membership.departure import OVERDUE_SHARE
+from cotune.worker.membership.convener import Convener
 from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.shutdown import Shutdown
-from cotune.worker.membership.vacancy import landmarks
-from cotune.worker.membership.vetting import Vetting
+from cotune.worker.membership.timekeeper import Timekeeper
 from cotune.worker.membership.watchdog import Watchdog
-from cotune.worker.trainer import Applied, HasOwnPart, Resizes, ShowsSteps
+from cotune.worker.trainer import Applied, Resizes, ShowsSteps
 
-# How often a job that cannot go on says what it is waiting for.
-REMINDER_S = 30.0
 # Before a save, streaming pods get this long to end at a commit, where none is a step ahead.
 LAST_STEPS_S = 2.0
 _UNACKNOWLEDGED = (
@@ -68,28 +61,20 @@ _log = logging.getLogger(__name__)
 
 
 class JobLead:
-    """`last` began this worker's last generation. `doubt` and `hears` are its own."""
+    """`last` began this worker's last generation."""
 
     def __init__(
-        self,
-        context: Context,
-        fingerprint: int,
-        last: Start | None,
-        doubt: Callable[[], Doubt],
-        hears: Callable[[int], bool],
+        self, context: Context, fingerprint: int, last: Start | None, senses: Senses
     ) -> None:
         place, self._trainer, self._recorder, self._tasks, self._randomness, *_ = context
-        self._placement, self._holdings = place, context.holdings
-        self._has_rank_state, self._slices = context.has_rank_state, context.slices
+        self._placement = place
         self._steering = Steering(context.spec, place.workers, self._trainer.elastic)
         self._resizes = self._trainer if isinstance(self._trainer, Resizes) else None
-        self._clock, self._doubt = asyncio.get_running_loop().time, doubt
+        self._clock, self._senses = asyncio.get_running_loop().time, senses
         ticket, workers, live = place.ticket, place.workers, context.holdings.live
         kind = Lead if ticket.controllers else SoloLead
         self._lead = kind(ticket.control_interval, place.keeps_checkpoints)
         self._controller = ControllerLink(context, self._lead, self._perform)
-        self._pods = last.pods if last else (UNKNOWN_POD,) * workers
-        self._launch_id = last.launch if last else 1 + self._randomness.getrandbits(30)
         self._roster = Roster(
             self._clock(),
             workers,
@@ -105,7 +90,7 @@ class JobLead:
         if last and last.participants[0] != place.rank:
             self._roster.probation.blame(self._clock(), last.participants[0])
         listeners = self._review, self._on_uploaded, self._on_failed
-        self._gathering = Gathering(self._roster, place.rank, *listeners, hears)
+        self._gathering = Gathering(self._roster, place.rank, *listeners, senses)
         self._watchdog = Watchdog(
             context, self._roster, last, self._gathering, self._set_aside, self._review
         )
@@ -113,20 +98,19 @@ class JobLead:
             context, self._lead, self._roster, self._gathering, self._perform, self._review
         )
         self.fail, self.hurry = self._shutdown.fail, self._roster.hurry
-        self._vetting = Vetting(context, self._review)
         self._health = Health(context.spec.default.accumulation)
         self._spine_wait, self._uploads = SpineWait(), Uploads(self._trainer.shards)
         # The ranks that could upload a snapshot.
         self._uploaders: list[int] = []
         self._gateways: list[int] = []
         self.absent_parts: dict[int, bytes] = {}
-        # The group for which a generation was last requested, or that is in it.
-        self._rendezvous: Rendezvous | None = None
-        # The generation that any cause for going back is about.
-        self._blamed = 0
-        self._closed_at, self._whole_at = math.inf, self._clock()
+        parts = self._lead, self._roster, self._gathering, self._shutdown, self._steering
+        callbacks = self._perform, self._review, self._end_generation
+        self._convener = Convener(context, last, *parts, self._uploads, *callbacks)
+        watched = self._lead, self._roster, self._controller, self._watchdog, self._shutdown
+        self._timekeeper = Timekeeper(place, *watched, self._perform)
         self._enter(generation=0, restored_step=0)
-        self._timers = [self._tasks.start(work) for work in (self._keep_time(), self._watch())]
+        self._timers = [*map(self._tasks.start, (self._timekeeper.run(), self._watch()))]
 
     def _enter(self, generation: int, restored_step: int) -> None:
         self._generation, self._restored_step = generation, restored_step
@@ -140,7 +124,9 @@ class JobLead:
         self._reached, self._last_step = False, 0
         self._wants_proof = self._is_empty = False
         # The ranks that keep a generation which only saves from opening.
-        self._fetching = self._rendezvous.awaited if self._rendezvous else set[int]()
+        self._fetching = (
+            self._convener.rendezvous.awaited if self._convener.rendezvous else set[int]()
+        )
 
     @property
     def running(self) -> int:
@@ -161,23 +147,18 @@ class JobLead:
 
     @property
     def is_outnumbered(self) -> bool:
-        """More of the workers could train under another lead."""
+        """The job would do better under another lead."""
         return self._watchdog.is_outnumbered and self._launch.state == "going"
 
     @property
     def holds_up_save(self) -> bool:
         """Its own worker is still fetching the state, so one that has it should lead."""
         is_fetching = self.running and self._placement.rank in self._fetching
-        return bool(is_fetching) and not self._save_can_wait
+        return bool(is_fetching) and not self._shutdown.save_can_wait
 
     @property
     def _saving(self) -> bool:
         return self._course.state == "saving"
-
-    @property
-    def _save_can_wait(self) -> bool:
-        """After that, a worker that is being ended leaves the generation to stash its step."""
-        return self._roster.leaving_for(self._clock()) < OVERDUE_SHARE * self._placement.grace
 
     async def attend(self, channel: Channel, hello: Hello) -> None:
         await self._shutdown.attend(channel, hello)
@@ -185,7 +166,7 @@ class JobLead:
     async def close(self) -> None:
         for timer in self._timers:
             timer.cancel()
-        self._vetting.close()
+        self._convener.close()
         self._shutdown.close()
         try:
             await self._shutdown.see_off()
@@ -194,9 +175,10 @@ class JobLead:
             self._gathering.close()
             await self._controller.close()
 
-    def _set_aside(self, why: str) -> None:
-        if not self._controller.lacks_leader:  # Or no other generation could begin.
+    def _set_aside(self, why: str) -> bool:
+        if can_regroup := not self._controller.lacks_leader:
             self._end_generation("lost-worker", why)
+        return can_regroup
 
     def _on_failed(self, failure: Stop) -> None:
         self._shutdown.on_failed(failure)
@@ -277,20 +259,23 @@ class JobLead:
         now, steering = self._clock(), self._steering
         if applied.needs_one_model and steering.spec.may_stream:
             steering.spec = steering.spec.as_one_model()
-            if self.running and not setting.streams and len(set(self._pods)) > 1:
+            if self.running and not setting.streams and len(set(self._convener.pods)) > 1:
                 # So that the tuner hears of it.
                 self._course.regroup("rejoined", "the optimizer needs one model")
         if self.running and applied.finished:
             self._course.on("finish")
             self._roster.probation.pardon(now, range(self._placement.workers))  # All get the end.
+            self._admit_joiners()
         self._reached = applied.reached
         self._wants_proof = applied.signals.unproven and not applied.finished
         self._shutdown.has_veterans = True
         measurement = steering.measure(now, self._vote, setting, step_s, update_s, applied.signals)
         measurement = replace(measurement, paused_s=self._pauses.take(now, time.process_time()))
         self._recorder.measured(measurement)
-        self._watchdog.step(step_s, self._vote.compute_s)
-        if self._rendezvous and (hint := self._spine_wait.hint(self._rendezvous.spec, measurement)):
+        self._watchdog.step(step_s, self._vote.compute_s, setting.accumulation)
+        if self._convener.rendezvous and (
+            hint := self._spine_wait.hint(self._convener.rendezvous.spec, measurement)
+        ):
             _log.warning("%s", hint)
         if follows(self._trainer, ShowsSteps):
             self._trainer.measured(measurement)
@@ -324,7 +309,7 @@ class JobLead:
             self._end_generation("diverged", why)
 
     def _end_generation(self, cause: StartCause, why: str) -> None:
-        self._blamed = self._generation
+        self._convener.blamed = self._generation
         self._gathering.post(self._roster.end_generation(cause, why))
         self._perform(self._lead.end_generation(self._clock()))
 
@@ -339,15 +324,15 @@ class JobLead:
             return  # No other generation could begin, and this one may yet go on.
         self._gathering.post(roster.review(self._clock()))
         if not roster.running:
-            return self._request_generation()
-        if self._fetching and not (self._save_can_wait or self.holds_up_save):
+            return self._convener.request()
+        if self._fetching and not (self._shutdown.save_can_wait or self.holds_up_save):
             return self._end_generation("pre-empted", "the save cannot wait for ranks that lag")
         if course.is_trained and not (roster.leaving or roster.joiners or self.lacks_ranks):
             return  # Its last step is being saved already.
         if self._saving or self._launch.is_closed:
             return
         if roster.is_asked_to_save:
-            if self._wants_proof and self._save_can_wait and not self.lacks_ranks:
+            if self._wants_proof and self._shutdown.save_can_wait and not self.lacks_ranks:
                 return
             # After a step without a finite loss, the next few show whether the weights are sound.
             why = f"ranks {sorted(roster.leaving)} are being ended"
@@ -361,110 +346,29 @@ class JobLead:
                 course.regroup("pre-empted", why)
             elif not self._lead.weights_in_doubt:
                 self._end_generation("pre-empted", why)
-        elif joiners := sorted(roster.joiners):
-            course.regroup("rejoined", f"ranks {joiners} have joined")
+        elif self._admit_joiners() and course.reason and course.is_trained:
             # Streaming pods that are cut short as they settle might have to go back.
-            if (
-                course.reason
-                and course.is_trained
-                and (course.state == "storing" or self.lacks_ranks)
-            ):
+            has_settled = course.state == "storing"
+            if has_settled or self.lacks_ranks:
                 self._end_generation(*course.reason)
 
-    def _is_gathered(self) -> bool:
-        rendezvous, answers = self._rendezvous, self._roster.gathered(self._clock())
-        return bool(
-            rendezvous
-            and rendezvous.gathered == answers
-            and rendezvous.is_asked_to_save == self._roster.is_asked_to_save
-        )
-
-    def _take_stock(self, answers: dict[int, Present]) -> Inventory | None:
-        """None while backups are being fetched."""
-        place, trainer, recovery = self._placement, self._trainer, self._roster.recovery
-        if recovery.is_waiting(answers):
-            return None
-        own_shard = isinstance(trainer, HasOwnPart)
-        personal = own_shard and not trainer.elastic
-        backups = *self._holdings.backups.values(), *recovery.parts
-        needs = own_shard, personal, backups, self._has_rank_state, self._slices
-        held = Inventory(answers, place.workers, trainer.shards, *needs)
-        if held.wanted and (keeper := recovery.ask(held.keepers, place.pod)) is not None:
-            self._gathering.post([(keeper, held.wanted)])
-            return None
-        return held
-
-    def _request_generation(self) -> None:
-        now, place = self._clock(), self._placement
-        self._shutdown.turn_away_strangers()
-        if self._launch.state == "standing by":
-            return self._shutdown.give_way() if self._roster.leaving else None
-        answers = self._roster.gathered(now)
-        if not answers or place.rank not in answers or self._is_gathered():
-            return
-        if self._roster.cause in ("diverged", "undone") and newest_of(answers)[0] > self._blamed:
-            return self._end_generation("lost-worker", "the job has gone on under another lead")
-        if not (any(newest_of(answers)) or self._vetting.has_passed()):
-            return
-        if not (held := self._take_stock(answers)):
-            return
-        lost = [[r for r, its in enumerate(self._pods) if its == pod] for pod in held.lost_pods]
-        if self._roster.wait_for(now, lost, wait_s(place.checkpoint_every)):
-            words = "waiting for the streaming pods %s, as going on without them means going back"
-            return _log.warning(words, sorted(held.lost_pods))
-        spec, saving = self._steering.spec, self._roster.is_asked_to_save
-        save = saving, self._roster.is_quorum(answers), self._save_can_wait
-        rendezvous = Rendezvous(place.rank, answers, held, self._pods, spec, self._launch_id, *save)
-        self._rendezvous, self._launch_id = rendezvous, rendezvous.launch
-        self._lead.inherit(rendezvous.setbacks)
-        newest = max((its.live.position[1] for its in answers.values() if its.live), default=0)
-        if held.without_state and newest > self._lead.checkpoint_step:
-            words = "step %d can be neither saved nor trained on without the `state` of ranks %s"
-            _log.warning(words, newest, sorted(held.without_state))
-        cause = self._roster.cause
-        if rendezvous.has_diverged:
-            cause, self._blamed = "diverged", rendezvous.after
-        elif rendezvous.saving and cause != "diverged":
-            cause = "pre-empted"
-        self._roster.note_cause(cause)
-        if rendezvous.saving and not (
-            any(rendezvous.held) or rendezvous.stashed or cause == "diverged"
-        ):
-            # A generation would only give up what others may hold.
-            return self._shutdown.release(None)
-        token = rendezvous.launch << TOKEN_BITS
-        token |= self._randomness.getrandbits(TOKEN_BITS)
-        unopposed, whole = self._roster.is_unopposed(answers), self._roster.is_whole(answers)
-        senders = rendezvous.senders(place.near_pods)
-        participants = (
-            rendezvous.after,
-            rendezvous.held,
-            unopposed,
-            whole,
-            landmarks(place, answers),
-            rendezvous.stashed,
-            rendezvous.stashed_life,
-            rendezvous.saving,
-            len({self._pods[rank] for rank in self._roster.unheard} - {UNKNOWN_POD}),
-            self._uploads.survivor(senders) if senders else None,
-            rendezvous.lost,
-        )
-        self._recorder.record(
-            GenerationAsked, rendezvous.launch, cause, rendezvous.after, rendezvous.spec
-        )
-        self._perform(
-            self._lead.request_generation(now, rendezvous.spec, cause, token, *participants)
-        )
+    def _admit_joiners(self) -> bool:
+        if joiners := sorted(self._roster.joiners):
+            self._course.regroup("rejoined", f"ranks {joiners} have joined")
+        return bool(joiners)
 
     def _begin(self, begin: ledger_side.Begin) -> None:
-        rendezvous, roster = self._rendezvous, self._roster
-        if not (rendezvous and self._is_gathered()):  # So this generation stays unused.
-            self._rendezvous = None
+        rendezvous, roster = self._convener.rendezvous, self._roster
+        if not (rendezvous and self._convener.is_gathered()):  # So this generation stays unused.
+            self._convener.rendezvous = None
             return self._perform(self._lead.end_generation(self._clock()))
         generation, step = begin.configuration.generation, begin.configuration.effective_step - 1
         if rendezvous.saving and step <= self._lead.saved_step:
             return self._shutdown.release(step, unused=generation)
-        self._pods, carried = rendezvous.pods, rendezvous.carried(begin, self._placement.rank)
+        self._convener.pods, carried = (
+            rendezvous.pods,
+            rendezvous.carried(begin, self._placement.rank),
+        )
         since = carried.made_in if carried and rendezvous.saving else 0
         self._enter(generation, step)
         self._is_empty = bool(begin.configuration.why_empty)
@@ -475,7 +379,7 @@ class JobLead:
         self._gateways = list(filter(rendezvous.plan.share, self._uploaders))
         self._wants_proof = bool(carried and carried.wants_proof)
         self._steering.enter(
-            rendezvous.participants, rendezvous.pods, rendezvous.redone(begin), carried
+            rendezvous.participants, rendezvous.pods, rendezvous.redone(begin), carried, new
         )
         purpose: CourseEvent = "save" if rendezvous.saving else "train"
         if rendezvous.saving:
@@ -533,7 +437,7 @@ class JobLead:
         is_stored = self._course.state == "storing" and not self._uploads.is_awaited
         if is_stored and self._launch.allows("close"):
             self._launch.on("close")
-            self._closed_at = self._clock()
+            self._timekeeper.await_end(self._last_step)
             ending = Ending(outcome_of(self._steering.spec.target_loss, self._reached))
             self._perform(self._lead.finish(self._clock(), ending))
 
@@ -550,49 +454,15 @@ class JobLead:
             if self.is_ending:
                 doubt = Doubt.NONE
             elif roster.running:
-                doubt = self._doubt()
+                doubt = self._senses.doubt()
             else:
                 has_run = any(newest_of(roster.answers))
                 doubt = Doubt.TROUBLE if roster.is_asked_to_save else Doubt(Doubt.IDLE * has_run)
-            self._gathering.probe(
-                doubt if roster.may_lose_some or doubt is Doubt.TROUBLE else Doubt.NONE
-            )
+            doubt = doubt if roster.may_lose_some or doubt >= Doubt.TROUBLE else Doubt.NONE
+            self._watchdog.tick(doubt, self._steering.far_slower)
+            self._gathering.probe(doubt)
             self._gathering.post(roster.ration(self._controller.share()))
-            self._watchdog.tick()
             self._review()
-
-    async def _keep_time(self) -> None:
-        patience, remind_at = self._placement.patience, self._clock() + REMINDER_S
-        while True:
-            await asyncio.sleep(self._placement.ticket.control_interval)
-            now, roster = self._clock(), self._roster
-            missing = roster.missing(now)
-            self._perform(self._lead.tick(now, not missing, self._watchdog.standstill()))
-            missing = missing or self._watchdog.parted
-            self._whole_at = self._whole_at if missing else now
-            if now - self._closed_at > patience:
-                why = f"no controller acknowledged step {self._last_step} in {patience:g} s"
-                if self._lead.checkpoint_step >= self._last_step:
-                    self._shutdown.end_job(Finished())
-                self._shutdown.end_unsaved(Stop(f"its end may not be saved: {why}"))
-            elif self._shutdown.is_past_saving(self._controller.lacks_leader):
-                self._shutdown.release(None)
-            elif not self._launch.is_closed and now - self._whole_at > patience:
-                why = f"ranks {missing} have been out of reach for {patience:g} s"
-                self._shutdown.wind_up(Stop(why))
-            elif not roster.running:
-                self._shutdown.end_if_superseded()
-            if now >= remind_at:
-                remind_at = now + REMINDER_S
-                self._say_what_is_awaited(missing if now - self._whole_at > REMINDER_S / 2 else [])
-
-    def _say_what_is_awaited(self, ranks: list[int]) -> None:
-        if self._launch.is_closed:
-            _log.warning("waiting for a controller to record the job's end")
-        elif ranks:
-            _log.warning("waiting for ranks %s", ranks)
-        elif self._roster.gathered(self._clock()) and not self._launch.is_ending:
-            _log.warning("waiting for a controller to let the job start; see `cotune status`")
 
     def _perform(self, work: Iterable[ledger_side.Work]) -> None:
         for item in work:
@@ -612,9 +482,9 @@ class JobLead:
                 case ledger_side.Knock():
                     self._controller.knock(item)
                 case ledger_side.Evicted(launch):
-                    self._shutdown.on_evicted(by_own_launch=launch == self._launch_id)
+                    self._shutdown.on_evicted(by_own_launch=launch == self._convener.launch_id)
                 case ledger_side.Refused(reason):
-                    rendezvous, self._rendezvous = self._rendezvous, None
+                    rendezvous, self._convener.rendezvous = self._convener.rendezvous, None
                     self._shutdown.on_refused(reason, rendezvous.suspects if rendezvous else [])
                 case ledger_side.Acknowledged(manifest):
                     self._recorder.record(

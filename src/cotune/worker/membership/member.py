@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterator
+from itertools import cycle
 
 import msgspec
 from msgspec.structs import replace
@@ -12,7 +13,7 @@ from cotune.core.errors import CotuneError, InputError, Unsound
 from cotune.storage.checkpoints import StoreError
 from cotune.transport import Channel, ChannelClosed, Refused
 from cotune.worker.context import Context
-from cotune.worker.core.heartbeat import TICK_S, Doubt, Naps, Pulse
+from cotune.worker.core.heartbeat import TICK_S, Doubt, Naps, Patience, Pulse, Senses, Usual
 from cotune.worker.core.life import Exit, Standing
 from cotune.worker.core.own_parts import batch_of
 from cotune.worker.core.round_messages import (
@@ -67,12 +68,12 @@ class Member:
             hello.fingerprint,
             self._standing,
             self._exit,
-            self._doubt,
-            self._hears,
+            Senses(self._doubt, self._hears, self._spare_s),
             self._on_resigned,
         )
         self._channel: Channel | None = None
-        self._pulse, self._doubting = Pulse(self._succession.hears_lead), asyncio.Event()
+        self._pulse = Pulse(self._succession.hears_lead, lambda _: False)
+        self._doubting, self._waking, self._patience = asyncio.Event(), Usual(), Patience()
         # Of the last generation that this process was in.
         self._start: Start | None = None
         self._setback = Setback(())
@@ -224,6 +225,7 @@ class Member:
     async def _follow(self, channel: Channel) -> Finished | Stop | None:
         """Returns how the job ended, or None if only the channel did."""
         self._standing.on("find lead")
+        self._pulse = Pulse(self._succession.hears_lead, channel.is_unanswered)
         call = self._call.call if self._call else 0
         last, launch = self._last_generation, self._start.launch if self._start else 0
         self._send(replace(self._hello, last_generation=last, launch=launch, call=call))
@@ -266,8 +268,7 @@ class Member:
                         return self._inherited
                 case Ping(nap, is_short):
                     self._lacks_ranks = is_short
-                    doing = self._generation.doing() if self._generation else ()
-                    self._send(Pong(nap, False, *doing))
+                    self._send(self._pong(nap))
                 case Probe():
                     self._context.tasks.start(self._probe(order))
                 case Hung() if self._standing.allows("hang") and is_in_step(self._context.trainer):
@@ -286,6 +287,12 @@ class Member:
                     return Finished()
                 case Finished() | Stop():
                     return order
+
+    def _pong(self, nap: int) -> Pong:
+        if not (generation := self._generation):
+            return Pong(nap)
+        update_s = generation.usual_update.seconds
+        return Pong(nap, False, *generation.doing(), update_s and update_s + self._waking.seconds)
 
     async def _probe(self, order: Probe) -> None:
         channel, answer = self._channel, await probe_doors(self._placement, order)
@@ -460,9 +467,12 @@ class Member:
         self._on_resigned()
 
     async def _count_naps(self) -> None:
-        while True:
-            await asyncio.sleep(Naps.LONG_S / 2)
-            self._naps.count(self._clock())
+        """The sleeps differ, or they could all end just as a processor quota is renewed."""
+        for share in cycle((0.5, 0.41, 0.47, 0.39, 0.44)):
+            due = self._clock() + share * Naps.LONG_S
+            await asyncio.sleep(share * Naps.LONG_S)
+            self._naps.count(now := self._clock())
+            self._waking.add(now - due)
 
     async def _stands(self) -> None:
         """What reached a worker while it was paused may be of a step that was given up since."""
@@ -479,14 +489,18 @@ class Member:
             self._is_unsure = False
 
     def _doubt(self) -> Doubt:
+        if self._generation and self._generation.training:
+            return max(self._generation.doubt, Doubt(Doubt.TROUBLE * self._is_unsure))
         if self._is_unsure or (self._is_leaving and not self._generation):
             return Doubt.TROUBLE
-        if self._generation and self._generation.training:
-            return self._generation.doubt
         return Doubt.IDLE if self._start else Doubt.NONE
 
     def _hears(self, rank: int) -> bool:
         return bool(self._generation and self._generation.hears(rank))
+
+    def _spare_s(self) -> float:
+        step_s = self._generation.usual_step.seconds if self._generation else 0.0
+        return self._patience.spare_s(self._clock(), step_s)
 
     async def _watch_lead(self) -> None:
         """Hangs up on a silent lead if the job could go on without it, and spares the spine."""
@@ -494,14 +508,16 @@ class Member:
             could = self._context.least < self._placement.workers or self._is_leaving
             could = could and not self._succession.lead
             doubt = self._doubt()
-            doubt = doubt if could or doubt is Doubt.TROUBLE else Doubt.NONE
-            sign = self._pulse.tick(doubt)
+            doubt = doubt if could or doubt >= Doubt.TROUBLE else Doubt.NONE
+            if self._generation and self._generation.take_recovery():
+                self._patience.outage_ended(self._clock())
+            sign = self._pulse.tick(doubt, self._spare_s())
             if sign == "ping":
                 self._send(Ping())
             elif sign == "silent" and could and self._channel:
                 self._succession.note_silence()
                 self._channel.abort()
-            self._lacks_ranks &= doubt is Doubt.TROUBLE
+            self._lacks_ranks &= doubt >= Doubt.TROUBLE
             if self._generation:
                 is_stuck = self._lacks_ranks or self._pulse.is_faint
                 self._generation.hold_back(is_stuck or not self._standing.is_led)

@@ -17,6 +17,7 @@ from cotune.worker.core.lead_work import Work
 from cotune.worker.core.rendezvous import newest_of
 from cotune.worker.core.round_messages import Finished, Held, Hello, Stop
 from cotune.worker.core.round_roster import Roster
+from cotune.worker.membership.departure import OVERDUE_SHARE
 from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.standby import outlived
 
@@ -54,6 +55,11 @@ class Shutdown:
         self.has_veterans = False
         self._standby: asyncio.Task[None] | None = None
         self._recorded, self._led_at = asyncio.Event(), self._clock()
+
+    @property
+    def save_can_wait(self) -> bool:
+        """After that, a worker that is being ended leaves the generation to stash its step."""
+        return self._roster.leaving_for(self._clock()) < OVERDUE_SHARE * self._placement.grace
 
     def offer_newest(self) -> None:
         """Lets the controller know which step another group must wait for."""

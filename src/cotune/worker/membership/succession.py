@@ -12,13 +12,14 @@ from cotune.core.backoff import pauses
 from cotune.core.tickets import Address
 from cotune.transport import Channel
 from cotune.worker.context import Context
-from cotune.worker.core.heartbeat import Doubt
+from cotune.worker.core.heartbeat import Senses
 from cotune.worker.core.life import Exit, Standing
 from cotune.worker.core.probation import wait_after
 from cotune.worker.core.round_messages import Hello, Start, Whereabouts
 from cotune.worker.membership.discovery import Door
 from cotune.worker.membership.inquiry import Inquiry
-from cotune.worker.membership.job_lead import REMINDER_S, JobLead
+from cotune.worker.membership.job_lead import JobLead
+from cotune.worker.membership.timekeeper import REMINDER_S
 from cotune.worker.trainer import HasRecipe, TakesRoom
 
 _FIRST_PAUSE_S = 0.02
@@ -38,7 +39,7 @@ _log = logging.getLogger(__name__)
 
 
 class Succession:
-    """`lead` is set while this worker leads. `doubt` and `hears` are the worker's own."""
+    """`lead` is set while this worker leads."""
 
     def __init__(
         self,
@@ -46,13 +47,12 @@ class Succession:
         fingerprint: int,
         standing: Standing,
         exit: Exit,
-        doubt: Callable[[], Doubt],
-        hears: Callable[[int], bool],
+        senses: Senses,
         on_resigned: Callable[[], None],
     ) -> None:
         self._context, self._placement = context, context.placement
-        self._fingerprint, self._doubt, self._on_resigned = fingerprint, doubt, on_resigned
-        self._hears, self._standing, self._exit = hears, standing, exit
+        self._fingerprint, self._senses, self._on_resigned = fingerprint, senses, on_resigned
+        self._standing, self._exit = standing, exit
         recipe = context.trainer.recipe if isinstance(context.trainer, HasRecipe) else bytes
         self.door = Door(context.placement, self._whereabouts, self._attend, recipe)
         self.lead: JobLead | None = None
@@ -88,7 +88,7 @@ class Succession:
         leads_it = (
             self._start and self._followed and self._followed[0] == self._start.participants[0]
         )
-        return bool(leads_it) and self._hears(self._last)
+        return bool(leads_it) and self._senses.hears(self._last)
 
     def started(self, start: Start) -> None:
         self._start = start
@@ -184,13 +184,7 @@ class Succession:
     def _take_the_lead(self) -> None:
         if self._start:
             _log.warning("rank %d takes the lead from rank %d", self._placement.rank, self._last)
-        self.lead = JobLead(
-            self._context,
-            self._fingerprint,
-            self._start,
-            self._doubt,
-            self._hears,
-        )
+        self.lead = JobLead(self._context, self._fingerprint, self._start, self._senses)
         if self._start and not self._suspects:
             self.lead.hurry()
         self._context.tasks.start(self._lead_until_outdone(self.lead))
@@ -199,7 +193,7 @@ class Succession:
         """Ever more seldom, as it cannot know that those who are away all reach each other."""
         if not lead.is_outnumbered or self._clock() < self._may_make_way_at:
             return False
-        _log.warning("rank %d leaves the lead to one that more can reach", self._placement.rank)
+        _log.warning("rank %d holds the job up, and leaves the lead", self._placement.rank)
         self._made_way += 1
         self._may_make_way_at = self._clock() + wait_after(self._made_way + 2)
         return True
@@ -207,7 +201,8 @@ class Succession:
     async def _lead_until_outdone(self, lead: JobLead) -> None:
         chosen = None
         while not (chosen and chosen.role == "leads" and chosen.door != self.door.address):
-            await asyncio.sleep(_LOOK_AROUND_S)
+            # At random, or it could miss every moment at which a flapping link is up.
+            await asyncio.sleep(_LOOK_AROUND_S * self._context.randomness.uniform(0.6, 1))
             if self.lead is lead and (lead.holds_up_save or self._makes_way(lead)):
                 self._abstains = self._clock() + _ABSTAINS_S
                 return await self.resign()

@@ -3,31 +3,42 @@
 import asyncio
 import logging
 from collections.abc import Callable, Collection, Iterable
+from itertools import islice
 
 from cotune.core.messages import Standstill
 from cotune.worker.context import Context
-from cotune.worker.core.heartbeat import TICK_S
+from cotune.worker.core.heartbeat import TICK_S, Doubt
 from cotune.worker.core.pod_state import wait_s
+from cotune.worker.core.probation import FIRST_WAIT_S
 from cotune.worker.core.rendezvous import Rendezvous
 from cotune.worker.core.round_messages import Hung, Pong, Probed, Start
 from cotune.worker.core.round_roster import Roster
 from cotune.worker.core.standstill import DEAD_LINK_S, Progress, listed
+from cotune.worker.core.stragglers import Outages, lagging
 from cotune.worker.core.survey import Site, Survey, largest_group
 from cotune.worker.membership.discovery import probe_door
 from cotune.worker.membership.gathering import Gathering
 
-# Between pings to those that wait to come back, or to all if the job stands still.
+# Between pings to those that are far slower, or to all if the job stands still.
 _PING_S = 2.5 * TICK_S
 # Between surveys that change nothing.
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 1.0, 20.0
 # For a launcher to end the other workers too, if one's death is going to make it.
 _LAUNCHER_S = 0.2
+# For a machine near a lost lead to show that it has not gone with it.
+_NEAR_LEAD_S = 0.4
+# One that lags shows that it has recovered only by taking part, so it is tried seldom.
+_LAGGARD_WAIT_S = 120.0
+_FLAP = "keep dropping off the network"
 
 _log = logging.getLogger(__name__)
 
 
 class Watchdog:
-    """`last` began this worker's last generation. `end_generation` takes the reason."""
+    """`last` began this worker's last generation.
+
+    `end_generation` takes the reason, and returns False if it cannot be done now.
+    """
 
     def __init__(
         self,
@@ -35,7 +46,7 @@ class Watchdog:
         roster: Roster,
         last: Start | None,
         gathering: Gathering,
-        end_generation: Callable[[str], None],
+        end_generation: Callable[[str], bool],
         review: Callable[[], None],
     ) -> None:
         self._placement, self._tasks, self._roster = context.placement, context.tasks, roster
@@ -44,14 +55,18 @@ class Watchdog:
         self._gathering, self._end_generation, self._review = gathering, end_generation, review
         self._clock = asyncio.get_running_loop().time
         self._progress = Progress(self._clock())
+        self._outages, self._micro_batches = Outages(), 1
+        self._lags_s: dict[int, float] = {}
         self._sites = _known_sites(last) if last else {}
+        for rank in last.near_lead if last and roster.may_lose_some else ():
+            self._tasks.start(self._see_if_gone_too(rank))
         # Those that had the state as the generation began, until all are known to have it.
         self._holders: set[int] = set()
         self._survey: Survey | None = None
         self._surveyed = roster.call, set[int]()
         self._surveys, self._pause_s = 0, _FIRST_PAUSE_S
         self._survey_at = self._ping_at = self._clock()
-        # More of the workers could train under another lead.
+        # The job would do better under another lead.
         self.is_outnumbered = False
 
     @property
@@ -67,10 +82,10 @@ class Watchdog:
         self._note_sites()
         self._progress.forget()
         self._pause_s, self._survey_at = _FIRST_PAUSE_S, self._clock() + _FIRST_PAUSE_S
-        self.is_outnumbered = False
+        self.is_outnumbered, self._outages, self._lags_s = False, Outages(), {}
 
-    def step(self, step_s: float, compute_s: float) -> None:
-        self._holders = set()
+    def step(self, step_s: float, compute_s: float, accumulation: int) -> None:
+        self._holders, self._micro_batches = set(), accumulation * self._placement.workers
         self._progress.step(self._clock(), step_s, compute_s)
 
     def _hear(self, rank: int, message: Pong | Probed) -> None:
@@ -83,30 +98,65 @@ class Watchdog:
             if message.down and not progress.links_down(now):
                 self._pause_s, self._survey_at = _FIRST_PAUSE_S, now
             progress.hear(now, rank, message)
+            self._lags_s[rank] = message.lag_s
         else:
             self._roster.probation.hear(now, rank)
 
     def _on_hang_up(self, rank: int) -> None:
-        roster = self._roster
-        if rank in roster.participants and roster.may_lose_some and not roster.launch.is_ending:
+        if rank in self._sites and self._roster.may_lose_some:
             self._tasks.start(self._see_if_dead(rank))
+        else:
+            self._roster.strays.discard(rank)
 
-    def tick(self) -> None:
+    def tick(self, doubt: Doubt, far_slower: set[int]) -> None:
+        """Call before the pulses' tick, whose pings have had no time to be answered."""
         now, roster = self._clock(), self._roster
         if roster.launch.is_ending:
             return
+        roster.probation.lapse(self._gathering.out(roster.probation.waiting))
+        self._gathering.ping(roster.probation.waiting)
+        if roster.running and roster.may_lose_some and not roster.is_asked_to_save:
+            self._watch_outages(now, doubt)
+            if roster.isolations > 1:
+                self._set_aside({self._placement.rank}, _FLAP, FIRST_WAIT_S)
+            if ranks := lagging(far_slower, self._lags_s, self._progress.step_s):
+                self._set_aside(ranks, "are far slower than the rest", _LAGGARD_WAIT_S)
         if now >= self._ping_at:
             self._ping_at = now + _PING_S
-            ranks = roster.participants if self._progress.is_still(now) else ()
-            self._gathering.ping((*ranks, *roster.probation.waiting))
+            # A few others show what a worker's lag should be.
+            others = None if self._progress.is_still(now) else 2 * bool(far_slower)
+            asked = islice((rank for rank in roster.participants if rank not in far_slower), others)
+            self._gathering.ping((*far_slower, *asked))
         self._advance_survey(now)
         hung = self._progress.hung(now, roster.participants)
         if hung and self._is_enough(set(roster.participants) - hung):
             _log.warning("ranks %s hang in their micro-batches, and are set aside", listed(hung))
             self._progress.forget()
-            for rank in hung:
-                roster.probation.blame(now, rank)
+            roster.blame(now, hung)
             self._gathering.post([(rank, Hung()) for rank in hung])
+
+    def _watch_outages(self, now: float, doubt: Doubt) -> None:
+        """After one outage, all are pinged at each tick for a while, to see whose link flaps."""
+        outages, participants = self._outages, self._roster.participants
+        if doubt is Doubt.OUTAGE and len(participants) > 2:
+            outages.watch()
+        if not outages.are_watched:
+            return
+        is_waiting = self._progress.is_past_computing(now)
+        outages.note(self._gathering.out(participants if is_waiting else ()))
+        if ranks := outages.flapping(participants, self._micro_batches):
+            self._set_aside(ranks, _FLAP, FIRST_WAIT_S)
+        if doubt < Doubt.TROUBLE:  # Or else the pulses do.
+            self._gathering.ping(participants)
+
+    def _set_aside(self, ranks: set[int], what_they_do: str, wait_s: float) -> None:
+        roster = self._roster
+        if roster.course.state != "training" or not self._is_enough({*roster.participants} - ranks):
+            return
+        if self._placement.rank in ranks:
+            self.is_outnumbered = True
+        elif self._end_generation(f"ranks {listed(ranks)} {what_they_do}, and are set aside"):
+            roster.blame(self._clock(), ranks, wait_s)
 
     def standstill(self) -> Standstill | None:
         now, roster, progress = self._clock(), self._roster, self._progress
@@ -128,8 +178,20 @@ class Watchdog:
 
     async def _see_if_dead(self, rank: int) -> None:
         """Nothing listens at a dead worker's door, so there is no need to wait for its call."""
+        roster = self._roster
         await asyncio.sleep(_LAUNCHER_S)
-        if await probe_door(self._placement, self._sites[rank].door) == "vacant":
+        while rank in roster.strays - roster.connected and not roster.launch.is_ending:
+            if await probe_door(self._placement, self._sites[rank].door) == "vacant":
+                return self._give_up(rank)
+            await asyncio.sleep(_PING_S)
+
+    async def _see_if_gone_too(self, rank: int) -> None:
+        await asyncio.sleep(_LAUNCHER_S)
+        if await probe_door(self._placement, self._sites[rank].door, _NEAR_LEAD_S) != "listening":
+            self._give_up(rank)
+
+    def _give_up(self, rank: int) -> None:
+        if not (rank in self._roster.connected or self._roster.launch.is_ending):
             self._roster.give_up(self._clock(), rank)
             self._review()
 
@@ -160,7 +222,8 @@ class Watchdog:
         # One that has joined since the roll call may be a new process, with another door.
         unknown = roster.connected - roster.answers.keys() - roster.apart - {own}
         sites = {rank: self._sites[rank] for rank in (own, *self._sites) if rank not in unknown}
-        self._survey = Survey(now, self._surveys, sites, roster.connected, suspects)
+        spare_s = self._gathering.spare_s()
+        self._survey = Survey(now, self._surveys, sites, roster.connected, suspects, spare_s)
         self._gathering.post([*self._survey.questions()])
 
     def _is_cut(self, since: float) -> bool:
@@ -206,13 +269,14 @@ class Watchdog:
 
 
 def _known_sites(start: Start) -> dict[int, Site]:
-    """A new lead knows only the heirs' doors. Each stands for the next ranks of its pod too."""
+    """A new lead knows only some doors. Each stands for the next ranks of its pod too."""
+    doors = start.heirs | start.near_lead
     sites: dict[int, Site] = {}
     by_pod: dict[int, Site] = {}
     for rank in sorted(start.participants):
         pod = start.pods[rank]
-        if rank in start.heirs:
-            by_pod[pod] = Site(pod, start.heirs[rank])
+        if rank in doors:
+            by_pod[pod] = Site(pod, doors[rank])
         if pod in by_pod:
             sites[rank] = by_pod[pod]
     return sites

@@ -1,0 +1,149 @@
+"""Turns the answers to a lead's roll call into a request for a generation."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Iterable
+
+from cotune.core.jobs import StartCause
+from cotune.core.messages import TOKEN_BITS
+from cotune.history.events import GenerationAsked
+from cotune.worker.context import Context
+from cotune.worker.core.handover import Inventory
+from cotune.worker.core.lead import Lead
+from cotune.worker.core.lead_work import Work
+from cotune.worker.core.pod_state import wait_s
+from cotune.worker.core.rendezvous import UNKNOWN_POD, Rendezvous, newest_of
+from cotune.worker.core.round_messages import Present, Start
+from cotune.worker.core.round_roster import Roster
+from cotune.worker.core.round_uploads import Uploads
+from cotune.worker.core.steering import Steering
+from cotune.worker.membership.gathering import Gathering
+from cotune.worker.membership.shutdown import Shutdown
+from cotune.worker.membership.vacancy import landmarks
+from cotune.worker.membership.vetting import Vetting
+from cotune.worker.trainer import HasOwnPart
+
+_log = logging.getLogger(__name__)
+
+
+class Convener:
+    """`last` began this worker's last generation. The callbacks are its `JobLead`'s."""
+
+    def __init__(
+        self,
+        context: Context,
+        last: Start | None,
+        lead: Lead,
+        roster: Roster,
+        gathering: Gathering,
+        shutdown: Shutdown,
+        steering: Steering,
+        uploads: Uploads,
+        perform: Callable[[Iterable[Work]], None],
+        review: Callable[[], None],
+        end_generation: Callable[[StartCause, str], None],
+    ) -> None:
+        self._placement, self._trainer = context.placement, context.trainer
+        self._recorder, self._randomness = context.recorder, context.randomness
+        self._holdings, self._slices = context.holdings, context.slices
+        self._has_rank_state = context.has_rank_state
+        self._lead, self._roster, self._gathering = lead, roster, gathering
+        self._shutdown, self._steering, self._uploads = shutdown, steering, uploads
+        self._perform, self._end_generation = perform, end_generation
+        self._clock, self._vetting = asyncio.get_running_loop().time, Vetting(context, review)
+        # By rank, as of the last generation.
+        self.pods = last.pods if last else (UNKNOWN_POD,) * self._placement.workers
+        self.launch_id = last.launch if last else 1 + self._randomness.getrandbits(30)
+        # The group for which a generation was last requested, or that is in it.
+        self.rendezvous: Rendezvous | None = None
+        # The generation that any cause for going back is about.
+        self.blamed = 0
+
+    def close(self) -> None:
+        self._vetting.close()
+
+    def is_gathered(self) -> bool:
+        rendezvous, answers = self.rendezvous, self._roster.gathered(self._clock())
+        return bool(
+            rendezvous
+            and rendezvous.gathered == answers
+            and rendezvous.is_asked_to_save == self._roster.is_asked_to_save
+        )
+
+    def _take_stock(self, answers: dict[int, Present]) -> Inventory | None:
+        """None while backups are being fetched."""
+        place, trainer, recovery = self._placement, self._trainer, self._roster.recovery
+        if recovery.is_waiting(answers):
+            return None
+        own_shard = isinstance(trainer, HasOwnPart)
+        personal = own_shard and not trainer.elastic
+        backups = *self._holdings.backups.values(), *recovery.parts
+        needs = own_shard, personal, backups, self._has_rank_state, self._slices
+        held = Inventory(answers, place.workers, trainer.shards, *needs)
+        if held.wanted and (keeper := recovery.ask(held.keepers, place.pod)) is not None:
+            self._gathering.post([(keeper, held.wanted)])
+            return None
+        return held
+
+    def request(self) -> None:
+        """Call whenever the answers may have changed, while no generation runs."""
+        now, place = self._clock(), self._placement
+        self._shutdown.turn_away_strangers()
+        if self._roster.launch.state == "standing by":
+            return self._shutdown.give_way() if self._roster.leaving else None
+        answers = self._roster.gathered(now)
+        if not answers or place.rank not in answers or self.is_gathered():
+            return
+        if self._roster.cause in ("diverged", "undone") and newest_of(answers)[0] > self.blamed:
+            return self._end_generation("lost-worker", "the job has gone on under another lead")
+        if not (any(newest_of(answers)) or self._vetting.has_passed()):
+            return
+        if not (held := self._take_stock(answers)):
+            return
+        lost = [[r for r, its in enumerate(self.pods) if its == pod] for pod in held.lost_pods]
+        if self._roster.wait_for(now, lost, wait_s(place.checkpoint_every)):
+            words = "waiting for the streaming pods %s, as going on without them means going back"
+            return _log.warning(words, sorted(held.lost_pods))
+        spec, saving = self._steering.spec, self._roster.is_asked_to_save
+        save = saving, self._roster.is_quorum(answers), self._shutdown.save_can_wait
+        rendezvous = Rendezvous(place.rank, answers, held, self.pods, spec, self.launch_id, *save)
+        self.rendezvous, self.launch_id = rendezvous, rendezvous.launch
+        self._lead.inherit(rendezvous.setbacks)
+        newest = max((its.live.position[1] for its in answers.values() if its.live), default=0)
+        if held.without_state and newest > self._lead.checkpoint_step:
+            words = "step %d can be neither saved nor trained on without the `state` of ranks %s"
+            _log.warning(words, newest, sorted(held.without_state))
+        cause = self._roster.cause
+        if rendezvous.has_diverged:
+            cause, self.blamed = "diverged", rendezvous.after
+        elif rendezvous.saving and cause != "diverged":
+            cause = "pre-empted"
+        self._roster.note_cause(cause)
+        if rendezvous.saving and not (
+            any(rendezvous.held) or rendezvous.stashed or cause == "diverged"
+        ):
+            # A generation would only give up what others may hold.
+            return self._shutdown.release(None)
+        token = rendezvous.launch << TOKEN_BITS
+        token |= self._randomness.getrandbits(TOKEN_BITS)
+        unopposed, whole = self._roster.is_unopposed(answers), self._roster.is_whole(answers)
+        senders = rendezvous.senders(place.near_pods)
+        participants = (
+            rendezvous.after,
+            rendezvous.held,
+            unopposed,
+            whole,
+            landmarks(place, answers),
+            rendezvous.stashed,
+            rendezvous.stashed_life,
+            rendezvous.saving,
+            len({self.pods[rank] for rank in self._roster.unheard} - {UNKNOWN_POD}),
+            self._uploads.survivor(senders) if senders else None,
+            rendezvous.lost,
+        )
+        self._recorder.record(
+            GenerationAsked, rendezvous.launch, cause, rendezvous.after, rendezvous.spec
+        )
+        self._perform(
+            self._lead.request_generation(now, rendezvous.spec, cause, token, *participants)
+        )
