@@ -188,6 +188,7 @@ class StreamingModel(Model):
         self._check_participants()
         state.pods, state.unsettled = self._active_pods, True
         self._world.streamed_by[self._step] = state.pods
+        self._world.streamed_in[self._step] = self.configuration.generation
         self._take(arrivals, self._name if on_time else "")
         self._flying = self._name if late else ""
         self.applied, state.updated = (self.configuration.generation, self._step), 0

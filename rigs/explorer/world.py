@@ -150,8 +150,9 @@ class Worker:
         if applied and is_calm and applied[1] > self._world.saved_step:
             self.unsaved = 0 if may_stash and self._has_on_disk(applied[1]) else applied[1]
 
-    def _has_on_disk(self, step: int) -> bool:
-        held = Counter(label.state for label in self._disk if label.state.position[1] >= step)
+    def _has_on_disk(self, step: int, since: int = 0) -> bool:
+        states = (label.state for label in self._disk if label.state.position[0] >= since)
+        held = Counter(state for state in states if state.position[1] >= step)
         return self.model.shards in held.values()
 
     def _exit(self) -> None:
@@ -234,8 +235,9 @@ class World:
         self.hindered_at = -1.0
         # By step, the shares for which some pod has updated.
         self.shares: dict[int, list[dict[int, float]]] = defaultdict(list)
-        # By step, the pods that last took it, if they streamed.
+        # By step, the pods that last took it, if they streamed; and in which generation.
         self.streamed_by: dict[int, tuple[int, ...]] = {}
+        self.streamed_in: dict[int, int] = {}
         self.transitions: Counter[str] = Counter()
         self._sent = dict.fromkeys(pods, 0.0)
 
@@ -300,7 +302,9 @@ class World:
         pods = set(self.streamed_by.get(step, ()))
         holders = [it for it in self.workers if it.has_state_of(step)]
         in_memory = {self.pods[it.rank] for it in holders if it.holds_in_memory(step)}
-        on_disk = {self.pods[it.rank] for it in holders if it._has_on_disk(step)}
+        # An earlier generation's stash of a later step is of a path that the job has left.
+        since = self.streamed_in.get(step, 0)
+        on_disk = {self.pods[it.rank] for it in holders if it._has_on_disk(step, since)}
         is_calm = self.hindered_at <= self.loop.time() - _CALM_S
         return bool(pods) and not (is_calm and (pods <= in_memory or pods <= on_disk))
 
