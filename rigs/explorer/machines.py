@@ -28,6 +28,9 @@ class NamedMachine:
     def __init__(self, key: bytes, pod: int, name: str, size: int) -> None:
         self.find = lambda: 1 + int(name)
 
+    def has_company(self) -> bool:
+        return True
+
     def close(self) -> None:
         pass
 
