@@ -46,3 +46,21 @@ The pinned seeds are weak guards even so, since any change to a worker moves a f
 
 `docs/promises.md` assumed that most store nodes keep their disks, and now that they lose them one at a time. On three nodes, the only size that 0.4.0 had, that promises no less.
 On five or more, the old words would have covered two disks lost at once, and the new do not. An acknowledgement has always meant two disks, so nothing that was ever offered has narrowed. Promises 2 and 5 are wider than they were.
+
+## The later changes
+
+Another model, which had written none of them, read the changed and removed assertions in 23 test files between `df64477f` and `72b5225c`.
+
+| check | verdict |
+| --- | --- |
+| `test_sharded`: one worker is ended | Weaker in one way: any end of a survivor passed, a crash too. It must now be that signal, or the error of a collective. The saved step is held more tightly than before |
+| `test_session`: a signal inside a step | A barrier was added so that both ranks reach their signal, which left no case of a signal to one. That case is back beside it |
+| `test_default` | Weaker: a job that never left 4 bits would pass |
+| `test_zeros` | Its limit follows the coder's own bound, and so cannot notice a wider one. The rest is stricter |
+| `test_streaming`: the opening | Weaker: it asks for the cautious form, and no longer for the rung |
+| `test_workloads` | Weaker: a mean of three seeds would hide one at three times the limit |
+| `test_coder`, `test_record`, `test_no_harm`, `test_terms` | As strict, or stricter. The cancelling range moved down with a finer grid, and kept its ratio |
+| `test_holding`, `test_search`, `test_trainer_relaunches` | Expected failures became assertions. The last asserts a documented difference from stock, exactly, on both sides |
+| `test_trl` | Stricter: four times the steps and a kill, at the same tolerance |
+| `test_preemption`, `test_life`, `test_slow_uploads`, `test_tensor_memory`, `test_sharded_updates`, `test_stores_in_pods`, `test_peers`, `test_bit_rate` | No assertion was changed or removed |
+| `test_access` | The file did not change |

@@ -74,3 +74,40 @@ the stock one to the bit.
 
 The manual promised an unbroken run's result without saying that a killed worker's pod gets new generators. Its page on sharding also shows no scheduler object, and does not say
 that seeds may differ by rank once the model is initialised. Nor does it warn that an endless dataset in a stock loader resumes by reading all of its data so far.
+The page now has all three.
+
+## A rank that leaves by `break`
+
+It said goodbye to its peers, and they waited for it for half an hour. Treating that as a death would kill ranks that are about to leave at the same place, and then gather the weights.
+So it tells them its place: the step, and how far into the next it had come. The first rank to pass that place ends the job as for a death. A neighbour that is already in an all-gather can run no handler, and so may wait out the grace.
+
+## Under the coder
+
+Two pods of two trained 33,000 values for 40 steps, under the real tuner at 1.5 Mb/s with `min_bits=2.7`, through a kill of all workers (live training, one run each).
+
+| | bits a value | held-out loss; exact 0.2769 |
+| --- | --- | --- |
+| FSDP2 | 3.8 | 0.2773 |
+| ZeRO | 4.0 | 0.2775 |
+
+Two bugs showed. A `Job`'s lookahead crashed on FSDP2's weights at any bold rung, and now works on the shards. And `ZeroRedundancyOptimizer`, like Fabric's wrapper, passed for unknown code, which by default is
+summed at 32 bits. Both are now judged by the optimizer inside. The ZeRO run above was before that.
+
+Sharded pods do not stream, and that was not built. Streaming's code takes each worker to hold its pod's whole weights: any worker codes any piece, a pod's optimizer is one shard of a checkpoint, and pods unite by taking one worker's state.
+Each of those would need a form for slices.
+
+## Sixteen public recipes
+
+A study of 0.4.0 listed them. None of their repositories was run here. `tests/pytorch/test_public_recipes.py` has small loops with their habits, as a model knew them, and each equals stock PyTorch through a kill.
+
+| recipes | verdict | shown by |
+| --- | --- | --- |
+| nanoGPT, MAE, DiT, OpenCLIP | fit a `Session` | `test_session.py`; `Contrasted`; the scaler in `Distilled` |
+| nanochat, modded-nanogpt | fit, with Muon's group inside a pod | `TakesTurns` in `sharded.py` |
+| OLMo 2, Lingua | fit | `SkipsSpikes` |
+| torchtitan | was refused for `set_gradient_divide_factor`, and now fits | `SummedTokens` |
+| litgpt, TinyLlama, DINOv2 | refused for the first FSDP. They fit with `fully_shard` in its place | `OnFabric`; `Distilled` |
+| MPT, SmolLM2, Pythia, Megatron's BERT | Composer, nanotron, DeepSpeed or Megatron owns the loop, which would have to be written anew | |
+
+So nine fit, three more after a swap, and four do not. The first FSDP is the commonest refusal left, with four recipes, counting MPT. It was kept. That wrapper runs on a CPU only if given it as `device_id`. Fabric refuses to, DINOv2 names a GPU, and MPT's
+attention needs one, so accepting it would let none of the four run. Its shards are also cut from one flat array, so a resume on another mesh, and an export, would need a second layout of slices.

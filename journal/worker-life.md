@@ -14,8 +14,9 @@ The other seven had equal logs, and differed within the measurement of a paused 
 Another 1,200 schedules met no rejected event, and took 56 of the tables' transitions.
 
 **The script's thread.** `Tuned` kept five flags of its own: whether that thread was in the job, had been interrupted, or was delivering a signal, and whether the job was over or closed.
-They are now two more tables, `Script` and `Custody`. The explorer has no script's thread, so it does not run these two; the live tests of signals and exits do. Having its
-workers step through them would have checked only the explorer.
+They are now two more tables, `Script` and `Custody`. The explorer's workers have no script's thread, and having them step through these two would have checked only the explorer.
+So `rigs/explorer/scripts.py` runs a real `Session` of one worker, in real time, through four faulty launches and a clean one. A seed chooses exits, exceptions and signals, which come at five places in the script or at any line of the engine. It also chooses
+whether the script's handler returns or raises. All of 24 seeds ended with an unbroken run's weights, to the bit. They reached every state, by 17 distinct transitions. A build that saves before the scheduler has stepped failed the first seed.
 
 Writing the first five tables showed one hole. A worker that had found its weights unsound could still stash them, if the job's end reached it while it was marking its disk.
 `Exit` has no way from `unsound` to a stash.
