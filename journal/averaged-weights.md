@@ -61,6 +61,6 @@ The average is no secret, and DiLoCo with the same one is only 1.05 behind.
 | the statistics | each pod slows their change to the average's gain before it sends them | they play no part in training, so they need no second copy |
 | a save | the average as the model, and the latest weights beside it | going on from the average would drop a sixteenth of the run |
 | when the sets change places | in the load | all ranks load alike. A change at the first summed step would have to be undone at an abort, as only some ranks may have begun it |
-| the last step | leaves the average alone | a job ends one step after its script's word. A tester found that a cut in the rate at that moment, and BatchNorm's statistics, still moved it; both are fixed. A script that judges the latest weights just after a load, and before any step, still ends with the saved average |
+| the last step | leaves the average alone | a job ends one step after its script's word. A tester found that a cut in the rate at that moment, and BatchNorm's statistics, still moved it; both are fixed. A script that judged the latest weights just after a load ended with the saved average. Its word now says which set it judged, as a word from before the load is about the other |
 
 Not tried: an average under a sum, a span that follows the gradient's noise, and runs of over 1,000 steps.

@@ -137,6 +137,20 @@ def test_a_save_holds_the_average_as_its_model_and_loses_neither_set(tmp_path, s
     np.testing.assert_allclose(resumed(), averaged(resumed(average_weights=False)), atol=1e-5)
 
 
+@pytest.mark.parametrize("setting", [STREAMED, SUMMED], ids=["streams on", "unites"])
+@pytest.mark.parametrize("loads_again", [False, True])
+def test_a_target_met_just_after_a_relaunch_keeps_the_model_that_met_it(setting, loads_again):
+    path(job := job_of())
+    job = restarted(shards := checkpoint(job), setting=setting)
+    judged = weights(job.model)
+    job.pods[1].script.job.report(0.0)
+    for pod in job.pods * loads_again:
+        take_up(pod, shards)
+    trained(job, 1)
+    assert job.pods[0].learner.has_ended
+    assert all((weights(pod.script.model) == judged).all() for pod in job.pods)
+
+
 def test_a_finished_job_comes_back_with_the_average_and_trains_on_from_the_latest():
     def ends(**options):
         path(job := job_of(**options))

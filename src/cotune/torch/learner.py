@@ -80,6 +80,8 @@ class Learner(Generic[Batch]):
     stop_requested: bool = False
     # This rank's script says that the target is reached.
     claims_target: bool = False
+    # It judged the latest weights, which a load had put in their average's place.
+    claims_by_latest: bool = False
     # The budget is spent, and an empty round is to carry the script's word on the last step.
     _awaits_word: bool = False
     # A skipped step moves the schedule and the owner's count of steps, as under a stock trainer.
@@ -141,6 +143,12 @@ class Learner(Generic[Batch]):
     def leads(self) -> bool:
         return self.rank == self.assignment.participants[0]
 
+    def claim_target(self) -> None:
+        """For the weights that the model holds."""
+        if not self.claims_target:
+            self.claims_by_latest = bool(self.state.average.kept("average"))
+        self.claims_target = True
+
     def restore(self, shards: Sequence[Blob]) -> Any:
         """Returns what the shards hold for a streaming pod, if anything."""
         self.buffers.catch_up()
@@ -163,9 +171,10 @@ class Learner(Generic[Batch]):
             _log.warning("the job %s, from its state after step %d", news, progress.own_steps)
         # The script will not say it again, so its word lapses only with the steps that it rests on.
         if progress.step < left_at:
-            self.stop_requested = self.claims_target = False
+            self.stop_requested = self.claims_target = self.claims_by_latest = False
         self.stop_requested |= bool(progress.stopping)
-        self.claims_target |= progress.stopping == "reached"
+        self.claims_target |= progress.stopping.startswith("reached")
+        self.claims_by_latest |= progress.stopping == "reached by latest"
         progress.stopping = ""
         self._step_is_open = self._awaits_word = False
         self.forget()
@@ -226,7 +235,8 @@ class Learner(Generic[Batch]):
         changes = self.buffers.offer_changes() if self.workers > 1 else {}
         alike = self.batches.fingerprint, self.buffers.too_large(), self._large_state
         votes = more, self.stop_requested, self.claims_target, self.resizer.objects
-        tally = Tally(count, loss, micro_batches, samples, *votes, spread(mix(*alike)))
+        sums = count, loss, micro_batches, samples
+        tally = Tally(*sums, *votes, self.claims_by_latest, spread(mix(*alike)))
         return tally, Offer(changes, {} if more else self.batches.offer())
 
     def contribute(
@@ -267,6 +277,8 @@ class Learner(Generic[Batch]):
         if tally.micro_batches and not digits_agree(tally.written, workers):
             return self.redo_with_broadcast(result)
         average.notice_writes()
+        if tally.reached_by_latest:
+            average.start_over()
         if tally.count > 0 and not commit.non_finite_ranks:
             self.estimate_noise(tally)
             self.updater.lookahead.watch(tally.norm_sketch)

@@ -305,7 +305,8 @@ class Session(Generic[Batch]):
         if reached_target and not self._learner.stop_requested:
             self._note_target_reached()
         self._learner.stop_requested = True
-        self._learner.claims_target |= reached_target
+        if reached_target:
+            self._learner.claim_target()
 
     def metrics(self) -> dict[str, float]:
         """The last step's setting; and on the lead, bytes and times since the last call."""

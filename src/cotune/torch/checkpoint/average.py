@@ -61,6 +61,11 @@ class Average:
     def _unless_written(self) -> dict[Tensor, Tensor]:
         return self._kept if self._kept and self._digest() == self._seen else {}
 
+    def start_over(self) -> None:
+        """A kept average becomes the weights that the model holds."""
+        for weight, average in self.kept("average").items():
+            average.copy_(weight.data)
+
     def drop(self, kind: Kind) -> None:
         if kind == self._kind:
             self._kept = {}

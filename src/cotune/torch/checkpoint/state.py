@@ -30,7 +30,7 @@ RESERVED = {"model", "optimizer", "scheduler", "scaler"}
 # A trainer's books. Asking for them runs the script's hooks, and they are always of a whole step.
 _TRAINERS = "shared trainer"
 
-Word = Literal["", "stopped", "reached"]
+Word = Literal["", "stopped", "reached", "reached by latest"]
 
 _log = logging.getLogger(__name__)
 

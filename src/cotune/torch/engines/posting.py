@@ -262,7 +262,8 @@ class PostingTrainer:
         learner.replica.abstains = bool(self.doubt)
         # A stop that has ended the job is only a pause.
         is_unheard = learner.stop_requested and not learner.has_ended
-        word: Word = ("reached" if learner.claims_target else "stopped") if is_unheard else ""
+        reached: Word = "reached by latest" if learner.claims_by_latest else "reached"
+        word: Word = (reached if learner.claims_target else "stopped") if is_unheard else ""
         return state.progress.step, state.progress.own_steps, state.own_part(word)
 
     def backup(self) -> bytes | None:

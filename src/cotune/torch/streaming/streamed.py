@@ -133,6 +133,9 @@ class Streamed:
             weights.stop_sharing()  # So may the frozen parameters, which the hash covers.
         else:
             learner.check_agreement(tally, offer, len(learner.assignment.participants))
+        if tally.reached_by_latest and self._average.kept("average"):
+            self._average.drop("average")
+            weights.average(0, {})
         self._land(arrivals)
         self._move_average(heard, offer)
         weights.show_agreed()

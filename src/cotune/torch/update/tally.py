@@ -12,7 +12,7 @@ from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats
 from cotune.worker.core.outliers import Sums
 
-SCALARS = 8
+SCALARS = 9
 # Digits this small keep the sum of their squares exact in fp32 over 65,536 workers.
 DIGIT_BASE = 16
 DIGITS = 4
@@ -35,6 +35,8 @@ class Tally(Struct, frozen=True):
     reached: float
     # How many cannot vouch for the sizes of micro-batches that the lead has ordered.
     objections: float
+    # How many say that the target is reached by weights which a load put in their average's place.
+    reached_by_latest: float
     # From `spread`.
     fingerprint: Floats
     # Of the workers' gradients, as in `Sums`.
@@ -51,7 +53,7 @@ class Tally(Struct, frozen=True):
     def counts(self) -> Floats:
         """What streaming pods tell each other at every step."""
         sums = self.count, self.loss, self.micro_batches, self.samples
-        votes = self.more, self.stop, self.reached, self.objections
+        votes = self.more, self.stop, self.reached, self.objections, self.reached_by_latest
         return np.concatenate([sums + votes, self.fingerprint, self.sizes], dtype=np.float32)
 
     def pack(self) -> Floats:
