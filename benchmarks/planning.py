@@ -1,6 +1,6 @@
 """Time of one planning pass of `joint`, on one core, inside a simulated run.
 
-    python benchmarks/planning.py --jobs 400 --pods 20 --json
+    python benchmarks/planning.py --jobs 400 --pods 96 --json
 
 Jobs arrive within a minute and train for the rest of the run, under a load that keeps changing.
 Half of them belong to families. The times are CPU time, so other work on the machine matters less.
@@ -17,6 +17,7 @@ from unittest import mock
 import cotune.cli  # noqa: F401  # isort: skip (one BLAS thread)
 import numpy as np
 
+from cotune.controller.heap import collect_seldom
 from cotune.lab.scenario.loading import load
 from cotune.lab.simulator.simulation import Simulation
 from cotune.tuning.search import SearchPolicy
@@ -57,6 +58,7 @@ def passes_ms(jobs, pods, seconds):
     with tempfile.TemporaryDirectory() as folder, mock.patch.object(SearchPolicy, "plan", timed):
         path = Path(folder, "planning.toml")
         path.write_text(scenario_text(jobs, pods, seconds))
+        collect_seldom()  # As a replica does.
         Simulation(load(path), "joint", lambda event: None).run()
     return np.array(times)
 
@@ -66,7 +68,7 @@ def main():
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
     parser.add_argument("--jobs", type=int, default=400)
-    parser.add_argument("--pods", type=int, default=20)
+    parser.add_argument("--pods", type=int, default=96)
     parser.add_argument("--seconds", type=int, default=400, help="of simulated time")
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()

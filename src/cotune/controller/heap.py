@@ -1,9 +1,18 @@
-"""Returns a replica's freed memory to the system. See journal/replica-memory.md."""
+"""When a replica collects garbage, and returns memory. See journal/replica-memory.md."""
 
 import asyncio
 import ctypes
+import gc
 
 _TRIM_EVERY_S = 5.0
+# By default it is 700, and a burst of reports then sets off one full collection after another.
+_OBJECTS_A_COLLECTION = 10_000
+
+
+def collect_seldom() -> None:
+    # Imported modules live for ever, and walking them would be most of each full collection.
+    gc.freeze()
+    gc.set_threshold(_OBJECTS_A_COLLECTION)
 
 
 async def keep_trimmed() -> None:

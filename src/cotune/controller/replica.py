@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -13,7 +12,7 @@ from prometheus_client.registry import Collector
 from cotune.controller.challenger import Challenger
 from cotune.controller.collector import Stores
 from cotune.controller.core.status import FleetStatus, fleet_status
-from cotune.controller.heap import keep_trimmed
+from cotune.controller.heap import collect_seldom, keep_trimmed
 from cotune.controller.leader import Leader, now
 from cotune.controller.metrics import Metrics
 from cotune.controller.suspects import Suspects
@@ -31,9 +30,6 @@ from cotune.transport.certificates import issue
 from cotune.transport.revocations import Revocations
 from cotune.transport.sockets import allow_many
 from cotune.tuning.policies import make_policy
-
-# By default it is 700, and a burst of reports then sets off one full collection after another.
-_OBJECTS_A_COLLECTION = 10_000
 
 _log = structlog.get_logger()
 
@@ -66,9 +62,7 @@ async def run_replica(plan: ReplicaPlan) -> None:
     """Until cancelled."""
     allow_many()
     replica = _Replica(plan)
-    # Imported modules live for ever, and walking them would be most of each full collection.
-    gc.freeze()
-    gc.set_threshold(_OBJECTS_A_COLLECTION)
+    collect_seldom()
     await replica.run()
 
 

@@ -12,7 +12,8 @@ from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
 
-SLICE_S = 0.01
+# A write takes some twenty turns, so slices are short, unless the rest of a turn is long.
+_SHORTEST_S, _LONGEST_S, _TIMES_THE_REST = 0.002, 0.01, 3
 
 
 class _Waiting(NamedTuple):
@@ -34,7 +35,7 @@ class Slices:
         """Returns the seconds that it took. A pause of this process is not counted."""
         loop = asyncio.get_running_loop()
         if not self._waiting:
-            loop.call_soon(self._serve)
+            loop.call_soon(self._serve, time.monotonic())
         done: asyncio.Future[float] = loop.create_future()
         heapq.heappush(self._waiting, _Waiting(due_at, next(self._numbers), caller, work, done))
         return await done
@@ -43,8 +44,9 @@ class Slices:
         waiting = (it._replace(due_at=-inf) if it.caller == caller else it for it in self._waiting)
         self._waiting = sorted(waiting)
 
-    def _serve(self) -> None:
-        ends_at = time.monotonic() + SLICE_S
+    def _serve(self, since: float) -> None:
+        now = time.monotonic()
+        ends_at = now + min(max(_TIMES_THE_REST * (now - since), _SHORTEST_S), _LONGEST_S)
         while self._waiting:
             *_, work, done = heapq.heappop(self._waiting)
             if done.cancelled():
@@ -57,5 +59,5 @@ class Slices:
             else:
                 done.set_result(time.thread_time() - began)
             if self._waiting and time.monotonic() >= ends_at:
-                asyncio.get_running_loop().call_soon(self._serve)
+                asyncio.get_running_loop().call_soon(self._serve, time.monotonic())
                 return

@@ -92,7 +92,7 @@ class Controller:
         # Jobs that must make room in the store, and how many older checkpoints each keeps.
         self._older_allowed: dict[str, int] = {}
         self._launching: set[Job] = set()
-        self._searches_skipped, self._rushed_until = 0, -inf
+        self._searches_skipped, self._rushed_until = -1, -inf
         self._batch = Batch()
         self._fleet_commands: list[int] = []
         self._fleet_due_at = now + SAVE_EVERY_S
