@@ -33,9 +33,9 @@ WIRE_OVERHEAD = 1.065
 
 # Times that an array of the gradient's size is read or written. Each worker gathers its gradient,
 # and takes its norm on the way (2). A machine's workers share the rest: the sum's norm (1),
-# clipping (2), PyTorch's AdamW (20), and the weights' hash (1). A worker that is alone hashes them
-# twice, where several copy the weights and both moments.
-GATHER_PASSES, UPDATE_PASSES, SECOND_HASH_PASSES, COPY_PASSES = 2, 24, 1, 6
+# clipping (2), AdamW (7), and the weights' hash (1). A worker that is alone clips within AdamW's
+# pass but hashes twice, and if it streams, writes spare weights and moments.
+GATHER_PASSES, UPDATE_PASSES, SPARE_PASSES = 2, 11, 3
 LOOKAHEAD_PASSES = 11
 # Surveying reads own and agreed weights, and the gradient: at most, as for tables.
 MEASURE_PASSES = 3
@@ -218,7 +218,7 @@ class StepCost(NamedTuple):
 def step_cost(stand_in: StandIn, setting: Setting, pod_sizes: Collection[int]) -> StepCost:
     looks_ahead = setting.form == "bold"
     sharers, shared = _sharers(stand_in, pod_sizes), UPDATE_PASSES + looks_ahead * LOOKAHEAD_PASSES
-    shared += COPY_PASSES if sharers > 1 else SECOND_HASH_PASSES
+    shared += SPARE_PASSES * (sharers == 1 and setting.streams)
     update_s = stand_in.passes_s(GATHER_PASSES + shared / sharers)
     if not setting.streams:
         return StepCost(round_cost(stand_in, setting.bits, pod_sizes), update_s)

@@ -38,13 +38,15 @@ class Counts:
     def begin(self, step: int) -> None:
         self._step = _Step(step, [])
 
-    def post(self, labels: float) -> None:
+    def post(self, labels: float, is_last: bool = False) -> None:
         self._step.labels.append(labels)
+        self._step.is_whole = is_last
         self._send()
 
     def end(self) -> None:
-        self._step.is_whole = True
-        self._send()
+        if not self._step.is_whole:
+            self._step.is_whole = True
+            self._send()
 
     def total(self, is_aborted: Callable[[], bool]) -> float | None:
         """Of what was posted last. None if the step is aborted, as some rank may never begin it."""

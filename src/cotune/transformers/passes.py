@@ -67,7 +67,8 @@ class Passes:
                 labels = labels * (batches / len(loaded))
             trainer.current_gradient_accumulation_steps, self._total = batches, None
             if self._counts and not step.trial:  # A copy of the process shares its connection.
-                self._counts.post(0.0 if labels is None else float(labels))
+                is_last = step.taken >= step.micro_batches and len(loaded) == len(step.loaded)
+                self._counts.post(0.0 if labels is None else float(labels), is_last)
             for inputs, share in zip(group, shares, strict=True):
                 yield
                 next(taken)

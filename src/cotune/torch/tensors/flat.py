@@ -145,9 +145,8 @@ class Copy:
 
     def view(self, index: int) -> Tensor:
         """It has a storage of its own, so saving or sharing it leaves the others alone."""
-        packing = self._packing
-        values = self.values[packing.starts[index] :][: packing.sizes[index]]
-        return torch.from_numpy(values.reshape(packing.shapes[index]))
+        shape, start = self._packing.shapes[index], 4 * self._packing.starts[index]
+        return torch.from_numpy(np.ndarray(shape, np.float32, self.values, start))
 
     def renew(self) -> None:
         """It is then zeros, in other memory."""

@@ -124,9 +124,10 @@ class Gradients:
         hook_at = {chunk.tensors - 1: self._on_tile for chunk in layout_of(self.shapes).tiles}
         for chunk in split_evenly(self.shapes, MOST_FLOATS):
             hook_at[chunk.tensors - 1] = self._on_gradient
+        note = partial(list.append, self._waiting)
         with ExitStack() as hooks:
             for index, parameter in enumerate(self.parameters):
-                hook = hook_at.get(index, partial(list.append, self._waiting))
+                hook = hook_at.get(index, note)
                 hooks.enter_context(parameter.register_post_accumulate_grad_hook(hook))  # type: ignore[no-untyped-call]
             self._is_collected = True
             yield

@@ -1,17 +1,18 @@
 """The hash of a model's weights, which every vote carries."""
 
 from collections.abc import Callable, Iterable, Sequence
-from itertools import compress
+from itertools import islice
 from operator import attrgetter
 from typing import TypeAlias
 
+import numpy as np
 from torch import Tensor
 from xxhash import xxh3_64, xxh3_64_intdigest
 
 from cotune.collective import cores
 from cotune.torch.tensors import mapped
 from cotune.torch.tensors.flat import Ints, Places
-from cotune.torch.tensors.memory import is_flat, local, raw
+from cotune.torch.tensors.memory import bytes_at, is_flat, local, raw
 
 _GLIMPSED_TENSORS, _GLIMPSED_BYTES = 8, 4096
 _BATCH_BYTES = 1 << 23
@@ -76,13 +77,13 @@ class Hashed:
         return xxh3_64_intdigest(b"".join(self._hashes.values()))
 
     def _view(self, addresses: Ints) -> None:
-        views = list(map(raw, self._tensors))
-        self._batches, self._viewed_at = _in_batches(views), addresses
-        self._hashes, self._version = {}, None
-        self._mapped, are_mapped = mapped.find(addresses) or (None, ())
-        inside = {id(view.obj) for view in compress(views, are_mapped)}
-        batches = enumerate(self._batches)
-        self._unmapped = [n for n, it in batches if not inside.issuperset(id(v.obj) for v in it)]
+        sizes = [each.nbytes for each in self._tensors]
+        batches = _in_batches(map(bytes_at, addresses.tolist(), sizes))
+        self._batches, self._viewed_at, self._hashes, self._version = batches, addresses, {}, None
+        self._mapped, are_mapped = mapped.find(addresses) or (None, np.zeros(len(sizes), bool))
+        in_turn = iter(are_mapped.repeat([-(-size // _BATCH_BYTES) for size in sizes]).tolist())
+        inside = [all([*islice(in_turn, len(batch))]) for batch in batches]
+        self._unmapped = [number for number, is_so in enumerate(inside) if not is_so]
 
 
 def _in_batches(buffers: Iterable[memoryview]) -> list[_Batch]:

@@ -15,6 +15,7 @@ from torch.nn import Parameter
 from xxhash import xxh3_64_intdigest
 
 PLAIN_TYPES = frozenset((Tensor, Parameter))
+_ALL_MEMORY = memoryview((ctypes.c_ubyte * (1 << 62)).from_address(0)).cast("B")
 
 
 def local(tensor: Tensor) -> Tensor:
@@ -65,6 +66,11 @@ def raw(tensor: Tensor) -> memoryview:
     memory = (ctypes.c_ubyte * tensor.nbytes).from_address(tensor.data_ptr())
     vars(memory)["owner"] = tensor
     return memoryview(memory).cast("B")
+
+
+def bytes_at(start: int, size: int) -> memoryview:
+    """It takes a quarter of the memory of a `raw` view, as it keeps nothing alive."""
+    return _ALL_MEMORY[start : start + size]
 
 
 def to_bytes(tensor: Tensor) -> bytes:

@@ -265,7 +265,9 @@ class Updater:
                 yield
         if self.could_stream and not self._has_stepped:
             self._has_stepped = True
-            self.needs_one_model |= holds_weights(optimizer, weights)
+            self.needs_one_model |= not is_elementwise(optimizer) and holds_weights(
+                optimizer, weights
+            )
         self.needs_one_model |= self.could_stream and not may_stream(optimizer)
 
     def _serving_script(
