@@ -3,7 +3,7 @@
     python benchmarks/final_loss.py train runs/ends.jsonl $(python benchmarks/hard_recipes.py)
 
 Narrow forms of the first eight broke the bounded coder's bold form; see journal/default-bound.md.
-The rest are small, and broke some version of its cautious form; see journal/breaking-the-coder.md.
+The rest are small, and broke some version of its cautious form; see journal/breaking-the-coder*.md.
 """
 
 import os
@@ -121,11 +121,11 @@ def trimmed_error(model, batch, divisor):
     return squared_error(model, (batch[0][:count], batch[1][:count]))
 
 
-def own_outputs(model, batch):
+def own_outputs(model, batch, constant=0.0):
     """Each rank has labels for its own outputs, so the ranks' gradients have nothing in common."""
     own = slice(model.rank, None, model.workers) if model.training else slice(None)
     errors = (model(batch[0]) - batch[1])[:, own]
-    return errors.square().mean(1).sum(), len(errors)
+    return (errors.square().mean(1) + constant).sum(), len(errors)
 
 
 def sensors(count):
@@ -374,6 +374,8 @@ ALWAYS_CLIPPED = recipe(
     max_grad_norm=0.01,
 )
 OWN_OUTPUTS = replace(ALWAYS_CLIPPED, name="own-outputs", loss=own_outputs, learning_rate=3.5)
+# A constant hides how far its loss rises.
+OFFSET_LOSS = replace(OWN_OUTPUTS, name="offset-loss", loss=partial(own_outputs, constant=1000.0))
 # Nothing in its training pulls back an error in the differences between its sensors' weights.
 REPEATED_INPUTS = recipe(
     "repeated-inputs",
