@@ -6,7 +6,7 @@ from torch import nn
 from torch.nn.utils import clip_grad_norm_
 
 from cotune.torch.checkpoint.state import Progress
-from cotune.torch.update.caution import GradientEdits, noise_share
+from cotune.torch.update.caution import GradientEdits, noise_share, note_step
 from cotune.torch.update.updater import smooth_loss
 
 
@@ -29,6 +29,16 @@ def test_noise_falls_as_the_loss_rises_far_above_its_first(first, later, share):
     assert noise_share(progress) == 1
     for loss in [first] + [later] * 300:
         smooth_loss(progress, loss, 1)
+        note_step(progress, loss, 1.0)
+    assert noise_share(progress) == share
+
+
+@pytest.mark.parametrize(("later", "share"), [(999, 1), (1050, 1 / 256)])
+def test_the_gradient_shows_a_rise_that_a_constant_hides(later, share):
+    progress = Progress()
+    for loss, norm in [(1000, 1.0)] + [(later, 10.0)] * 300:
+        smooth_loss(progress, loss, 1)
+        note_step(progress, loss, norm)
     assert noise_share(progress) == share
 
 
@@ -41,7 +51,7 @@ def orthogonalise(weight):
     ("change", "is_edit"),
     [
         (lambda weight: None, False),
-        (lambda weight: clip_grad_norm_(weight, 1e-3), False),
+        (lambda weight: clip_grad_norm_(weight, 1e-3), True),
         (lambda weight: weight.grad.mul_(torch.rand(64, 96) < 0.5), False),
         (lambda weight: weight.grad.zero_(), False),
         (lambda weight: setattr(weight, "grad", None), False),
@@ -58,6 +68,7 @@ def test_only_a_change_of_direction_is_an_edit(change, is_edit):
     edits.sample(weights)
     with edits.until_stepped(optimizer):
         change(weights[0])
+        clip_grad_norm_(weights, 1e-4)
         optimizer.step()
         optimizer.zero_grad()
     assert edits.are_seen == is_edit

@@ -29,7 +29,7 @@ from cotune.torch.source import Batch, Sizes, Source
 from cotune.torch.tensors.buffers import Buffers, Offered, Value, refuse_differing
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.memory import is_sharded, local
-from cotune.torch.update.caution import noise_share
+from cotune.torch.update.caution import noise_share, note_step
 from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.statistics import Statistics
 from cotune.torch.update.tally import Tally, digits_agree, spread
@@ -344,6 +344,7 @@ class Learner(Generic[Batch]):
         if result.applied:
             progress.rate_batch = float(self.updater.ramped(progress, setting))
             smooth_loss(progress, result.loss, tally.micro_batches / self.workers)
+            note_step(progress, result.loss, result.grad_norm)
             clipped = min(result.grad_norm, self.updater.max_grad_norm or math.inf)
             progress.spikes.observe(result.loss, result.lr, clipped)
             self._look_for_outliers(tally)

@@ -83,8 +83,11 @@ class Progress(msgspec.Struct):
     rate_cuts: tuple[float, ...] = ()
     # The accumulation that the last applied step's rate was set for; 0 before any.
     rate_batch: float = 0.0
-    # That of the first applied step; or of the first since a checkpoint of 0.4.0 or before.
+    # Those of the first applied step; or of the first since a checkpoint of 0.4.0 or before.
     first_loss: float | None = None
+    first_norm: float = 0.0
+    # A moving mean of the gradient's norm.
+    norm: float = 0.0
     # Checkpoints hold it under this name.
     spikes: SpikeDetector = msgspec.field(default_factory=SpikeDetector, name="calm")
     gradient_baseline: Baseline = msgspec.field(default_factory=Baseline)

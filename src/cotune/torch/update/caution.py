@@ -16,8 +16,18 @@ from cotune.torch.update.watch import uncompiled
 _SAMPLED_VALUES = 256
 # A gradient is edited if a multiple of the one given leaves over this share of its energy.
 _EDITED_SHARE = 0.05
+# Or if tensors' multiples differ by this factor. A coder follows only the whole norm's swings.
+_UNEVEN_SCALING = 1.5
 # From so many times the first loss, even the finest grid adds too much.
 _EXACT_RATIO = 256
+# A sound run's gradient can grow so much. Beyond that, its square follows the loss.
+_USUAL_GROWTH, _NORM_STEPS = 2.0, 20
+
+
+def note_step(progress: Progress, loss: float, norm: float) -> None:
+    if progress.first_loss is None:
+        progress.first_loss, progress.first_norm, progress.norm = loss, norm, norm
+    progress.norm += (norm - progress.norm) / _NORM_STEPS
 
 
 def noise_share(progress: Progress) -> float:
@@ -29,18 +39,23 @@ def noise_share(progress: Progress) -> float:
         return 1.0
     rise = progress.loss_sum / progress.loss_weight - first
     ratio = 1 + max(rise, 0.0) / (abs(first) or math.ulp(0))
+    if rise > 0 and progress.first_norm:  # A constant in the loss would hide how far it has risen.
+        growth = progress.norm / progress.first_norm / _USUAL_GROWTH
+        ratio = max(ratio, growth * growth)
     return 0.25 ** int(math.log2(ratio)) if ratio < _EXACT_RATIO else 0.0
 
 
 class GradientEdits:
-    """Sees a script do more to a gradient than scale or mask it, as a preconditioner does."""
+    """Sees a script do more to the gradient than mask it, or scale it as a whole."""
 
     def __init__(self) -> None:
         self.are_seen = False
         self._given: dict[Tensor, Tensor] = {}
+        self._multiples: list[float] = []
 
     def sample(self, weights: Sequence[Tensor]) -> None:
         self._given = {each: _sample(each.grad) for each in weights if each.grad is not None}
+        self._multiples = []
 
     @contextmanager
     def until_stepped(self, optimizer: Optimizer) -> Iterator[None]:
@@ -59,15 +74,20 @@ class GradientEdits:
     def compare(self, weights: Sequence[Tensor]) -> None:
         for weight in weights if self._given else ():
             if (given := self._given.pop(weight, None)) is not None and weight.grad is not None:
-                self.are_seen |= _is_edited(given, _sample(weight.grad))
+                self._judge(given, _sample(weight.grad))
+        if multiples := self._multiples:
+            self.are_seen |= max(multiples) > _UNEVEN_SCALING * min(multiples)
+            self._multiples = [min(multiples), max(multiples)]
+
+    def _judge(self, given: Tensor, now: Tensor) -> None:
+        given = given * (now != 0)
+        if energy := float(given @ given):
+            multiple = float(given @ now) / energy
+            self.are_seen |= multiple**2 * energy < (1 - _EDITED_SHARE) * float(now @ now)
+            self._multiples.append(abs(multiple))
 
 
 def _sample(gradient: Tensor) -> Tensor:
     values = local(gradient).detach().to_dense().flatten()
     # An odd stride meets all columns of most matrices.
     return values[:: len(values) // _SAMPLED_VALUES | 1].to(torch.float64, copy=True)
-
-
-def _is_edited(given: Tensor, now: Tensor) -> bool:
-    given = given * (now != 0)
-    return bool((given @ now) ** 2 < (1 - _EDITED_SHARE) * (given @ given) * (now @ now))

@@ -332,8 +332,6 @@ class Updater:
 
 
 def smooth_loss(progress: Progress, loss: float, micro_batches_each: float) -> None:
-    if progress.first_loss is None:
-        progress.first_loss = loss
     kept = LOSS_DECAY**micro_batches_each
     progress.loss_sum = kept * progress.loss_sum + (1 - kept) * loss
     progress.loss_weight = kept * progress.loss_weight + (1 - kept)
