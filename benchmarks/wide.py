@@ -131,17 +131,19 @@ async def measure(live, options):
     before, steps = await steps_with(workers, 0, ROUNDS)
     rounds = [1e3 * (later.cpu_s - earlier.cpu_s) for earlier, later in pairwise(steps)]
     result = {"workers": workers, "gathering": cost(before, steps[0]), "lost_worker": []}
-    result["round_lead_cpu_ms"] = {
-        "median": round(median(rounds), 2),
-        "worst": round(max(rounds), 2),
-    }
+    result["round_lead_cpu_ms"] = summary(rounds)
     print(result, file=sys.stderr)
     for victim in (*victims, 0):
         live.kill(victim)
         workers -= 1
         before, steps = await steps_with(workers, int(victim == 0), 2)
         result["lost_worker"].append(cost(before, steps[0]))
-    return result | {"lost_lead": result["lost_worker"].pop()}
+    result["lost_lead"] = result["lost_worker"].pop()
+    return result | {"loss_lead_cpu_s": summary([it["lead_cpu_s"] for it in result["lost_worker"]])}
+
+
+def summary(values):
+    return {"median": round(median(values), 2), "worst": round(max(values), 2)}
 
 
 async def main():

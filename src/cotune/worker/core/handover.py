@@ -230,9 +230,11 @@ def sources(plan: Plan, index: int, holders: Collection[int], slices: int = 0) -
     """
     if is_slice(index, slices):
         return slice_sources(plan, holders)
+    if not (lacking := set(plan.ranks).difference(holders)):
+        return {}
     exporters = plan.gateways(min(plan.pod_of[rank] for rank in holders)) if holders else ()
     found: dict[int, int] = {}
-    for pod in plan.pods.values():
+    for pod in (it for it in plan.pods.values() if not lacking.isdisjoint(it.ranks)):
         have = [rank for rank in pod.ranks if rank in holders]
         turn = index % max(len(have), 1)
         order, firsts = [*have[turn:], *have[:turn]], dict[int, int]()

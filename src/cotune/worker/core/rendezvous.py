@@ -158,7 +158,8 @@ class Rendezvous:
         def sources_of(rank: int) -> tuple[Source | None, ...]:
             if rank not in takers:
                 return (None,) * len(givers)
-            return tuple(self._source(by_rank.get(rank), rank) for by_rank in givers)
+            own = [by_rank.get(rank) for by_rank in givers]
+            return tuple(map({it: self._source(it, rank) for it in set(own)}.get, own))
 
         def start(rank: int) -> Start:
             ports = {peer: answers[peer].ports for peer in plan.peers(rank) if peer < rank}

@@ -32,7 +32,7 @@ HOLDER_SILENT_S = 3.0
 # For those that hold the job's state to find a new lead, before it takes a spare in their place.
 SPARE_WAITS_S = 5.0
 
-_FEW = 16
+_FEW, _ANSWERS_REVIEWED = 16, 1024
 
 _decode = msgspec.msgpack.Decoder(ToLead).decode
 _log = logging.getLogger(__name__)
@@ -240,7 +240,7 @@ class Gathering:
     def _on_arrival(self) -> None:
         """A review goes through all answers, so while many are still to come the ticks will do."""
         self._was_short = None
-        if self._roster.unanswered <= _FEW:
+        if self._roster.unanswered <= min(_FEW, _ANSWERS_REVIEWED // (len(self._channels) + 1)):
             self._on_change()
 
     def _vouch(self, ask: bool) -> None:
