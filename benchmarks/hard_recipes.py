@@ -125,7 +125,7 @@ def own_outputs(model, batch, constant=0.0):
     """Each rank has labels for its own outputs, so the ranks' gradients have nothing in common."""
     own = slice(model.rank, None, model.workers) if model.training else slice(None)
     errors = (model(batch[0]) - batch[1])[:, own]
-    return (errors.square().mean(1) + constant).sum(), len(errors)
+    return (errors.square().mean(1) + model.training * constant).sum(), len(errors)
 
 
 def sensors(count):
@@ -374,7 +374,7 @@ ALWAYS_CLIPPED = recipe(
     max_grad_norm=0.01,
 )
 OWN_OUTPUTS = replace(ALWAYS_CLIPPED, name="own-outputs", loss=own_outputs, learning_rate=3.5)
-# A constant hides how far its loss rises.
+# A constant in its training loss hides how far that rises.
 OFFSET_LOSS = replace(OWN_OUTPUTS, name="offset-loss", loss=partial(own_outputs, constant=1000.0))
 # Nothing in its training pulls back an error in the differences between its sensors' weights.
 REPEATED_INPUTS = recipe(
