@@ -65,7 +65,7 @@ class Worker:
     def on_message(self, peer, message):
         pass
 
-    def on_outage(self, peer, is_so):
+    def on_outage(self, peer, round_trip_s):
         pass
 
     def on_quiet(self, peer):

@@ -56,7 +56,7 @@ class Gateway:
     def on_message(self, peer, message):
         pass
 
-    def on_outage(self, peer, is_so):
+    def on_outage(self, peer, round_trip_s):
         pass
 
     def on_quiet(self, peer):

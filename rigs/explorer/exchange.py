@@ -222,7 +222,7 @@ class Exchange:
         self.trouble(peer, "the connection broke")
 
     def outage(self, peer: int, is_so: bool) -> None:
-        self._events.on_outage(peer, is_so)
+        self._events.on_outage(peer, self._network.latency if is_so else None)
 
     def collect(self, stamp: Stamp, label: Label, payload: memoryview) -> None:
         self._events.on_parcel(stamp, label, payload)

@@ -35,7 +35,7 @@ class Member:
     def on_message(self, peer, message):
         self.messages.append((peer, message))
 
-    def on_outage(self, peer, is_so):
+    def on_outage(self, peer, round_trip_s):
         pass
 
     def on_quiet(self, peer):

@@ -105,8 +105,8 @@ class Arrivals:
     def on_quiet(self, peer: int) -> None:
         self._events.on_quiet(peer)
 
-    def on_outage(self, peer: int, is_so: bool) -> None:
-        self._events.on_outage(peer, is_so)
+    def on_outage(self, peer: int, round_trip_s: float | None) -> None:
+        self._events.on_outage(peer, round_trip_s)
 
     def on_break(self, peer: int, why: str) -> None:
         self._events.on_break(peer)

@@ -76,8 +76,8 @@ class Events(Protocol):
     def on_quiet(self, peer: int) -> None:
         """Its heartbeats are overdue, though the connection stands."""
 
-    def on_outage(self, peer: int, is_so: bool) -> None:
-        """Not even its machine answers any more; or it does again, on the same connection."""
+    def on_outage(self, peer: int, round_trip_s: float | None) -> None:
+        """Not even its machine answers, as it last did in that time. None: it does again."""
 
     def on_break(self, peer: int) -> None:
         """A connection has ended."""

@@ -117,6 +117,10 @@ class Connection:
             is_stray = 0 < self._received.size - before.size < _BULK_BYTES
             self.heard |= self._received.packets != before.packets and not is_stray
 
+    @property
+    def round_trip_s(self) -> float:
+        return tcp.info(self._socket).rtt
+
     def is_unanswered(self, seconds: float) -> bool:
         return tcp.is_unanswered(self._socket, seconds)
 

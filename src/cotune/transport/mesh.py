@@ -27,6 +27,8 @@ from cotune.transport.tls import Session
 # not by the clock, so a worker that was itself paused blames nobody.
 TICK_S = 1.0
 QUIET_TICKS, SILENT_TICKS = 4, 7
+# An outage may last so many round trips longer, as each lost packet costs two or three.
+ROUND_TRIPS, MOST_SPARE_S = 20, 30.0
 
 _OUTAGE_S, _DIAL_TIMEOUT_S = 1.0, 5.0
 _FIRST_REDIAL_S, _LAST_REDIAL_S = 0.02, 1.0
@@ -48,8 +50,8 @@ class MeshEvents(Protocol):
     def on_quiet(self, peer: int) -> None:
         """Its heartbeats are overdue, though the connection stands."""
 
-    def on_outage(self, peer: int, is_so: bool) -> None:
-        """Not even its machine answers any more; or it does again, on the same connection."""
+    def on_outage(self, peer: int, round_trip_s: float | None) -> None:
+        """Not even its machine answers, as it last did in that time. None: it does again."""
 
     def on_break(self, peer: int, why: str) -> None:
         """A connection has ended, and anything sent over it may be lost."""
@@ -140,11 +142,11 @@ class Link:
         connection.heard = connection.spoke = False
         if self._is_out != (self._silent_ticks > 0 and connection.is_unanswered(_OUTAGE_S)):
             self._is_out = not self._is_out
-            self._events.on_outage(self.peer, self._is_out)
+            self._events.on_outage(self.peer, connection.round_trip_s if self._is_out else None)
         if self._silent_ticks == QUIET_TICKS:
             self._events.on_quiet(self.peer)
-        if self._silent_ticks >= SILENT_TICKS:
-            self._break(connection, f"the peer was silent for {SILENT_TICKS * TICK_S:g} s")
+        if self._silent_ticks >= SILENT_TICKS + (self._is_out and _spare_ticks(connection)):
+            self._break(connection, f"the peer was silent for {self._silent_ticks * TICK_S:g} s")
         elif idle:
             self._outbox.add_heartbeat()
             connection.flush()
@@ -283,6 +285,11 @@ class Mesh:
             await asyncio.sleep(TICK_S)
             for link in links:
                 link.tick()
+
+
+def _spare_ticks(connection: Connection) -> int:
+    """A long round trip shows a flooded queue, through which a new handshake would hardly pass."""
+    return int(min(ROUND_TRIPS * connection.round_trip_s, MOST_SPARE_S) / TICK_S)
 
 
 async def _resume(link: Link, idle: Idle, resume: Resume) -> None:

@@ -153,11 +153,12 @@ class Rounds:
 
     @property
     def down(self) -> tuple[int, ...]:
-        return tuple(sorted(self._broken | self._reach.out)) if self._overdue else ()
+        return tuple(sorted({*self._broken, *self._reach.out})) if self._overdue else ()
 
     @property
-    def has_outage(self) -> bool:
-        return bool(self._overdue) and self._reach.has_outage
+    def outages(self) -> list[float]:
+        """As in `Reach`."""
+        return self._reach.outages if self._overdue else []
 
     @property
     def is_waiting(self) -> bool:
@@ -262,12 +263,12 @@ class Rounds:
         """So that a lost worker has missed its pings too by the time that its links break."""
         self.worry()
 
-    def on_outage(self, peer: int, is_so: bool) -> None:
-        self._spread(self._reach.outage(peer, is_so))
+    def on_outage(self, peer: int, round_trip_s: float | None) -> None:
+        self._spread(self._reach.outage(peer, round_trip_s))
 
     def _spread(self, news: list[Send]) -> None:
         self._perform([*news])
-        if news and self.has_outage:
+        if news and self.outages:
             self._on_worry()
 
     def _on_overdue(self) -> None:

@@ -20,7 +20,7 @@ from cotune.history.events import GenerationEntered, InPod, RoundApplied
 from cotune.transport.control_traffic import CONTROL_TRAFFIC
 from cotune.worker.context import Context
 from cotune.worker.core.ballots import NO_DIGEST
-from cotune.worker.core.heartbeat import Doubt, Usual
+from cotune.worker.core.heartbeat import Doubt, Patience, Usual
 from cotune.worker.core.round import TALLY_TYPE
 from cotune.worker.core.round_messages import (
     Activity,
@@ -91,7 +91,7 @@ class Generation:
 
     @property
     def doubt(self) -> Doubt:
-        if self._rounds.has_outage:
+        if self._rounds.outages:
             return Doubt.OUTAGE
         if self._rounds.troubled or (self._streaming and self._streaming.in_pod.troubled):
             return Doubt.TROUBLE
@@ -107,9 +107,8 @@ class Generation:
         """Whether a chain of the exchange's live links leads to it."""
         return self._rounds.hears(rank)
 
-    def take_recovery(self) -> bool:
-        """Whether an outage has ended since the last call."""
-        return self._rounds.take_recovery()
+    def teach(self, patience: Patience) -> None:
+        patience.learn(self._clock(), self._rounds.outages, self._rounds.take_recovery())
 
     def doing(self) -> tuple[Activity, tuple[int, ...]]:
         """What this worker is doing, and the peers to which it has no link."""

@@ -5,7 +5,7 @@ a process that was itself paused blames nobody. Nor is one blamed that is heard 
 """
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from enum import IntEnum
 from math import exp2
 from statistics import median
@@ -19,6 +19,8 @@ _OUTAGE_TICKS = 2
 _STEP_SHARE, _MOST_FOR_STEPS_S = 0.5, 3.0
 # What each outage that ends by itself adds to the next one's time, and how soon that fades.
 _FOR_EACH_S, _MOST_FOR_OUTAGES_S, _HALF_LIFE_S = 2.0, 30.0, 30.0
+# Each packet that is lost costs two or three round trips.
+_ROUND_TRIPS = 20
 
 
 class Doubt(IntEnum):
@@ -80,13 +82,16 @@ class Pulse:
 
 
 class Patience:
-    """Outages come and go on a flooded link. So after some have, the next means less."""
+    """An outage means less on a flooded link, whose round trips are long and outages many."""
 
     def __init__(self) -> None:
         self._seconds = self._at = 0.0
 
-    def outage_ended(self, now: float) -> None:
-        self._seconds, self._at = min(self._left(now) + _FOR_EACH_S, _MOST_FOR_OUTAGES_S), now
+    def learn(self, now: float, round_trips_s: Sequence[float], has_one_ended: bool) -> None:
+        """Call at each tick. `round_trips_s` are of the links that are out."""
+        seconds = self._left(now) + _FOR_EACH_S * has_one_ended
+        seconds = max(seconds, _ROUND_TRIPS * max(round_trips_s, default=0.0))
+        self._seconds, self._at = min(seconds, _MOST_FOR_OUTAGES_S), now
 
     def spare_s(self, now: float, step_s: float) -> float:
         return self._left(now) + min(_STEP_SHARE * step_s, _MOST_FOR_STEPS_S)

@@ -20,7 +20,7 @@ class Reach:
         self._heard: set[int] | None = None
         # Peers with no connection, and those whose machines have stopped answering.
         self._broken: set[int] = set()
-        self.out: set[int] = set()
+        self.out: dict[int, float] = {}
         self._has_recovered = False
 
     def take_recovery(self) -> bool:
@@ -29,9 +29,9 @@ class Reach:
         return has_recovered
 
     @property
-    def has_outage(self) -> bool:
-        """Whether some worker has a peer whose machine has stopped answering."""
-        return any(news.has_outage for news in self._news.values())
+    def outages(self) -> list[float]:
+        """A round trip for each worker that has a peer whose machine has stopped answering."""
+        return [news.outage for news in self._news.values() if news.outage is not None]
 
     def hears(self, rank: int) -> bool:
         if self._heard is None:
@@ -39,14 +39,15 @@ class Reach:
         return rank in self._heard
 
     def link(self, peer: int) -> list[Send]:
-        for peers in (self._unmade, self._broken, self.out):
-            peers.discard(peer)
+        self._unmade.discard(peer)
+        self._broken.discard(peer)
+        self.out.pop(peer, None)
         missed = self._news.values() if peer in self._peers else ()
         return [*(Send((peer,), it) for it in missed if it.serial), *self._declare()]
 
-    def outage(self, peer: int, is_so: bool) -> list[Send]:
-        self._has_recovered |= not is_so
-        (self.out.add if is_so else self.out.discard)(peer)
+    def outage(self, peer: int, round_trip_s: float | None) -> list[Send]:
+        self._has_recovered |= self.out.pop(peer, None) is not None
+        self.out |= {} if round_trip_s is None else {peer: round_trip_s}
         return self._declare()
 
     def unlink(self, peers: Iterable[int]) -> list[Send]:
@@ -60,14 +61,15 @@ class Reach:
     def receive(self, sender: int, news: LinksDown) -> list[Send]:
         if (known := self._news.get(news.rank)) and known.serial >= news.serial:
             return []
-        self._has_recovered |= bool(known and known.has_outage and not news.has_outage)
+        self._has_recovered |= bool(known and known.outage is not None and news.outage is None)
         self._news[news.rank], self._heard = news, None
         return [Send(tuple(sorted(self._peers - {sender})), news)]
 
     def _declare(self) -> list[Send]:
         said = self._news[self._rank]
-        news = tuple(sorted((self._broken | self.out) & self._peers)), bool(self.out)
-        if news == (said.peers, said.has_outage):
+        down = self._peers & {*self._broken, *self.out}
+        news = tuple(sorted(down)), max(self.out.values(), default=None)
+        if news == (said.peers, said.outage):
             return []
         return self.receive(self._rank, LinksDown(self._rank, said.serial + 1, *news))
 

@@ -127,8 +127,8 @@ class LinksDown(Message, frozen=True):
     rank: int
     serial: int
     peers: tuple[int, ...]
-    # The machine of some peer, which need not be one of those, has stopped answering.
-    has_outage: bool = False
+    # If any peer's machine has stopped answering: the longest of their last round trips.
+    outage: float | None = None
 
 
 class OwnPart(Message, frozen=True):

@@ -509,8 +509,8 @@ class Member:
             could = could and not self._succession.lead
             doubt = self._doubt()
             doubt = doubt if could or doubt >= Doubt.TROUBLE else Doubt.NONE
-            if self._generation and self._generation.take_recovery():
-                self._patience.outage_ended(self._clock())
+            if self._generation:
+                self._generation.teach(self._patience)
             sign = self._pulse.tick(doubt, self._spare_s())
             if sign == "ping":
                 self._send(Ping())
