@@ -1,8 +1,8 @@
 """Live: what a very wide job costs its lead, in a round and when a worker or the lead is lost.
 
-The workers are real, but compute nothing and share a few processes. The lead has its own, so its
-processor time is what a real one would need. The others answer far later than they would
-on cores of their own, so all of their timers run that much slower.
+The workers are real, but compute nothing and share a few processes. The lead has its own, and a
+core with its heir, so its processor time is what a real one would need. The others answer far later
+than they would on cores of their own, so all timers run that much slower.
 
     python benchmarks/wide.py --workers 1024
 """
@@ -14,7 +14,9 @@ import asyncio
 import cProfile
 import gc
 import json
+import os
 import selectors
+import signal
 import sys
 import tempfile
 import time
@@ -128,6 +130,8 @@ async def measure(live, options):
     began = time.time()
     for name, group in groups.items():
         live.start(name, work, group, live.folder, options.profile)
+    for rank in (0, 1):
+        os.sched_setaffinity(live.processes[rank].pid, {options.cores[0]})
     before, steps = await steps_with(workers, 0, ROUNDS)
     rounds = [1e3 * (later.cpu_s - earlier.cpu_s) for earlier, later in pairwise(steps)]
     result = {"workers": workers, "gathering": cost(before, steps[0]), "lost_worker": []}
@@ -153,6 +157,9 @@ async def main():
     parser.add_argument("--losses", type=int, default=3)
     parser.add_argument("--profile", help="a prefix for the profiles of each of the lead's steps")
     options = parser.parse_args()
+    options.cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, options.cores[1:] or options.cores)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory() as folder:
         async with Live(Path(folder), interval=1.0).running() as live:
             print(json.dumps(await measure(live, options)))
