@@ -16,7 +16,7 @@ from cotune.history import events as ev
 from cotune.history.files import read_history
 from cotune.history.report import page as pages
 from cotune.history.report.charts import Charts
-from cotune.history.report.content import Content, LinkContent, LinkPoint
+from cotune.history.report.content import Content, LinkContent, LinkPoint, StepPoint
 from cotune.history.report.page import render
 from cotune.history.report.runs import content_of
 from cotune.history.results import results
@@ -187,6 +187,14 @@ def test_json_has_the_saving_the_load_and_who_finished(tmp_path):
         assert link["load"] - link["fleet_load"] == pytest.approx(0.75, abs=0.01)
         assert all(max(it["least_saved_s"], 0) < it["saved_s"] < it["most_saved_s"] for it in jobs)
         assert each["totals"]["saved_s"] == pytest.approx(2 * sum(job["saved_s"] for job in jobs))
+
+
+def test_a_streamed_job_is_drawn_at_the_bits_that_it_sent_without_their_flicker():
+    sent, setting = [0.25, 0.2] * 20 + [0.03, 0.035] * 30, Setting(0.25, 1, landing="split")
+    steps = [StepPoint(at, 1, setting, None, bits) for at, bits in enumerate(sent, 1)]
+    first, *_, last = Charts(Content(title="", subtitle="", ended=100)).stays(steps)
+    assert (first.setting, last.setting.bits) == (setting, 1 / 32)
+    assert 40 <= first.ended <= last.began < 55
 
 
 def test_time_with_no_sample_is_not_drawn_as_measured():

@@ -46,6 +46,12 @@ def test_a_queue_takes_a_job_under_an_eighth_of_its_bits_only_where_its_floor_is
     assert bits_sent(*link, least=0.001, floor=0.06, bits=0.25)[-1] == pytest.approx(0.02)
 
 
+def test_a_busy_machine_does_not_take_a_job_under_what_its_floor_carries():
+    link = [5.0] * 100, [0.0] + [0.06] * 99
+    assert bits_sent(*link, least=0.001, floor=0.1)[-1] == pytest.approx(BITS / 8)
+    assert min(bits_sent(*link, least=0.001, floor=2.0)) == pytest.approx(BITS)
+
+
 def test_a_job_puts_up_with_a_short_queue_once_its_bits_are_few():
     sent = bits_sent([5.0] * 300, [0.0] + [0.02] * 299, least=0.001, floor=0.0)
     assert BITS / 4 < min(sent) < BITS / 2

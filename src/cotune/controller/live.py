@@ -124,7 +124,13 @@ def _figures(controller: Controller, now: float, links: list[LinkContent]) -> It
 
 def _steps(spans: list[Span], since: float) -> list[StepPoint]:
     return [
-        StepPoint(stay.ended_at, stay.seconds, stay.setting, span.loss)
+        StepPoint(
+            stay.ended_at,
+            stay.seconds,
+            stay.setting,
+            span.loss,
+            None if span.several else span.sent_bits,
+        )
         for span in spans
         for stay in span.stays
         if stay.ended_at > since

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from cotune.core.configuration import Setting
@@ -22,6 +23,8 @@ TICK_STEPS = (1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 216
 LOSSES_CUT_OFF = 0.03
 # A link is unmeasured where a sample begins later than this many samples after the last ended.
 GAP_SAMPLES = 1.5
+# Streamed bits are drawn anew once their mean over a few steps is this many doublings away.
+BITS_GAIN, BITS_APART = 0.25, 0.75
 
 
 class Stay(NamedTuple):
@@ -54,7 +57,7 @@ class Charts:
         # A live page has no start, and a failover must not move its times.
         self._zero = 0.0 if content.live else content.began
         self._clock = time_of_day if content.live else clock
-        self.colours = colours(step.setting for job in content.jobs for step in job.steps)
+        self.colours = colours(it.setting for job in content.jobs for it in _as_sent(job.steps))
 
     def clock(self, at: float) -> str:
         return self._clock(at - self._zero)
@@ -94,7 +97,7 @@ class Charts:
     def stays(self, steps: Iterable[StepPoint]) -> Iterator[Stay]:
         """Those wide enough to see. A wait between steps, as in a restart, leaves a gap."""
         stay: Stay | None = None
-        for at, seconds, setting, _ in steps:
+        for at, seconds, setting, *_ in _as_sent(steps):
             began = at - seconds
             if stay and self.width(stay.ended, began) < 1:
                 if setting == stay.setting or self.width(stay.began, stay.ended) < 0.5:
@@ -133,6 +136,19 @@ class Charts:
         recent = [step.loss for step in job.steps[-LAST_LOSSES:] if step.loss is not None]
         last = sum(recent) / len(recent) if recent else None
         return LossChart(path, y(targets[0]) if targets else None, highest, lowest, last)
+
+
+def _as_sent(steps: Iterable[StepPoint]) -> Iterator[StepPoint]:
+    """A streamed setting's bits follow the link, so they are halved to about what was sent."""
+    for setting, stay in itertools.groupby(steps, lambda step: step.setting):
+        shown, doublings, mean = setting, 0, 0.0
+        for step in stay:
+            if setting.streams and step.sent_bits:
+                mean += BITS_GAIN * (math.log2(step.sent_bits / setting.step_bits) - mean)
+            if abs(mean - doublings) > BITS_APART:
+                doublings = round(mean)
+                shown = replace(setting, bits=setting.bits * 2.0**doublings)
+            yield step._replace(setting=shown) if doublings else step
 
 
 def _thinned(rows: NDArray[np.float64], most: int) -> NDArray[np.float64]:

@@ -50,6 +50,7 @@ class StepPoint(NamedTuple):
     seconds: float
     setting: Setting
     loss: float | None
+    sent_bits: float | None = None
 
 
 class JobContent(Struct, frozen=True, kw_only=True):

@@ -143,5 +143,8 @@ def _job(job: JobTimeline, is_run: bool) -> JobContent:
         target_loss=job.target_loss,
         restarts=max(job.generations - 1, 0),
         step=job.own_steps,
-        steps=[StepPoint(at, step.step_s, step.setting, step.signals.loss) for at, step in steps],
+        steps=[
+            StepPoint(at, step.step_s, step.setting, step.signals.loss, step.signals.sent_bits)
+            for at, step in steps
+        ],
     )

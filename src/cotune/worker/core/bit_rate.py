@@ -30,6 +30,8 @@ _FITTING_FALL, _MOST_UNDERSHOOT = 3, 0.05
 # Other tenants' queue holds up any step, however little it sends. So they fall under their usual
 # least share only as far as they need to, to fit into this part of the job's floor.
 _PART_OF_FLOOR = 1 / 3
+# Bits that fit there have room, so this much more of a wait is put down to a busy machine.
+_OTHER_WAIT = 0.15
 # More than two clocks drift apart in a second.
 _DRIFT = 2e-4
 # Far more bits than any setting has, so that the strain never wears down to nothing.
@@ -45,7 +47,7 @@ def floor_bits(spec: JobSpec, grant: Grant, step_s: float) -> float:
 class BitRate:
     def __init__(self) -> None:
         self._credit = self._bits = self._bits_before = self._due_at = 0.0
-        self._fits, self._rise = False, 0.0
+        self._fits, self._rise, self._assured = False, 0.0, inf
         # By pod, the least that this worker's clock was ahead of a ballot's, and when.
         self._offsets: dict[int, tuple[float, float]] = {}
         # One over the bits that would just fit on their way here.
@@ -72,7 +74,8 @@ class BitRate:
         """`elsewhere` is the highest `strain` in the other pods. `least_bits` need no credit."""
         self._fits = least_bits < bits
         if self._fits:
-            enough = min(LEAST_FITTING_SHARE * bits, _PART_OF_FLOOR * floor_bits)
+            self._assured = _PART_OF_FLOOR * floor_bits
+            enough = min(LEAST_FITTING_SHARE * bits, self._assured)
             chosen = self._fit(bits, max(least_bits, enough), elsewhere)
         else:
             chosen = self._on_credit(bits, elsewhere)
@@ -81,6 +84,7 @@ class BitRate:
 
     def _follow(self, wait: float) -> None:
         allowed = _LEAST_WAIT + _WAIT_AT_ONE_BIT / self._bits
+        allowed += _OTHER_WAIT * (self._bits <= self._assured < inf)
         if wait > allowed:
             cut = 1 + min(_FITTING_FALL * (wait - allowed), wait + _MOST_UNDERSHOOT)
             self.strain, self._rise = max(self.strain, cut / (self._bits_before or inf)), 0.0
