@@ -161,7 +161,7 @@ def workload_command(job: ModelJob, seed: int) -> list[str]:
     }
     command = ["cotune.lab.workloads", job.model]
     for key, value in (options | job.options).items():
-        if value is not None:
-            values = value if isinstance(value, list) else [value]
+        if value is not None and value is not False:
+            values = value if isinstance(value, list) else [] if value is True else [value]
             command += [f"--{key.replace('_', '-')}", *map(str, values)]
     return command

@@ -50,6 +50,7 @@ def main(
     name: Annotated[str, typer.Argument(help="A reference workload, or module:attribute.")],
     seed: int = 0,
     target_loss: float | None = None,
+    steady: Annotated[bool, typer.Option(help="At a constant rate, as it is recorded.")] = False,
     max_batches: Annotated[int, typer.Option(help="Give up after this many batches.")] = 20_000,
     pin: Annotated[tuple[float, int] | None, typer.Option(metavar="BITS ACCUMULATION")] = None,
     tolerance: float | None = None,
@@ -61,7 +62,7 @@ def main(
     checkpoint_every: Annotated[float, typer.Option(help="Seconds.")] = 600.0,
 ) -> None:
     try:
-        workload = find(name)
+        workload = find(name).steady() if steady else find(name)
         if target_loss is not None:
             workload = replace(workload, target_loss=target_loss)
         outcome = train(
