@@ -29,7 +29,7 @@ from cotune.core.tickets import derive_key
 _GOODBYE, _DESERTION, _DEATH = 0, 254, 255
 # Plus the place at which a script has left its loop.
 _LEFT = 256
-_NONCE_BYTES, _TAG_BYTES, _NUMBER_BYTES = 12, 16, 8
+_NONCE_BYTES, _TAG_BYTES, _NUMBER_BYTES = 12, 16, 4
 _GREETING_S, _CONNECT_S = 30.0, 300.0
 # A machine that is gone closes nothing. It is given up after half an hour, as by the process group.
 _KEEPALIVE = {socket.TCP_KEEPIDLE: 30, socket.TCP_KEEPINTVL: 30, socket.TCP_KEEPCNT: 60}

@@ -119,8 +119,7 @@ class Batches(Source[Batch]):
         if not self.elastic:
             return self.reader.has_state or self.reader.trainer_has_states
         # All draw the whole order, but a dataset or collate function sees only this rank's samples.
-        parts = self.reader.parts
-        return self._indexed and self.workers > 1 and parts.parts.keys() > parts.unread.keys()
+        return self._indexed and self.workers > 1 and self.reader.parts.see_samples
 
     @property
     def per_epoch(self) -> int | None:

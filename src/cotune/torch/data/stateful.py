@@ -44,6 +44,8 @@ class StatefulParts:
                     raise
             else:
                 self.unread |= {path: state} if anatomy.gives_order(part) else {}
+        # One is a dataset or a collate function, say. A trainer's own part is not counted.
+        self.see_samples = len(self.parts) > len(self.unread)
 
     def capture(self) -> PartStates:
         states = {path: _pack(path, part) for path, part in self.parts.items()}
