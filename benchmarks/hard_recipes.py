@@ -246,6 +246,18 @@ def penalised(model, batch):
     return error + model.training * count * 2e-5 * size, count
 
 
+class Gated(nn.Linear):
+    def __init__(self):
+        super().__init__(128, 32)
+        self.gate = nn.Parameter(torch.tensor(1e-3))
+
+
+def penalised_gate(model, batch):
+    """The penalty's gradient is the largest, and does not shrink with the batch."""
+    error, count = cross_entropy(model, batch)
+    return error + 1000 * model.gate.abs(), count
+
+
 def two_layers():
     return nn.Sequential(nn.Linear(256, 1024, bias=False), nn.ReLU(), nn.Linear(1024, 16, False))
 
@@ -298,6 +310,15 @@ SHORT_BATCH = replace(
         batch_size=512,
     ),
     samples=9 * 512 + 8,
+)
+HIDDEN_SHORT_BATCH = replace(
+    SHORT_BATCH,
+    name="hidden-short-batch",
+    model=Gated,
+    loss=penalised_gate,
+    learning_rate=0.006,
+    batch_size=2048,
+    samples=19 * 2048 + 2,
 )
 OWN_CLASSES = recipe(
     "own-classes", labelled_noise, model=Site, loss=own_classes, learning_rate=3e-3, batch_size=1024
