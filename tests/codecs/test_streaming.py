@@ -21,7 +21,7 @@ def small_shards(monkeypatch):
 class Pods:
     """Each tensor is a view of its pod's row, with a gap after it that nothing may touch."""
 
-    def __init__(self, seed=0, sizes=SIZES, shares=(0.5, 0.5)):
+    def __init__(self, seed=0, sizes=SIZES, shares=(0.5, 0.5), shapes=()):
         self.random, self.shares = np.random.default_rng(seed), dict(enumerate(shares))
         starts = np.cumsum([0, *(size + 1 for size in sizes)])
         self.live = np.delete(np.arange(starts[-1]), starts[1:] - 1)
@@ -32,9 +32,10 @@ class Pods:
             return [row[start:][:size] for start, size in zip(starts, sizes, strict=False)]
 
         self.streams = [
-            Stream(tensors(self.own[pod]), tensors(self.agreed[pod]), pod) for pod in self.shares
+            Stream(tensors(self.own[pod]), tensors(self.agreed[pod]), pod, shapes)
+            for pod in self.shares
         ]
-        self.flying, self.steps, self.noise_share = [], 0, 0.0
+        self.flying, self.steps, self.noise_share, self.spares = [], 0, 0.0, False
 
     def train(self, where=1):
         moves = self.random.normal(0, 0.01, (len(self.shares), len(self.live))) * where
@@ -54,6 +55,7 @@ class Pods:
                 late,
                 self.steps,
                 self.noise_share,
+                spares=self.spares,
             )
         ]
 

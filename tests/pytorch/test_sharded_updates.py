@@ -21,6 +21,7 @@ import torch
 from torch import nn, optim
 from torch.utils.data import DataLoader
 
+from cotune.codecs.streaming import layout, tiles
 from cotune.history.check import check
 from cotune.history.files import read_history
 from cotune.history.results.regroups import regroups
@@ -345,6 +346,18 @@ def shows_its_undo():
 
 def test_a_streaming_session_copies_its_state_only_once_it_has_written_there(tmp_path):
     assert on_one_machine(tmp_path, 4).run(shows_its_undo) == [[0, 0, 0, 21, 21, 0]] * 4
+
+
+def streams_factors():
+    layout.SHARD_VALUES, landed, land = 2**18, [], tiles.land
+    tiles.land = lambda *given: landed.append(given[1].number) or land(*given)
+    return [each["weight"] for each in train(ADAMW, (0.5, 1, "split"))[1]], set(landed)
+
+
+def test_workers_that_share_a_landing_of_factors_end_as_one_that_lands_all(tmp_path):
+    weights, shards = zip(*on_one_machine(tmp_path, 3).run(streams_factors), strict=True)
+    assert [*map(len, shards)] == [2, 4, 2]
+    torch.testing.assert_close(weights[1:], weights[:-1], rtol=0, atol=0)
 
 
 def writes_on_one_rank(step, model, *_):

@@ -67,7 +67,7 @@ class Streaming:
         self._rate, self._least_bits = BitRate(), context.spec.least_fitting_bits
         # The other pods' highest strain, in the last step.
         self._elsewhere = 0.0
-        self._rate_share = 1.0
+        self._rate_share, self._spares = 1.0, False
         # The last step's time without its wait for the spine, and when it ended.
         self._own_s, self._committed_at = 0.0, rounds.clock()
         # Of the last step. Only the pod's head has it.
@@ -88,21 +88,21 @@ class Streaming:
         ticket = struct.pack("<2q2Q", stamp.step, stamp.version, digest, pod_digest)
         commit, foreign_stamps, busy_s = await self._sum_in_pod(assignment, orders, ticket)
 
-        bits = self._choose_bits(stamp)
+        sending = self._choose_bits(stamp)
         async with self._changing:
-            news, pieces = await self._trainer.update(commit, self._sending(*bits))
+            news, pieces = await self._trainer.update(commit, sending)
         assert holdings.live
         batch = assignment.micro_batches(orders.accumulation or setting.accumulation)
         spread = Spread(assignment.by_pod(), max(SETTLING_BITS, setting.step_bits))
         holdings.live = replace(holdings.live, apart=True, updated=batch, spread=spread)
         holdings.unlanded = Unlanded(stamp, rounds.configuration, assignment)
         parts = [(Kind.LATE if it.late else Kind.ON_TIME, it.shard, it.payload) for it in pieces]
-        parts += [(Kind.ON_TIME, shard, b"") for shard in self._shards if not bits[0]]
+        parts += [(Kind.ON_TIME, shard, b"") for shard in self._shards if not sending.on_time_bits]
         parts += self._ballot(stamp, digest, news, commit)
         posted = clock()
         rounds.parcels.post(stamp, sorted(parts, key=itemgetter(0)))
 
-        ballots, due, leaving = await self._gather(stamp, bool(bits[1]))
+        ballots, due, leaving = await self._gather(stamp, bool(sending.late_bits))
         waited_s = clock() - posted
         self._own_s, self._committed_at = posted - self._committed_at, posted + waited_s
         self._rate.observe(self._own_s, posted, self._committed_at)
@@ -116,7 +116,7 @@ class Streaming:
             verdict.non_finite_ranks,
             verdict.offer,
         )
-        landing = partial(self._land, arrivals, sum(bits))
+        landing = partial(self._land, arrivals, sending.on_time_bits + sending.late_bits)
         return Decided(verdict, foreign_stamps, landing, busy_s + waited_s, vote)
 
     async def settle(self, spread: Spread) -> int:
@@ -159,14 +159,15 @@ class Streaming:
         busy_s = own.compute_s + rounds.clock() - contributed
         return as_commit(verdict, self._ranks), foreign_stamps, busy_s
 
-    def _choose_bits(self, stamp: Stamp) -> tuple[float, float]:
+    def _choose_bits(self, stamp: Stamp) -> Sending:
         """Each worker's own choice, for the shards that it codes. A pin's bits do not yield."""
         configuration, setting = self._rounds.configuration, self._rounds.configuration.setting
         is_pinned = len(self._context.spec.offered) == 1 or configuration.warrant == "pin"
         floor = floor_bits(self._context.spec, configuration.grant, self._own_s)
         limits = setting.step_bits, self._elsewhere, self._least_bits, floor
         bits = None if is_pinned else self._rate.choose(*limits)
-        return setting.parts(bits, stamp.step, self._rate_share)
+        self._spares = not is_pinned and self._least_bits == inf
+        return self._sending(*setting.parts(bits, stamp.step, self._rate_share))
 
     async def _land(self, arrivals: Arrivals, sent_bits: float) -> Applied:
         applied = await land(self._trainer, self._context.holdings, arrivals)
@@ -182,7 +183,7 @@ class Streaming:
         return Sequel(self._start.configuration, snapshot=False)
 
     def _sending(self, on_time_bits: float, late_bits: float) -> Sending:
-        return Sending(self._pod, self._ranks, self._shards, on_time_bits, late_bits)
+        return Sending(self._pod, self._ranks, self._shards, on_time_bits, late_bits, self._spares)
 
     def _ballot(
         self, stamp: Stamp, digest: int, news: Contribution, commit: Commit

@@ -118,6 +118,8 @@ class Sending(Struct, frozen=True):
     shards: tuple[int, ...]
     on_time_bits: float
     late_bits: float
+    # The bits only stand for a limit on harm, so fewer are sent where they do as well.
+    spares: bool = False
 
 
 class Arrivals(Struct, frozen=True):

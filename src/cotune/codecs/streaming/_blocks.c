@@ -192,7 +192,8 @@ INLINE void move_mean(float *mean, float gain, float now) {
 }
 
 INLINE int is_seen(int32_t block, Turn turn, Books books) {
-    return books.watched[block] > 0 || (turn.first <= block && block < turn.stop);
+    float watched = books.watched[block];
+    return watched > 0 || (watched == 0 && turn.first <= block && block < turn.stop);
 }
 
 FOR_EACH_PROCESSOR

@@ -13,7 +13,14 @@ from numpy.typing import NDArray
 
 from cotune.codecs.codec import Bytes
 from cotune.codecs.streaming.layout import BLOCK, RUN, Shard
-from cotune.codecs.streaming.payload import MASKED, NOT_FINITE, SCALE_UNIT, SIGN_BYTES, Entries
+from cotune.codecs.streaming.payload import (
+    ENTRY_BYTES,
+    MASKED,
+    NOT_FINITE,
+    SCALE_UNIT,
+    SIGN_BYTES,
+    Entries,
+)
 from cotune.codecs.streaming.payload import pack as pack
 from cotune.codecs.streaming.payload import unpack as unpack
 from cotune.core.gradients import Floats
@@ -45,7 +52,7 @@ FITFUL, WATCHED_STEPS = np.float32(16), 8
 #   the energy that a step adds
 #   its mean squared gradient
 #   the steps since it was last sent; and since it was last surveyed
-#   the steps for which it is still to be watched
+#   the steps for which it is still to be watched; or -1, while factors serve in its place
 #   whether it was far off at the last survey
 ENERGY, SURVEYED, GROWTH, STEEPNESS, AGE, UNSEEN, WATCHED, FAR, BOOKS = range(9)
 
@@ -76,7 +83,7 @@ def measure(
     0 with no energy.
     """
     seen = books[WATCHED] > 0
-    seen[slice(*turn)] = True
+    seen[slice(*turn)] = books[WATCHED, slice(*turn)] >= 0
     distance, zeros = _distance(shard, ahead)
     energies = _add_up(np.square(distance))
     if gradient is not None:
@@ -107,6 +114,14 @@ def measure(
     levels = (energies.view(np.int32) + np.maximum(steep, least) // 2) // LEVEL + 1
     needs[:] = np.where(np.isfinite(energies), levels * (energies > 0), LEVELS - 1)
     return float(energies.max(initial=0, where=np.isfinite(energies)))
+
+
+def bytes_worth_more(needs: Ints, worths: NDArray[np.float64]) -> list[int]:
+    """A worth is the energy that a byte removes, times the root of a value's steepness."""
+    products = worths * (ENTRY_BYTES * np.pi / 2 * BLOCK**0.5)
+    levels, live = (np.log2(products) + 1.5 * 127) * (OCTAVE // LEVEL), needs[needs > 0]
+    passes = np.sort(np.concatenate([live, live - PASS_LEVELS]))
+    return [ENTRY_BYTES * (len(passes) - it) for it in passes.searchsorted(levels).tolist()]
 
 
 def choose(

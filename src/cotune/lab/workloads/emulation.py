@@ -100,6 +100,8 @@ class EmulatedJob:
         self.spine = EmulatedSpine(self.shapes, pods)
         self.spine.whitened = first.script.job._spec.whitens
         self.steps, self._rate_share = 0, 1.0
+        # As a tuned job with a budget does. If not, it sends all of its bits, as under a pin.
+        self.spares = False
         # The late pieces in flight; None while the pods hold one model.
         self._late: list[Piece] | None = None
         self._shares = dict.fromkeys(range(pods), 1 / pods)
@@ -128,7 +130,10 @@ class EmulatedJob:
     def finish(self) -> None:
         """Gives streaming pods the mean of their weights, as the end of a job does."""
         if self._late is not None:
-            rests = (pod.streamed.send_rest(pod.sending(SETTLING_BITS)) for pod in self.pods)
+            rests = (
+                pod.streamed.send_rest(replace(pod.sending(SETTLING_BITS), spares=self.spares))
+                for pod in self.pods
+            )
             arrivals, self._late = Arrivals([*chain(*rests)], self._shares), []
             for pod in self.pods:
                 pod.streamed.settle(arrivals)
@@ -158,6 +163,7 @@ class EmulatedJob:
         for rank, (pod, own) in enumerate(zip(self.pods, contributions, strict=True)):
             commit = Commit(own.tally, () if own.finite else (rank,), own.offer or b"")
             sending = pod.sending(*setting.parts(None, self.steps, self._rate_share))
+            sending = replace(sending, spares=self.spares)
             told, sent = pod.drive(pod.streamed.update(commit, setting, sending))
             news.append(replace(told, finite=told.finite and own.finite))
             pieces += sent

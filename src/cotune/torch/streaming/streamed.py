@@ -188,7 +188,8 @@ class Streamed:
             return uncoded(to_array(self._bounded), self._pod, sending.shards, stream.shards)
 
         def code(shard: int) -> list[Piece]:
-            return stream.code(shard, None, sending.on_time_bits, 0, -self._step, settles=True)
+            bits, spares = sending.on_time_bits, sending.spares and self._learner.has_ended
+            return stream.code(shard, None, bits, 0, -self._step, settles=True, spares=spares)
 
         # What the script has written replaces the pseudo-gradient.
         stream.use(weights.shards(weights.agreed if self._find_writes() else weights.committed))
@@ -375,7 +376,8 @@ class Streamed:
     def _started(self) -> PodWeights:
         if not self._weights:
             self._weights = weights = PodWeights(self._sharding.mapped, bool(self._sharding.group))
-            self._stream = Stream(weights.own.flat, weights.agreed.flat, self._pod)
+            shapes = self._sharding.mapped.packing.shapes
+            self._stream = Stream(weights.own.flat, weights.agreed.flat, self._pod, tuple(shapes))
             self._digest = self._learner.state.digest()
         return self._weights
 
@@ -444,13 +446,15 @@ class Streamed:
         if gradient is not None and self._pods > 1:
             self._moments.find_tables(gradient)
             rows = self._moments.row_bits(on_time + late)
-            if self._pods >= moments.LEAST_PODS and self._moments.exist():
-                singles = moments.SHARE * (on_time + late)
+            if self._pods >= moments.LEAST_PODS:
+                singles = self._moments.single_bits(on_time + late)
         pooled = singles + rows
         bits = (on_time, late - pooled) if late else (on_time - pooled, late)
 
         def code(shard: int) -> list[Piece]:
-            *first, last = self._stream.code(shard, gradient, *bits, seed, self._match.noise_share)
+            *first, last = self._stream.code(
+                shard, gradient, *bits, seed, self._match.noise_share, spares=sending.spares
+            )
             metadata = self._moments.part(singles, seed, shard, shards, rows)
             return [*(with_metadata(piece, b"") for piece in first), with_metadata(last, metadata)]
 

@@ -9,6 +9,7 @@ The workers of a machine can `share` them. Each change is then a phase that fill
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
 from itertools import pairwise
 
 import numpy as np
@@ -178,8 +179,8 @@ class PodWeights:
             np.copyto(self.own.values, self._before.values)
         self.is_updated = False
 
-    def outer_update(self, move: Move) -> None:
-        """`move` changes both sets in place. The pod's update can no longer be taken back."""
+    def outer_update(self, moves: Sequence[Move]) -> None:
+        """They change both sets in place, in turn. The pod's update can no longer be taken back."""
         # `_before` is free only once all workers have come this far.
         own, agreed = self._before, self._spare
 
@@ -187,20 +188,21 @@ class PodWeights:
             group.copy_shard(own, self.own)
             group.copy_shard(agreed, self.agreed)
 
-        def move_held(group: MachineGroup) -> None:
+        def move_held(move: Move, group: MachineGroup) -> None:
             move([shard for shard in self.shards(own, agreed) if group.holds(shard.number)])
 
         if (
             self._phase("commit", bool)
             and self._phase("copy", copy)
-            and self._phase("move", move_held)
+            and all(self._phase("move", partial(move_held, move)) for move in moves)
         ):
             self.own, self._before, self._spare = own, self.own, self.agreed
             self._latest, self._shown = (
                 (agreed, self._shown) if self.averages else (self._latest, agreed)
             )
         else:
-            move(self.shards(self.own))
+            for move in moves:
+                move(self.shards(self.own))
 
     def average(self, gain: float, saved: Mapping[Tensor, Tensor]) -> None:
         """After a landing, moves the average so far toward the agreed weights. At 1 there is none.
