@@ -226,8 +226,8 @@ class StreamingModel(Model):
     def stay_apart(self, is_so: bool) -> None:
         self._stays_apart = is_so
 
-    async def agreed_digest(self) -> int:
-        return self.state.weights
+    async def agreed_digests(self) -> set[int]:
+        return {self.state.weights}
 
     async def lend(self, shard: int, apart: bool, with_update: bool = True) -> list[bytes]:
         if not apart:

@@ -15,6 +15,8 @@ from torch.optim.lr_scheduler import LambdaLR
 from torch.utils.data import DataLoader
 
 from cotune.core.configuration import Setting
+from cotune.history.check import check
+from cotune.history.files import read_history
 from cotune.torch import Job
 from cotune.torch.checkpoint.average import gain_at
 from cotune.torch.checkpoint.snapshots import read_folder
@@ -260,3 +262,4 @@ def test_the_average_goes_on_in_the_next_launch(tmp_path, issue_ticket, fault):
     assert 2 < min(ends[0][0]) < STEPS
     again = launcher.run(rising, tmp_path)
     assert all(not shown and (last == ends[0][1]).all() for shown, last in again)
+    assert check(read_history(next(tmp_path.glob("job-*/history")))).violations == []

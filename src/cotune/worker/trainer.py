@@ -216,8 +216,8 @@ class Streams(Protocol):
     def keep_optimizer(self, is_so: bool) -> None:
         """Whether the next `restore` leaves the optimizer's committed state as it is."""
 
-    async def agreed_digest(self) -> int:
-        """Of the weights in a `snapshot`."""
+    async def agreed_digests(self) -> set[int]:
+        """Of each set of weights in a `snapshot`: the script's, and any that those average."""
 
 
 @runtime_checkable

@@ -126,8 +126,8 @@ class ReplayTrainer:
     def keep_optimizer(self, is_so: bool) -> None:
         """A recording has none."""
 
-    async def agreed_digest(self) -> int:
-        return self._digest
+    async def agreed_digests(self) -> set[int]:
+        return {self._digest}
 
     @property
     def _cost(self) -> StepCost:

@@ -11,6 +11,8 @@ from typing import Any, Literal
 import torch
 from torch import Tensor
 
+from cotune.torch.tensors.hashes import Hashed
+
 # The average spans about this share of the steps so far, and no more than so many.
 _SPAN, _MOST_STEPS = 16, 128
 
@@ -43,6 +45,16 @@ class Average:
         kind, held = ("latest", latest) if latest else (self._kind, self._unless_written())
         numbered = {n: held[it] for n, it in enumerate(self._weights) if it in held}
         return {kind: numbered} if held else {}
+
+    def digests(self) -> set[int]:
+        """Of the model, and of what a load of this state may put in its place."""
+        if not (latest := self.tree().get("latest")):
+            return {self._digest()}
+        loaded = [
+            torch.empty_like(it).copy_(latest[n]) if n in latest else it
+            for n, it in enumerate(self._weights)
+        ]
+        return {self._digest(), Hashed(loaded).digest()}
 
     def load(self, tree: Mapping[str, Any]) -> None:
         """Once the model has been loaded."""

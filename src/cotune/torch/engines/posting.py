@@ -249,8 +249,8 @@ class PostingTrainer:
     def keep_optimizer(self, is_so: bool) -> None:
         self._keeps_optimizer = is_so
 
-    async def agreed_digest(self) -> int:
-        return await self._call(self._learner.state.digest)
+    async def agreed_digests(self) -> set[int]:
+        return await self._call(self._learner.state.average.digests)
 
     async def own_part(self) -> bytes:
         packs = not self._is_fetching  # Or else it is for its own restore.

@@ -202,8 +202,8 @@ class Opening:
         """So that `cotune check` knows them again, should a generation start from them."""
         assert isinstance(self._trainer, Streams)
         if self._placement.history:
-            digest = await self._trainer.agreed_digest()
-            self._recorder.record(PodWeightsHeld, self._placement.rank, *position, digest)
+            for digest in await self._trainer.agreed_digests():
+                self._recorder.record(PodWeightsHeld, self._placement.rank, *position, digest)
 
     async def _make(
         self,
