@@ -36,6 +36,12 @@ groups:
         annotations:
           summary: "{{ $labels.name }} has stood still for two minutes: {{ $labels.cause }}."
 
+      - alert: CotuneJobWaiting
+        expr: max by (name, cause) (cotune_job_standstill_seconds{cause!~"absent|cut|hung|script"}) > 600
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.name }} has stood still for ten minutes: {{ $labels.cause }}."
+
       - alert: CotuneJobStuck
         expr: >
           max by (name) (changes(cotune_job_step[15m])) == 0

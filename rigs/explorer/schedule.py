@@ -148,11 +148,33 @@ class Faults:
         world.at(10 + self._a_while(), world.network.heal, blocks)
 
     def flap(self) -> None:
-        world, node = self._world, self._world.ranks[self._a_rank()].process.node
-        down_s, up_s = self._random.uniform(4, 9), self._random.uniform(0.5, 3)
-        for turn in range(3):
-            world.at(turn * (down_s + up_s), world.network.cut, blocks := lambda *it: node in it)
-            world.at(turn * (down_s + up_s) + down_s, world.network.heal, blocks)
+        node = self._world.ranks[self._a_rank()].process.node
+        self._repeat(lambda *ends: node in ends, 3, (4, 9), (0.5, 3))
+
+    def flicker(self) -> None:
+        """No one outage is long enough for the worker to be dropped."""
+        node = self._world.ranks[self._a_rank()].process.node
+        self._repeat(lambda *ends: node in ends, 8, (1.5, 2.8), (0.3, 1.5))
+
+    def flood(self) -> None:
+        """What crosses the spine gets through only now and then."""
+        pods, ranks = self._world.pods, range(len(self._world.pods))
+        inside = {rank for rank in ranks if pods[rank] == pods[-1]}
+        outward = self._world.between(inside, {*ranks} - inside)
+        self._repeat(lambda a, b: outward(a, b) or outward(b, a), 6, (1, 5), (0.01, 0.7))
+
+    def _repeat(
+        self, blocks: Blocks, times: int, down_s: tuple[float, float], up_s: tuple[float, float]
+    ) -> None:
+        world, down, up = self._world, self._random.uniform(*down_s), self._random.uniform(*up_s)
+        for turn in range(times):
+            world.at(turn * (down + up), world.network.cut, blocks)
+            world.at(turn * (down + up) + down, world.network.heal, blocks)
+
+    def crawl(self) -> None:
+        """Its update is slow too."""
+        world, rank = self._world, self._a_rank()
+        world.slowness[rank], world.slow_updates[rank] = 8, world.step_s
 
     def hang(self) -> None:
         self._world.hangs[self._a_rank()] = self._random.uniform(15, 45)
@@ -291,6 +313,8 @@ def _give_back(world: World, rank: int, seconds: float) -> None:
 def judge(world: World, full_store: bool = False) -> list[str]:
     violations = check(world.events).violations
     breaches = [str(each) for each in violations]
+    for at, state in world.unexplained[:1]:
+        breaches.append(f"status: at {at:.0f} s the job stood still, and read only {state}")
     first_return = min((each.ended_at for each in world.workers if each.returned), default=None)
     # The store was full when the last checkpoint was due, so the job must fail.
     unsaved = full_store and any("disk is full" in str(each.error) for each in world.workers)

@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 from unittest import mock
 
 from cotune.collective import OpenExchange
+from cotune.controller.core.status import job_status
 from cotune.core.configuration import Position
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.messages import REDONE_STEPS
@@ -46,6 +47,7 @@ PATIENCE_S = 60.0
 CAPACITY = 1e8
 UNKNOWN_POD = 99
 _CALM_S = 1.0
+UNEXPLAINED_S = 40.0
 STORE = StoreAccess(endpoints=(), bucket="", region="", own_network=True)
 TICKET = Ticket(
     job=JOB, key=b"", controllers=(Address("", 0),), store=STORE, control_interval=INTERVAL_S
@@ -238,6 +240,9 @@ class World:
         # By step, the pods that last took it, if they streamed; and in which generation.
         self.streamed_by: dict[int, tuple[int, ...]] = {}
         self.streamed_in: dict[int, int] = {}
+        # When the job had long stood still and `status` gave no reason, and the state that it gave.
+        self.unexplained: list[tuple[float, str]] = []
+        self._shown = self.front, 0.0
         self.transitions: Counter[str] = Counter()
         self._sent = dict.fromkeys(pods, 0.0)
 
@@ -323,6 +328,7 @@ class World:
 
         def look() -> None:
             self._count_bytes()
+            self._look_at_status()
             if self._is_hindered():
                 self.hindered_at = self.loop.time()
             idle = not any(worker.process.alive for worker in self.workers)
@@ -362,6 +368,18 @@ class World:
             if held and is_ahead and worker.model.has_stepped and not self.may_not_save(held):
                 self.passed_over.append((begun.generation, worker))
 
+    def _look_at_status(self) -> None:
+        now, leader = self.loop.time(), self.cluster.leader
+        job = leader.controller.jobs.get(JOB) if leader else None
+        if not job or self.front != self._shown[0]:
+            self._shown = self.front, now
+        elif now - self._shown[1] > UNEXPLAINED_S / 2:
+            status = job_status(job, leader._now())
+            if status.standstill or status.state not in ("running", "starting", "restarting"):
+                self._shown = self.front, now - UNEXPLAINED_S / 2
+            elif now - self._shown[1] > UNEXPLAINED_S:
+                self.unexplained.append((now, status.state))
+
     def _is_hindered(self) -> bool:
         cluster, processes = self.cluster, (worker.process for worker in self.workers)
         is_paused = any(each.alive and not each.running for each in processes)
@@ -393,6 +411,7 @@ class World:
             "membership.discovery.probe": self.network.probe,
             "membership.discovery.serve": self.network.serve,
             "membership.controller_link.Uplink": uplinks,
+            "membership.proxy.Uplink": uplinks,
             "recovery.uploader.Store": partial(Store, self.cluster),
             "recorder.HistoryWriter": lambda *_: writer,
             "core.life.Machine.on": count,

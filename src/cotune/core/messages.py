@@ -81,9 +81,9 @@ StandstillCause = Literal["absent", "cut", "hung", "script", "loading", "saving"
 
 
 class Standstill(Struct, frozen=True):
-    """Why a job has taken no step for so long, as its lead sees it."""
+    """Why a job has taken no step for so long, as its lead or the leader sees it."""
 
-    # A `StandstillCause`, or one of a later release.
+    # A lead's is a `StandstillCause`, or one of a later release.
     cause: str
     why: str
     seconds: float

@@ -208,7 +208,6 @@ def test_a_second_launch_that_never_takes_a_step_leaves_the_job_to_the_first(
     assert not any(it.steps_done_again for it in regroups(world.events))
 
 
-@pytest.mark.xfail(strict=True, reason="only the lead knows that its launch stands by")
 def test_a_launch_that_stands_by_outlasts_its_lead():
     world = unsaved(steps=200)
 
@@ -225,6 +224,40 @@ def test_a_launch_that_stands_by_outlasts_its_lead():
     world.at(3, launch)
     world.run(deadline=300)
     assert all(worker.returned for worker in world.workers[1:4])
+
+
+@pytest.mark.parametrize("second_trains", [False, True])
+@pytest.mark.parametrize("rank", [0, 2])
+def test_a_launch_that_stands_by_takes_a_replacement(rank, second_trains):
+    world = unsaved(steps=200)
+    world.quorum = 1
+
+    def launch():
+        second.extend(Worker(world, each, 1) for each in range(4))
+        world.workers += second
+        when(world, lambda: len(world.of(Regrouped)) == 2, strike)
+
+    def strike():
+        world.long_steps[0, last_step(world) + 1] = 20
+        world.at(2, world.kill, rank, 1)
+        for worker in () if second_trains else second:
+            world.at(8, worker.process.kill)
+
+    second = []
+    world.at(3, launch)
+    assert world.run(deadline=150) and not given_up(world)
+    assert [it.returned for it in world.ranks.values()] == [not second_trains] * 4
+    assert [it.returned for it in second] == [second_trains] * 4
+
+
+@pytest.mark.parametrize("streams", [False, True])
+def test_a_relaunch_does_not_wait_out_a_cut_off_launch_that_it_can_reach(monkeypatch, streams):
+    world = unsaved(monkeypatch if streams else None, steps=200)
+    world.at(2, world.network.cut, lambda *ends: CONTROLLER in ends and {*ends} & {*range(4)})
+    world.at(10, Faults(world).relaunch)
+    finish(world)
+    held = max(worker.model.applied[1] for worker in world.workers[:4])
+    assert world.of(Regrouped)[-1].at < 20 and entered(world)[-1] == held > 30
 
 
 @pytest.mark.parametrize("quorum", [0.5, 1])

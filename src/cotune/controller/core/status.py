@@ -39,6 +39,8 @@ JobState = Literal[
 ]
 ENDED: tuple[JobState, ...] = ("stopped", *get_args(JobOutcome))
 
+_HELD_S = 10.0
+
 
 class JobStatus(Struct, frozen=True, kw_only=True):
     name: str
@@ -202,7 +204,7 @@ def job_status(job: Job, now: float) -> JobStatus:
         advised=job.books.account.advised,
         totals=replace(job.books.account.totals),
         dropped_distances=job.books.account.dropped_distances,
-        standstill=job.standstill(now),
+        standstill=job.standstill(now) or _held_start(job, now),
         weight=job.admitted_weight,
     )
 
@@ -296,6 +298,17 @@ def find_job(controller: Controller, now: float, name: str) -> Job:
 
 def _labelled(job: Job) -> JobRecord:
     return job.findings.labelled(job.with_account(job.saved))
+
+
+def _held_start(job: Job, now: float) -> Standstill | None:
+    """Why a lead's request for a generation has not been granted, which only the leader knows."""
+    if not job.request or (waited_s := job.holders.waited_s(now)) < _HELD_S:
+        return None
+    if job.evicting:
+        return Standstill("launch", "earlier workers may hold later steps, or still send", waited_s)
+    if job.opening:
+        return Standstill("cap", "other jobs have yet to make room on its links", waited_s)
+    return Standstill("store", "the store has yet to show which checkpoint is its last", waited_s)
 
 
 def _state(job: Job, now: float) -> JobState:

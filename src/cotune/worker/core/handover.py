@@ -290,8 +290,8 @@ def copied_shards(plan: Plan, rank: int, shared: int, slices: int = 0) -> Sequen
 
 
 def near(lead: int, doors: Mapping[int, Address], pods: Sequence[int]) -> dict[int, Address]:
-    """The doors of its machine, and then of its pod."""
-    ranks = (rank for rank in doors if rank != lead and pods[rank] == pods[lead])
+    """The doors on its machine, and then in its pod."""
+    ranks = (rank for rank in doors if pods[rank] == pods[lead])
     nearest = sorted(ranks, key=lambda rank: doors[rank].host != doors[lead].host)
     return {rank: doors[rank] for rank in nearest[:_MOST_NEAR]}
 

@@ -442,6 +442,11 @@ class Lead:
         is_over = self._search.note(knock.generation, knock.door, is_of_use)
         return self._report(now) if is_over else []
 
+    def awaits_save_of(self, held: Position | None) -> bool:
+        """Whether this is a new launch, and can get that state only from the store."""
+        is_new = self._request and not self._request.live and self._saves
+        return bool(is_new and held and held[1] > self.saved_step)
+
     def vacated(self, now: float, generation: int) -> list[Work]:
         """A worker of this generation is gone, so it is over."""
         is_news, self._vacated = generation > self._vacated, max(generation, self._vacated)

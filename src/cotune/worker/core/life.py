@@ -228,11 +228,20 @@ class Course(Machine[CourseState, CourseEvent]):
 LaunchState = Literal[
     "going", "saving", "failing", "yielding", "standing by", "closed", "finished", "stopped"
 ]
-LaunchEvent = Literal["save", "fail", "yield", "release", "outlive", "close", "finish", "stop"]
+LaunchEvent = Literal[
+    "save", "fail", "yield", "release", "stand by", "outlive", "close", "finish", "stop"
+]
 _OVER: Mapping[LaunchEvent, LaunchState] = {"finish": "finished", "stop": "stopped"}
 _WINDS_UP: Mapping[LaunchEvent, LaunchState] = {"fail": "failing", "yield": "yielding"}
 LAUNCH: Table[LaunchState, LaunchEvent] = {
-    "going": {"save": "saving", "release": "going", "close": "closed", **_WINDS_UP, **_OVER},
+    "going": {
+        "save": "saving",
+        "release": "going",
+        "stand by": "standing by",
+        "close": "closed",
+        **_WINDS_UP,
+        **_OVER,
+    },
     # In the next three it saves its last step: for another group of its own workers, before it
     # fails, and for another launch.
     "saving": {"release": "going", "close": "closed", **_WINDS_UP, **_OVER},
@@ -283,6 +292,11 @@ class Launch(Machine[LaunchState, LaunchEvent]):
         self._asked_at = min(now, self.must_save_since)
         self.on("save" if then is None else "yield" if then.is_fenced else "fail")
         self.parting = then
+
+    def stand_by(self, fence: Stop) -> None:
+        """As it did under the lead before."""
+        self.on("stand by")
+        self.parting = fence
 
     def outlive(self) -> None:
         self.on("outlive")

@@ -179,7 +179,19 @@ class Whereabouts(Message, frozen=True):
     recipe: bytes = b""
 
 
+class Proxy(Message, frozen=True):
+    """From a new launch to an earlier one's lead: if no controller hears you, report through me."""
+
+
 # From any rank straight to the lead, across generations.
+
+
+class StandBy(Message, frozen=True):
+    """The launch has saved this step for another, and goes on only if that one fails."""
+
+    saved: Position
+    # The other looks for rank 0 elsewhere, so a new process here is none of its own.
+    is_elsewhere: bool = False
 
 
 class Hello(Message, frozen=True):
@@ -198,6 +210,8 @@ class Hello(Message, frozen=True):
     is_spare: bool = False
     # That its last generation belonged to.
     launch: int = 0
+    # As its last lead has told it since that generation.
+    standby: StandBy | None = None
 
 
 class Ports(Struct, frozen=True, array_like=True):
@@ -551,5 +565,5 @@ class Hung(Message, frozen=True):
     """If your script is still in its micro-batches, stay away until it is out of them."""
 
 
-_News = Setback | Ration | Spare | Released | Probe | Hung
+_News = Setback | Ration | Spare | Released | Probe | Hung | StandBy
 FromLead = RollCall | Wanted | Start | _News | Finished | Stop | Ping | Pong

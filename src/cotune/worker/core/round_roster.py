@@ -206,10 +206,12 @@ class Roster:
             self._apart.setdefault(rank, now + LOST_AFTER_S)
         self.blame(now, self._starts.keys() & ranks)
 
-    def give_up(self, now: float, rank: int) -> None:
-        """Its process is known to be dead, or out of reach."""
+    def give_up(self, now: float, rank: int, is_dead: bool) -> None:
+        """Its process is known to be dead, or else out of reach."""
         self._sought.discard(rank)
-        self.strays.discard(rank)
+        if is_dead:
+            self.strays.discard(rank)
+            self._senders.discard(rank)
         if rank in self._lost_at:
             self._lost_at[rank] = min(self._lost_at[rank], now)
 
@@ -224,6 +226,10 @@ class Roster:
     def _is_waiting(self, now: float) -> bool:
         is_due = not self.is_asked_to_save and any(now < until for until in self._awaited.values())
         return is_due and (self.unheard | self.strays) - {*self._present} >= self._awaited.keys()
+
+    def awaited(self, now: float) -> Collection[int]:
+        """The ranks for which `wait_for` holds the next group back."""
+        return self._awaited.keys() if self._is_waiting(now) else ()
 
     def leaving_for(self, now: float) -> float:
         return now - min(now, self.launch.must_save_since, *self._leaving.values())

@@ -6,14 +6,18 @@ import math
 import time
 from collections.abc import Callable, Iterable
 
+import msgspec
 from msgspec.structs import replace
 
 from cotune.core.messages import Report, Update
-from cotune.core.tickets import Ticket
+from cotune.core.tickets import Address, Ticket
+from cotune.transport import Channel
 from cotune.transport.uplink import Uplink
 from cotune.worker.context import Context
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.lead_work import Knock, Work
+from cotune.worker.membership.discovery import seen_from
+from cotune.worker.membership.proxy import act_as_proxy
 from cotune.worker.membership.vacancy import is_on_machine_of, knock
 from cotune.worker.tasks import Tasks
 
@@ -21,6 +25,8 @@ from cotune.worker.tasks import Tasks
 _HEARING_S = 2.0
 _ANSWER_S = 3.0
 _EPOCH = time.time() - time.monotonic()
+
+_decode = msgspec.msgpack.Decoder(Update | None).decode
 
 
 async def ask_about(ticket: Ticket) -> Update | None:
@@ -53,6 +59,9 @@ class ControllerLink:
         self._clock = asyncio.get_running_loop().time
         self._uplink = Uplink.of_job(self._ticket, self._on_leader, self._on_update)
         self._cut_off_at = -math.inf
+        # To a new launch that passes this lead's reports on; and the task that does so for another.
+        self._proxy: Channel | None = None
+        self._proxying: asyncio.Task[None] | None = None
         self._calls = Tasks()
         self._calls.outcome.add_done_callback(lambda done: context.tasks.settle(done.exception()))
         if self._ticket.controllers:
@@ -60,10 +69,27 @@ class ControllerLink:
 
     @property
     def lacks_leader(self) -> bool:
-        return bool(self._ticket.controllers) and not self._uplink.connected
+        return bool(self._ticket.controllers) and not (self._uplink.connected or self._proxy)
 
     def send(self, report: Report) -> None:
-        self._uplink.send(replace(report, epoch=_EPOCH))
+        report = replace(report, epoch=_EPOCH)
+        if self._proxy and not self._uplink.connected:
+            return self._proxy.send(msgspec.msgpack.encode(report))
+        self._uplink.send(report)
+
+    async def use_proxy(self, channel: Channel) -> None:
+        """The other end of `act_as_proxy`."""
+        if not (self.lacks_leader and self._uplink.is_cut_off):
+            return
+        self._proxy = channel
+        channel.send(b"")
+        try:
+            while True:
+                update = _decode(await channel.receive())
+                if not self._uplink.connected:
+                    self._on_update(update) if update else self._on_leader()
+        finally:
+            self._proxy = None
 
     def share(self) -> float:
         """Of its grant, that the job may use now. Call at each tick of a pulse."""
@@ -77,6 +103,8 @@ class ControllerLink:
         self._calls.start(self._knock(at))
 
     async def close(self) -> None:
+        if self._proxy:
+            self._proxy.close()
         await self._calls.stop()
 
     def _on_leader(self) -> None:
@@ -89,7 +117,13 @@ class ControllerLink:
         if found == "vacant":
             hear = lead.vacated if is_on_machine_of(lead.doors, at.door) else lead.unanswered
             self._perform(hear(self._clock(), at.generation))
+        elif found.lead and lead.awaits_save_of(found.holds):
+            self._offer_proxy(seen_from(found.home or at.door, found.lead[1]))
         self._perform(lead.found(self._clock(), at, None if found == "vacant" else found.holds))
+
+    def _offer_proxy(self, door: Address) -> None:
+        if not self._proxying or self._proxying.done():
+            self._proxying = self._calls.start(act_as_proxy(self._ticket, door))
 
     def _on_update(self, update: Update) -> None:
         self._perform(self._lead.receive(self._clock(), update))

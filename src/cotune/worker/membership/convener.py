@@ -90,6 +90,7 @@ class Convener:
         now, place = self._clock(), self._placement
         self._shutdown.turn_away_strangers()
         if self._roster.launch.state == "standing by":
+            self.rendezvous = None
             return self._shutdown.give_way() if self._roster.leaving else None
         answers = self._roster.gathered(now)
         if not answers or place.rank not in answers or self.is_gathered():

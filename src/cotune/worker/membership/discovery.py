@@ -18,7 +18,15 @@ from cotune.transport import Channel, Refused, Server, connect, serve
 from cotune.transport.channel import Handler
 from cotune.transport.hosts import EVERYWHERE
 from cotune.transport.sockets import HANDSHAKE_TIMEOUT_S, PortInUse, Reply, probe
-from cotune.worker.core.round_messages import Hello, Probe, Probed, Source, Start, Whereabouts
+from cotune.worker.core.round_messages import (
+    Hello,
+    Probe,
+    Probed,
+    Proxy,
+    Source,
+    Start,
+    Whereabouts,
+)
 from cotune.worker.core.survey import PROBE_S
 from cotune.worker.placement import Placement
 
@@ -27,7 +35,7 @@ _PROBE_S, _SUSPECT_S = 1.0, 0.3
 # Rank 0 is nearly always on its first port, and the others may be other jobs'.
 _HEAD_START_S = 0.2
 
-_decode = msgspec.msgpack.Decoder(Hello | Whereabouts).decode
+_decode = msgspec.msgpack.Decoder(Hello | Proxy | Whereabouts).decode
 
 
 class Door:
@@ -35,7 +43,7 @@ class Door:
         self,
         placement: Placement,
         own: Callable[[], Whereabouts],
-        attend: Callable[[Channel, Hello], Awaitable[None]],
+        attend: Callable[[Channel, Hello | Proxy], Awaitable[None]],
         recipe: Callable[[], bytes] = bytes,
     ) -> None:
         self._recipe = recipe
@@ -85,14 +93,11 @@ class Door:
         return _best([*found, self._own()])
 
     async def call(self, door: Address) -> Channel:
-        ticket = self._placement.ticket
-        return await connect(
-            seen_from(self._placement.lead, door), ticket.job, ticket.key, dscp=ticket.dscp
-        )
+        return await call_door(self._placement.ticket, seen_from(self._placement.lead, door))
 
     async def _answer(self, channel: Channel) -> None:
         first = _decode(await channel.receive())
-        if isinstance(first, Hello):
+        if isinstance(first, Hello | Proxy):
             return await self._attend(channel, first)
         self.note(first)
         own = self._own()
@@ -135,10 +140,14 @@ class Door:
             self._said_to_lead, self.known[other.lead[0]] = other.lead
 
 
+async def call_door(ticket: Ticket, door: Address) -> Channel:
+    return await connect(door, ticket.job, ticket.key, dscp=ticket.dscp)
+
+
 async def try_door(ticket: Ticket, door: Address, asks_recipe: bool = False) -> Whereabouts:
     """Raises `OSError` unless one of the job's workers answers there."""
     async with asyncio.timeout(_PROBE_S):
-        channel = await connect(door, ticket.job, ticket.key, dscp=ticket.dscp)
+        channel = await call_door(ticket, door)
         return await _greet(channel, Whereabouts(0, door, "waits", asks_recipe=asks_recipe))
 
 

@@ -31,6 +31,7 @@ from cotune.worker.core.round_messages import (
     Hello,
     Objection,
     Orders,
+    Proxy,
     Ready,
     Setback,
     Start,
@@ -160,7 +161,9 @@ class JobLead:
     def _saving(self) -> bool:
         return self._course.state == "saving"
 
-    async def attend(self, channel: Channel, hello: Hello) -> None:
+    async def attend(self, channel: Channel, hello: Hello | Proxy) -> None:
+        if isinstance(hello, Proxy):
+            return await self._controller.use_proxy(channel)
         await self._shutdown.attend(channel, hello)
 
     async def close(self) -> None:

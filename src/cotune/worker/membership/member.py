@@ -33,6 +33,7 @@ from cotune.worker.core.round_messages import (
     RollCall,
     Setback,
     Spare,
+    StandBy,
     Start,
     Stop,
     ToLead,
@@ -257,6 +258,8 @@ class Member:
                     return None
                 case Spare():
                     self._hello = replace(self._hello, is_spare=not self._start)
+                case StandBy():
+                    self._hello = replace(self._hello, standby=order)
                 case Setback():
                     self._setback = order
                 case Released():
@@ -387,7 +390,7 @@ class Member:
             if live and live.position[1] >= first:
                 words = "rank %d gives up steps %d to %d, as the job goes on from before them"
                 _log.warning(words, self._placement.rank, first, live.position[1])
-            self._hello = replace(self._hello, is_spare=False)
+            self._hello = replace(self._hello, is_spare=False, standby=None)
             self._succession.started(start)
             here = as_seen_from_here(start, self._placement.lead)
             generation.start(here, self._succession.lead, self._uploader, self._saved_parts)

@@ -10,12 +10,13 @@ from msgspec.structs import replace
 
 from cotune.core.configuration import Reason
 from cotune.core.entries import Ending
+from cotune.core.tickets import Address
 from cotune.transport import Channel
 from cotune.worker.context import Context
 from cotune.worker.core.lead import REPLACED, Lead
 from cotune.worker.core.lead_work import Work
 from cotune.worker.core.rendezvous import newest_of
-from cotune.worker.core.round_messages import Finished, Held, Hello, Stop
+from cotune.worker.core.round_messages import Finished, Held, Hello, StandBy, Stop
 from cotune.worker.core.round_roster import Roster
 from cotune.worker.membership.departure import OVERDUE_SHARE
 from cotune.worker.membership.gathering import Gathering
@@ -54,6 +55,9 @@ class Shutdown:
         # Some worker has trained, so a new one's error is only its own.
         self.has_veterans = False
         self._standby: asyncio.Task[None] | None = None
+        # What its workers are told while they stand by, and after which generation they last did.
+        self._order: StandBy | None = None
+        self._stood_by_after = 0
         self._recorded, self._led_at = asyncio.Event(), self._clock()
 
     @property
@@ -70,7 +74,9 @@ class Shutdown:
             self._perform(self._lead.hold(self._clock(), live.position if live else None, can_save))
 
     async def attend(self, channel: Channel, hello: Hello) -> None:
-        if (fence := self._launch.fence) and not hello.last_generation:
+        if hello.standby:
+            self._inherit_standby(hello, hello.standby)
+        if (fence := self._fence) and not hello.last_generation:
             # The other launch looks for its lead here, so both cannot stay.
             if self._launch.state == "standing by":
                 self.give_way()
@@ -78,9 +84,22 @@ class Shutdown:
         reason = self._lead.superseded(hello.last_generation, hello.launch)
         await self._gathering.attend(channel, hello, self._stop_for(reason) if reason else None)
 
+    @property
+    def _fence(self) -> Stop | None:
+        return None if self._order and self._order.is_elsewhere else self._launch.fence
+
+    def _inherit_standby(self, hello: Hello, order: StandBy) -> None:
+        """Unless the other launch is elsewhere, a lead that is new may be that one's."""
+        is_ours = order.is_elsewhere or (hello.rank == self._placement.rank and self._holdings.live)
+        is_news = hello.last_generation > max(self._stood_by_after, self._lead.generation)
+        if is_ours and is_news and self._launch.allows("stand by"):
+            self._launch.stand_by(Stop(REPLACED.text, is_fenced=True))
+            self._perform(self._lead.end_generation(self._clock()))
+            self._begin_standby(hello.last_generation, order)
+
     def turn_away_strangers(self) -> None:
         """A process that has never been in the job may belong to the launch that takes over."""
-        if fence := self._launch.fence:
+        if fence := self._fence:
             for rank, its in list(self._roster.answers.items()):
                 if not its.last_generation and rank != self._placement.rank:
                     self._gathering.turn_away(rank, fence)
@@ -156,8 +175,8 @@ class Shutdown:
     def release(self, saved_step: int | None, unused: int = 0) -> None:
         """The job is saved as of that step, or could not be."""
         launch = self._launch
-        if launch.state == "yielding" and self._could_go_on:
-            self._standby = self._tasks.start(self._stand_by())
+        if launch.state == "yielding" and self._could_go_on and (saved := self._lead.saved):
+            self._begin_standby(self._lead.generation, StandBy(saved.position))
             self._gathering.post(self._roster.release(self._lead.saved_step, unused))
             self._perform(self._lead.end_generation(self._clock()))
         elif launch.fence:
@@ -173,14 +192,29 @@ class Shutdown:
         if not self._launch.ending:
             self._perform(self._lead.give_way(self._clock()))
 
-    async def _stand_by(self) -> None:
-        lead, words = self._lead, "step %d is saved for another launch; this ends once that trains"
-        _log.warning(words, lead.saved_step)
-        generation = await outlived(self._placement.ticket, lead.generation, lead.saved)
+    def _begin_standby(self, generation: int, order: StandBy) -> None:
+        self._stood_by_after = generation
+        self._tell(order)
+        self._standby = self._tasks.start(self._stand_by(order))
+
+    def _tell(self, order: StandBy) -> None:
+        self._order = order
+        self._gathering.post([(rank, order) for rank in self._roster.connected])
+
+    async def _stand_by(self, order: StandBy) -> None:
+        def on_home(home: Address) -> None:
+            if home != self._placement.lead:
+                self._tell(replace(order, is_elsewhere=True))
+
+        words = "step %d is saved for another launch; this ends once that trains"
+        _log.warning(words, order.saved[1])
+        ticket, own = self._placement.ticket, self._stood_by_after
+        generation = await outlived(ticket, own, order.saved, on_home)
         if generation is None:
             return self.give_way()
         _log.warning("the other launch has ended without a step, so this one goes on")
-        lead.outlive(generation)
+        self._order = None
+        self._lead.outlive(generation)
         self._launch.outlive()
         self._review()
 

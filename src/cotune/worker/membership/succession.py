@@ -15,7 +15,7 @@ from cotune.worker.context import Context
 from cotune.worker.core.heartbeat import Senses
 from cotune.worker.core.life import Exit, Standing
 from cotune.worker.core.probation import wait_after
-from cotune.worker.core.round_messages import Hello, Start, Whereabouts
+from cotune.worker.core.round_messages import Hello, Proxy, Start, Whereabouts
 from cotune.worker.membership.discovery import Door
 from cotune.worker.membership.inquiry import Inquiry
 from cotune.worker.membership.job_lead import JobLead
@@ -177,7 +177,7 @@ class Succession:
         is_heir = rank == 0 or (self._start and (rank in self._start.heirs or may_lead))
         return replace(own, role="seeks") if is_heir and self._clock() > self._abstains else own
 
-    async def _attend(self, channel: Channel, hello: Hello) -> None:
+    async def _attend(self, channel: Channel, hello: Hello | Proxy) -> None:
         if self.lead:
             await self.lead.attend(channel, hello)
 

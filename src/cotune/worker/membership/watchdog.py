@@ -58,8 +58,9 @@ class Watchdog:
         self._outages, self._micro_batches = Outages(), 1
         self._lags_s: dict[int, float] = {}
         self._sites = _known_sites(last) if last else {}
-        for rank in last.near_lead if last and roster.may_lose_some else ():
-            self._tasks.start(self._see_if_gone_too(rank))
+        if last and roster.may_lose_some:
+            for rank in last.near_lead.keys() - {self._placement.rank}:
+                self._tasks.start(self._see_if_gone_too(rank))
         # Those that had the state as the generation began, until all are known to have it.
         self._holders: set[int] = set()
         self._survey: Survey | None = None
@@ -162,6 +163,9 @@ class Watchdog:
         now, roster, progress = self._clock(), self._roster, self._progress
         if roster.launch.is_ending or not progress.is_still(now):
             return None
+        if awaited := roster.awaited(now):
+            why = f"ranks {listed(awaited)} are away, and without their pod it would go back"
+            return progress.standstill(now, "absent", why)
         if missing := roster.missing(now):
             why = f"ranks {listed(missing)} are away, and it needs {roster.least} workers"
             return progress.standstill(now, "absent", why)
@@ -182,17 +186,18 @@ class Watchdog:
         await asyncio.sleep(_LAUNCHER_S)
         while rank in roster.strays - roster.connected and not roster.launch.is_ending:
             if await probe_door(self._placement, self._sites[rank].door) == "vacant":
-                return self._give_up(rank)
+                return self._give_up(rank, is_dead=True)
             await asyncio.sleep(_PING_S)
 
     async def _see_if_gone_too(self, rank: int) -> None:
         await asyncio.sleep(_LAUNCHER_S)
-        if await probe_door(self._placement, self._sites[rank].door, _NEAR_LEAD_S) != "listening":
-            self._give_up(rank)
+        reply = await probe_door(self._placement, self._sites[rank].door, _NEAR_LEAD_S)
+        if reply != "listening":
+            self._give_up(rank, is_dead=reply == "vacant")
 
-    def _give_up(self, rank: int) -> None:
+    def _give_up(self, rank: int, is_dead: bool) -> None:
         if not (rank in self._roster.connected or self._roster.launch.is_ending):
-            self._roster.give_up(self._clock(), rank)
+            self._roster.give_up(self._clock(), rank, is_dead)
             self._review()
 
     def _note_sites(self) -> None:
