@@ -128,7 +128,11 @@ def _undos(world: World) -> list[str]:
     breaches = []
     for worker in world.workers:
         for version, tried in worker.model.trials_kept:
-            entry = next(e for e in world.cluster.entries if e.configuration.version == version)
+            first, *rest = (e for e in world.cluster.entries if e.configuration.version == version)
+            # A job that ended well before the undo reached it keeps its last step for a relaunch.
+            ends = (e for e in rest if e.ending and e.ending.outcome != "failed")
+            undone = first.configuration.undoes
+            entry = next((e for e in ends if e.configuration.generation == undone), first)
             saved = entry.checkpoint.step if entry.checkpoint else 0
             if tried > saved:
                 breaches.append(f"undo: rank {worker.rank} kept step {tried} of an undone trial")

@@ -51,16 +51,16 @@ class Model(Toy):
         self.on_waking: dict[float, Position] = {}
         self._began, self.has_joined = 0.0, False
         self.cannot_load = self._crashes = self.has_stepped = False
-        self._hangs_until = 0.0
+        self.hangs_until = 0.0
 
     @property
     def is_in_step(self) -> bool:
         """A step that is only long stands for an evaluation."""
-        return self._world.loop.time() < self._hangs_until
+        return self._world.loop.time() < self.hangs_until
 
     async def _hang(self) -> None:
         if self.is_in_step:
-            await asyncio.sleep(self._hangs_until - self._world.loop.time())
+            await asyncio.sleep(self.hangs_until - self._world.loop.time())
 
     def crash(self) -> None:
         """The script raises in its next step."""
@@ -93,7 +93,7 @@ class Model(Toy):
             raise ScriptError(BUG)
         world.front = max(world.front, (self.configuration.generation, step))
         if self.rank in world.hangs:
-            self._hangs_until = world.loop.time() + world.hangs.pop(self.rank)
+            self.hangs_until = world.loop.time() + world.hangs.pop(self.rank)
         await self._hang()
         seconds = world.long_steps.pop((self.rank, step), world.step_s)
         seconds *= self._weight(self.rank) / (self.rank % 4 + 1) * world.slowness.get(self.rank, 1)

@@ -128,7 +128,8 @@ class Worker:
 
     def _run_out_of_grace(self, since: float) -> None:
         if self.process.running and self.process.woke_at < since and self._notice.waits:
-            self._note_unsaved(may_stash=self._world.hindered_at >= self._signalled_at)
+            hangs = (it.model.hangs_until for it in self._world.workers if it.process.alive)
+            self._note_unsaved(may_stash=max(self._world.hindered_at, *hangs) >= self._signalled_at)
         self._exit()
 
     def _on_released(self) -> None:
@@ -377,8 +378,11 @@ class World:
             status = job_status(job, leader._now())
             if status.standstill or status.state not in ("running", "starting", "restarting"):
                 self._shown = self.front, now - UNEXPLAINED_S / 2
-            elif now - self._shown[1] > UNEXPLAINED_S:
+            elif now - self._shown[1] > UNEXPLAINED_S + 3 * self._longest_compute_s():
                 self.unexplained.append((now, status.state))
+
+    def _longest_compute_s(self) -> float:
+        return max((it.measurement.compute_s for it in self.of(StepMeasured)[-8:]), default=0.0)
 
     def _is_hindered(self) -> bool:
         cluster, processes = self.cluster, (worker.process for worker in self.workers)

@@ -7,7 +7,8 @@ import pytest
 
 from cotune.controller.core.status import job_status
 from cotune.history.events import Regrouped, RoundApplied, StepMeasured
-from rigs.explorer.schedule import judge
+from cotune.worker.membership.watchdog import Watchdog
+from rigs.explorer.schedule import Faults, judge
 from rigs.explorer.world import World
 from rigs.toy import JOB
 from tests.lab.explorer.test_losses import streaming
@@ -171,6 +172,14 @@ def test_a_streaming_pod_that_has_only_given_its_lead_up_is_waited_for(monkeypat
         assert not given_up(world)
 
 
+def test_a_streaming_pod_that_died_with_the_lead_is_not_waited_for(monkeypatch):
+    streaming(monkeypatch)
+    world = in_pods([0, 1, 1], 40, checkpoint_every=600)
+    world.streams = True
+    world.at(3, world.kill, 0, 1000)
+    assert world.run() and judge(world) == [] and longest_wait(world) < 2
+
+
 def test_the_wait_grows_with_each_failure():
     world = calm(steps=500, step_s=1)
     for began in range(3, 400, 100):
@@ -231,6 +240,27 @@ def test_a_job_that_stands_still_says_why(trouble, state, why):
     assert [each.state for each in seen] == ["running", state, "running"]
     assert why in seen[1].standstill.why and seen[1].standstill.seconds == pytest.approx(21, abs=2)
     assert not (seen[0].standstill or seen[2].standstill)
+
+
+def test_a_standstill_that_is_not_explained_is_caught(monkeypatch):
+    monkeypatch.setattr(Watchdog, "standstill", lambda _: None)
+    world = in_pods([0, 1, 2], 30, quorum=1)
+    world.at(3, world.hangs.update, {2: 50})
+    assert world.run() and [each.split(":")[0] for each in judge(world)] == ["status"]
+
+
+def test_a_start_that_the_leader_holds_back_says_why():
+    def look():
+        leader = world.cluster.leader
+        seen.append(job_status(leader.controller.jobs[JOB], leader._now()).standstill)
+
+    world, seen = in_pods([0, 1], 300, checkpoint_every=600), []
+    for rank in (0, 1):
+        cut_off(world, rank, 40, 60)
+    world.at(41, Faults(world).relaunch)
+    world.at(61, look)
+    world.run(deadline=62)
+    assert seen[0].cause == "launch" and seen[0].seconds == pytest.approx(20, abs=1)
 
 
 def test_a_worker_that_is_still_set_aside_at_the_end_does_not_return_with_old_weights():
