@@ -333,7 +333,7 @@ def test_a_second_copy_and_a_first_that_is_cut_off_never_train_at_once(monkeypat
     first, second = (
         [e.at for e in rounds if (e.stamp.generation > 1) == is_it] for is_it in (0, 1)
     )
-    assert 39 < max(first) < min(second) < 45
+    assert 3 < max(first) < min(second) < 9
 
 
 @pytest.mark.parametrize("seed", range(4))
