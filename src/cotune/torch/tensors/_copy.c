@@ -2,13 +2,24 @@
  * journal/small-step.md have what that gains. */
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
+#include <stdint.h>
+#include <string.h>
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
 
-#include "_passes.h"
+#define INLINE static inline __attribute__((always_inline))
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
+#define FOR_EACH_PROCESSOR __attribute__((target_clones("arch=x86-64-v4", "avx2", "default")))
+#else
+#define FOR_EACH_PROCESSOR
+#endif
 
-enum { PAGES_AT_ONCE = 4, BLOCKS_IN_FP32 = 256 };
+enum { LINE = 64, PAGE = 4096, PAGES_AT_ONCE = 4, BLOCK = 64, BLOCKS_IN_FP32 = 256 };
 
 typedef struct { int64_t target, source, size; } Run;
 
+/* An ordinary store first reads the line that it fills. These go straight to memory. */
 static void copy_past_cache(char *target, const char *source, size_t size) {
 #ifdef __SSE2__
     const size_t stretch = PAGES_AT_ONCE * PAGE, head = -(uintptr_t)target % LINE;
@@ -56,12 +67,24 @@ INLINE uint16_t halved(float value) {
     return (value != value ? 0x7FC00000u : nearest) >> 16;
 }
 
+INLINE void store(char *target, const void *block, size_t size, int past_cache) {
+#ifdef __SSE2__
+    if (past_cache) {
+        for (size_t part = 0; part < size / 16; part++)
+            _mm_stream_si128((__m128i *)target + part, _mm_loadu_si128((__m128i *)block + part));
+        return;
+    }
+#endif
+    memcpy(target, block, size);
+}
+
 INLINE void scale_block(Scaled run, Way way, size_t at, size_t count, float squares[BLOCK]) {
     float values[BLOCK];
     uint16_t halves[BLOCK];
     const char *source = (char *)(intptr_t)run.source + at * way.source_width;
     char *target = (char *)(intptr_t)run.target + at * way.target_width;
-    fetch_block(source + PAGE, BLOCK * way.source_width);
+    for (int line = 0; line < BLOCK * way.source_width; line += LINE)
+        __builtin_prefetch(source + PAGE + line, 0, 2);
     if (way.source_width == 4)
         for (size_t i = 0; i < count; i++) values[i] = way.factor * ((const float *)source)[i];
     else
@@ -170,7 +193,9 @@ static PyObject *scale_runs(PyObject *Py_UNUSED(module), PyObject *args) {
         squares[at] = scale_run(
             (Scaled){to[at].address, of[at].address, adds ? to[at].address : 0, to[at].count},
             (Way){factor, of[at].width, to[at].width, past_cache});
-    finish_stores();
+#ifdef __SSE2__
+    _mm_sfence();
+#endif
     Py_END_ALLOW_THREADS
     return result;
 }

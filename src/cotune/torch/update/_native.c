@@ -2,13 +2,19 @@
  * Each operation is rounded where PyTorch's is, so build it with -ffp-contract=off. */
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
+#include <immintrin.h>
 #include <math.h>
 
-#include "../tensors/_passes.h"
+/* It builds only for x86, and loads only where there is AVX2. */
+#define AVX2 __attribute__((target("avx2,fma")))
+#define INLINE AVX2 static inline __attribute__((always_inline))
+#define ALL_OF _mm256_set1_ps
+#define FMA _mm256_fmadd_ps
+
+typedef __m256 Floats;
 
 enum { WEIGHTS, FIRST, SECOND, PARTS };
-/* PyTorch's fused step rounds otherwise in what is left after its vectors. */
-enum { TORCH_LANES = 8, AHEAD = 512 };
+enum { LANES = 8, AHEAD = 512 };
 enum { ADAM, ADAMAX, RMSPROP, SGD };
 
 /* What an optimizer does not keep is NULL. */
@@ -35,92 +41,121 @@ static Terms terms_of(Group it, double step, float factor) {
 
 INLINE float steps_of(const Run *run) { return run->step ? *run->step : 0; }
 
-INLINE void load(const Run *run, int part, size_t at, size_t count, float *block) {
-    fetch_block(run->from[part] + at + AHEAD, 4 * BLOCK);
-    memcpy(block, run->from[part] + at, 4 * count);
-    float *kept = run->kept[part];
-    if (kept) store((char *)(kept + at), block, 4 * count, count == BLOCK && is_aligned(kept));
+/* An ordinary store first reads the line that it fills. One past the cache must be aligned. */
+typedef enum { IN_PLACE, KEEPS_PAST_CACHE, MOVES_PAST_CACHE, ANYHOW } Stores;
+
+static Stores stores_of(const Run *run) {
+    uintptr_t kept = 0, moved = 0;
+    for (int part = 0; part < PARTS; part++)
+        kept |= (uintptr_t)run->kept[part], moved |= (uintptr_t)run->to[part];
+    if (kept) return kept % sizeof(Floats) ? ANYHOW : KEEPS_PAST_CACHE;
+    if (run->to[WEIGHTS] == run->from[WEIGHTS]) return IN_PLACE;
+    return moved % sizeof(Floats) ? ANYHOW : MOVES_PAST_CACHE;
 }
 
-INLINE void save(const Run *run, int part, size_t at, size_t count, const float *block) {
-    float *to = run->to[part];
-    int is_elsewhere = to != run->from[part];
-    store((char *)(to + at), block, 4 * count, count == BLOCK && is_elsewhere && is_aligned(to));
+/* So many values of a run, from `at` on. */
+typedef struct { size_t at, count; Stores stores; } Span;
+
+INLINE __m256i mask_of(Span span) {
+    __m256i lanes = _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);
+    return _mm256_cmpgt_epi32(_mm256_set1_epi32(span.count), lanes);
 }
 
-#define EACH(start, stop) for (size_t i = start; i < stop; i++)
+INLINE Floats get(const float *values, Span span) {
+    if (span.count < LANES) return _mm256_maskload_ps(values + span.at, mask_of(span));
+    __builtin_prefetch(values + span.at + AHEAD);
+    return _mm256_loadu_ps(values + span.at);
+}
 
-/* Gives the update's direction in `first`, and what it is to be divided by in `second`. */
-INLINE void move_moments(const Run *run, Terms by, size_t at, size_t count, float *restrict first,
-                         float *restrict second) {
-    float slope[BLOCK];
-    size_t whole = by.is_fused ? count - count % TORCH_LANES : count;
-    fetch_block(run->gradient + at + AHEAD, 4 * BLOCK);
-    EACH(0, count) slope[i] = run->gradient[at + i] * by.factor;
-    if (by.factor != 1) memcpy(run->gradient + at, slope, 4 * count);
-    if (by.decay) EACH(0, count) slope[i] = fmaf(run->from[WEIGHTS][at + i], by.decay, slope[i]);
+INLINE void put(float *values, Span span, Floats given, int past_cache) {
+    float *target = values + span.at;
+    if (span.count < LANES) _mm256_maskstore_ps(target, mask_of(span), given);
+    else if (past_cache) _mm256_stream_ps(target, given);
+    else _mm256_storeu_ps(target, given);
+}
 
-    if (by.rule == RMSPROP || !run->from[FIRST]) {
-        memcpy(first, slope, 4 * count);
-    } else if (by.rule == SGD) {
-        load(run, FIRST, at, count, first);
-        EACH(0, whole) first[i] = fmaf(slope[i], by.gain1, first[i] * by.beta1);
-        EACH(whole, count) first[i] = fmaf(first[i], by.beta1, slope[i] * by.gain1);
-        save(run, FIRST, at, count, first);
-        if (by.is_nesterov) EACH(0, count) first[i] = fmaf(first[i], by.beta1, slope[i]);
-    } else {
-        load(run, FIRST, at, count, first);
-        EACH(0, count) first[i] = fmaf(by.gain1, slope[i] - first[i], first[i]);
-        save(run, FIRST, at, count, first);
+INLINE Floats load(const Run *run, int part, Span span) {
+    Floats old = get(run->from[part], span);
+    if (span.stores != IN_PLACE && span.stores != MOVES_PAST_CACHE && run->kept[part])
+        put(run->kept[part], span, old, span.stores == KEEPS_PAST_CACHE);
+    return old;
+}
+
+INLINE Floats save(const Run *run, int part, Span span, Floats values) {
+    put(run->to[part], span, values, span.stores == MOVES_PAST_CACHE);
+    return values;
+}
+
+/* `beta` times `old`, plus `gain` times `news`. A fused step rounds the last few otherwise. */
+INLINE Floats blend(Terms by, Span span, float beta, Floats old, Floats gain, Floats news) {
+    if (span.count < LANES && by.is_fused) return FMA(old, ALL_OF(beta), gain * news);
+    return FMA(gain, news, old * beta);
+}
+
+typedef struct { Floats direction, divisor; } Update;
+
+INLINE Update move_moments(const Run *run, Terms by, Span span) {
+    Floats slope = get(run->gradient, span) * by.factor;
+    if (by.factor != 1) put(run->gradient, span, slope, 0);
+    if (by.decay) slope = FMA(get(run->from[WEIGHTS], span), ALL_OF(by.decay), slope);
+
+    Floats first = slope, gain = ALL_OF(by.gain1);
+    if (by.rule == ADAM || by.rule == ADAMAX) {
+        first = load(run, FIRST, span);
+        first = save(run, FIRST, span, FMA(gain, slope - first, first));
+    } else if (by.rule == SGD && run->from[FIRST]) {
+        first = load(run, FIRST, span);
+        first = save(run, FIRST, span, blend(by, span, by.beta1, first, gain, slope));
+        if (by.is_nesterov) first = FMA(first, ALL_OF(by.beta1), slope);
     }
-    if (by.rule == SGD) return;
+    if (by.rule == SGD) return (Update){first, first};
 
-    load(run, SECOND, at, count, second);
+    Floats second = load(run, SECOND, span);
     if (by.rule == ADAMAX) {
-        EACH(0, count) {
-            float old = second[i] * by.beta2, size = fabsf(slope[i]) + by.eps;
-            second[i] = (old > size) | (old != old) ? old : size;
-        }
+        Floats old = second * by.beta2, size = _mm256_andnot_ps(ALL_OF(-0.0f), slope) + by.eps;
+        second = _mm256_or_ps(_mm256_max_ps(old, size), _mm256_cmp_ps(old, size, _CMP_UNORD_Q));
     } else {
-        EACH(0, whole) second[i] = fmaf(by.gain2 * slope[i], slope[i], second[i] * by.beta2);
-        EACH(whole, count) second[i] = fmaf(second[i], by.beta2, by.gain2 * slope[i] * slope[i]);
+        second = blend(by, span, by.beta2, second, by.gain2 * slope, slope);
     }
-    save(run, SECOND, at, count, second);
+    return (Update){first, save(run, SECOND, span, second)};
 }
 
-INLINE void move_weights(const Run *run, Terms by, size_t at, size_t count, const float *first,
-                         const float *roots) {
-    float weights[BLOCK], momenta[BLOCK];
-    load(run, WEIGHTS, at, count, weights);
+INLINE void move_weights(const Run *run, Terms by, Span span, Update its) {
+    Floats weights = load(run, WEIGHTS, span), stride = ALL_OF(by.stride);
     if (by.rule == SGD) {
-        EACH(0, count) weights[i] = fmaf(first[i], by.stride, weights[i]);
+        weights = FMA(its.direction, stride, weights);
     } else if (by.rule == ADAMAX) {
-        EACH(0, count) weights[i] += by.stride * first[i] / roots[i];
-    } else if (by.rule == RMSPROP && run->from[FIRST]) {
-        load(run, FIRST, at, count, momenta);
-        EACH(0, count) momenta[i] = momenta[i] * by.beta1 + first[i] / (roots[i] + by.eps);
-        save(run, FIRST, at, count, momenta);
-        EACH(0, count) weights[i] = fmaf(momenta[i], by.stride, weights[i]);
+        weights += stride * its.direction / its.divisor;
+    } else if (by.rule == ADAM) {
+        weights = weights * by.shrink + stride * its.direction / (its.divisor / by.root + by.eps);
+    } else if (run->from[FIRST]) {
+        Floats moved = load(run, FIRST, span) * by.beta1 + its.direction / (its.divisor + by.eps);
+        weights = FMA(save(run, FIRST, span, moved), stride, weights);
     } else {
-        EACH(0, count) weights[i] *= by.shrink;
-        EACH(0, count) weights[i] += by.stride * first[i] / (roots[i] / by.root + by.eps);
+        weights += stride * its.direction / (its.divisor + by.eps);
     }
-    save(run, WEIGHTS, at, count, weights);
+    save(run, WEIGHTS, span, weights);
 }
 
 typedef enum { ALL, MOMENTS, REST } Phase;
 
-INLINE void move_block(const Run *run, Terms by, Phase phase, size_t at, size_t count, float *first,
-                       float *second) {
-    float own_first[BLOCK], own_second[BLOCK];
-    if (phase == REST) return move_weights(run, by, at, count, first, second);
-    if (phase == MOMENTS) {
-        fetch_block(run->from[WEIGHTS] + at, 4 * BLOCK);
-        return move_moments(run, by, at, count, first, second);
-    }
-    move_moments(run, by, at, count, own_first, own_second);
-    if (by.rule == ADAM) EACH(0, count) own_second[i] = sqrtf(own_second[i]);
-    move_weights(run, by, at, count, own_first, own_second);
+/* An unfused step's updates wait in here, for PyTorch to take the roots. */
+typedef struct { float *directions, *divisors; } Batch;
+
+INLINE void move_span(const Run *run, Terms by, Phase phase, Span span, Batch batch, size_t used) {
+    float *direction = batch.directions + used, *divisor = batch.divisors + used;
+    Update its = phase == REST ? (Update){_mm256_loadu_ps(direction), _mm256_loadu_ps(divisor)}
+                               : move_moments(run, by, span);
+    if (phase == ALL && by.rule == ADAM) its.divisor = _mm256_sqrt_ps(its.divisor);
+    if (phase != MOMENTS) return move_weights(run, by, span, its);
+    _mm256_storeu_ps(direction, its.direction), _mm256_storeu_ps(divisor, its.divisor);
+}
+
+INLINE void move_all(Run run, Terms by, Phase phase, Span all, Batch batch, size_t used) {
+    Span span = {all.at, LANES, all.stores};
+    for (size_t left = all.count / LANES; left--; span.at += LANES, used += LANES)
+        move_span(&run, by, phase, span, batch, used);
+    if ((span.count = all.count % LANES)) move_span(&run, by, phase, span, batch, used);
 }
 
 typedef struct { const Run *run; size_t at; } Cursor;
@@ -128,26 +163,30 @@ typedef struct {
     const Run *end;
     const Group *groups;
     float factor;
-    /* An unfused step's moments wait in here, `room` at a time, for PyTorch to take the roots. */
-    float *first, *second;
+    Batch batch;
     size_t room;
 } Step;
 
 /* Returns how far it came. */
-FOR_EACH_PROCESSOR static Cursor move(const Step *step, Cursor from, Phase phase) {
+AVX2 static Cursor move(const Step *step, Cursor from, Phase phase) {
     size_t at = from.at, used = 0;
     Terms by = {0};
-    for (const Run *next = from.run; next < step->end; next++, at = 0) {
-        const Run run = *next;
-        if (next == from.run || run.group != next[-1].group || steps_of(next) != steps_of(next - 1))
-            by = terms_of(step->groups[run.group], steps_of(next), step->factor);
-        for (size_t count; (count = run.count - at); at += count) {
-            if (phase != ALL && used + BLOCK > step->room) return (Cursor){next, at};
-            float *first = step->first + used, *second = step->second + used;
-            if (count >= BLOCK) move_block(&run, by, phase, at, count = BLOCK, first, second);
-            else move_block(&run, by, phase, at, count, first, second);
-            used += phase == ALL ? 0 : count;
-        }
+    for (const Run *run = from.run; run < step->end; run++, at = 0) {
+        if (run == from.run || run->group != run[-1].group || steps_of(run) != steps_of(run - 1))
+            by = terms_of(step->groups[run->group], steps_of(run), step->factor);
+        size_t left = run->count - at, room = phase == ALL ? left : step->room - used;
+        Span span = {at, left < room ? left : room, stores_of(run)};
+        /* Each call becomes a loop of its own, without the branches that these have decided. */
+#define MOVE move_all(*run, by, phase, span, step->batch, used)
+        if (phase == MOMENTS) MOVE;
+        else if (phase != ALL) MOVE;
+        else if (by.rule != ADAM) MOVE;
+        else if (span.stores == IN_PLACE) MOVE;
+        else if (span.stores == KEEPS_PAST_CACHE) MOVE;
+        else if (span.stores == MOVES_PAST_CACHE) MOVE;
+        else MOVE;
+        if (left > room) return (Cursor){run, at + room};
+        used += phase == ALL ? 0 : left + -left % LANES;
     }
     return (Cursor){step->end, 0};
 }
@@ -161,7 +200,7 @@ static PyObject *step_runs(PyObject *Py_UNUSED(module), PyObject *args) {
     size_t room = scratch.len / sizeof(float) / 2;
     Cursor at = {runs.buf, 0};
     const Run *end = at.run + runs.len / sizeof(Run);
-    Step step = {end, groups.buf, factor, scratch.buf, (float *)scratch.buf + room, room};
+    Step step = {end, groups.buf, factor, {scratch.buf, (float *)scratch.buf + room}, room};
     PyThreadState *thread = PyEval_SaveThread();
     for (const Run *run = at.run; run < end; run++)
         if (run->step) *run->step += 1;
@@ -176,7 +215,7 @@ static PyObject *step_runs(PyObject *Py_UNUSED(module), PyObject *args) {
         if (has_failed) break;
         at = move(&step, at, REST);
     }
-    finish_stores();
+    _mm_sfence();
     PyEval_RestoreThread(thread);
     PyBuffer_Release(&runs), PyBuffer_Release(&groups), PyBuffer_Release(&scratch);
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
@@ -190,4 +229,8 @@ static PyMethodDef methods[] = {
 static struct PyModuleDef definition = {
     .m_base = PyModuleDef_HEAD_INIT, .m_name = "_native", .m_methods = methods};
 
-PyMODINIT_FUNC PyInit__native(void) { return PyModule_Create(&definition); }
+PyMODINIT_FUNC PyInit__native(void) {
+    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"))
+        return PyModule_Create(&definition);
+    return PyErr_Format(PyExc_ImportError, "this processor lacks AVX2");
+}
