@@ -128,6 +128,12 @@ def own_outputs(model, batch, constant=0.0):
     return (errors.square().mean(1) + model.training * constant).sum(), len(errors)
 
 
+def first_is_large(model, batch):
+    size = 10 if model.training and not model.steps else 1
+    model.steps += model.training
+    return own_outputs(model, (size * batch[0], size * batch[1]))
+
+
 def sensors(count):
     """Three read each source. The last column has their faults."""
     sources = torch.randn(count, 16)
@@ -397,6 +403,7 @@ ALWAYS_CLIPPED = recipe(
 OWN_OUTPUTS = replace(ALWAYS_CLIPPED, name="own-outputs", loss=own_outputs, learning_rate=3.5)
 # A constant in its training loss hides how far that rises.
 OFFSET_LOSS = replace(OWN_OUTPUTS, name="offset-loss", loss=partial(own_outputs, constant=1000.0))
+FIRST_OUTLIER = replace(OWN_OUTPUTS, name="first-outlier", loss=first_is_large)
 # Nothing in its training pulls back an error in the differences between its sensors' weights.
 REPEATED_INPUTS = recipe(
     "repeated-inputs",
