@@ -46,10 +46,20 @@ def test_a_queue_takes_a_job_under_an_eighth_of_its_bits_only_where_its_floor_is
     assert bits_sent(*link, least=0.001, floor=0.06, bits=0.25)[-1] == pytest.approx(0.02)
 
 
-def test_a_busy_machine_does_not_take_a_job_under_what_its_floor_carries():
+def test_a_short_wait_does_not_take_a_job_under_what_its_floor_carries():
     link = [5.0] * 100, [0.0] + [0.06] * 99
     assert bits_sent(*link, least=0.001, floor=0.1)[-1] == pytest.approx(BITS / 8)
     assert min(bits_sent(*link, least=0.001, floor=2.0)) == pytest.approx(BITS)
+
+
+@pytest.mark.parametrize(("crossing_s", "share"), [(0.005, 1), (0.2, LEAST_FITTING_SHARE)])
+def test_a_wait_lowers_no_bits_that_cross_at_once(crossing_s, share):
+    rate = BitRate()
+    for step in range(50):
+        sent = rate.choose(BITS, least_bits=0.001)
+        rate.crossed(crossing_s)
+        rate.observe(OWN_S, step, step + 0.2)
+    assert sent == pytest.approx(share * BITS)
 
 
 def test_a_job_puts_up_with_a_short_queue_once_its_bits_are_few():

@@ -21,6 +21,7 @@ from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Stamp
 from cotune.core.errors import WeightsDiffer
 from cotune.core.labels import Kind
+from cotune.core.measurements import Transfer
 from cotune.worker.broadcast import broadcast_buffers
 from cotune.worker.context import Context
 from cotune.worker.core.ballots import count, pack, unpack
@@ -149,7 +150,7 @@ class Streaming:
             in_pod.begin(BF16)
         ready = (lambda _: None) if is_alone else in_pod.ready
         own = await contribute(
-            self._context, rounds, assignment, orders, ready, rounds.exchange.take_transfer
+            self._context, rounds, assignment, orders, ready, self._take_transfer
         )
         if is_alone:
             self._pod_vote = vote = vote_of(rounds.stamp, self._rank, own, 0, NOTHING_SENT)
@@ -158,6 +159,11 @@ class Streaming:
         verdict, foreign_stamps, _ = await in_pod.settle(own, xxhash.xxh3_64_intdigest(ticket))
         busy_s = own.compute_s + rounds.clock() - contributed
         return as_commit(verdict, self._ranks), foreign_stamps, busy_s
+
+    def _take_transfer(self) -> Transfer | None:
+        if (transfer := self._rounds.exchange.take_transfer()) and transfer.sent_bytes:
+            self._rate.crossed(transfer.busy_s)
+        return transfer
 
     def _choose_bits(self, stamp: Stamp) -> Sending:
         """Each worker's own choice, for the shards that it codes. A pin's bits do not yield."""

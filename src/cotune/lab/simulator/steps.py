@@ -125,6 +125,7 @@ class Steps:
         verdict_s = VERDICT_S + trips_s + self._queue_s * self._gateways.meets_a_queue
         settled_at = max(self._clock.now + after_s, self._unhindered_at) + verdict_s
         if self._cost.stream:
+            self._rate.crossed(busy_s + verdict_s - VERDICT_S)
             self._rate.observe(self._own_s, self._posted_at + VERDICT_S + trips_s, settled_at)
         self._timer = self._clock.at(settled_at + self._closing_s, self._done)
 

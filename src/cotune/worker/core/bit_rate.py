@@ -30,8 +30,10 @@ _FITTING_FALL, _MOST_UNDERSHOOT = 3, 0.05
 # Other tenants' queue holds up any step, however little it sends. So they fall under their usual
 # least share only as far as they need to, to fit into this part of the job's floor.
 _PART_OF_FLOOR = 1 / 3
-# Bits that fit there have room, so this much more of a wait is put down to a busy machine.
+# Bits that fit there have room, so this much more of a wait is put down to other causes.
 _OTHER_WAIT = 0.15
+# Of the running mean of the time that a step's own bytes take to cross.
+_CROSSING_GAIN = 0.3
 # More than two clocks drift apart in a second.
 _DRIFT = 2e-4
 # Far more bits than any setting has, so that the strain never wears down to nothing.
@@ -48,6 +50,7 @@ class BitRate:
     def __init__(self) -> None:
         self._credit = self._bits = self._bits_before = self._due_at = 0.0
         self._fits, self._rise, self._assured = False, 0.0, inf
+        self._crossing_s, self._has_room = inf, False
         # By pod, the least that this worker's clock was ahead of a ballot's, and when.
         self._offsets: dict[int, tuple[float, float]] = {}
         # One over the bits that would just fit on their way here.
@@ -58,9 +61,15 @@ class BitRate:
         queued = (self._queued_s(pod, at, now) for pod, at in sent_at.items())
         self._due_at = now - min(queued, default=0.0)
 
+    def crossed(self, busy_s: float) -> None:
+        """By the kernel's acknowledgements, which a busy machine does not delay."""
+        known_s = busy_s if self._crossing_s == inf else self._crossing_s
+        self._crossing_s = known_s + _CROSSING_GAIN * (busy_s - known_s)
+
     def observe(self, own_s: float, posted_at: float, now: float) -> None:
         """The step's pieces are in too. `own_s` is its time without waiting."""
         held_s = now - max(posted_at, self._due_at)
+        self._has_room = self._crossing_s <= HARMLESS_WAIT * own_s
         if self._fits and own_s > 0:
             self._follow(held_s / own_s)
         elif held_s > HARMLESS_WAIT * own_s and self._bits_before:
@@ -95,6 +104,8 @@ class BitRate:
     def _fit(self, most_bits: float, least_bits: float, elsewhere: float) -> float:
         least = max(fewest_fitting(most_bits), least_bits)
         self.strain = min(max(self.strain, 1 / most_bits), 1 / least)
+        if self._has_room:  # Whatever was waited for, it was not these bytes.
+            least = max(least, min((1 + 2 * _FITTING_RISE) * self._bits, most_bits))
         return max(1 / max(self.strain, elsewhere), least)
 
     def _on_credit(self, mean_bits: float, elsewhere: float) -> float:
