@@ -2,11 +2,14 @@ import heapq
 import random
 from collections import deque
 from itertools import accumulate, combinations
+from math import inf
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from cotune.core.configuration import Grant
+from cotune.transport.pacer import Pacer
 from cotune.transport.pacing import BUCKET_DEPTH_S, RoundBytes, TokenBucket, YieldingWindow
 
 CAPACITY, BUFFER_S, BASE_RTT, SEGMENT = 12.5e6, 0.01, 1e-4, 1448
@@ -128,3 +131,26 @@ def test_bytes_that_the_kernel_sent_unasked_are_repaid_up_to_a_limit():
     assert bucket.take(0, now=10) == pytest.approx(10.5 - BUCKET_DEPTH_S)
     bucket.repay(1e6, now=10, longest_debt_s=1)
     assert bucket.take(0, now=10) == 11
+
+
+@pytest.mark.parametrize("protected", [False, True])
+def test_a_transfer_keeps_the_last_ones_window_only_where_tenants_are_protected(protected):
+    window = YieldingWindow(0.08, 1448, 0.001, protected)
+    for now, rtt in enumerate([0.001] * 8 + [0.04]):
+        window.acknowledged(1 << 24, rtt, now, held_back=True)
+    assert window.opens_at(200_000) < inf
+    window.restart()
+    assert (window.opens_at(200_000) < inf) == protected
+
+
+def test_on_a_protected_link_a_queue_that_suits_a_high_priority_stops_a_low_one():
+    def settled_quantum(priority):
+        pacer = Pacer(1.0, 1.0, 0.08, protected=True)
+        pacer.obey(Grant(inf, 0.0, priority))
+        window = YieldingWindow(pacer.buffer_s, 1448, 0.001, pacer.protected)
+        window.weight = pacer.priority
+        for trip in range(10):
+            window.acknowledged(1 << 24, 0.03, 0.03 * trip, held_back=True)
+        return window.quantum
+
+    assert settled_quantum(4) > 5 * settled_quantum(1 / 4)

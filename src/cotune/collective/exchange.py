@@ -25,10 +25,6 @@ from cotune.transport.mesh import Mesh
 from cotune.transport.pacer import Pacer
 from cotune.transport.pacing import RoundBytes
 
-# Where other tenants are served first, our queue costs them nothing, and a packet of ours may
-# wait several buffers' time behind theirs even if it is the only one.
-_PROTECTED_BUFFERS = 8.0
-
 
 class TreeExchange:
     """The `Exchange` of real jobs."""
@@ -54,8 +50,8 @@ class TreeExchange:
         if plan.counterparts(rank) and sys.platform != "linux":
             raise CotuneError("a job that spans pods needs Linux, for its reports on TCP")
         if (share := plan.share(rank)) is not None:
-            buffer_s = ticket.spine_buffer * (_PROTECTED_BUFFERS if ticket.tenants_protected else 1)
-            self.pacer = Pacer(share, ticket.control_interval, buffer_s)
+            link = ticket.queue_s, ticket.tenants_protected
+            self.pacer = Pacer(share, ticket.control_interval, *link)
         if near := set(plan.pod(rank).machine(rank)) - {rank}:
             self._slots = Slots(near, buffers.gradient.nbytes)
         self._seats = [self._endpoint(plan, chunks) for chunks in self._cuts(plan)]

@@ -16,6 +16,9 @@ LARGEST_WRITE = 1 << 21
 # Under a very large grant, a bulk transfer pays for several writes at once: this share of a burst.
 _BATCH_SHARE, LARGEST_BATCH = 1 / 16, 8 * LARGEST_WRITE
 
+# A transfer takes too few of a protected link's long round trips to settle by plain weights.
+_PROTECTED_POWER = 4
+
 _SMALLEST_WRITE = 64
 _ETHERNET_SEGMENT = 1448
 
@@ -56,8 +59,11 @@ class Span:
 class Pacer:
     """Shared by the gateway's connections and by its checkpoint uploads."""
 
-    def __init__(self, share: float, interval: float, buffer_s: float) -> None:
-        self.share = share
+    def __init__(
+        self, share: float, interval: float, buffer_s: float, protected: bool = False
+    ) -> None:
+        # The latter is as `Ticket.tenants_protected`.
+        self.share, self.protected = share, protected
         # However long the control interval, peers must hear from us well within their patience.
         self.interval = min(interval, 1.0)
         self.buffer_s = buffer_s
@@ -71,7 +77,7 @@ class Pacer:
     def obey(self, grant: Grant) -> None:
         self.bucket.rate = grant.ceiling * self.share
         self.floor = grant.floor * self.share
-        self.priority = grant.priority * self.share
+        self.priority = grant.priority ** (_PROTECTED_POWER if self.protected else 1) * self.share
 
     def begin(self, expected: RoundBytes) -> None:
         """Start to count for a new attempt."""

@@ -69,6 +69,9 @@ _SLOW_RATE = 1e4
 _SLOW_TARGET = 0.9
 _TARGET_PER_E_FOLD = 0.05
 _LEAST_TARGET, _MOST_TARGET = 0.1, 1.0
+# Where tenants are protected, only the fleet's own jobs wait in the queue. A shorter one lets those
+# of high priority pass. journal/priorities.md has the measurements.
+_PROTECTED_SLOW_TARGET = 0.7
 # The most that a window grows or shrinks in a round trip, in e-folds: about twofold.
 _MOST_CHANGE = 0.7
 # E-folds of window for each window of lag. At 1 the two directions begin to swing.
@@ -100,8 +103,10 @@ class YieldingWindow:
     so the window may be a small part of one write, which then is followed by a pause.
     """
 
-    def __init__(self, buffer_s: float, segment: int, least_rtt: float) -> None:
-        self.weight = 1.0
+    def __init__(
+        self, buffer_s: float, segment: int, least_rtt: float, protected: bool = False
+    ) -> None:
+        self.weight, self._protected = 1.0, protected
         self.floor, self.ceiling = 0.0, inf
         self.rtt = least_rtt
         # Packets so far. A queue that grows quickly has TCP count some that turn up after all.
@@ -134,9 +139,10 @@ class YieldingWindow:
         return max(self._pair, min(buffer_bytes / _GRAINS_PER_BUFFER, _MOST_PAIRS * self._pair))
 
     def restart(self) -> None:
-        """Begin a transfer small, and double until a queue forms: the link may have filled."""
+        """Double until a queue forms. Begin small, if that could hold up tenants who came since."""
         self._written_at, self._written = self._due(), 0
-        if not self._starting:  # Else the window has never been large enough to make a queue.
+        # A window that is still starting has never been large enough to make a queue.
+        if not (self._starting or self._protected):
             self._bytes = min(self._bytes, max(self._grain, self._bytes * _RESTART_SHARE))
         self._balance, self._starting = 1.0, True
 
@@ -212,4 +218,5 @@ class YieldingWindow:
 
     def _target(self) -> float:
         e_folds = log(self._bytes / self.rtt / self.weight / _SLOW_RATE)
-        return max(_LEAST_TARGET, min(_SLOW_TARGET - _TARGET_PER_E_FOLD * e_folds, _MOST_TARGET))
+        slow = _PROTECTED_SLOW_TARGET if self._protected else _SLOW_TARGET
+        return max(_LEAST_TARGET, min(slow - _TARGET_PER_E_FOLD * e_folds, _MOST_TARGET))

@@ -44,7 +44,7 @@ class Throttle:
         self._audited_at, self._header_bytes = -inf, tcp.header_bytes(sock)
         self._segment = min(self._counts.segment, _JUMBO_SEGMENT)
         least_rtt = max(self._counts.least_rtt, _LEAST_RTT)
-        self._window = YieldingWindow(pacer.buffer_s, self._segment, least_rtt)
+        self._window = YieldingWindow(pacer.buffer_s, self._segment, least_rtt, pacer.protected)
         self._writes: deque[_Write] = deque()
         self._acknowledged, self.written = 0, tcp.unacknowledged(sock)
         self._heard_at = self._held_back_at = -inf
