@@ -168,10 +168,15 @@ class Disk:
             raise Failure("it is giving up its copy, or has another under that stamp")
 
     async def read(
-        self, described: Object, turn: Turn, start: int = 0, stop: int | None = None
+        self,
+        described: Object,
+        turn: Turn,
+        start: int = 0,
+        stop: int | None = None,
+        may_share: bool = False,
     ) -> AsyncGenerator[memoryview]:
         """A copy that turns out to be bad is no longer held, so the others replace it."""
-        pieces = direct.read(self._path(described), described, turn, start, stop)
+        pieces = direct.read(self._path(described), described, turn, start, stop, may_share)
         try:
             async with contextlib.aclosing(pieces):
                 async for piece in pieces:

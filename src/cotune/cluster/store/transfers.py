@@ -126,7 +126,8 @@ class Transfers:
         with self.turns.enter(Priority.RESTORE, request.bucket, stop - start) as turn:
             activity.turn = turn
             await wire.send(Go(stop - start))
-            await beside(send(self._disk.read(described, turn, start, stop)), listen())
+            pieces = self._disk.read(described, turn, start, stop, may_share=True)
+            await beside(send(pieces), listen())
 
     async def copy(self, request: Put, target: Member, activity: Activity) -> None:
         """Return once the target has it. If it had it before, it has read it again."""
