@@ -98,3 +98,5 @@ Only a narrower contract would cut more. These are the largest parts that each s
 | unsplit data is noticed | 70 |
 
 Without them all, the library would still be over 2,800 lines larger than 0.4.0's. None was dropped, as most guard against a silently wrong result.
+
+A second model later read the session, engines, buffers, groups and both trainers' loops, and searched all for unused names. It found nothing to delete that does not serve a documented behaviour. With later work, the count had by then grown to 20,493.

@@ -64,6 +64,19 @@ mostly measures how glibc's heap happens to fragment. Three more pairs gave 1.17
 
 One attempt to time it on a quiet machine ran three sizes side by side, overran the limit that it had been given, and printed nothing.
 
+### Trimming after all
+
+In one worker, the heap grew from 861 to 1,590 MB in seven steps, while our arrays and pool stayed at 280. Summing in place would save 5%, which is within the runs' spread, and needs a round that computes again. It was not built.
+
+| heap, on two cores of a busy machine (live training) | peak memory over stock's | processor time |
+| --- | --- | --- |
+| left alone | 1.12 | 16.7 s a step |
+| trimmed at every step | 0.93 | 18.2 s |
+| trimmed once it has grown by a gradient's size. Chosen | 1.02; and in three pairs in turns 1.00, 1.02, 0.99 | 14.9 s; and 1.01, 1.07, 0.81 of stock's |
+
+The single runs are against one run of stock, and their times differ by no more than this machine's noise. So the floor is met against stock HSDP as it comes, but only by curing a waste that stock could cure too.
+With a fixed `MALLOC_MMAP_THRESHOLD_` on both sides, one pair still gave 1.31.
+
 ## A port from the manual alone
 
 A model that had read no source wrote a stock script of 101 lines, and ported it. It had FSDP2 on two pods of two, a tied embedding, dropout, AdamW, a cosine schedule, accumulation, clipping,
