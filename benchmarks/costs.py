@@ -166,7 +166,9 @@ class Worker(Quiet):
         """`result` is the agreed weights. Late pieces arrive between steps, as beside compute."""
         own, seconds, late = np.zeros_like(self.result), [], []
         self.result[:] = 0
-        stream = Stream([own], [self.result], self.trial.pod_of[self.rank])
+        cuts = np.cumsum([*map(prod, self.shapes)])[:-1]
+        weights = (np.split(each, cuts) for each in (own, self.result))
+        stream = Stream(*weights, self.trial.pod_of[self.rank], self.shapes)
         async with self.joined():
             # The first step has no late pieces to land.
             for step in range(1, 2 + self.trial.rounds):

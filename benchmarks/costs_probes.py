@@ -120,7 +120,7 @@ class Crumbs(TreeExchange):
         return [split(self._buffers.shapes, 1024)]
 
     async def round(self):
-        with mock.patch("cotune.collective.work._LEAST_CODED", 0):
+        with mock.patch("cotune.collective.work.LEAST_CODED", 0):
             attempt = self.begin(Stamp(1, next(self.steps), 0, 1), BF16)
             attempt.ready(2 * CRUMBS)
             await attempt.finished()

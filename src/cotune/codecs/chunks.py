@@ -14,6 +14,8 @@ TARGET_VALUES = 1 << 18
 ENOUGH_CHUNKS = 256
 # Plain floats may be cut anywhere. A smaller chunk of them costs more in Python than in bytes.
 MOST_FLOATS = 1 << 20
+# Work on fewer values takes less time than handing it to another thread.
+LEAST_CODED, LEAST_ADDED = 1 << 16, 1 << 19
 # Factors get more from their bytes the larger a matrix is, so one is cut only above this size.
 LARGEST_MATRIX_VALUES = 1 << 22
 # A tensor whose last two sides are both this long is a stack of matrices, such as experts.

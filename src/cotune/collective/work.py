@@ -7,14 +7,11 @@ from collections.abc import Callable
 from concurrent.futures import Future, wait
 from typing import Any, TypeVar, TypeVarTuple
 
-from cotune.codecs.chunks import Chunk
+from cotune.codecs.chunks import LEAST_ADDED, LEAST_CODED, Chunk
 from cotune.collective import cores
 
 Arguments = TypeVarTuple("Arguments")
 Returned = TypeVar("Returned")
-
-# Work on fewer values takes less time than handing it to another thread.
-_LEAST_CODED, _LEAST_ADDED = 1 << 16, 1 << 19
 
 
 class Stopwatch:
@@ -47,7 +44,7 @@ class Work:
     """`is_helped`: other threads add and copy, as well as code."""
 
     def __init__(self, is_helped: bool) -> None:
-        self._least_added = _LEAST_ADDED if is_helped else math.inf
+        self._least_added = LEAST_ADDED if is_helped else math.inf
         # The time in which some chunk was being worked on; and else waited for other pods.
         self.coding = Stopwatch()
         self.spine = Stopwatch(self.coding)
@@ -57,7 +54,7 @@ class Work:
         self, chunk: Chunk, call: Callable[[*Arguments], Returned], *arguments: *Arguments
     ) -> Returned:
         with self.coding:
-            if (size := chunk.stop - chunk.start) < _LEAST_CODED:
+            if (size := chunk.stop - chunk.start) < LEAST_CODED:
                 return call(*arguments)
             return await self._hand_over(lambda: call(*arguments), size)
 

@@ -12,7 +12,8 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from cotune.codecs.streaming import layout, piece_bytes
+from cotune.codecs.chunks import LEAST_ADDED
+from cotune.codecs.streaming import layout, piece_bytes, tiles
 from cotune.collective.core.plan import (
     BYTES_PER_GATEWAY,
     MAX_GATEWAYS,
@@ -39,6 +40,10 @@ GATHER_PASSES, UPDATE_PASSES, SPARE_PASSES = 2, 11, 3
 LOOKAHEAD_PASSES = 11
 # Surveying reads own and agreed weights, and the gradient: at most, as for tables.
 MEASURE_PASSES = 3
+# Matrices that cross as factors are read again, own and agreed, to find those and to land them.
+FACTOR_PASSES = 2
+# `memory` counts writes, which a core hides behind its reads, so a pass that only reads is slower.
+READING = 1.5
 # A coder's round takes about as long as so many calls, however small its chunk.
 CODER_CALLS = 12
 # What one pass over a streamed block takes for each value, with its scale and position.
@@ -111,6 +116,8 @@ class Load(NamedTuple):
     # The share of the work that one chunk for each lane makes.
     wave: float
     calls: float
+    # Of its adding and casting, what is done by the one thread that runs the sockets.
+    inline_s: float
 
 
 def round_cost(stand_in: StandIn, bits: float, pod_sizes: Collection[int]) -> RoundCost:
@@ -123,16 +130,18 @@ def _round_cost(stand_in: StandIn, bits: float, sizes: tuple[int, ...]) -> Round
         return RoundCost(0.0, 0, 0.0, 0.0, 0.0)
     hardware = stand_in.hardware
     loads = [load(bits, stand_in, size, sizes) for size in set(sizes)]
-    adding_s, coding_s, chunk_s, moved, sealed, wave, calls = map(max, zip(*loads, strict=True))
+    most = map(max, zip(*loads, strict=True))
+    adding_s, coding_s, chunk_s, moved, sealed, wave, calls, inline_s = most
     link_s, sealed_s = moved / hardware.link, 2 * sealed / min(hardware.sealed, hardware.sockets)
     sockets_s = 2 * (moved - sealed) / hardware.sockets + sealed_s
     # A call holds the interpreter, so coding waits for it.
     working_s = adding_s + coding_s + calls * hardware.call_s
     if hardware.cores:
         working_s += sockets_s * min(1.0, hardware.socket_cores / hardware.cores)
+        sockets_s += inline_s * max(1.0, hardware.cores) + calls * hardware.call_s
     moving_s, busiest_s = max(link_s, sockets_s), max(link_s, sockets_s, working_s)
     # The first wave of chunks has nothing to run beside, and nor has the last.
-    least_s = busiest_s + wave * max(moving_s + adding_s + coding_s - busiest_s, 0.0)
+    least_s = busiest_s + wave * max(moving_s + adding_s + coding_s - inline_s - busiest_s, 0.0)
     end_s = max(wave * least_s, chunk_s) / 2
     # No overlap hides what it takes from the processor that computes.
     taken_s = working_s if hardware.cores else 0.0
@@ -181,6 +190,7 @@ def load(bits: float, stand_in: StandIn, size: int, sizes: Collection[int]) -> L
     adding = (3 + summed) if size > 1 else 1
     if shares_memory:  # It reads its shard of each gradient, and no worker gathers the result.
         adding = in_pod_bits(bits) / FULL_BITS * (summed * (members + 2) + (groups - 1) * owned)
+    is_inline = bool(hardware.cores) and values / chunks < LEAST_ADDED
     return Load(
         stand_in.passes_s(adding),
         owned * owning_s,
@@ -189,6 +199,7 @@ def load(bits: float, stand_in: StandIn, size: int, sizes: Collection[int]) -> L
         crossing / gateways,
         min(1.0, pod.lanes / chunks),
         chunks * (frames + 2 + CODER_CALLS * owned * (pods > 1 and bits < HALF_BITS)),
+        is_inline * (stand_in.passes_s(adding) + owned * owning_s * (bits >= HALF_BITS)),
     )
 
 
@@ -249,13 +260,16 @@ def stream_cost(
     passes_over_all = 1 + (on_time_bits + 2 * late_bits) / BLOCK_BITS
     # The blocks that are chosen are read again, own and agreed.
     chosen = min((on_time_bits + late_bits) / BLOCK_BITS, 1)
-    measure_s = stand_in.passes_s(MEASURE_PASSES + 2 * chosen)
+    factoring = FACTOR_PASSES * (on_time_bits + late_bits < tiles.MOST_BITS)
+    measure_s = stand_in.passes_s(MEASURE_PASSES + 2 * chosen + READING * factoring)
     coding_s = waves(owned) * (measure_s + passes_over_all * blocks_s)
+    coding_s += hardware.call_s * (CODER_CALLS * owned + 2 * pods * shards)
     sharers = _sharers(stand_in, pod_sizes)
     held = ceil(shards / sharers)
     landing_s = waves(held) * pods * (on_time_bits + late_bits) / BLOCK_BITS * blocks_s
+    landing_s += waves(held) * stand_in.passes_s(factoring)
     # Besides the update's hash: the agreed weights again, and those of a pod of several.
-    hashing_s = stand_in.passes_s(1 + (max(pod_sizes) > 1)) / sharers
+    hashing_s = stand_in.passes_s(READING * (1 + (max(pod_sizes) > 1))) / sharers
     # Shared weights land in copies, own and agreed, so that a worker can die halfway.
     landing_s += stand_in.passes_s(4 * (sharers > 1)) / sharers
 
