@@ -10,6 +10,7 @@ import cotune.cli  # noqa: F401  # isort: skip  # One BLAS thread, as the comman
 
 import argparse
 import asyncio
+import contextlib
 import json
 import multiprocessing
 import os
@@ -36,6 +37,7 @@ from cotune.controller.core.status import FleetStatus
 from cotune.controller.core.work import Pin
 from cotune.controller.requests import Status
 from cotune.controller.web import authorization, viewer_password
+from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.storage.ledger import Ledger
 
@@ -186,7 +188,8 @@ class Bench:
         result["elections"] = self.terms() - terms
         print(f"lost at {lost_at:.2f}: {result}", file=sys.stderr)
         self.unheard_port.value = 0
-        await self.operator.command(Pin(job.name, None))
+        with contextlib.suppress(InputError):  # It may have ended.
+            await self.operator.command(Pin(job.name, None))
         for node in nodes:
             if how == signal.SIGSTOP:
                 self.signal(node, signal.SIGCONT)

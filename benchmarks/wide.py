@@ -61,8 +61,7 @@ class Noting(Toy):
         self.commits.clear()
         if self.log:
             step = Step(time.time(), time.process_time(), len(self.assignment.participants))
-            with self.log.open("a") as file:
-                print(json.dumps(step), file=file)
+            self.log.write(f"{json.dumps(step)}\n".encode())
         if self.profile:
             self.profile.dump_stats(f"{self.profile_prefix}.{self.state.step}")
             self.profile.clear()
@@ -88,7 +87,7 @@ def work(placements, folder, profile):
         trainer = Noting(placement.rank, placement.workers, steps=sys.maxsize)
         trainer.fetched = folder / "fetched"
         if placement.rank < 2:
-            trainer.log = folder / f"steps-{placement.rank}"
+            trainer.log = (folder / f"steps-{placement.rank}").open("ab", buffering=0)
         if profile and placement.rank == 0:
             trainer.profile, trainer.profile_prefix = cProfile.Profile(time.process_time), profile
         await run_worker(placement, toy_spec(), trainer)

@@ -21,6 +21,4 @@ Connections over the spine are still closed, as their sockets may hold bytes of 
 
 The slow ones first looked like a timeout, but the cores were busy, after the exchange's links were up. A profile of a run with such a
 recovery showed mostly TLS handshakes. The likely cause is a pod that is a step behind, whose workers open a connection for each shard
-that they fetch. That was not confirmed. Before the change, the one lost lead took 14 s too.
-
-A pod of more than 16 groups now sums in a tree of four children, so that its head hears 19 workers and not 46. That was not timed alone.
+that they fetch. That was [confirmed later](wide-jobs-and-bursts.md). Before the change, the one lost lead took 14 s too.

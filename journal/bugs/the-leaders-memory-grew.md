@@ -34,6 +34,12 @@ Only the archive did, by 2.5 kB for each ended job. At the 60 jobs a minute that
 Then a real leader ran under `tracemalloc` while 334 short jobs ended. Besides the archive, it gained 1 kB of certificates a job, in a cache of 1,024. It also held about 10 kB for each job whose record it
 could not yet file, as the benchmark makes buckets late. With 400 jobs [that queue was starved](retries-kept-launches-waiting.md), which may be the rest. The hour was not run again, as three cores cannot carry it.
 
+Last, a real cluster ended 7,335 jobs of three steps in 12 minutes, 60 at a time. Each left 1.6 kB in the ledger. The leader grew by 3.5 kB a job over the first 4,000, and by 6.5 kB over all of them.
+The difference came in one jump of 20 MB, which was not traced. A backlog of records to file would explain it, and launches then all went ahead of those; a quarter of the collectors now keep to the order.
+The archive's totals are one running sum, where each status used to add up a kept copy of every job's.
+
+To hold nothing, the leader would have to read the archive on demand, and the ledger's checksum would have to leave it out. That was not built: an ended job also keeps a checkpoint, so the store fills long before the leader does.
+
 The summaries stay. Ended jobs are kept by default, the leader holds the whole ledger, and `ended_jobs_kept` ends the growth.
 
 Tests: `test_an_ended_job_leaves_only_its_summary`, and `test_the_leader_stops_growing`, which is expected to fail without `ended_jobs_kept`.

@@ -154,3 +154,15 @@ async def test_a_message_of_a_later_release_ends_no_job_and_such_a_command_is_re
             await rig.operator.command(Novelty())
         await asyncio.sleep(0.2)
         assert not job.stopped and await metric(rig, 'cotune_errors_total{where="message"}') == 0
+
+
+@synchronous
+async def test_a_command_passes_over_a_message_of_a_later_replica(monkeypatch):
+    def handle(board, channel, handle=Switchboard.handle):
+        channel.send(msgspec.msgpack.encode(Novelty()))
+        return handle(board, channel)
+
+    monkeypatch.setattr(Switchboard, "handle", handle)
+    async with Rig() as rig:
+        await rig.start()
+        assert (await rig.status()).jobs[0].name == "job"

@@ -11,7 +11,7 @@ import msgspec
 from cotune.controller.core.work import Command
 from cotune.controller.requests import Answer, AnyRequest, Deposed, MayNeedStore, Rejection
 from cotune.core.errors import CotuneError, InputError
-from cotune.core.messages import OPERATOR, SILENCE_S, Presence, encode
+from cotune.core.messages import OPERATOR, SILENCE_S, Presence, decode_known, encode
 from cotune.core.tickets import Address, Credentials
 from cotune.transport import Channel, Refused, connect
 
@@ -106,7 +106,7 @@ async def _converse(
     asked_in: int | None = None
     while True:
         async with asyncio.timeout(SILENCE_S):
-            reply = _decoder.decode(await channel.receive())
+            reply = decode_known(_decoder, await channel.receive())
         if isinstance(reply, Answer | Rejection):
             return reply
         if isinstance(reply, Presence):

@@ -34,7 +34,8 @@ from cotune.storage.checkpoints.contents import (
 from cotune.storage.checkpoints.store import Store
 
 _RETRY_S = 30.0
-_JOBS_AT_ONCE = 32
+# All but a few are first those that a launch waits for. Launches alone must not starve the rest.
+_JOBS_AT_ONCE, _IN_ORDER = 32, 8
 _SEAL_BYTES = 32
 # A new leader looks at one job at a time, with this pause; or the longer while the store is away.
 _REVIEW_PAUSE_S, _REVIEW_RETRY_S = 0.05, 2.0
@@ -113,8 +114,8 @@ class Collector:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for _ in range(_JOBS_AT_ONCE):
-                tasks.create_task(self._serve())
+            for number in range(_JOBS_AT_ONCE):
+                tasks.create_task(self._serve(in_order=number < _IN_ORDER))
             tasks.create_task(self._repeat(self._failed, _RETRY_S))
             tasks.create_task(self._repeat(self._crossing, _CROSSING_POLL_S))
 
@@ -176,9 +177,9 @@ class Collector:
     def _store(self, job: str) -> Store:
         return Store(self._stores.access(job), patience=0)
 
-    async def _serve(self) -> None:
+    async def _serve(self, in_order: bool) -> None:
         while True:
-            if (job := self._next_job()) is None:
+            if (job := self._next_job(in_order)) is None:
                 self._work.clear()
                 await self._work.wait()
                 continue
@@ -192,9 +193,9 @@ class Collector:
                 self._missed_since.pop(job, None)
             self._busy.remove(job)
 
-    def _next_job(self) -> str | None:
+    def _next_job(self, in_order: bool) -> str | None:
         free = [collect for job, collect in self._due.items() if job not in self._busy]
-        return next((it for it in free if it.is_awaited), free[0]).job if free else None
+        return next((it for it in free if in_order or it.is_awaited), free[0]).job if free else None
 
     async def _collect(self, collect: Collect) -> None:
         job, record = collect.job, collect.record

@@ -26,7 +26,7 @@ def phase_of(progress: float) -> float:
     return math.log(progress + PROGRESS_OFFSET)
 
 
-class Mean(Struct, array_like=True):
+class Mean(Struct, array_like=True, gc=False):
     """A running mean, which becomes a moving one after `memory` values."""
 
     value: float = math.nan
@@ -40,7 +40,7 @@ class Mean(Struct, array_like=True):
             self.value += (value - self.value) * count / min(self.count, memory)
 
 
-class Block(Struct, array_like=True):
+class Block(Struct, array_like=True, gc=False):
     """Consecutive rounds at one setting."""
 
     setting: Setting
