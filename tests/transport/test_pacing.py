@@ -154,3 +154,14 @@ def test_on_a_protected_link_a_queue_that_suits_a_high_priority_stops_a_low_one(
         return window.quantum
 
     assert settled_quantum(4) > 5 * settled_quantum(1 / 4)
+
+
+@pytest.mark.parametrize(("delay_s", "is_kept"), [(0.0015, True), (0.003, False)])
+def test_a_fast_transfer_begins_small_only_after_one_that_met_its_target(delay_s, is_kept):
+    window = YieldingWindow(0.01, 8948, 1e-4)
+    for step in range(9):
+        window.acknowledged(1 << 24, 2e-4, step / 1e3, held_back=True)
+    window.acknowledged(1 << 20, delay_s, 0.02, held_back=False)
+    before = window.quantum
+    window.restart()
+    assert before > 1 << 20 and (window.quantum == before) == is_kept

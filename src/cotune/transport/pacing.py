@@ -77,6 +77,8 @@ _MOST_CHANGE = 0.7
 # E-folds of window for each window of lag. At 1 the two directions begin to swing.
 _LEVELLING_GAIN = 0.6
 _RESTART_SHARE = 1 / 16
+# In buffers. A fast transfer's target is so low that a busy host's delay alone passes half of it.
+_HOSTS_DELAY = 0.25
 _LONGEST_PAUSE_S = 0.5
 # A write of sqrt(this x window) bytes balances bursts in the queue against wake-ups.
 _QUANTUM_SCALE = 12_800
@@ -118,7 +120,7 @@ class YieldingWindow:
         self._pair = 2 * segment
         self._bytes = float(self._pair)
         self._balance = 1.0
-        self._starting = True
+        self._starting, self._has_queued = True, False
         self._least_rtt = least_rtt
         # The round trip with no queue, as the latest loss implies it, and when that was.
         self._loss = inf, -inf
@@ -141,10 +143,9 @@ class YieldingWindow:
     def restart(self) -> None:
         """Double until a queue forms. Begin small, if that could hold up tenants who came since."""
         self._written_at, self._written = self._due(), 0
-        # A window that is still starting has never been large enough to make a queue.
-        if not (self._starting or self._protected):
+        if self._has_queued and not self._protected:
             self._bytes = min(self._bytes, max(self._grain, self._bytes * _RESTART_SHARE))
-        self._balance, self._starting = 1.0, True
+        self._balance, self._starting, self._has_queued = 1.0, True, False
 
     def opens_at(self, in_flight: int) -> float:
         """When the next write may go; infinity if it must wait for an acknowledgement."""
@@ -162,6 +163,7 @@ class YieldingWindow:
         self._least_rtt = min(self._least_rtt, rtt)
         target, queue = self._target(), self._queue_s(now) / self._buffer_s
         self._starting &= queue < target / 2
+        self._has_queued |= queue >= min(target, max(target / 2, _HOSTS_DELAY))
         wanted = _MOST_CHANGE if self._starting else target - queue
         change = max(-_MOST_CHANGE, min(wanted, _MOST_CHANGE if held_back else 0.0))
         self._bytes *= exp(change * min(1.0, size / self._bytes))
