@@ -354,17 +354,24 @@ def straggler(accumulation: int = 4, seconds: int = 25, seed: int = 1) -> None:
 
 @app.command()
 def replay(
-    out: Path, workers: int = 32, kills: bool = True, do: str = "kill", seed: int = 1
+    out: Path,
+    workers: int = 32,
+    jobs: int = 40,
+    kills: bool = True,
+    do: str = "kill",
+    seed: int = 1,
 ) -> None:
     """Forty replayed jobs on a full spine. Compare `geomean_s` with that of `--no-kills`.
 
-    With `--do pause`, the workers fall silent instead.
+    With `--do pause`, the workers fall silent instead. Fewer jobs get a spine as much smaller.
     """
     text, draw = SCENARIO.read_text().partition("[[faults]]")[0], random.Random(seed)
     text = text.replace("../recordings", str(SCENARIO.parents[1] / "recordings"))
     text = re.sub(r"load = \[\[.*", f"load = {REPLAY_LOAD}", text)
     text = re.sub(r"workers = \d+", f"workers = {workers}", text)
-    for number in range(20 * kills):
+    text = text.replace("count = 20", f"count = {jobs // 2}")
+    text = text.replace('"100 Gb/s"', f'"{2.5 * jobs} Gb/s"')
+    for number in range(jobs // 2 * kills):
         for name in (f"lm-{number}", f"wide-{number}"):
             # The first lead, the other pod's gateway, and a worker that is neither.
             ranks = draw.sample([0, workers // 2, workers - 1], 3)

@@ -19,6 +19,9 @@ doubtful_writes lost_reports full_store slow_store bad_batch diverge""".split() 
 
 def test_no_schedule_breaks_a_promise_or_hangs():
     outcomes = [explore(seed) for seed in range(150)]
+    # In few does a worker ask twice to be saved, or a lead save for another group of its launch.
+    outcomes.append(explore(27, ("split", "pre_empt"), workers=3))
+    outcomes.append(explore(62, ("pre_empt", "isolate"), workers=3))
     assert [outcome[:2] for outcome in outcomes if outcome.breaches] == []
     seen = sum((outcome.seen for outcome in outcomes), Counter())
     assert all(

@@ -16,6 +16,8 @@ def test_a_build_that_checks_no_stamp_is_caught(monkeypatch):
     def outcome(seed):
         return explore(seed, ("reset",), workers=4, deadline=150, shares_memory=True)
 
+    # Under one schedule in a hundred tears a read that takes a millisecond.
+    monkeypatch.setattr("rigs.explorer.machines.ACCESS_S", 0.3)
     with monkeypatch.context() as patch:
         patch.setattr(Slots, "check", lambda _: None)
         seed = next(seed for seed in range(300) if "misread" in str(outcome(seed).breaches))
