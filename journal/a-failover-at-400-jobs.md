@@ -29,6 +29,8 @@ This held the tuner back with no fault too.
 **A leader out of reach** was noticed only at a standby's next heartbeat after 4.5 s of silence. Leads now say so at once, and the takeover came after 3.1 to 3.3 s, not 3.6 to 5.7. One whose
 messages had waited 0.5 s counted as swamped, which once put that off until 10 s.
 
+On the three busy cores, twice each, the next configuration came 1.9 and 2.6 s after the leader was paused, and 13.0 and 14.5 s after all replicas were killed. When all leads called again at once, they were back in 11 and 16 s.
+
 ## Not done
 
 - Standbys that hear every report would have nothing to replay. Each would need the leader's memory and most of a core, and reports would take three times as much of a grant.
