@@ -134,7 +134,9 @@ async def answer_calls(
 
     address = cluster.table(node).supervisor
     server = await serve(address, cluster.credentials(None), answer, admits=admits)
-    server.divert = divert or server.divert
+    if divert:
+        server.divert = divert
+        server.shed_load()
     return server
 
 

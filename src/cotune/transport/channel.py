@@ -179,6 +179,10 @@ class Server:
         for task in self._tasks:
             task.cancel()
 
+    def shed_load(self) -> None:
+        """While its loop is slow, new callers wait for those that it has already."""
+        self._listener.sheds_load = True
+
     def hang_up(self, identity: str) -> None:
         for task, caller in self._tasks.items():
             if caller == identity:

@@ -7,9 +7,11 @@ import logging
 import os
 import random
 import resource
+import select
 import socket
 import weakref
 from collections.abc import Callable
+from math import inf
 from typing import Literal
 
 from cotune.core.errors import CotuneError
@@ -24,6 +26,9 @@ MAX_STRANGERS = 512
 
 BACKLOG = 4096
 _ACCEPTS_PER_TURN = 16
+# After so slow a turn it takes one caller at a time. The rest wait in the kernel, where they cost
+# nothing, and the work that it has already taken on can finish.
+_SLOW_TURN_S, _CAUTION_S = 0.05, 5.0
 _OUT_OF_FILES_PAUSE_S = 0.1
 
 # A probe calls this often, as the kernel would repeat a lost packet only after a second.
@@ -125,7 +130,7 @@ class Listener:
         # In order of arrival.
         self._strangers: dict[asyncio.Task[Session], socket.socket] = {}
         self.address = Address(address.host, self._socket.getsockname()[1])
-        self.refused = 0
+        self.refused, self.sheds_load, self._behind_until = 0, False, -inf
         self._resume()
 
     def close(self) -> None:
@@ -140,6 +145,7 @@ class Listener:
             self._loop.add_reader(self._socket, self._accept)
 
     def _accept(self) -> None:
+        self._loop.call_soon(self._note_turn, self._loop.time())
         for _ in range(_ACCEPTS_PER_TURN):
             try:
                 sock, _ = self._socket.accept()
@@ -150,6 +156,9 @@ class Listener:
                 self._loop.remove_reader(self._socket)
                 self._loop.call_later(_OUT_OF_FILES_PAUSE_S, self._resume)
                 return
+            if self._is_behind and _has_hung_up(sock):
+                sock.close()
+                continue
             _opened.add(sock)
             sock.setblocking(False)
             if len(self._strangers) >= MAX_STRANGERS:
@@ -157,6 +166,17 @@ class Listener:
             task = self._loop.create_task(self._challenge(sock))
             self._strangers[task] = sock
             task.add_done_callback(self._settle)
+            if self._is_behind:
+                return
+
+    def _note_turn(self, began: float) -> None:
+        now = self._loop.time()
+        if now - began > _SLOW_TURN_S and self.sheds_load:
+            self._behind_until = now + _CAUTION_S
+
+    @property
+    def _is_behind(self) -> bool:
+        return self._loop.time() < self._behind_until
 
     def _drop_oldest(self) -> None:
         for task in self._strangers:
@@ -181,6 +201,11 @@ class Listener:
                 _log.warning(
                     "%s refused a caller (%d so far): %s", self.address, self.refused, error
                 )
+
+
+def _has_hung_up(sock: socket.socket) -> bool:
+    (poll := select.poll()).register(sock, getattr(select, "POLLRDHUP", select.POLLHUP))
+    return bool(poll.poll(0))
 
 
 def _new_socket(host: str, dscp: int) -> socket.socket:

@@ -45,6 +45,8 @@ _MAX_RECORD_BYTES = 64 << 10
 # Far longer than the lowest grant holds up a frame.
 _UPLOAD_SILENCE_S = 600.0
 _COPY_SILENCE_S = 7.0
+# A node that is short of processor time would else spend it all on its queue's heartbeats.
+_PAUSE_PER_LATENESS, _LONGEST_PAUSE_S = 10, 5.0
 
 _OfJobs = Put | Copy | Get | List | Delete
 _OfPeers = GetNews | GetCatalog | GetBlock
@@ -59,7 +61,7 @@ class StoreNode:
         disk.load()
         self._membership = Membership(disk.root / "members.json", cluster.store_members, number)
         identity = KEEPER, cluster.credentials(KEEPER)
-        poller = Caller(*identity, 0, peers.SILENCE_S)
+        poller = Caller(*identity, 0, dial_s=peers.SILENCE_S)
         copier = Caller(*identity, cluster.file.fleet.dscp, _COPY_SILENCE_S)
         self._peers = Peers(self._membership, disk, poller, cluster.ticket("").queue_s)
         self._transfers = Transfers(disk, self._peers, copier, cluster.file.pods)
@@ -105,9 +107,13 @@ class StoreNode:
         wire = Wire(session, _MAX_REQUEST_BYTES)
 
         async def beat(activity: Activity) -> None:
+            pause_s = messages.HEARTBEAT_S
             while True:
-                await asyncio.sleep(messages.HEARTBEAT_S)
+                due = time.monotonic() + pause_s
+                await asyncio.sleep(pause_s)
                 wire.send_if_free(activity.heartbeat)
+                late_s = time.monotonic() - due
+                pause_s = min(messages.HEARTBEAT_S + _PAUSE_PER_LATENESS * late_s, _LONGEST_PAUSE_S)
 
         with contextlib.closing(wire), contextlib.suppress(OSError):
             try:

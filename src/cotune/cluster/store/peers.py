@@ -13,7 +13,8 @@ from msgspec import Struct
 from cotune.cluster.store.disk import Disk
 from cotune.cluster.store.membership import Membership
 from cotune.storage.checkpoints.failures import Failure
-from cotune.storage.checkpoints.nodes.calls import Caller
+from cotune.storage.checkpoints.hedging import Progress
+from cotune.storage.checkpoints.nodes.calls import Caller, beside
 from cotune.storage.checkpoints.nodes.directory import Directory, Member, State
 from cotune.storage.checkpoints.nodes.messages import KEY_ID_BYTES, Request
 
@@ -186,11 +187,10 @@ class Peers:
         while (member := self.membership[number]).state != State.REMOVED:
             request = GetNews(number, self.membership.members, peer.boot, peer.changes)
             try:
-                news = await self._caller.ask(member, request, News)
+                asking = self._caller.ask(member, request, News, progress := Progress())
+                news = await beside(asking, self._miss_if_silent(member, peer, progress))
             except Failure as failure:
-                if peer.is_in_touch:
-                    _log.warning("peer_lost", peer=str(member), why=str(failure))
-                peer.is_in_touch = False
+                _miss(member, peer, str(failure))
             else:
                 await self._disk.delete(news.deleted)
                 self.membership.learn(news.members)
@@ -202,6 +202,14 @@ class Peers:
             pause_s = max(POLL_S / (4 if is_hurried else 1), len(self.all) / _MOST_POLLS_A_SECOND)
             await asyncio.sleep(pause_s)
         del self.all[number]
+
+    async def _miss_if_silent(self, member: Member, peer: Peer, progress: Progress) -> None:
+        """The poll goes on, as a new connection would wait behind all of a busy node's callers."""
+        since = time.monotonic()
+        while (left_s := max(since, progress.heard_at()) + SILENCE_S - time.monotonic()) > 0:
+            await asyncio.sleep(left_s)
+        _miss(member, peer, "it fell silent")
+        self._take_stock()
 
     def _take_stock(self) -> None:
         """An absent node is left out until anybody hears it. A new boot takes the others' word."""
@@ -221,3 +229,9 @@ class Peers:
         )
         is_whole = all(each.review.is_whole for each in others)
         self.is_healed |= self.has_caught_up and is_whole and not self.awaited
+
+
+def _miss(member: Member, peer: Peer, why: str) -> None:
+    if peer.is_in_touch:
+        _log.warning("peer_lost", peer=str(member), why=why)
+    peer.is_in_touch, peer.was_asked = False, True

@@ -44,10 +44,16 @@ class Caller:
     """Each method raises only `Failure`. A `pacer` is given if the node is across the spine."""
 
     def __init__(
-        self, identity: str, credentials: Credentials, dscp: int, silence_s: float | None = None
+        self,
+        identity: str,
+        credentials: Credentials,
+        dscp: int,
+        silence_s: float | None = None,
+        dial_s: float | None = None,
     ) -> None:
         self._identity, self._credentials, self._dscp = identity, credentials, dscp
         self._silence_s = silence_s or SILENCE_S
+        self._dial_s = dial_s or self._silence_s
 
     async def ask(
         self,
@@ -137,7 +143,7 @@ class Caller:
         if pacer:
             await pacer.spend(_HANDSHAKE_BYTES)
         caller = self._identity, self._credentials
-        return Wire(await dial(node.address, *caller, self._silence_s, self._dscp))
+        return Wire(await dial(node.address, *caller, self._dial_s, self._dscp))
 
 
 async def beside(work: Awaitable[T], helper: Coroutine[Any, Any, object]) -> T:
