@@ -74,10 +74,61 @@ In the profile, each worker's event loop was busy throughout a restore, two thir
 **They gave saves and restores nothing,** and cost a quarter more processor time. They are kept for the stall, as an upload no longer runs on the loop that moves gradients.
 That rests on two runs of three. On two crowded cores they made restores about a quarter slower, so such a machine does not use them.
 
+## What bounds a restore
+
+A timeline of one restore of 4.5 GB into two pods, at ec25240f, on a quiet machine of 32 cores. Its warming of memory was cut short, and no plain write was timed beside it.
+
+| phase | s |
+| --- | --- |
+| making the job, and the roll call | 0.50 |
+| downloads, 9 GB in all | 3.53 |
+| copying the weights in, and checking them | 0.30 |
+| three hashes of the weights, on one thread | 0.27 |
+| all of it | 4.76 |
+
+One core there seals or opens 3.7 GB/s, touches 7 to 9 GB/s of new huge pages, and hashes 46 GB/s from its cache. Four threads do 2 to 3.7 times as much. The whole restore
+used 22 processor seconds, or under five cores. So the cores would allow a download in under a second.
+
+We blamed the event loop, which took part in every 2 MB. A thread now moves up to 16 MB for each visit, waits inside one socket call, and is paid for in batches.
+**That guess was wrong: the table above already has that change, and it gave nothing.** It is kept because the relay now uses the same code. Single runs:
+
+| downloads at once, over all workers | GB/s |
+| --- | --- |
+| 6, in one process with no PyTorch, into memory that is new or used | 1.9 to 2.0 |
+| 6, in two workers | 2.0 |
+| 12 | 2.5 |
+| 12, with no pacer and no credits | 2.5 |
+| 24 | 2.8 |
+| 12 and 24, with pieces of 16 MB; the machine was then slower in all things | 1.8 and 2.1 |
+
+The rate follows the number of downloads, and not the number of callers, the credits or the page faults. So the bound is on the nodes' side. We infer that it is their one virtual disk,
+which both pods read in full. That machine's disk was not timed, and the 5.5 GB/s above may have been another host's. A like disk gave 3.3 and 3.7 GB/s to 6 and 12 direct readers, and 1.2 to 2.3 through the page cache.
+
+So restores of one object at one moment now share its pieces in the node's memory. Each still hashes all that it sends, and a check or a copy always reads the disk.
+If the inference is right, the downloads fall to about 1.8 s and the restore to about 3 s. **This has not been timed on a quiet machine.**
+
+In the same run, two snapshots held the job for 0.48 and 0.44 s, of which 0.27 s went on the check of the weights and its wait for the script. The steps after them were 1.3 and 0.8 s longer than usual, or 0.59 and 0.36 s a GB.
+So the stall is not the first use of the buffer, as we had thought. About half of it comes after the copy, while the upload runs beside the step.
+
+## A collapse under overload
+
+Forty replayed jobs of eight workers, on four full cores, had 17 checkpoints acknowledged and then none for 12 minutes. The nodes logged that the others had fallen silent.
+
+To repeat it, we held three nodes to 3% of a core each, by stop and continue signals, and had 320 callers put 625 kB each at once. Handshakes and the queue's heartbeats made each turn of a node's loop slow.
+Callers took that for silence and tried other nodes, with more handshakes. The peers' polls timed out and closed their connections, and new ones waited behind all callers. A node that reaches no other refuses all work, and each refusal cost another handshake.
+
+| one run each | saved after 30 s | after 120 s | all 320 | refusals |
+| --- | --- | --- | --- | --- |
+| before | 0 | 0 | none in 270 s | 2,260 |
+| after | 31 | 139 | in 202 s | 33 |
+
+The three changes were not timed apart. After a slow turn a node accepts one caller a turn, and passes over those that have hung up. A heartbeat that is late puts the next one off by ten times as long.
+A silent peer is still missed after 3 s, but its poll waits for 20 s. The forty jobs have not been run again.
+
 ## What is left
 
-- **A restore misses its floor of 2.** Before the threads, 0.5 s went on starting, 3.3 s on moving 9 GB to two pods, and 1.1 s on loading, hashing and setting up.
-  What bounds the transfer now is unknown. It is not the disk, or the grant of 12.5 GB/s. The interpreter's lock and the credits for each 2 MB are suspects.
+- A restore's floor of 2 has not been shown to be met, and the stall misses its floor.
+- Callers still dial about 17 times for each put to a starved store, though most of those calls now cost the node little.
 - Threads in a worker's uploads alone may keep the shorter stall at less cost. That has not been timed.
 - Weights still arrive in new memory and are then copied, for 0.15 s. Moments stay where they arrive.
 - The burst on eight machines has not been run again.

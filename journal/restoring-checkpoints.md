@@ -38,3 +38,22 @@ buffers for each of three downloads. Measured on loopback, as the most bytes tha
 
 Under a grant of 200 kB/s, the worst 4 s fell from 1.29 times the grant to 1.00, and the worst second from 2.1 to 1.1,
 for the same total time. The first 40 to 60 kB still come at once: at 50 kB/s, one second has 1.4 to 2 times the grant.
+
+## Once for each machine
+
+Where a machine's workers shard the update, each still received the whole state over a socket. Now one of them receives each shard into a segment, and the others map it privately. A write by a script
+stays its own, and the first step reads each worker's part from there. A worker that updates the whole model copies its moments out, or it would fault in every page and keep the segment for ever.
+
+The test of that found two leaks, both for the life of the process.
+
+- A restored moment was a reshaped view, and its base passed for a view that the script held. So it was never moved into the machine's memory, and was copied whole at every step.
+- A worker that called the lead too early kept that error. Its traceback reached the frame that later served the load, and so all shards.
+
+Eight workers on two machines' worth of shared memory, with 0.2 GB of weights and AdamW. Live training on two cores of a busy machine, one run each.
+
+| GB that one machine's four workers hold | first launch | after a restore: peak | steady |
+| --- | --- | --- | --- |
+| 72b5225c | 4.03 | 5.77 | 5.77 |
+| with all three changes | 4.02 | 4.02 | 4.02 |
+
+A replacement readies memory for a whole state before it joins. It now readies at most 256 MB if it sees another worker on its machine. What that costs a lone replacement of a large job has not been timed.
