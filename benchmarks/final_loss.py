@@ -9,7 +9,7 @@ One exact run on two pods serves for all, unless the model has dropout, BatchNor
 A way holds from the first step, and is one of:
 
     default         the fewest bits that a job with no option may get, under CAUTIOUS_BY_DEFAULT
-    streamed        the fewest streamed bits that tolerance=0.02 allows
+    streamed        the fewest streamed bits that tolerance=0.02 allows, as on a short link
     2, 0.5:split    bits, and a landing if it streams
     cautious@0.5    a form of the bounded coder, and its bound
 """

@@ -55,6 +55,7 @@ class Pods:
                 late,
                 self.steps,
                 self.noise_share,
+                factors=True,
                 spares=self.spares,
             )
         ]

@@ -351,7 +351,7 @@ def test_a_streaming_session_copies_its_state_only_once_it_has_written_there(tmp
 def streams_factors():
     layout.SHARD_VALUES, landed, land = 2**18, [], tiles.land
     tiles.land = lambda *given: landed.append(given[1].number) or land(*given)
-    return [each["weight"] for each in train(ADAMW, (0.5, 1, "split"))[1]], set(landed)
+    return [each["weight"] for each in train(ADAMW, (0.25, 1, "split"))[1]], set(landed)
 
 
 def test_workers_that_share_a_landing_of_factors_end_as_one_that_lands_all(tmp_path):

@@ -113,3 +113,16 @@ def test_a_pod_slows_for_the_pod_that_hears_it_worst():
         rate.choose(BITS)
         rate.observe(OWN_S, 0.0, 0.0)
     assert rate.choose(BITS, elsewhere=1 / 0.2) == pytest.approx(0.2)
+
+
+@pytest.mark.parametrize(
+    ("waits", "is_short"),
+    [([0.08] * 900, False), ([0.3] * 30 + [0] * 70, False), ([2] * 6 + [0] * 900, True)],
+)
+@pytest.mark.parametrize("is_straggling", [False, True])
+def test_only_lasting_or_long_waits_for_the_link_make_it_short(waits, is_short, is_straggling):
+    rate = BitRate()
+    for now, wait in enumerate([0, *waits]):
+        rate.hear({1: now + wait * OWN_S * is_straggling}, now + wait * OWN_S * is_straggling)
+        rate.observe(OWN_S, now, now + wait * OWN_S)
+    assert rate.is_short == (is_short and not is_straggling)

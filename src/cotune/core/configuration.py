@@ -30,6 +30,8 @@ Landing = Literal["", "on-time", "split", "late"]
 LANDINGS: tuple[Landing, ...] = ("on-time", "split", "late")
 # A split landing of 1 bit sends this much on time, and others by their root: 0.06 of 0.45.
 _ON_TIME_OF_ONE_BIT = 0.09
+# Blocks alone do harm under so many bits for each other pod.
+_LEAST_BLOCK_BITS = 0.3
 # Pods drift apart with the learning rate. Under this share of its peak, their bits fall with it, to
 # the second share at least, and only one step in so many waits. journal/streaming-step.md has data.
 _CALM_RATE, _LEAST_CALM_BITS, _CALM_ON_TIME_EVERY = 0.5, 0.3, 4
@@ -127,6 +129,10 @@ class Setting(
             split *= 0 if step % _CALM_ON_TIME_EVERY else 2
         on_time = {"on-time": bits, "split": min(split, bits / 2)}.get(self.landing, 0.0)
         return on_time, bits - on_time
+
+    def needs_factors(self, pods: int) -> bool:
+        """Whether it streams so few bits that factors are worth their time on any link."""
+        return self.step_bits < _LEAST_BLOCK_BITS * (pods - 1)
 
     @property
     def batches(self) -> int:

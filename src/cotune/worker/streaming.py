@@ -172,8 +172,10 @@ class Streaming:
         floor = floor_bits(self._context.spec, configuration.grant, self._own_s)
         limits = setting.step_bits, self._elsewhere, self._least_bits, floor
         bits = None if is_pinned else self._rate.choose(*limits)
-        self._spares = not is_pinned and self._least_bits == inf
-        return self._sending(*setting.parts(bits, stamp.step, self._rate_share))
+        fits = not is_pinned and self._least_bits < inf
+        self._spares = self._rate.is_short and not (is_pinned or fits)
+        factors = self._spares or fits or setting.needs_factors(len(self._plan.pods))
+        return self._sending(*setting.parts(bits, stamp.step, self._rate_share), factors)
 
     async def _land(self, arrivals: Arrivals, sent_bits: float) -> Applied:
         applied = await land(self._trainer, self._context.holdings, arrivals)
@@ -188,8 +190,9 @@ class Streaming:
         self._pod_vote = vote
         return Sequel(self._start.configuration, snapshot=False)
 
-    def _sending(self, on_time_bits: float, late_bits: float) -> Sending:
-        return Sending(self._pod, self._ranks, self._shards, on_time_bits, late_bits, self._spares)
+    def _sending(self, on_time_bits: float, late_bits: float, factors: bool = False) -> Sending:
+        coding = on_time_bits, late_bits, factors, self._spares
+        return Sending(self._pod, self._ranks, self._shards, *coding)
 
     def _ballot(
         self, stamp: Stamp, digest: int, news: Contribution, commit: Commit
@@ -206,7 +209,7 @@ class Streaming:
             result_finite=True,
             offer=None if news.offer is None else (self._rank, news.offer),
         )
-        ballot = Ballot(vote, self._rounds.clock(), self._rate.strain)
+        ballot = Ballot(vote, self._rounds.clock(), self._rate.strain, is_short=self._rate.is_short)
         return [(Kind.BALLOT, 0, packed)] if (packed := pack(ballot, self._decide)) else []
 
     async def _gather(
@@ -219,6 +222,7 @@ class Streaming:
         others = {pod: ballot for pod, ballot in ballots.items() if pod != self._pod}
         self._rate.hear({pod: it.sent_at for pod, it in others.items()}, self._rounds.clock())
         self._elsewhere = max((ballot.strain for ballot in others.values()), default=0.0)
+        self._rate.is_short |= any(ballot.is_short for ballot in ballots.values())
         due = await self._pieces(self._late, Kind.LATE, pods)
         due += await self._pieces(stamp, Kind.ON_TIME, pods)
         leaving = await self._pieces(late, Kind.LATE, [self._pod])

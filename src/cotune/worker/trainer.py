@@ -118,7 +118,9 @@ class Sending(Struct, frozen=True):
     shards: tuple[int, ...]
     on_time_bits: float
     late_bits: float
-    # The bits only stand for a limit on harm, so fewer are sent where they do as well.
+    # Matrices go as factors.
+    factors: bool = False
+    # The bits only stand for a limit on harm, so fewer are sent where factors do as well.
     spares: bool = False
 
 

@@ -92,6 +92,7 @@ class Stream:
         seed: int,
         noise_share: float = 0.0,
         settles: bool = False,
+        factors: bool = False,
         spares: bool = False,
     ) -> list[Piece]:
         """An on-time piece, and a late one of what that leaves; each if it is given any bits.
@@ -103,8 +104,10 @@ class Stream:
         `noise_share` allows. Without noise to damp them, the pods would swing against each other.
 
         What a piece that `settles` leaves is dropped, so its masks come on top of its bits.
-        A step that `spares` bits sends only so many as do the harm that blocks would with all. A
-        settling that does so leaves no more than it would have left of the longest distance so far.
+
+        With `factors`, a step that `spares` bits sends only so many as do the harm that blocks
+        would with all. A settling that spares them leaves as much as it would of the longest
+        distance so far.
         """
         if gradient is not None and not is_flat(gradient, self._values):
             raise ValueError(f"the gradient must be a flat fp32 array of {self._values} values")
@@ -117,7 +120,8 @@ class Stream:
         pieces, needs = [], np.empty(part.blocks, np.int32)
         turn = self._turn(part, has_stepped=gradient is not None)
         floor = _floor(kernels.measure(part, ahead, gradient, turn, books, masks, needs))
-        energy = search.run(part, gradient, [each.factors for each in flying], needs, total, aim)
+        sent = [each.factors for each in flying]
+        energy = search.run(part, gradient if factors else None, sent, needs, total, aim)
         energy += float(books[blocks.ENERGY].sum(dtype=float))
         most = self._most_energy[shard] = max(self._most_energy[shard], energy)
         in_blocks = BLOCK * (part.blocks - self._skipped[shard])

@@ -100,7 +100,7 @@ class EmulatedJob:
         self.spine = EmulatedSpine(self.shapes, pods)
         self.spine.whitened = first.script.job._spec.whitens
         self.steps, self._rate_share = 0, 1.0
-        # As a tuned job with a budget does. If not, it sends all of its bits, as under a pin.
+        # As a tuned job with a budget does on a short link. If not, it streams as under a pin.
         self.spares = False
         # The late pieces in flight; None while the pods hold one model.
         self._late: list[Piece] | None = None
@@ -160,10 +160,11 @@ class EmulatedJob:
 
     def _stream(self, contributions: Sequence[Contribution]) -> list[tuple[StepResult, Applied]]:
         setting, news, pieces = self.setting, [], []
+        factors = self.spares or setting.needs_factors(len(self.pods))
         for rank, (pod, own) in enumerate(zip(self.pods, contributions, strict=True)):
             commit = Commit(own.tally, () if own.finite else (rank,), own.offer or b"")
             sending = pod.sending(*setting.parts(None, self.steps, self._rate_share))
-            sending = replace(sending, spares=self.spares)
+            sending = replace(sending, factors=factors, spares=self.spares)
             told, sent = pod.drive(pod.streamed.update(commit, setting, sending))
             news.append(replace(told, finite=told.finite and own.finite))
             pieces += sent

@@ -452,9 +452,8 @@ class Streamed:
         bits = (on_time, late - pooled) if late else (on_time - pooled, late)
 
         def code(shard: int) -> list[Piece]:
-            *first, last = self._stream.code(
-                shard, gradient, *bits, seed, self._match.noise_share, spares=sending.spares
-            )
+            given = shard, gradient, *bits, seed, self._match.noise_share
+            *first, last = self._stream.code(*given, factors=sending.factors, spares=sending.spares)
             metadata = self._moments.part(singles, seed, shard, shards, rows)
             return [*(with_metadata(piece, b"") for piece in first), with_metadata(last, metadata)]
 

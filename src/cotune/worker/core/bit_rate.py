@@ -20,6 +20,9 @@ LEAST_SHARE, MOST_SHARE = 0.25, 1.5
 MOST_CREDIT = 200.0
 # A wait of up to this share of a step's own time is let pass, and the bits then rise by as much.
 HARMLESS_WAIT = 0.04
+# A link is short once steps wait for more than this share of their own time, in a running mean
+# with that gain. Factors take about half of such a share.
+_SHORT_WAIT, _WAIT_GAIN = 0.1, 0.01
 # Where they are only a ceiling, the wait that is let pass is this share, and this over the bits:
 # the fewer are sent, the more each is worth. That also levels the jobs that share a queue.
 _LEAST_WAIT, _WAIT_AT_ONE_BIT = 0.02, 0.0007
@@ -55,6 +58,7 @@ class BitRate:
         self._offsets: dict[int, tuple[float, float]] = {}
         # One over the bits that would just fit on their way here.
         self.strain = 0.0
+        self._mean_wait, self.is_short = 0.0, False
 
     def hear(self, sent_at: Mapping[int, float], now: float) -> None:
         """The other pods' ballots are in. On an empty link, they would have been sooner."""
@@ -70,6 +74,9 @@ class BitRate:
         """The step's pieces are in too. `own_s` is its time without waiting."""
         held_s = now - max(posted_at, self._due_at)
         self._has_room = self._crossing_s <= HARMLESS_WAIT * own_s
+        if own_s > 0:
+            self._mean_wait += _WAIT_GAIN * (held_s / own_s - self._mean_wait)
+            self.is_short |= self._mean_wait > _SHORT_WAIT
         if self._fits and own_s > 0:
             self._follow(held_s / own_s)
         elif held_s > HARMLESS_WAIT * own_s and self._bits_before:
