@@ -1,7 +1,7 @@
 # The default's bound, and why the cautious form is not yet the default
 
 A job may get the cautious form unasked only if its final loss stays within 2% of exact training's on 2, 4 and 8 pods, and a reader of its code fails to break it in an hour.
-**That does not hold yet, so `CAUTIOUS_BY_DEFAULT` is off.** Most of two readers' finds are cured, but the second broke today's constants too, with a clip that always binds.
+**That does not hold yet, so `CAUTIOUS_BY_DEFAULT` is off.** Three readers have each broken it. Their finds are cured, but for one that no lossy sum avoids, and no version has lasted an hour.
 
 All figures are real training with the pods emulated, in percent above exact training at paired seeds.
 
@@ -71,7 +71,7 @@ Each row is on top of the rows above that were kept. Most figures are from two p
 - **Feedback hides a weakness.** Coding noise is even across directions, where sampling noise is small in the weak ones. It is harmless there only while the next steps cancel it. Harm from what
   they leave grows about as the square of the rate, so at a high enough rate any constant fails. A grid that follows what the factors leave cures that, but took 7.5 bits in place of 3.6 on the reader's recipe.
 
-## Today's constants
+## After the second reader
 
 These are the constants of bd3e7f14, at seeds that none of them had seen. One seed gives no standard error.
 
@@ -91,12 +91,38 @@ The model of 101M values ended 0.02 above at 1.3 bits, on two pods at one seed, 
 No run had the bfloat16 in which a machine's workers share a large gradient.
 The cures cost bits: the headline fleet's models now take 2.4 to 3.2, where the bound of 0.35 took 1.5 to 2.6.
 
+## The third round of cures
+
+`ALWAYS_CLIPPED` turned out to train at 100 to 1,000 times its first loss. Coding noise grows with the loss, and what it leaves in weak directions outlasts the run's cooling.
+No corpus model that was traced had a gradient of over about six times its first energy. [The third reader's report](breaking-the-coder-again.md) has the later finds and cures.
+
+| change | harm before; after; limit | kept |
+| --- | --- | --- |
+| believe a measured noise share down to 1/256, not 1/32, and let the finest grid follow what the factors leave | a form of `ALWAYS_CLIPPED`: 7.0; 0.9; 2. At twice its rate, 9.1 | yes |
+| a finer grid where the norm's swing is over 0.4 of the noise share | at twice that rate: 9.1; 1.0 ± 0.5; 2. Three corpus models' bits rose by 0.3 at most | yes |
+| count Adam's denominator as a further swing | no change on 14 recipes, for up to 0.4 bits | no |
+| less noise while the loss is far above its first | for pods that each label their own outputs, which hide their swinging from the measure above | yes |
+| exact values for a script that edits its gradients | orthogonalised gradients ended 75 above, of 7, and no grid cured that | yes |
+
+**Muon stays exact.** On the finest grid, which takes 8 to 12 bits, several of 31 ill-conditioned recipes still passed
+their limits at two or three seeds, and a matrix of two rows on columns of 300 ± 1 ended 650 above. Sums in bfloat16 ended up to 1,100 above on such columns.
+
+## The corpus, on the coder of 40f94a97
+
+Seeds are 200 and 201. Later cures can change these runs.
+
+| what | pods | seeds | result |
+| --- | --- | --- | --- |
+| the 29 models with a safe bound, five of them pretrained | 2 | 2 | all at 1.2 or less, and 0.0 on average; 0.2 to 6.4 bits |
+| 21 of them | 4 | 1 or 2 | all at 1.3 or less |
+| 13 of them | 8 | 1 | all at 0.4 or less |
+| the model of 101M values | 2 | 1 | 0.02, at 1.3 bits |
+
 ## Before it is turned on
 
-1. Cure `ALWAYS_CLIPPED`. It ends 7.5 above on 4 pods, 5.2 on 8, and -0.9 with no clip. The fine bound gives -0.2 for 0.8 more bits, but a `Session` does not see when its script's clip binds.
-   A grid that partly follows what the factors leave would need no such word, and its cost on real models is unknown.
-2. Finish the seeds. `default-bound.jsonl` has the runs so far, and `final_loss.py train` goes on from it. Delete its `default` rows if a constant changes; its exact rows stay valid.
-   One seed of the 22 models with adaptive optimizers takes about five core-hours for all three counts of pods.
-3. `resnet` and `resnet18-tune` differ by 3 to 10% between paired runs, so a standard error of 0.7 needs 20 to 200 seeds of each. Both use SGD. Either spend that, or turn the default on without SGD first.
-4. Run the model of 100M values again. On one core, each run takes about an hour. At seed 200 the exact one ended at 2.2138, from 5.6565.
-5. Have a new reader try them for an hour; today's had 17 minutes. Agree first how far from its best rate a recipe may be.
+1. Have a new reader try the present coder for an hour. The last one's rules for what counts as a break are in its report.
+2. Then run the seeds. `default-bound.jsonl` has the exact runs so far, which no constant changes, and `final_loss.py train --first-seed 200` goes on from it.
+   One seed of the 29 models takes about five core-hours for all three counts of pods.
+3. `resnet` and `resnet18-tune` differ by about 4 and 15% between paired runs, at a bound of 0.0625. The second would need hundreds of seeds for the standard error that is asked.
+   Both use SGD. Either spend that, or turn the default on without SGD first.
+4. Run the model of 100M values again. That takes 75 to 85 minutes on one busy core. At seed 200 the exact run ended at 2.2138, from 5.6565.
