@@ -29,7 +29,7 @@ from cotune.storage.checkpoints.nodes.messages import (
     Put,
     key_id,
 )
-from cotune.storage.checkpoints.nodes.wire import Wire
+from cotune.storage.checkpoints.nodes.wire import FRAME_BYTES, Wire
 from cotune.transport.pacer import Pacer
 
 # How long a copy from another pod waits for this pod's workers to begin bringing the same bytes.
@@ -171,7 +171,7 @@ class Transfers:
         async def source(room: memoryview) -> int:
             if not progress.moved:  # Only now has it been given its room.
                 await wire.send(Go(described.size))
-            count: int = await wire.receive(None, room)
+            count: int = await wire.receive(None, room[:FRAME_BYTES])
             if not count:
                 raise ConnectionError("it sent no data")
             progress.moved += count
