@@ -195,6 +195,33 @@ def test_the_error_left_by_a_full_batch_does_not_swamp_a_short_one(scale):
     assert rms(pods.round(short) - short) < 0.25 * rms(short)
 
 
+@pytest.mark.parametrize("loud_shape", [(1,), (512, 512)])
+def test_nor_does_it_where_a_loud_tensor_holds_the_energy_level(loud_shape):
+    calm, troubled = (Pods(CAUTIOUS, shapes=(*SQUARE, loud_shape)) for _ in range(2))
+
+    def values(step, size):
+        loud = np.sign(gradient((step, 1), (loud_shape,), 0, 0)) * np.float32(1e4)
+        return np.append(gradient(step, SQUARE, 0, 0) * np.float32(size), loud)
+
+    for step, size in enumerate([1, 1, 1, 1, 0.01]):
+        troubled.round(values(99, 1e-4), commit=False)
+        total = calm.round(values(step, size))
+        np.testing.assert_array_equal(total, troubled.round(values(step, size)))
+    assert rms((total - values(step, size))[: 256 * 256]) < 0.4 * size
+
+
+def test_a_swing_that_is_a_pods_own_is_not_taken_for_sampling_noise():
+    errors = []
+    for period in 99, 2:  # The second turns a quarter at each step, so neighbours are unrelated.
+        pods = Pods(CAUTIOUS, 2, SQUARE)
+        for step in range(30):
+            sign = (-1) ** (step // period)
+            sums = [sign * gradient((step % period, pod), SQUARE, 0, 0) for pod in (0, 1)]
+            error = rms(pods.round(*sums) - sum(sums))
+        errors.append(error)
+    assert errors[1] < errors[0] / 3
+
+
 @pytest.mark.parametrize("count", [2, 4])
 def test_only_a_tensor_whose_gradients_cancel_across_pods_gets_a_finer_grid(count):
     pods, errors = Pods(CAUTIOUS, count, SQUARE * 2), []

@@ -13,10 +13,16 @@ from xxhash import xxh3_64_intdigest, xxh32_intdigest
 
 from cotune.codecs.bounded import format, kernels, payload, records, rule
 from cotune.codecs.bounded.agreement import Agreement
-from cotune.codecs.bounded.encoding import NOWHERE, residuals, scale_last_step
+from cotune.codecs.bounded.encoding import (
+    NOWHERE,
+    residuals,
+    scale_last_step,
+    with_residuals_scaled,
+)
 from cotune.codecs.bounded.packing import Sections
 from cotune.codecs.bounded.payload import Tag
 from cotune.codecs.bounded.records import Records, State
+from cotune.codecs.bounded.sample import Sample
 from cotune.codecs.chunks import typical_size
 from cotune.codecs.interface import Payload, Usage
 from cotune.codecs.spec import CodecSpec, Form
@@ -27,7 +33,7 @@ class _Layout:
     def __init__(self, spec: CodecSpec, shapes: Shapes, typical: int) -> None:
         self.sides = format.matrices(shapes)
         self.sizes = self.sides.prod(axis=1)
-        self.count = int(self.sizes.sum())
+        self.count, self.sample = int(self.sizes.sum()), Sample(self.sizes)
         self.fineness = rule.fineness(self.sides, typical or typical_size(shapes))
         self.key = xxh3_64_intdigest(self.sides.tobytes())
         self.largest_bytes = spec.largest_bytes(shapes)
@@ -51,6 +57,8 @@ class _Memory(NamedTuple):
     ranks: Floats
     tightness: Floats
     outcomes: Records
+    # As `Sample.growth` gave it.
+    sampled: Floats
 
 
 class Sender:
@@ -118,11 +126,14 @@ class Sender:
             self._spare = np.empty_like(memory.state)
         seed, bound = xxh32_intdigest(struct.pack("<4q", *self._identity, step)), self._bound()
         energy = _energy(values) or memory.energy
-        share = memory.share * rule.kept_share(spec.form, energy, memory.energy * memory.share**2)
+        kept = rule.kept_share(spec.form, energy, memory.energy * memory.share**2)
         swing = rule.swung(memory.swing.lately, memory.steps, energy, memory.energy)
-        survey = rule.survey(spec, bound, memory.steps, seed, share)
+        survey = rule.survey(spec, bound, memory.steps, seed, memory.share * kept)
         measured, outcomes = np.empty(tensors, records.MEASURED), np.empty(tensors, records.OUTCOME)
-        states, self._has_spiked = (memory.state, self._spare), False
+        growth, sampled = layout.sample.growth(values, memory.sampled)
+        each_kept = rule.kept_shares(spec.form, growth, memory.share, kept)
+        before = with_residuals_scaled(memory.state, layout.sizes, each_kept)
+        states, self._has_spiked = (before, self._spare), False
         tried = rule.ranks_to_try(spec, memory.ranks, memory.steps)
         work = kernels.measure(layout.sides, values, *states, survey, tried, measured)
         if work == records.NOT_FINITE:
@@ -143,9 +154,8 @@ class Sender:
             fitted = spec, rule.next_bound(spec.form, bound, sent_bits, spec.bits)
         tightness = rule.tightened(spec.form, memory.tightness, bound, outcomes)
         ranks = np.where(measured["rows"], choices["rank"], memory.ranks)
-        self._next = _Memory(
-            self._spare, memory.steps + 1, 1.0, energy, swing, fitted, ranks, tightness, outcomes
-        )
+        by_tensor = ranks, tightness, outcomes, sampled
+        self._next = _Memory(self._spare, memory.steps + 1, 1.0, energy, swing, fitted, *by_tensor)
         self.usage = Usage(0, 0, 0, float(outcomes["noise"].sum()), int(outcomes["sampled"].sum()))
         return Tag.CODED, body
 
@@ -157,7 +167,8 @@ class Sender:
     def _first_memory(self) -> _Memory:
         state, ones = np.zeros(self._layout.count, np.uint32), np.ones_like(self._layout.fineness)
         outcomes, ranks = np.zeros(len(ones), records.OUTCOME), rule.FIRST_RANK * ones
-        return _Memory(state, 0, 1.0, 0.0, rule.Swing(), None, ranks, ones, outcomes)
+        sampled = np.zeros(len(self._layout.sample.places), np.float32)
+        return _Memory(state, 0, 1.0, 0.0, rule.Swing(), None, ranks, ones, outcomes, sampled)
 
 
 class BoundedCoder:
@@ -170,7 +181,7 @@ class BoundedCoder:
         self.spec, self.size = spec, spec.expected_bytes(shapes)
         self.own = Sender(spec, layout, (seed, pod_index, 0))
         self.merged = Sender(rule.merged_spec(spec), layout, (seed, pod_index, 1))
-        self._agreement, self._step = Agreement(layout.sizes), 0
+        self._agreement, self._step = Agreement(layout.sample), 0
         # Until the next `finish`, it holds what this pod's payload decodes to.
         self._begun = NOWHERE
 

@@ -64,6 +64,17 @@ def _squares(state: State) -> Doubles:
     return ((state & 0xFFFF).astype(np.int64) + _SQUARE_OFFSET << 45).view(np.float64)
 
 
+def with_residuals_scaled(state: State, sizes: Ints, shares: Floats) -> State:
+    """Each tensor's by its share. It leaves `state` as it is, for the round may be aborted."""
+    if not len(changed := np.flatnonzero(shares < 1)):
+        return state
+    state, stops = state.copy(), sizes.cumsum()
+    for index in changed:
+        part = state[stops[index] - sizes[index] : stops[index]]
+        part[:] = _upper_half(residuals(part) * np.float32(shares[index])) | part & 0xFFFF
+    return state
+
+
 def scale_last_step(before: State, after: State, share: float) -> None:
     """Keeps in `after` only what `share` of a step's gradient would have added to the squares."""
     old, new = _squares(before), _squares(after)

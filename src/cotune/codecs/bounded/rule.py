@@ -48,6 +48,9 @@ DAMPING, UNDAMPED_BOUND = 0.4, 1 / 8
 
 # The cautious form drops some of its residual when a chunk's energy falls by more than this.
 LARGEST_FALL = 2.0
+# One large value can hold that energy level. So a tensor also drops some of its own residual when
+# the square of its typical value falls by more than this.
+LARGEST_TYPICAL_FALL = 16.0
 # Feedback cancels an error only if the next steps count as much, and clipping, the batch's size and
 # Adam's denominator all follow the gradient's norm. So where the square of the norm's change in a
 # step is over this share, over about so many steps, the grid is as much finer.
@@ -64,6 +67,9 @@ LEAST_NOISE_SHARE = 1 / 256
 # the weak ones. The less of that noise, the weaker the directions that a run can learn. So the grid
 # is also finer where the swing is over this share of the noise's.
 SWING_PER_NOISE = 0.4
+# A pod that alone trains some direction oscillates alone, which looks like noise. But that cancels
+# over steps, where half of a pod's noise or more adds up. Under this share, the noise is doubted.
+LEAST_ADDING_UP, DOUBT_POWER = 0.4, 8
 
 MOST_RANK = 64
 # Each step tries so many more directions than the last one sent.
@@ -119,6 +125,18 @@ def kept_share(form: Form, energy: float, last_energy: float) -> float:
     if form is Form.BOLD or not (energy and last_energy):
         return 1.0
     return min(1.0, LARGEST_FALL * energy / last_energy)
+
+
+def kept_shares(form: Form, growth: Floats, weight: float, kept: float) -> Floats:
+    """Of each tensor's residual, beside what is `kept` of all. The last step had this `weight`."""
+    if form is Form.BOLD or not (whole := kept * weight**2):
+        return np.ones_like(growth)
+    return np.asarray(np.minimum(LARGEST_TYPICAL_FALL * growth, whole) / whole)
+
+
+def believed_share(adding_up: Floats) -> Floats:
+    """Of what looks like sampling noise."""
+    return np.asarray(np.minimum(adding_up / LEAST_ADDING_UP, 1) ** DOUBT_POWER, np.float32)
 
 
 def swung(swing: float, steps: int, energy: float, last_energy: float) -> Swing:
