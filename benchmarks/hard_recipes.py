@@ -264,6 +264,22 @@ def penalised_gate(model, batch):
     return error + 1000 * model.gate.abs(), count
 
 
+class Padded(nn.Linear):
+    """Four fifths of its columns have no input."""
+
+    def __init__(self):
+        super().__init__(5 * 128, 32)
+        self.weight.data[:, 128:] *= 1e-4
+
+    def forward(self, inputs):
+        return nn.functional.linear(inputs, self.weight[:, :128], self.bias)
+
+
+def penalised_padding(model, batch):
+    error, count = cross_entropy(model, batch)
+    return error + 5 * model.weight[:, 128:].abs().sum(), count
+
+
 def two_layers():
     return nn.Sequential(nn.Linear(256, 1024, bias=False), nn.ReLU(), nn.Linear(1024, 16, False))
 
@@ -325,6 +341,9 @@ HIDDEN_SHORT_BATCH = replace(
     learning_rate=0.006,
     batch_size=2048,
     samples=19 * 2048 + 2,
+)
+PADDED_SHORT_BATCH = replace(
+    HIDDEN_SHORT_BATCH, name="padded-short-batch", model=Padded, loss=penalised_padding
 )
 OWN_CLASSES = recipe(
     "own-classes", labelled_noise, model=Site, loss=own_classes, learning_rate=3e-3, batch_size=1024
