@@ -8,6 +8,7 @@ import torch
 from torch import nn
 from torch.utils.data import DataLoader
 
+from cotune.codecs.streaming import Stream
 from cotune.core.configuration import SAFE_BITS, Setting
 from cotune.torch import Job, Resumable, Session
 from tests.pytorch.launching import Launcher
@@ -86,3 +87,31 @@ def test_a_job_with_no_option_keeps_to_floats(slow_link, tmp_path):
     slow_link("ticket", "job", "--out", ticket)
     (results, _), _ = launcher.run(train, {"max_steps": 5})
     assert {each.setting for each in results} == {Setting(16, 1)}
+
+
+def bits_of_each_step():
+    """What the pod was asked to stream, and what it sent."""
+    torch.manual_seed(0)
+    model, steps, code = nn.Linear(512, 512, bias=False), [], Stream.code
+
+    def noted(stream, shard, gradient, on_time, late, *rest, **options):
+        pieces = code(stream, shard, gradient, on_time, late, *rest, **options)
+        steps.append((on_time + late, sum(8 * len(it.payload) for it in pieces) / 512**2))
+        return pieces
+
+    Stream.code, loader = noted, DataLoader(torch.randn(4000, 512), 8, shuffle=True)
+    job = Job(model, torch.optim.SGD(model.parameters()), loader, max_steps=80, tolerance=0.02)
+    for step in job.steps():
+        for batch in step:
+            step.backward((model(batch) - batch).square().sum(), count=batch.numel())
+        step.commit()
+    return steps[:-1]
+
+
+def test_a_streaming_job_that_its_link_holds_up_turns_to_factors(slow_link, tmp_path):
+    launcher = Launcher(tmp_path, "cotune")
+    launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "job.ticket"
+    slow_link("ticket", "job", "--out", ticket)
+    for steps in launcher.run(bits_of_each_step):
+        first, *_, last = (sent / asked for asked, sent in steps)
+        assert first > 0.95 and 0.1 < last < 0.45
