@@ -85,18 +85,13 @@ class _Notes:
     rest: int = 0
 
 
-def has_tiles(shape: Sequence[int]) -> bool:
-    rows, width = math.prod(shape[:1]), math.prod(shape[1:])
-    return min(rows, width) >= LEAST_SIDE and rows * width >= LEAST_VALUES
-
-
 def deal(shapes: Shapes, shards: int) -> list[list[Tile]]:
     """Each tile goes to the shard that has the fewest values so far."""
     dealt: list[list[Tile]] = [[] for _ in range(shards)]
     loads, start = [0] * shards, 0
     for tensor, shape in enumerate(shapes):
         rows, width = math.prod(shape[:1]), math.prod(shape[1:])
-        if has_tiles(shape):
+        if min(rows, width) >= LEAST_SIDE and rows * width >= LEAST_VALUES:
             count = -(-rows // max(TILE_VALUES // width, TILE_ROWS))
             for a, b in pairwise(rows * n // count * width for n in range(count + 1)):
                 shard = loads.index(min(loads))

@@ -2,7 +2,7 @@
 
 A table's rare row is seen by few pods, and Adam takes a full step on the little that each has seen.
 That costs several percent of the loss. So pods pool the mean of each row of a table every few
-steps, and three pods or more also pool single values in turn, but for those of dense matrices.
+steps, and three pods or more also pool all single values, in turn.
 """
 
 import math
@@ -14,7 +14,6 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from cotune.codecs.streaming.tiles import has_tiles
 from cotune.core.gradients import Floats
 from cotune.torch.tensors.memory import to_array
 
@@ -54,10 +53,6 @@ class Moments:
         self._values = sum(self._sizes.values())
         # Their rows, by parameter. A run names its place, so workers need not agree on these.
         self._tables: dict[int, int] = {}
-        # The sizes of those whose single values are pooled.
-        self._singles = {
-            n: it.numel() for n, it in enumerate(parameters) if not has_tiles(it.shape)
-        }
         self._steps = 0
 
     def exist(self) -> bool:
@@ -71,11 +66,7 @@ class Moments:
             if len(shape) == 2 and size and self._moment(index) is not None:
                 is_used = gradient[start - size : start].reshape(shape).any(axis=1)
                 if 0 < is_used.mean() <= 1 - _IDLE_ROWS:
-                    self._tables[index], self._singles[index] = shape[0], size
-
-    def single_bits(self, bits: float) -> float:
-        """What the single values take of a step's `bits`."""
-        return SHARE * bits * sum(self._singles.values()) / self._values * self.exist()
+                    self._tables[index] = shape[0]
 
     def row_bits(self, bits: float) -> float:
         """What the rows take of a step's `bits`."""
@@ -84,10 +75,7 @@ class Moments:
     def part(self, bits: float, step: int, shard: int, shards: int, row_bits: float = 0) -> bytes:
         """The values and rows whose turn it is. The bits are all shards', for each weight."""
         runs = []
-        for by_rows, sizes, its_bits in (
-            (False, self._singles, bits),
-            (True, self._tables, row_bits),
-        ):
+        for by_rows, sizes, its_bits in (False, self._sizes, bits), (True, self._tables, row_bits):
             if not its_bits:
                 continue
             steps = math.ceil(round(8 * sum(sizes.values()) / self._values / its_bits, 6))

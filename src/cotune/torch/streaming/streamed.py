@@ -446,8 +446,8 @@ class Streamed:
         if gradient is not None and self._pods > 1:
             self._moments.find_tables(gradient)
             rows = self._moments.row_bits(on_time + late)
-            if self._pods >= moments.LEAST_PODS:
-                singles = self._moments.single_bits(on_time + late)
+            if self._pods >= moments.LEAST_PODS and self._moments.exist():
+                singles = moments.SHARE * (on_time + late)
         pooled = singles + rows
         bits = (on_time, late - pooled) if late else (on_time - pooled, late)
 
