@@ -303,11 +303,12 @@ class World:
     def lacks_pod_state(self, step: int) -> bool:
         """Whether the pods that streamed that step hold it neither all in memory nor all on disk.
 
-        One that is paused or cut off is waited for only for a while.
+        One that is paused, hung or cut off is waited for only for a while.
         """
         pods = set(self.streamed_by.get(step, ()))
         holders = [it for it in self.workers if it.has_state_of(step)]
-        in_memory = {self.pods[it.rank] for it in holders if it.holds_in_memory(step)}
+        able = (it for it in holders if not it.model.is_in_step)
+        in_memory = {self.pods[it.rank] for it in able if it.holds_in_memory(step)}
         # An earlier generation's stash of a later step is of a path that the job has left.
         since = self.streamed_in.get(step, 0)
         on_disk = {self.pods[it.rank] for it in holders if it._has_on_disk(step, since)}
@@ -372,7 +373,9 @@ class World:
     def _look_at_status(self) -> None:
         now, leader = self.loop.time(), self.cluster.leader
         job = leader.controller.jobs.get(JOB) if leader else None
-        if not job or self.front != self._shown[0]:
+        # A real leader forgets a job that has never begun, once its lead's connection has lapsed.
+        is_known = job and (job.number or any(each.connected for each in self.cluster.uplinks))
+        if not is_known or self.front != self._shown[0]:
             self._shown = self.front, now
         elif now - self._shown[1] > UNEXPLAINED_S / 2:
             status = job_status(job, leader._now())

@@ -93,6 +93,8 @@ class Lead:
         # Of the request that began the generation of `_entry`.
         self._token: int | None = None
         self._launch, self._overrules_at = 0, -inf
+        # Up to this generation, no group has a later step than the one that asks.
+        self._unbeaten = 0
         # The newest step whose configuration is final, and that configuration.
         self._announced = 0
         self._in_force: Configuration | None = None
@@ -179,7 +181,7 @@ class Lead:
         too. Both then ask for the generation after the same one, which the ledger gives once.
         """
         self._leave_generation()
-        self._doors, self._search = doors, Search()
+        self._doors, self._search, self._unbeaten = doors, Search(), 0
         self._spec, self._left = spec, max(self._left, after)
         self._tokens.add(token)
         self._launch = token >> TOKEN_BITS
@@ -220,7 +222,8 @@ class Lead:
         if ending and ending.outcome != "failed":
             return Reason("too-late", "the job has already finished")
         # A group that has missed a generation, and may not overrule it, has no way to go on.
-        is_left_behind = after < generation and self._request and self._overrules_at == inf
+        has_missed_it = max(after, self._unbeaten) < generation
+        is_left_behind = has_missed_it and self._request and self._overrules_at == inf
         if ending and (is_left_behind or not ending.is_presumed):
             code = "unsound" if ending.is_unsound else "failed"
             return Reason(code, f"the job has failed: {ending.why}")
@@ -231,7 +234,7 @@ class Lead:
         if request and entry and entry.configuration.generation > request.after:
             if reason := self.superseded(self._left, self._launch):
                 return self._stop(reason)
-            is_void = entry.configuration.generation <= self._outlived
+            is_void = entry.configuration.generation <= max(self._outlived, self._unbeaten)
             if now >= self._overrules_at or self._token in self._tokens or is_void:
                 self._request = replace(request, after=entry.configuration.generation)
         return []
@@ -415,7 +418,7 @@ class Lead:
         if self._phase == "running":
             is_meant = update.evicted == self._generation
         elif is_meant := self._claim is not None and update.awaited == self._claim:
-            self._overrules_at = -inf  # No group has a later step.
+            self._unbeaten = update.evicted
         return [Evicted(update.asker and update.asker >> TOKEN_BITS)] if is_meant else []
 
     def _try_doors(self, now: float, generation: int, doors: Sequence[Address]) -> list[Work]:
