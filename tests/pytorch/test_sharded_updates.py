@@ -95,7 +95,7 @@ def train(make_optimizer, pin, between=None, until=None, **options):
     return job.progress.own_steps, state_of(model, optimizer)
 
 
-def train_in_session(make_optimizer, pin, between=None, until=None):
+def train_in_session(make_optimizer, pin, between=None, until=None, before=None):
     """The script steps by itself, and calls `between` before its update ends."""
     update.LEAST_VALUES = 0
     (model, optimizer, scheduler), kept = made(make_optimizer), {}
@@ -109,6 +109,7 @@ def train_in_session(make_optimizer, pin, between=None, until=None):
             step.record(loss)
         with step.update() as has_gradients:
             if has_gradients:
+                before and before(number, model)
                 optimizer.step()
                 between and between(number, model, optimizer, kept)
         for _ in range(step.schedule_steps):
@@ -326,6 +327,29 @@ def halves_a_moment(step, model, optimizer, kept):
 def test_the_noise_scale_is_weighed_by_the_moments_that_the_script_sees(tmp_path):
     (launcher := on_one_machine(tmp_path, 2))._pods = 1
     assert launcher.run(weighs_both_ways) == [[False, False, False, True, False, True]] * 2
+
+
+def steps_by_other_views():
+    """They begin at the addresses of what they replace."""
+
+    def twist(step, model):
+        model[0].grad = model[0].grad[:1].expand(SHAPES[0]) if step == 2 else model[0].grad
+        model[5].grad = model[5].grad.view(SHAPES[5][::-1]).T if step == 4 else model[5].grad
+
+    model, optimizer, scheduler = made(optim.AdamW)
+    for step in range(1, STEPS + 1):
+        optimizer.zero_grad()
+        model.loss(step).backward()
+        twist(step, model)
+        optimizer.step()
+        scheduler.step()
+    _, state = train_in_session(optim.AdamW, EXACT, before=twist)
+    assert_like_plain(state, state_of(model, optimizer), EXACT)
+
+
+def test_a_gradient_that_is_replaced_by_a_view_of_itself_counts_as_changed(tmp_path):
+    (launcher := on_one_machine(tmp_path, 2))._pods = 1
+    launcher.run(steps_by_other_views)
 
 
 def shows_its_undo():

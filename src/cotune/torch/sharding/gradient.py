@@ -17,7 +17,7 @@ from cotune.core.gradients import Floats, Values
 from cotune.torch.sharding.group import MachineGroup
 from cotune.torch.tensors.flat import Copy, Ints, Packing
 from cotune.torch.tensors.memory import address, to_array
-from cotune.torch.tensors.rows import describe
+from cotune.torch.tensors.rows import flat_places
 from cotune.torch.tensors.scaling import scale_into
 from cotune.transport.segments import Segment, Window
 
@@ -72,16 +72,12 @@ class SharedGradient:
         """By parameter, each `.grad` that may not be its part of `scaled`."""
         gradients = [each.grad for each in self._packing.parameters]
         lent = self._shown if self._scaled else self.scaled.values
-        at = array("q", (lent.ctypes.data + 4 * self._packing.starts).tobytes())
         if self._scaled and not self._window.is_unwritten:
             return dict(enumerate(gradients))
-        if (rows := describe(gradients)) and array("q", rows)[::4] == at:  # type: ignore[arg-type]
+        at = array("q", (lent.ctypes.data + 4 * self._packing.starts).tobytes())
+        if flat_places(gradients) == at:
             return {}
-        return {
-            n: it
-            for n, it in enumerate(gradients)
-            if it is None or it.is_sparse or address(it) != at[n]
-        }
+        return {n: it for n, it in enumerate(gradients) if flat_places([it]) != at[n : n + 1]}
 
     def places(self, changed: dict[int, Tensor | None]) -> Ints:
         """The address of each flat `.grad`, which is 0 only if there is none."""

@@ -19,7 +19,7 @@ from cotune.torch.sharding.elementwise import SCALARS
 from cotune.torch.sharding.group import MachineGroup
 from cotune.torch.tensors.flat import Copy, Ints, Packing
 from cotune.torch.tensors.memory import address, holders, is_flat
-from cotune.torch.tensors.rows import describe
+from cotune.torch.tensors.rows import flat_places
 from cotune.transport.segments import Segment, Window, whole_pages
 
 States: TypeAlias = dict[Tensor, dict[str, Any]]
@@ -205,9 +205,7 @@ class SharedState:
                 held = [*map(itemgetter(name), map(by_id.__getitem__, tensors))]
             except KeyError:
                 return False
-            if not all(map(is_, held, tensors.values())) or (rows := describe(held)) is None:
-                return False
-            if array("q", rows)[::4] != places:
+            if not all(map(is_, held, tensors.values())) or flat_places(held) != places:
                 return False
         return True
 

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from itertools import chain
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 import torch
@@ -29,6 +29,14 @@ def describe_slowly(tensors: list[Tensor]) -> bytes | None:
     if not all(type(it) in PLAIN_TYPES and it.layout is torch.strided for it in tensors):
         return None
     return array("q", chain.from_iterable(map(_row, tensors))).tobytes()
+
+
+def flat_places(tensors: list[Any]) -> "array[int] | None":
+    """Their addresses, if the memory there holds just their values in fp32, in order."""
+    if (rows := describe(tensors)) is None or any(map(Tensor.is_neg, tensors)):
+        return None
+    numbers = array("q", rows)
+    return numbers[::4] if {4}.issuperset(numbers[2::4]) else None
 
 
 def rows_in(flat: Tensor, starts: NDArray[np.int64], sizes: NDArray[np.int64]) -> NDArray[np.int64]:

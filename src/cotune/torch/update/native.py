@@ -38,6 +38,7 @@ _BATCH_VALUES = 1 << 14
 _NO_SCRATCH = np.empty(0, np.float32)
 # From a half down, `torch.lerp` starts from its other end.
 _LEAST_BETA = 0.51
+_LEAST_FLOAT = 1e-37
 # For the trial. They are large, so that each rounding shows.
 _TRIED = {"lr": 0.7, "betas": (0.6, 0.7), "alpha": 0.7, "eps": 0.03, "weight_decay": 0.3}
 _TRIED |= {"dampening": 0.3, "lr_decay": 0.3}
@@ -207,6 +208,8 @@ def _packed(optimizer: Optimizer) -> bytes:
             return b""
         if terms.beta1 < (_LEAST_BETA if terms.rule in (_ADAM, _ADAMAX) else 0):
             return b""
+        if 0 < abs(terms.decay) < _LEAST_FLOAT or (type(terms.rate) is int and not terms.rate):
+            return b""  # In fp32 the first would vanish, and the second would get a sign.
         numbers.extend((*terms, bool(group.get("fused") and "fused" in optimizer.defaults)))
     return numbers.tobytes()
 
