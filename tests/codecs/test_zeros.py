@@ -36,6 +36,8 @@ def live(kind, random):
 
 KINDS = ["dense", "padding row", "few rows", "some rows", "dead columns", "pruned"]
 KINDS += ["pruned table", "changing", "unused tensors", "nothing"]
+# By cautious rung, about 1.5 times what it leaves owed. Twice the bound leaves four times as much.
+MOST_OWED = {8: 2e-5, 5: 6e-5, 4: 2.3e-4, 2.7: 9.5e-4, 2: 6.5e-3, 1.9: 4e-3, 1.4: 0.016}
 
 
 @pytest.mark.parametrize("pods", [2, 3, 5])
@@ -59,8 +61,7 @@ def test_zeros_stay_zero_and_the_rest_arrives_through_any_patterns_and_aborts(bi
         assert relative_error(fleet.residual(), owed) < 2e-4  # Residuals are kept in 16 bits.
     elif bits < 16:
         # The cautious form gives up some of its rounding errors when the gradient shrinks.
-        bound = fleet.coders[0].spec.bound or 0.8
-        assert np.square(owed).sum() < 0.015 * (bound / 0.8) ** 2 * np.square(inputs).sum()
+        assert np.square(owed).sum() < MOST_OWED[bits] * np.square(inputs).sum()
 
 
 @pytest.mark.parametrize("bits", RUNGS)

@@ -19,7 +19,7 @@ from cotune.core import messages
 from cotune.core.entries import Manifest
 from cotune.core.errors import CotuneError
 from cotune.core.measurements import LinkSample, Measurement, Signals
-from cotune.core.messages import JOB, MONITOR, Presence, Reading, Report, encode
+from cotune.core.messages import JOB, MONITOR, Locate, Location, Presence, Reading, Report, encode
 from cotune.transport import ChannelClosed, Refused, connect
 from cotune.transport.certificates import issue
 from cotune.transport.uplink import Uplink
@@ -145,6 +145,24 @@ async def test_a_bad_message_ends_its_channel_and_touches_nothing(identity, mess
         fleet = await rig.status()
         assert [(each.name, each.diverged) for each in fleet.jobs] == [("job", False)]
         assert fleet.links[0].monitor == "stale"
+
+
+@synchronous
+async def test_a_job_may_have_256_channels_that_have_not_spoken_beside_its_lead(monkeypatch):
+    async def is_served(channel):
+        channel.send(encode(Locate(("stranger",))))
+        while await channel.receive() != encode(Location(None)):
+            pass
+
+    monkeypatch.setattr(messages, "SILENCE_S", 10 * PATIENCE_S)  # So only the limit hangs up.
+    async with Rig() as rig:
+        lead = await call(rig, JOB + "job")
+        lead.send(encode(Presence()))
+        silent = [await call(rig, JOB + "job") for _ in range(258)]
+        for channel in silent[:2]:
+            await is_hung_up_on(channel)
+        async with asyncio.timeout(PATIENCE_S):
+            await asyncio.gather(*map(is_served, (lead, *silent[2:])))
 
 
 @synchronous

@@ -67,6 +67,7 @@ def test_every_step_is_in_the_cautious_form_and_explain_tells_its_real_bits(slow
     slow_link("ticket", "job", "--out", ticket)
     (results, gauges), _ = launcher.run(train, {"max_steps": 30, "min_bits": SAFE_BITS})
     assert {each.setting for each in results} <= {Setting(bits, 1) for bits in (4, SAFE_BITS)}
+    assert Setting(SAFE_BITS, 1) in {each.setting for each in results}
     assert results[-1].loss < results[0].loss / 2
     assert 1 < gauges["cotune/sent_bits"] < 6
     assert "Coded sums took" in slow_link("explain", "job")

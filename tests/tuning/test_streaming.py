@@ -127,7 +127,8 @@ def test_a_wider_tolerance_opens_no_lower_but_lets_more_pods_stream():
 @pytest.mark.parametrize("pods", [2, 3, 8, 24])
 @pytest.mark.parametrize(("load", "idle_crossing_s"), [(0.8, 0.05), (None, 1.5)])
 def test_only_its_owners_word_opens_a_job_in_the_cautious_form(pods, load, idle_crossing_s):
-    assert opening(load, idle_crossing_s, pods, tolerance=None, min_bits=2.7).form == "cautious"
+    first = opening(load, idle_crossing_s, pods, tolerance=None, min_bits=2.7)
+    assert (first, first.form) == (Setting(2.7, 1), "cautious")
     assert opening(load, idle_crossing_s, pods, tolerance=None) == Setting(16, 1)
 
 

@@ -16,13 +16,14 @@ from cotune.lab.workloads.judge import Judge
 
 
 def test_half_a_bit_learns_about_as_fast_as_fp32():
-    workload, losses = WORKLOADS["tiny-lm"], {32: 0, 0.5: 0}
+    workload, losses = WORKLOADS["tiny-lm"], {32: torch.zeros(3), 0.5: torch.zeros(3)}
     for bits, seed in product(losses, range(3)):
         job = EmulatedJob(workload, Setting(bits, 1), seed)
         for _ in range(80):
             job.step()
-        losses[bits] += workload.held_out_loss(job.model) / 3
-    assert losses[32] < 2.7 and losses[0.5] < losses[32] + 0.08
+        losses[bits][seed] = workload.held_out_loss(job.model)
+    gaps = losses[0.5] - losses[32]
+    assert losses[32].mean() < 2.7 and gaps.mean() < 0.08 and gaps.max() < 0.10
 
 
 @pytest.mark.parametrize(
