@@ -280,8 +280,8 @@ class StreamingModel(Model):
         if tuple(sorted(by_pod)) != state.pods:
             self.dropped.append(f"a pod's optimizer, in the checkpoint of step {state.step}")
         if self._stays_apart and state.pods == self._active_pods:
-            state.moments = by_pod.get(self._pod, 0)
-        state.pod, state.pods = self._pod, ()
+            state.pod, state.moments = self._pod, by_pod.get(self._pod, 0)
+        state.pods = ()
         self.restored[-1] = replace(state)
 
     def _check_participants(self) -> None:

@@ -56,6 +56,17 @@ def test_no_relaunch_gives_up_a_step_that_a_signalled_worker_still_holds():
     assert explore(901234, PINNED).breaches == []
 
 
+def test_pods_that_unite_from_a_checkpoint_then_save_one_state():
+    assert explore(3, ("pre_empt_all", "relaunch", "script_error"), workers=2).breaches == []
+
+
+def test_a_signal_in_a_hang_may_leave_the_step_in_a_stash_but_may_not_lose_it(monkeypatch):
+    schedule = 15, ("hang", "pre_empt", "pre_empt_all"), 3
+    assert explore(*schedule).breaches == []
+    monkeypatch.setattr("rigs.explorer.world.Worker._has_on_disk", lambda *_: False)
+    assert "lost work: rank 0 was let go with step 6 not saved" in explore(*schedule).breaches
+
+
 def test_racing_launches_give_up_no_step_whose_holders_are_in_reach():
     assert explore(27, ("relaunch",)).breaches == []
 
