@@ -15,6 +15,7 @@ from rigs.explorer.switch_model import SwitchModel
 PINNED = """kill kill_all pre_empt pre_empt_all kill_under_torchrun pre_empt_with_no_store slow_down
 pause replace relaunch start_anew bad_replacement script_error isolate split halve reset fail_over
 doubtful_writes lost_reports full_store slow_store bad_batch diverge""".split()  # noqa: SIM905
+PINNED_LATER = [*PINNED[:16], "sever", "flap", "flicker", "flood", "crawl", "hang", *PINNED[16:]]
 
 
 def test_no_schedule_breaks_a_promise_or_hangs():
@@ -65,6 +66,15 @@ def test_a_signal_in_a_hang_may_leave_the_step_in_a_stash_but_may_not_lose_it(mo
     assert explore(*schedule).breaches == []
     monkeypatch.setattr("rigs.explorer.world.Worker._has_on_disk", lambda *_: False)
     assert "lost work: rank 0 was let go with step 6 not saved" in explore(*schedule).breaches
+
+
+def test_a_side_that_was_ahead_does_not_overrule_a_generation_that_began_since():
+    assert explore(4401197, PINNED_LATER).breaches == []
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/pods-can-stash-different-steps.md")
+def test_pods_that_are_cut_apart_and_signalled_leave_a_step_to_resume_from():
+    assert explore(4400283, PINNED_LATER).breaches == []
 
 
 def test_racing_launches_give_up_no_step_whose_holders_are_in_reach():
