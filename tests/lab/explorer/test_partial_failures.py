@@ -151,6 +151,15 @@ def test_a_far_slower_worker_is_set_aside_only_if_its_update_is_slow_too(rank, u
     assert steps(world, 30, 50) > 35
 
 
+def test_no_streaming_pod_is_set_aside_for_being_slow(monkeypatch):
+    streaming(monkeypatch)
+    monkeypatch.setattr("cotune.worker.membership.watchdog.lagging", lambda ranks, *_: ranks)
+    world = in_pods([0, 0, 0, 1], 20, checkpoint_every=0.5)
+    world.streams, world.slowness[3] = True, 10
+    finish(world)
+    assert not world.of(Regrouped)
+
+
 def test_a_slow_worker_is_tried_again_and_stays_once_it_has_recovered():
     world = calm(steps=400, step_s=1)
     world.slowness[3], world.slow_updates[3] = 10, 1

@@ -50,7 +50,7 @@ class Watchdog:
         review: Callable[[], None],
     ) -> None:
         self._placement, self._tasks, self._roster = context.placement, context.tasks, roster
-        self._holdings = context.holdings
+        self._holdings, self._may_stream = context.holdings, context.spec.may_stream
         gathering.on_answer, gathering.on_hang_up = self._hear, self._on_hang_up
         self._gathering, self._end_generation, self._review = gathering, end_generation, review
         self._clock = asyncio.get_running_loop().time
@@ -151,8 +151,11 @@ class Watchdog:
             self._gathering.ping(participants)
 
     def _set_aside(self, ranks: set[int], what_they_do: str, wait_s: float) -> None:
-        roster = self._roster
-        if roster.course.state != "training" or not self._is_enough({*roster.participants} - ranks):
+        """They still take part, so their absence must cost no step, as a streaming pod's would."""
+        roster, rest = self._roster, {*self._roster.participants} - ranks
+        pods = {self._sites[rank].pod for rank in rest}
+        empties_pod = self._may_stream and any(self._sites[rank].pod not in pods for rank in ranks)
+        if empties_pod or roster.course.state != "training" or not self._is_enough(rest):
             return
         if self._placement.rank in ranks:
             self.is_outnumbered = True
