@@ -134,6 +134,13 @@ def first_is_large(model, batch):
     return own_outputs(model, (size * batch[0], size * batch[1]))
 
 
+def with_noisy_rows(model, batch, loss):
+    """The rows that make no output get a gradient of pure noise, which no factors can take."""
+    error, count = loss(model, batch)
+    noise = (model.weight[32:] * torch.randn(96, 128)).sum() * 1e-4 * count
+    return error + noise - noise.detach(), count
+
+
 def sensors(count):
     """Three read each source. The last column has their faults."""
     sources = torch.randn(count, 16)
@@ -209,10 +216,13 @@ def own_classes_and_raw_inputs(site, batch):
 class Regression(nn.Linear):
     """It knows its rank, and counts its steps."""
 
-    def __init__(self):
-        super().__init__(128, 32, bias=False)
+    def __init__(self, rows=32):
+        super().__init__(128, rows, bias=False)
         launch = Launch.read(os.environ)
         self.rank, self.workers, self.steps = launch.rank, launch.workers, 0
+
+    def forward(self, inputs):
+        return inputs @ self.weight[:32].T
 
 
 class Experts(nn.Module):
@@ -423,6 +433,15 @@ OWN_OUTPUTS = replace(ALWAYS_CLIPPED, name="own-outputs", loss=own_outputs, lear
 # A constant in its training loss hides how far that rises.
 OFFSET_LOSS = replace(OWN_OUTPUTS, name="offset-loss", loss=partial(own_outputs, constant=1000.0))
 FIRST_OUTLIER = replace(OWN_OUTPUTS, name="first-outlier", loss=first_is_large)
+NOISY_ROWS = replace(
+    OWN_OUTPUTS,
+    name="noisy-rows",
+    model=partial(Regression, 128),
+    loss=partial(with_noisy_rows, loss=own_outputs),
+)
+NOISY_ROWS_AND_OUTLIER = replace(
+    NOISY_ROWS, name="noisy-rows-and-outlier", loss=partial(with_noisy_rows, loss=first_is_large)
+)
 # Nothing in its training pulls back an error in the differences between its sensors' weights.
 REPEATED_INPUTS = recipe(
     "repeated-inputs",

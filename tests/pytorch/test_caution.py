@@ -26,7 +26,7 @@ from cotune.torch.update.updater import smooth_loss
 )
 def test_noise_falls_as_the_loss_rises_far_above_its_first(first, later, share):
     progress = Progress()
-    assert noise_share(progress) == 1
+    assert noise_share(progress) == 1 / 256
     for loss in [first] + [later] * 300:
         smooth_loss(progress, loss, 1)
         note_step(progress, loss, 1.0)

@@ -20,6 +20,8 @@ _EDITED_SHARE = 0.05
 _UNEVEN_SCALING = 1.5
 # From so many times the first loss, even the finest grid adds too much.
 _EXACT_RATIO = 256
+# Adam's first step follows each value's sign alone, and no loss has yet shown how long it is.
+_FIRST_SHARE = 1 / 256
 # A sound run's gradient can grow so much. Beyond that, its square follows the loss.
 _USUAL_GROWTH, _NORM_STEPS = 2.0, 20
 
@@ -36,7 +38,7 @@ def noise_share(progress: Progress) -> float:
     So from twice the first loss, each doubling quarters it.
     """
     if (first := progress.first_loss) is None:
-        return 1.0
+        return _FIRST_SHARE
     rise = progress.loss_sum / progress.loss_weight - first
     ratio = 1 + max(rise, 0.0) / (abs(first) or math.ulp(0))
     if rise > 0 and progress.first_norm:  # A constant in the loss would hide how far it has risen.
