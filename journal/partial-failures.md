@@ -25,14 +25,15 @@ Over 40 random patterns of one-way cuts among three to seven workers, simulated,
 A wait counted from the loss would take a flapping worker back while its link is down, and the roll call would then wait 12 s for it. So the wait is a time for which it must answer
 pings without a gap.
 
-Open: in one of two later runs on a busy machine, the flapping worker was taken back five times in 84 s, and the job made 14% of its pace. In the other it was taken back once, and made 64%. By reading alone, a worker that
+In one of two later runs, the flapping worker was taken back five times in 84 s, and the job made 14% of its pace. A worker that joined and fell silent again before its generation started was never blamed.
+[Outages](outages.md) has the cure, and later figures than those below.
 joins and falls silent again before its generation starts is never blamed, so its wait would not begin.
 
 A hang is told from an evaluation by where the script is: inside its micro-batches, or between steps. Processor time cannot tell them apart, as a hung accelerator's host spins.
 The hung worker leaves by itself, which works for the lead too.
 
 A slow worker is not dropped, but given no micro-batches. It stays in step, so it ends with the final weights. Finding it in three timings rather than five was tried, and failed the test that a
-hitch of three steps changes nothing. A machine whose update and exchange are slow too still holds the job up by that much.
+hitch of three steps changes nothing. A machine whose update and exchange are slow too is now [set aside](outages.md#slow-machines).
 
 ## The leader
 

@@ -1,9 +1,10 @@
 # A cut-off launch keeps its relaunch waiting
 
-Ids: K41. State: open.
+Ids: K41. State: fixed.
 
-A model found it in live runs. If an earlier launch answers at its doors but no controller hears it, a relaunch reads `waiting-for-copy` for 120 s.
+A model found it in live runs. If an earlier launch answered at its doors but no controller heard it, a relaunch read `waiting-for-copy` for 120 s, and then gave up that launch's steps.
 
-The rate no longer calls for that wait, but the steps do: that launch may hold later ones, and can have no checkpoint acknowledged. Starting sooner would give them up. A fix needs the relaunch to take the state through those doors, which was not built.
+Taking the state through those doors would have been a second way to restore. The relaunch's lead now passes the earlier lead's reports on instead, and the usual handover follows. In virtual time that takes under 10 s.
+The earlier launch must still reach the store. If the relaunch dies while it passes reports on, the leader takes the earlier lead to have exited too.
 
-Expected to fail: `test_a_relaunch_does_not_wait_out_a_cut_off_launch_that_it_can_reach`.
+Test: `test_a_relaunch_does_not_wait_out_a_cut_off_launch_that_it_can_reach`. It has not been run live.

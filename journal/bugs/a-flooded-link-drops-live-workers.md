@@ -12,4 +12,6 @@ from its `commit`, and does not return unsettled weights.
 One attempt failed. A gateway counted a broken link as up for four times as long as its last write had taken to be acknowledged, up to 20 s. In a live replay of four workers through 60 s of that flood, the lead
 still lost two, with 14 s of such slack. The unchanged build lost none in its one run beside it, so the attempt was dropped.
 
-Test, expected to fail: the last of `tests/lab/explorer/test_full_links.py`.
+An outage is now [given longer on a flooded link](../outages.md#floods), by its round trip and by the outages that have ended. That made such drops rarer, but a flood that lets nothing through for that long is still a partition.
+
+Test: the last of `tests/lab/explorer/test_full_links.py`.

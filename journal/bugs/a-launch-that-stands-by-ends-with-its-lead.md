@@ -1,10 +1,10 @@
 # A launch that stands by ends with its lead
 
-Ids: record2/6. State: open.
+Ids: record2/6. State: fixed.
 
-A model saw this as a tester, and another repeated it in virtual time. A launch has saved its step for a second one, and waits to see whether that trains. If its lead is killed then, or a rank is replaced, it ends. Should the second launch
-fail too, nothing trains until the job is launched again. No step is lost.
+A model saw this as a tester, and another repeated it in virtual time. A launch has saved its step for a second one, and waits to see whether that trains. If its lead was killed then, or a rank was replaced, it ended.
+Only the lead knew that its launch stood by.
 
-Only the lead knows that its launch stands by, so an heir is turned away like any old lead. No fix was tried.
+All workers are now told, and say so to any later lead. A replacement is taken in once the other launch is known to look for rank 0 elsewhere. If both look in one place, a new process may be the other's, so the first still gives way.
 
-Expected to fail: `test_a_launch_that_stands_by_outlasts_its_lead`.
+Tests: `test_a_launch_that_stands_by_outlasts_its_lead` and `test_a_launch_that_stands_by_takes_a_replacement`, in virtual time.
