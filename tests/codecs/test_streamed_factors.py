@@ -110,7 +110,7 @@ def test_factors_in_flight_are_not_sent_again(either_kernels):
     np.testing.assert_allclose((pods.agreed[0] - pods.start)[pods.live], 0.5, atol=0.01)
 
 
-@pytest.mark.parametrize(("kind", "share"), [("dense", 0.4), ("table", 1), ("pruned", 1)])
+@pytest.mark.parametrize(("kind", "share"), [("dense", 0.5), ("table", 1), ("pruned", 1)])
 def test_bits_are_spared_only_where_factors_serve(kind, share):
     pods = pods_of(SQUARE * 4)
     pods.spares, kept = True, pods.random.random(2**18) < 0.9

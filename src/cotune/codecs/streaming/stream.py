@@ -26,7 +26,7 @@ MOST_PASSES = 32
 # A late piece aims a step ahead, and further by about how long a block waits for its turn.
 STEPS_AHEAD = 2
 # Factors do about as much harm as blocks, with this share of the bits.
-FACTORED_SHARE = 0.4
+FACTORED_SHARE = 0.5
 # So many halve the energy of a distance.
 BITS_OF_A_HALVING = 0.75
 # All of a piece but its payload.
@@ -135,9 +135,10 @@ class Stream:
         for late, bits in (False, on_time_bits), (True, late_bits):
             if not bits:
                 continue
-            taken, size = search.take(piece_bytes(self._values, bits) // self.shards)
+            taken, size, earned = search.take(piece_bytes(self._values, bits) // self.shards)
+            # If a few blocks got all that factors leave of a late piece, a stiff model would swing.
             if self._skipped[shard]:
-                size = min(size, LEAST_BYTES + int(in_blocks * max(bits, tiles.MOST_BITS) / 8))
+                size = min(size, max(earned, LEAST_BYTES + int(in_blocks * total / 8)))
             room, entry_bits = payload.room(size, part.blocks)
             at = np.empty(min(room // entry_bits, MOST_PASSES * part.blocks), np.int32)
             charged = np.zeros_like(masks) if settles else masks

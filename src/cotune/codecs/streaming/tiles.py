@@ -28,7 +28,7 @@ MOST_IDLE = 3 / 4
 # From so many bits a step on, blocks leave little enough, and take less time.
 MOST_BITS = 2.0
 # A step of one bit seeks at most so many groups of factors in a tile, and others by their root.
-GROUPS_OF_A_BIT = 4
+GROUPS_OF_A_BIT = 4.5
 # A factor is lengthened by up to this share, about as much as its rounding takes from it.
 STRETCH = 0.3
 # A step must have so many for each level of a factor, or the factor might fit in no piece.
@@ -150,7 +150,7 @@ class Search:
             return 0.0
         roots = [math.log(notes.root) for notes in self._notes if notes.root]
         weighing = math.exp(sum(roots) / max(len(roots), 1)), 1 + STRETCH * noise_share
-        rank, room = max(int(GROUPS_OF_A_BIT * bits**0.5), 1) * GROUP, bits * shard.blocks * BLOCK
+        rank, room = max(round(GROUPS_OF_A_BIT * bits**0.5), 1) * GROUP, bits * shard.blocks * BLOCK
         candidates, fitting, energy = list[_Candidate](), 0, 0.0
         for number, (tile, notes) in enumerate(zip(self.tiles, self._notes, strict=True)):
             if _LEAST_BITS_OF_A_LEVEL * (tile.rows + tile.width) > room:
@@ -180,8 +180,12 @@ class Search:
             self._candidates = [*zip(candidates, bytes_worth_more(needs, worths), strict=True)]
         return energy
 
-    def take(self, size: int) -> tuple[Factors, int]:
-        """The factors for a piece of so many bytes, and the bytes that they leave to blocks."""
+    def take(self, size: int) -> tuple[Factors, int, int]:
+        """The factors for a piece of so many bytes, and the bytes that they leave to blocks.
+
+        It also gives the bytes of the blocks that are worth more than the least candidate.
+        """
+        earned = HEADER.size + (self._candidates[-1][1] if self._candidates else 0)
         factors: Factors = {}
         size -= (_PIECE_BYTES + len(self.fitting)) * bool(self.tiles)
         candidates, self._candidates = self._candidates, []
@@ -195,4 +199,4 @@ class Search:
             notes, size = self._notes[number], size - cost
             notes.taken, notes.rest = notes.taken + 1, 0
         self._candidates = [(it, max(reserved - size, 0)) for it, reserved in self._candidates]
-        return factors, size + HEADER.size * bool(self.tiles)
+        return factors, size + HEADER.size * bool(self.tiles), earned
