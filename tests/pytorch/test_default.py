@@ -1,5 +1,7 @@
 """A job with no option or with `min_bits`, under the real tuner, on a slow link."""
 
+import math
+import os
 import subprocess
 import sys
 
@@ -11,6 +13,7 @@ from torch.utils.data import DataLoader
 from cotune.codecs.streaming import Stream
 from cotune.core.configuration import SAFE_BITS, Setting
 from cotune.torch import Job, Resumable, Session
+from cotune.worker.core import bit_rate
 from tests.pytorch.launching import Launcher
 
 
@@ -91,17 +94,18 @@ def test_a_job_with_no_option_keeps_to_floats(slow_link, tmp_path):
 
 
 def bits_of_each_step():
-    """What the pod was asked to stream, and what it sent."""
+    """What the pod was asked to stream, and what it sent. Only rank 1 finds the link short."""
+    bit_rate._SHORT_WAIT = [math.inf, -1][int(os.environ["RANK"])]
     torch.manual_seed(0)
-    model, steps, code = nn.Linear(512, 512, bias=False), [], Stream.code
+    model, steps, code = nn.Linear(256, 256, bias=False), [], Stream.code
 
     def noted(stream, shard, gradient, on_time, late, *rest, **options):
         pieces = code(stream, shard, gradient, on_time, late, *rest, **options)
-        steps.append((on_time + late, sum(8 * len(it.payload) for it in pieces) / 512**2))
+        steps.append((on_time + late, sum(8 * len(it.payload) for it in pieces) / 256**2))
         return pieces
 
-    Stream.code, loader = noted, DataLoader(torch.randn(4000, 512), 8, shuffle=True)
-    job = Job(model, torch.optim.SGD(model.parameters()), loader, max_steps=80, tolerance=0.02)
+    Stream.code, loader = noted, DataLoader(torch.randn(4000, 256), 8, shuffle=True)
+    job = Job(model, torch.optim.SGD(model.parameters(), 1), loader, max_steps=12, tolerance=0.02)
     for step in job.steps():
         for batch in step:
             step.backward((model(batch) - batch).square().sum(), count=batch.numel())
@@ -109,10 +113,10 @@ def bits_of_each_step():
     return steps[:-1]
 
 
-def test_a_streaming_job_that_its_link_holds_up_turns_to_factors(slow_link, tmp_path):
+def test_all_pods_turn_to_factors_once_the_link_holds_one_up(slow_link, tmp_path):
     launcher = Launcher(tmp_path, "cotune")
     launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "job.ticket"
     slow_link("ticket", "job", "--out", ticket)
     for steps in launcher.run(bits_of_each_step):
         first, *_, last = (sent / asked for asked, sent in steps)
-        assert first > 0.95 and 0.1 < last < 0.45
+        assert first > 0.95 and 0.1 < last <= 0.5

@@ -22,7 +22,7 @@
 #endif
 
 enum { LANES = 8, STRIP = 64, GROUP = 4, TOP_LEVEL = 15, MOST_FACTORS = 128, SURVEY_STEPS = 8 };
-enum { LEAST_SCALE = 27 << 7, MOST_SCALE = 180 << 7 };
+enum { HOLED_STEPS = 4, LEAST_SCALE = 27 << 7, MOST_SCALE = 180 << 7 };
 static const float STEP = 1.25f, STEEPNESS_GAIN = 0.16f, FAR_SHARE = 0.25f, FLATTEST = 1 / 32.f;
 static const float LEAST_ENERGY = 1e-24f, MOST_ENERGY = 1e16f, NEGLIGIBLE = 1e-6f;
 
@@ -210,8 +210,8 @@ INLINE int survey(const Tile *tile, Search *search, Matrix distance, Matrix note
     int fits = !columns || (LEAST_ENERGY < search->energy && search->energy < MOST_ENERGY);
     for (size_t r = 0; r < tile->rows; r++) {
         int is_holed = 0 < counts[r] && counts[r] < columns;
-        fits &= !(is_holed && search->holed[r]);
-        search->holed[r] = is_holed;
+        search->holed[r] = is_holed * (search->holed[r] + 1);
+        fits &= search->holed[r] < HOLED_STEPS;
         weights[r] *= counts[r] && !is_holed, needs[r] *= weights[r];
     }
     return fits;

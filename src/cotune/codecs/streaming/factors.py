@@ -22,12 +22,14 @@ STEP, TOP_LEVEL = 1.25, 15
 # A block that moves steadily is surveyed once in so many steps, and so is a row's gradient.
 SURVEY_STEPS = 8
 FLATTEST = 1 / 32
+# Small updates leave holes by chance, but seldom in one row for so many steps on end.
+HOLED_STEPS = 4
 # As codes, from 2^-100 to 2^53.
 SCALES = range(27 << 7, (180 << 7) + 1)
 # Beyond these a search would leave the range of fp32.
 LEAST_ENERGY, MOST_ENERGY, NEGLIGIBLE = 1e-24, 1e16, 1e-6
 # The rows of a tile's books, which have a column for each of its rows:
-#   its mean squared gradient; the share of its gradient that was zero; whether it had a hole
+#   its mean squared gradient; the share of its gradient that was zero; its last steps with a hole
 STEEPNESS, IDLE, HOLED, BOOKS = range(4)
 
 # A factor, its pod's weight in the mean, and whether that is this pod.
@@ -54,7 +56,7 @@ def search(
     the plain energy, and the rows' mean root and idle share.
 
     A hole is a value that has not moved, though others in its row and its column have. No factor
-    may touch it, so its row waits. If the row has one again at the next step, there are no factors.
+    may touch it, so its row waits. If a row keeps having one, there are no factors.
     """
     distance = (own - agreed).reshape(-1, width)
     gradient, seen = gradient.reshape(-1, width), slice(turn, None, SURVEY_STEPS)
@@ -65,9 +67,9 @@ def search(
     energies, roots, moved = np.square(distance).sum(1), np.sqrt(books[STEEPNESS]), distance != 0
     is_holed = moved.any(1) & (moved.sum(1) < moved.any(0).sum())
     fits = not moved.any() or LEAST_ENERGY < energies.sum() < MOST_ENERGY
-    fits, books[HOLED] = fits and not books[HOLED, is_holed].any(), is_holed
+    books[HOLED] = is_holed * (books[HOLED] + 1)
     readings = float(energies.sum()), float(roots.mean()), float(books[IDLE].mean())
-    if not fits:
+    if not fits or books[HOLED].max() >= HOLED_STEPS:
         return None, *readings
     is_far = energies > blocks.FAR_SHARE * np.square(agreed.reshape(-1, width)).sum(1)
     weights = (roots / usual).clip(np.where(is_far, 1, FLATTEST), 1 / NEGLIGIBLE)
