@@ -35,7 +35,7 @@ class Grouping(NamedTuple):
 
     @classmethod
     def of(cls, optimizer: Optimizer, group: MachineGroup, looks_ahead: bool) -> "Grouping | None":
-        """None unless the optimizer has each parameter just once."""
+        """None unless the optimizer has each parameter just once, and no other with a gradient."""
         groups, numbers = optimizer.param_groups, dict[int, int]()
         for number, each in enumerate(groups):
             numbers |= dict.fromkeys(map(id, each["params"]), number)
@@ -43,6 +43,11 @@ class Grouping(NamedTuple):
         has_twins = len(numbers) < sum(len(each["params"]) for each in groups)
         if has_twins or len(found) < len(group.packing.parameters):
             return None
+        if len(numbers) > len(found):
+            known = set(map(id, group.packing.parameters))
+            others = (it for each in groups for it in each["params"] if id(it) not in known)
+            if any(it.grad is not None for it in others):
+                return None
         names = [state_names(optimizer, each) for each in groups]
         is_one_pass = all(each.get("fused") for each in groups) and not looks_ahead
         size = _FUSED_BATCH_VALUES if is_one_pass else _BATCH_VALUES * torch.get_num_threads()

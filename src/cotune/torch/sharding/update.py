@@ -157,6 +157,11 @@ class Sharding:
         self.is_pending = self.group.agree("step", has_stepped)
         return self.is_pending
 
+    def decline(self) -> None:
+        """In place of a step, for which the others may be waiting. All then step by themselves."""
+        if self.group and self._gradient:
+            self.group.agree("step", False)
+
     def commit(self) -> None:
         if self._sharded and self.is_pending:
             self._sharded.commit()

@@ -277,13 +277,16 @@ class Updater:
 
         def take() -> bool:
             if not is_elementwise(optimizer):
+                self.sharding.decline()
                 return False
             self.edits.compare(self.gradients.parameters)
             with trusting():
                 return step_sharded() or native.step(optimizer)
 
         may_gain = self.script_steps and (self.sharding.group or native.may_serve(optimizer))
-        return self._scripts_step.taken_by(take) if may_gain else nullcontext()
+        if not may_gain:
+            return nullcontext()
+        return self._scripts_step.taken_by(take, self.sharding.decline)
 
     def count(self, progress: Progress, tally: Tally, accumulation: float) -> None:
         """Moves the schedule and the counts of samples on by a step."""
