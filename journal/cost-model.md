@@ -66,6 +66,20 @@ on 4,160 values took 0.6 to 0.9 ms, where a call takes 0.05 to 0.08. The benchma
 So the worst ratio has not been shown to improve, and a quiet run is owed. The model is low for small sums of floats.
 It leaves out that a sender need not decode its own payload. That 1% changed which rung the tuner keeps in one of its tests, which 18 or 22 GB in place of 20 also does.
 
+### With native steps and factors
+
+A quieter machine, with two cores a worker, gave 0.81 to 1.97 under those counts. Sums of floats at 40 MB were the worst. Their chunks are too small to hand to another thread, so the sockets' one
+thread adds and casts them, and makes every call. The model had those run beside the sockets on all cores. It now also counts AdamW as [7 passes](native-steps.md) with no copy, and streaming's factors
+as 4 more. A pass that only reads counts 1.5, as the probe's third pass is a write that a core hides. Then, on three busy cores, once:
+
+| | 32 bits | 16 | 2.7 | streamed: 2; 0.35; 0.0625 |
+| --- | --- | --- | --- | --- |
+| 40 MB | 1.29 | 1.29 | 1.18 | 1.14; 1.45; 1.26 |
+| 250 MB | 1.08 | 1.24 | 1.06 | 1.44; 1.27; 0.85 |
+
+These sizes chose the changes, so they are no fair test, and the quieter machine has not run them. Before the changes, gradients of 4 and 12 MB took up to 3 times the model's time.
+The measured scenario's coder was ten times too quick, being 0.4.0's, so the table for Larkspur below is out of date.
+
 ## Against live runs
 
 `cotune run`, then `python benchmarks/agreement.py SCENARIO DIR`. Simulated over live, one run each.

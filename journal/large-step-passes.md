@@ -61,7 +61,7 @@ bound is 2^-4 of its scale. Its harm was not measured by itself.
 
 | idea | why not |
 | --- | --- |
-| one kernel for scaling, copying and AdamW | It would save about 23 ms of DDP's 970, and must match PyTorch's bits in every release |
+| one kernel for scaling, copying and AdamW | It would save about 23 ms of DDP's 970, and must match PyTorch's bits in every release. It was [built later](native-steps.md), as was the third |
 | stepping by tiles that stay in the cache | Fused AdamW takes 12.5 ms for 26M values in the cache, and 18 from memory. The copies in and out cost more than that saves |
 | sharding a `Session`'s own `optimizer.step()` | `clip_grad_norm_` writes all of `.grad`, so each worker needs its own. With three workers, the copy of the state would take half of what it saves |
 | the norm inside the sum | It is 4 ms of 290, and all workers must get the same bits whatever their shards |

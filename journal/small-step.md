@@ -63,7 +63,7 @@ A limit that the user has set still holds, and a gradient of 32 MB or more is le
 
 ## Together
 
-On the quiet machine, old and new side by side. The first row is the median of three runs in turns with DDP. [The figures](../docs/figures.md#a-steps-cost) have the method and the ranges.
+On the quiet machine, old and new side by side. The first row is the median of three runs in turns with DDP. [The figures](../docs/figures.md#a-steps-cost) have the method.
 
 | | `ctc-speech` | `ssm-audio` | `point-clouds` | `next-item` | `vae-strokes` | `flow-policy` |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -72,6 +72,8 @@ On the quiet machine, old and new side by side. The first row is the median of t
 
 The second row leaves out what runs inside the backward pass, which is the gathering and the page faults. A streamed `flow-policy` has the same loss to the last bit after 260 steps, before and after.
 These models chose the changes, so for a step's cost they are no longer unseen. **A whole run under a controller gained much less**, and [still misses the promise](bugs/slower-than-ddp-on-an-idle-link.md).
+
+Given the same heap, DDP was the quicker: those six took 1.00, 1.04, 1.15, 1.06, 1.18 and 1.04 of its time, in one run. [Native steps](native-steps.md) came later.
 
 ## What did not pay
 

@@ -10,11 +10,17 @@ against 0.92. The two differ in four ways, whose shares have not been measured:
 
 - **`step.py` pins its job and has no controller, so its sender's floor is unlimited.** Under a real grant the yielding window acts, on loopback too. It made 3 to 6 writes
   of a 1.3 MB gradient and its vote, where there had been 2, and some waited for an acknowledgement. One run on a busy machine was 4% slower for it. The window falls to
-  a sixteenth at each round's start, once any round trip has been slow. It could keep its size on a link that has shown no queue, but that needs the tenants' tests.
-- The cluster's six nodes share the workers' four cores.
+  a sixteenth at each round's start, once any round trip has been slow.
+- The cluster's six nodes share the workers' four cores. On a busy machine they and etcd took half a core.
 - The job and DDP run one after the other, and not in turns, and each only once.
 - DDP's page faults vary from none to 6,000 a step, by how its heap happens to lie.
 
 What is left in `step.py` is mostly the cipher, which DDP lacks: 4 to 5 ms for the 5 MB of `vae-strokes`, on a processor without AVX-512.
+
+A later run gave 0.97 to 1.35, with `flow-policy` the worst. Two remedies have come since, and this benchmark has not run with them:
+
+- A trace showed that a round trip of 1 ms, which a busy receiver causes, cut the next round's window. A fast sender now keeps its window unless the queue met its target, or a quarter of the buffer.
+  A step's writes fell from 12.2 to 5.3, in one run each on a busy machine. Senders under 30 MB/s are as before, and faster ones were not tried beside tenants.
+- [The optimizer's step](../native-steps.md) takes 0.3 to 4.5 ms less.
 
 The promise stands as it is, and the benchmark exits with 1. `tests/test_idle_link.py` is expected to fail, though not strictly, as only a clock shows it.
