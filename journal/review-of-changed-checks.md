@@ -55,12 +55,37 @@ Another model, which had written none of them, read the changed and removed asse
 | --- | --- |
 | `test_sharded`: one worker is ended | Weaker in one way: any end of a survivor passed, a crash too. It must now be that signal, or the error of a collective. The saved step is held more tightly than before |
 | `test_session`: a signal inside a step | A barrier was added so that both ranks reach their signal, which left no case of a signal to one. That case is back beside it |
-| `test_default` | Weaker: a job that never left 4 bits would pass |
-| `test_zeros` | Its limit follows the coder's own bound, and so cannot notice a wider one. The rest is stricter |
-| `test_streaming`: the opening | Weaker: it asks for the cautious form, and no longer for the rung |
-| `test_workloads` | Weaker: a mean of three seeds would hide one at three times the limit |
+| `test_default` | Weaker: a job that never left 4 bits would pass. It must now run at the safe rung. Asking that of its last step was wrong: on a busy machine, one job opened there and ended at 4 bits |
+| `test_zeros` | Its limit followed the coder's own bound, so a bound of 0.7 in place of 0.5 passed. Each rung now has its own limit, and that build fails. The rest is stricter |
+| `test_streaming`: the opening | Weaker: it asked only for the cautious form. It asks for 2.7 bits again, with 2, 3, 8 and 24 pods |
+| `test_workloads` | Weaker: a mean of three seeds would hide one at three times the limit. Each is now also held to 0.10; the gaps are 0.084, 0.043 and 0.037 |
 | `test_coder`, `test_record`, `test_no_harm`, `test_terms` | As strict, or stricter. The cancelling range moved down with a finer grid, and kept its ratio |
 | `test_holding`, `test_search`, `test_trainer_relaunches` | Expected failures became assertions. The last asserts a documented difference from stock, exactly, on both sides |
 | `test_trl` | Stricter: four times the steps and a kill, at the same tolerance |
 | `test_preemption`, `test_life`, `test_slow_uploads`, `test_tensor_memory`, `test_sharded_updates`, `test_stores_in_pods`, `test_peers`, `test_bit_rate` | No assertion was changed or removed |
 | `test_access` | The file did not change |
+
+## From `72b5225c` to `573084dc`
+
+A third model, which had written none of them, read every changed or removed line of the tests and the explorer. The history's checks did not change.
+
+| check | verdict |
+| --- | --- |
+| `test_replica`: floods | Its channels now speak first, as a job may have 256 that have not spoken. Nothing tested that limit. A new test does, and fails at 257. The flood test still fails without the limit on those that have spoken |
+| `test_sharded_updates`: a kept gradient | Weaker: it was first copied after `optimizer.step()`, so a step that changed it passed. It is copied before too. The rest is stricter |
+| `test_stories`: a cut-off launch | Sound. It hands over within 6 s of the relaunch, not of the cut's healing. Two launches that cannot reach each other overlap from 15 s to 40 s on both commits, as promise 3 allows |
+| `test_leases`: the same relaunch | An expected failure became its opposite, as the workers now do the handing over. `test_ways_out` asserts that, and that no step is lost |
+| `test_shared_machines`: no stamps | An access takes 0.3 s, not 1 ms, so that the broken build is caught sooner. The sound build faces the same. Torn reads are rare even so (none in 20 seeds), so this test guards the stamps, and the campaign beside it hardly does |
+| both sets of averaged weights | Sound, but `cotune check` now accepts a restart from either set, so it cannot see the two swapped. `test_average` compares the values |
+| `test_operating`, `test_upgrade`, `test_quotas`, `test_data_after_a_kill`, `test_full_links`, `test_schedules` | Stricter: 512 callers for 64, stores that are rolled back, a slow worker found a step sooner, more loaders, and two expected failures that now pass. Two aimed schedules count towards the states that must be met |
+
+The explorer has four new excuses. The first three were switched off for 120 aimed schedules and for the seeds that had prompted them. The last was only read.
+
+| excuse | verdict |
+| --- | --- |
+| an earlier generation's stash is not a pod's state | Sound: it is of a path that the job left. No schedule that was tried needed it |
+| a signal during a hang may leave a stash | Seed 100 needs it. The behaviour is no newer than `72b5225c`, and is what `docs/workers.md` says. The stash must be whole, and a new test shows that its absence is still a breach |
+| a job that ended before an undo reached it keeps its step | Seed 101 needs it. Sound: that checkpoint was acknowledged, so promise 4 forbids going behind it |
+| a hung process does not hold its pod's step | The same as for a paused one, which is waited for only for a while |
+
+Those schedules found an old bug in the explorer's toy. Pods that united from a checkpoint each kept their own number in their state, so their next shards differed and could not be loaded. It is fixed, and its seed is pinned.

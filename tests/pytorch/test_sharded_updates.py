@@ -110,6 +110,8 @@ def train_in_session(make_optimizer, pin, between=None, until=None, before=None)
         with step.update() as has_gradients:
             if has_gradients:
                 before and before(number, model)
+                if between is keeps_gradients:  # The step itself must leave them as they were.
+                    between(-number, model, optimizer, kept)
                 optimizer.step()
                 between and between(number, model, optimizer, kept)
         for _ in range(step.schedule_steps):
