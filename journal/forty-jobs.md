@@ -64,7 +64,29 @@ no accumulation above 4 or coded rung is offered. The compute's crowding and the
 
 The simulator has too little waiting on the scarce spine: it leaves out headers, votes and buffers. It also gives the tuner the held-out loss, where a job reports its training loss.
 
+## The unseen models
+
+Live training at cb4e5a7e and seed 100, once each, with the constants fixed beforehand. [The figures](../docs/figures.md#the-forty-job-fleet) have the times. Parts are as above.
+
+| | batches over DDP's | compute and stragglers | update | spine | the heavy jobs' spine |
+| --- | --- | --- | --- | --- | --- |
+| usual, `joint` | 0.74 | 105 | 8 | 2 | 3 |
+| usual, `fixed:0.125:1:split` | 0.75 | 106 | 8 | 1 | 1 |
+| scarce, `joint` | 0.80 | 107 | 8 | 30 | 47 |
+| scarce, `precision-only` | 0.79 | 105 | 7 | 27 | 38 |
+| scarce, `fixed:0.125:1:split` | 0.83 | 108 | 8 | 17 | 20 |
+
+- `joint` and `precision-only` took the same settings, so they differ only in priorities, and `joint` took 4% longer. Senders had only just [begun to hold priorities](priorities.md) on such a link.
+  The heavy jobs lost, and the light ones gained nothing. In the simulator priorities are level. Try equal priorities among jobs that send what fits, on the seen models first.
+- Waits on the scarce spine are far above the 7 to 9% of the simulator and of live replay on the seen models. We did not find out why. This spine is smaller, at 39 Mb/s, and at a load of 95%
+  forty jobs' votes, headers and fewest bits would about fill what is free. Only fewer exchanges would then help.
+- A lower ceiling is better on a scarce spine, and the tuner does not find it, as it plans for the fewest bits. The simulator had shown 1 to 2% of this, with the recordings' bits scaled
+  by 0.4 for the new coder. Opening at 0.125 bits won back only 0.4% there, and was not taken.
+- The worst job under `joint` took 1.45 times as long as under the fixed setting on the scarce spine, and 1.01 on the usual one.
+- No setting failed, so the two failovers say nothing of a return to one.
+
 ## Not done
 
-The ten unseen models have not run, nor have the single knobs or DDP. Four of the ten have no recordings and no swept peers, so name fixed settings in place of `best-fixed`.
-DiLoCo has no sweep for the scarce race, so `--scarce` refuses it until `python -m benchmarks.races.sweep MODELS --peer diloco --race scarce-mid-curve` has run.
+Each run was made once. `accumulation-only`, DDP, DiLoCo and 0.4.0 have not run on the unseen models, nor has any contender with a round trip or a shared queue.
+Four of the ten have no recordings, so name fixed settings in place of `best-fixed`. The seen models' recordings are older than the streaming of matrices as factors, which costs them about 3% more batches at
+1/16 bit than at 0.25, where the recordings have 10%.

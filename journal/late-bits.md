@@ -34,7 +34,7 @@ target. A run has 0.25 bits except where its column says otherwise, and shares a
 | `translator` | 714 | | | over 1,000 | | |
 
 We had taken harm to add up over a run. For half of these models it hardly does: the pods go on learning, and the agreed weights catch up once the bits are back.
-Over all ten, starving the first 80% costs about 1.15 times the batches, where harm that added up would cost 1.27. The simulator now gives back six tenths of what few bits cost.
+Over all ten, starving the first 80% costs at least 1.14 times the batches, where harm that added up would cost 1.27. The simulator now gives back six tenths of what few bits cost.
 That was set before the last two slow models' runs had ended, and with them it would be nearer a half.
 
 ## Each change by itself
@@ -58,7 +58,10 @@ takes more bits only by lengthening a queue in which all jobs' votes wait.
 In live replay of 30 jobs for 75 s, on a busy machine, waits fell from 10% of a step to 5 to 7%. Most of what is left comes just after the tenants' load rises, when two steps' bytes are already posted.
 
 Other tenants' queue, or a busy machine, holds up a step however little it sends. On four cores that were overloaded, jobs went down to an eighth of their bits beside an idle link. So the job's floor now
-bounds both ways: it goes under an eighth only if a third of its floor would not carry that, and within that third it lets 15% more waiting pass.
+bounds both ways: it goes under an eighth only if a third of its floor would not carry that, and within that third it lets 15% more waiting pass. That did not cure the busy machine. But with a round trip of
+70 ms on the usual spine, it took the simulated fleet from 163.0 s to 148.4, against 121.6 with no distance.
+
+The cure was the kernel's acknowledgements: bits that cross in under 4% of a step are not lowered. In the demo on four cores, the median in a quiet spell went from 0.06 bits to 0.15.
 
 ## The jobs that never finished
 

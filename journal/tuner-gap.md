@@ -133,3 +133,21 @@ patience. Beside two busy loops it then kept 32 bits for all 800 steps, in one r
 
 The unseen fleets ran twice after that. The first gave 1.14, 1.07 and 1.15, and settled in up to 55 s. We then went back to the seen models, on which a prior for streamed batches
 turned out to cost 1 to 2%, and deleted it. [The figures](../docs/figures.md#the-tuner) are of the second run.
+
+## Nine more guesses
+
+Time, in percent, over 297 fleets of seen models. Each ran with random switches, and again with the opposite ones. Standard errors are 0.4, and 1.2 on long fleets. None was taken.
+
+| | usual | scarce | long |
+| --- | --- | --- | --- |
+| no checks | -1.5 | -0.8 | +1.7 |
+| streaming is expected to save a tenth of the batches, even with no average | -0.4 | -0.2 | -2.0 |
+| a steeper prior for the lowest rungs | -0.2 | +1.1 | -0.5 |
+| the critical batch grows more slowly | -0.1 | -0.3 | +0.6 |
+| a further charge for a large batch | -0.1 | -0.2 | -1.2 |
+| an easier way back from streaming | -0.1 | +0.2 | -2.3 |
+| the fit is drawn toward the prior | +0.4 | -0.6 | -1.6 |
+| a bolder opening | -0.3 | -0.2 | -0.1 |
+| a move must gain 4%, not 1.5% | +0.1 | -0.1 | +1.7 |
+
+Only checks clearly cost time. They stay, as nothing else finds a rung that is many times slower than its prior.
