@@ -26,13 +26,15 @@ A flooded queue also leaves packets unanswered. Each cell counts the times that 
 
 | | 200 ms of buffer | 1 s |
 | --- | --- | --- |
-| before | 5 | 8, in 80 s |
+| before | 5 | 8, in 80 s with a wider model |
 | outages; a channel learns from its own late answers | 3 | 2 |
 | instead, any outage that ends adds 2 s for all | 2, 3 | 4 |
 | and at least twenty of the link's round trips | 0, 4 | 0 |
+| and the link itself lasts that much longer | 2, 1 | 1 |
 
 Learning from outages came too late: the first one already dropped a worker. With a round trip of 0.8 s, two lost packets are enough. The round trip is known from the start.
-The four that remain came after links had broken and could not be made again, so a link with an outage now lasts those round trips longer too. At 100% and at 99% of protected load, none was dropped before or after.
+The run with four had links that broke and could not be made again, which led to the last row. That showed no gain in so few runs. Two of its four are workers that were taken to flap, as no step came to show otherwise.
+At 100% of UDP, and at 99% of protected load, none was dropped by the old build or by the first version.
 
 ## Slow machines
 
@@ -49,6 +51,9 @@ Setting aside every worker that has no micro-batch would be simpler. But a rank 
 
 Of seeds 4400000 to 4401199 and 4500000 to 4501199, and 400 more in each of the three variants, two still fail the judge with no fault in the product's logic.
 In 4410075, with extra workers, the made-up store drew a delay beyond the signal's grace. In 4500377 a paused heir left a step in stashes only, and the relaunch resumed from it. A third is [an open bug](bugs/pods-can-stash-different-steps.md).
+
+After the last fix, two of seeds 4600000 to 4601199 fail the judge, and neither has been traced. In 4600595 a signalled worker leaves during a flood with its step not saved.
+In 4600923 a worker is told that another launch has taken over, though there is none, and its launcher restarts it.
 
 ## A kill every minute
 

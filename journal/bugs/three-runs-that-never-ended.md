@@ -12,4 +12,6 @@ A model met these in benchmarks and the audit, and none was explained at the tim
 We then tried to bring the last about in the simulator: a tuned job of four workers, three of them killed each minute and back after 18 s, as under torchrun. Over four recordings and
 five seeds each, it took 1.39 to 1.53 of its calm time, and never missed. The simulator replays losses, so it cannot show what a restart does to a real optimizer. The failed run's history was not kept.
 
-So no test shows it. One marked as expected to fail would pass every time, and tell nothing.
+Two more live tries, on four overloaded cores, made too few steps to give a curve. So it is neither explained nor shown to be gone.
+
+No test shows it. One marked as expected to fail would pass every time, and tell nothing.
