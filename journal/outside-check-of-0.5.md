@@ -157,3 +157,51 @@ another fair shuffle. It needs no growth: `tests/pytorch/test_shuffle_after_a_ki
 - **The cautious coder,** while it was the default. Four workers on a 10 Mb/s link took 220 steps through 19 kills and signals. Ranks never differed, and the export was their last step. Nothing spoiled that comparison as a control.
 
 Several clusters did not start within 60 s, while others started or ran on the same two cores. Power cuts, cut networks and a streaming job under store faults were not tried.
+
+## A third check
+
+Again somebody who had written none of it tried the native steps, streamed factors, shared restores and hand-overs. The runs followed the trunk from `714669fe` to `adcd2852`, on four cores of an
+overloaded machine, with throwaway scripts. No fault gave wrong weights. A `Session`'s sharded step failed in three ways with no fault, and each case was run again after its fix.
+
+| habit | before | fixed by | after |
+| --- | --- | --- | --- |
+| a `.grad` or a moment becomes another view at the same address, as by `.t()` or `expand` | wrong weights, with no error | `51c639d9` | equal to PyTorch |
+| a frozen or late-added parameter gets a gradient by hand, and the block ends with `zero_grad` | it never moved | `fc2fac76` | equal |
+| one rank alone adds a step hook in mid-run, or passes a closure | the job hung | `fc2fac76` | equal |
+
+Two promises of streaming did not hold as they were written. Neither was tried on an earlier build.
+
+- A cut left two pods a step apart, and both were then pre-empted. Each stashed its own step, so the next launch went back to the last checkpoint. That was one of three such trials.
+- The weights do not hold each sample within rounding, probably as a settling drops what it leaves. With SGD on a linear loss at 0.25 bits and no fault, matrices ended 0.3 to 0.4 of one step from plain PyTorch's
+  after 82 steps. A vector of 96 values with small gradients ended 3.2 steps away. With two pre-emptions those were 0.5 to 0.9 and 6.5, and with other faults 0.4 to 1.1 and 6.5 to 12.
+  So this comparison could miss one piece that landed twice.
+
+### Steps
+
+About 28,000 native steps with random options and extreme values were compared with PyTorch's. The differences that were read were a zero's sign at an integer rate of 0, and a missing NaN at a decay of 1e-50.
+
+Another 58 live runs each drew an optimizer, up to seven habits, a SIGTERM and a SIGKILL. In 53, every step's weights and state equalled stock PyTorch's. Two met the first find, and two were refused for freezing a layer.
+One differed after a resume. It gave fused SGD a transposed gradient, whose strides that stock kernel may ignore; this was not followed up.
+In 24 runs with clipping and NaN batches, summed, coded or streamed, the native step changed no bit.
+
+### Faults
+
+Four workers trained in two pods, and each machine had its own network namespace. **Exact** is as above, but with no average. A reference that was one step off never matched.
+
+| setting | faults | steps | result |
+| --- | --- | --- | --- |
+| 32, `Session` | 23 kills, pauses, cuts and relaunches | 283 | exact; no step given up |
+| 32, `Job`, 9M values | 17, of which 13 were aimed at a restore, 2 of them at a store node | 106 | exact; no step given up |
+| 32, `Job` | 24 hand-overs to other machines, 16 with a cut, pause or kill | 721 | exact; no step given up |
+| 32, `Job` | 5 spells at 2 to 8 Mbit/s, with room for up to 3 s of queue | 159 | exact; nobody was set aside |
+| 0.7, split or late, mostly as blocks | 59, with whole pods lost | 526 | ranks equal; it went back 11 times, 10 of them as the manual says |
+| 0.25, as factors, in four runs | 39 | 690 | ranks equal; no step given up |
+
+A script that writes to its weights gave up its steps since the last checkpoint when the other of two workers was killed just afterwards. A relaunch on the same machine fails with
+`already runs on this machine` while the earlier rank 0 is still saving. Both say why.
+
+### Factors
+
+In 396 random cases with odd shapes, masks, and huge or non-finite values, pods agreed to the bit, with numpy's kernels in one and native ones in the others. In 14, a step took over 1.3 times its bits
+after the weights had stopped moving. Of 507,000 damaged payloads, 365,000 were refused with nothing changed, and the rest landed without a crash.
+A streaming job that 0.4.0 had stashed resumed at its step and finished. A streaming checkpoint in 0.4.0's store was not tried, nor was random packet loss.
