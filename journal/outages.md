@@ -52,8 +52,8 @@ Setting aside every worker that has no micro-batch would be simpler. But a rank 
 Of seeds 4400000 to 4401199 and 4500000 to 4501199, and 400 more in each of the three variants, two still fail the judge with no fault in the product's logic.
 In 4410075, with extra workers, the made-up store drew a delay beyond the signal's grace. In 4500377 a paused heir left a step in stashes only, and the relaunch resumed from it. A third is [an open bug](bugs/pods-can-stash-different-steps.md).
 
-After the last fix, two of seeds 4600000 to 4601199 fail the judge, and neither has been traced. In 4600595 a signalled worker leaves during a flood with its step not saved.
-In 4600923 a worker is told that another launch has taken over, though there is none, and its launcher restarts it.
+After the last fix, two of seeds 4600000 to 4601199 fail the judge. In 4600595 the pods stash different steps, which is that open bug again.
+In 4600923, which has not been traced, a worker is told that another launch has taken over, though there is none, and its launcher restarts it.
 
 ## A kill every minute
 
