@@ -1,7 +1,7 @@
 # The default's bound, and why the cautious form is not yet the default
 
 A job may get the cautious form unasked only if its final loss stays within 2% of exact training's on 2, 4 and 8 pods, and a reader of its code fails to break it in an hour.
-**That does not hold yet, so `CAUTIOUS_BY_DEFAULT` is off.** Three readers have each broken it. Their finds are cured, but for one that no lossy sum avoids, and no version has lasted an hour.
+**That does not hold yet, so `CAUTIOUS_BY_DEFAULT` is off.** Three readers have each broken it. No version has lasted an hour, and three recipes still pass the limit.
 
 All figures are real training with the pods emulated, in percent above exact training at paired seeds.
 
@@ -109,7 +109,7 @@ their limits at two or three seeds, and a matrix of two rows on columns of 300 Â
 
 ## The corpus, on the coder of 40f94a97
 
-Seeds are 200 and 201. Later cures can change these runs.
+Seeds are 200 and 201. Later cures change every such run.
 
 | what | pods | seeds | result |
 | --- | --- | --- | --- |
@@ -120,7 +120,8 @@ Seeds are 200 and 201. Later cures can change these runs.
 
 ## Before it is turned on
 
-1. Have a new reader try the present coder for an hour. The last one's rules for what counts as a break are in its report.
+1. Cure `PADDED_SHORT_BATCH`, for which the encoder needs the step's count, and `NOISY_ROWS_AND_OUTLIER`. `REPEATED_INPUTS` is judged on data unlike its training data, and no bound cures
+   all of its forms. We put it outside the promise only after it was found. Then have a new reader try for an hour. The last one's rules are in its report.
 2. Then run the seeds. `default-bound.jsonl` has the exact runs so far, which no constant changes, and `final_loss.py train --first-seed 200` goes on from it.
    One seed of the 29 models takes about five core-hours for all three counts of pods.
 3. `resnet` and `resnet18-tune` differ by about 4 and 15% between paired runs, at a bound of 0.0625. The second would need hundreds of seeds for the standard error that is asked.
