@@ -44,7 +44,7 @@ The gradient's share of noise cannot tell them from `flow-policy`, which gains t
 
 - **A third of the bits** matched blocks' final loss to within 0.8 on eight models, at one seed. But at two fifths `resnet` ended 2.3 ± 0.7% above exact training and `ctc-speech` 2.4 ± 0.4, where blocks had 1.3 and 1.9. At 0.65 and a higher rank `resnet` had 1.6. We took a half, with that rank.
 - **Blocks got all the bytes that the limit on rank left.** A few biases then crossed late and nearly whole, and `gru-waves` swung, to a gap of 3.9.
-- **Dense matrices no longer pooled single second moments,** as those take a quarter of what four pods now send. `next-item` then ended 2.9% above, against 1.7. It was put back.
+- **Dense matrices no longer pooled single second moments,** as those take a quarter of what four pods now send. `next-item` then ended 2.9% above, against 1.7. It was put back, and one more seed ended 1.5% above.
 - **A row with a zero in two steps on end** sent its tile back to blocks. Small updates leave such zeros by chance, so it is now four steps.
 - **Factors on any link.** They take 1 to 5 ms more than blocks, which is all that they save on two pods in this fleet. So they wait until the link is short.
 
