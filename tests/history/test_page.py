@@ -98,9 +98,9 @@ def test_a_fault_names_the_job_that_it_held_up(tmp_path):
     faults += fault(50, "kill", "worker:b:0", 10)
     events = simulate(sample(tmp_path, rest=JOB.format(name="b") + faults), "untuned")
     held = {each.text: each.held for each in content_of(events).faults}
-    # A job waits 10 s for a silent worker and none for a dead one, and then goes on without it.
+    # A job waits 8.5 s for a paused worker and none for a dead one, and then goes on without it.
     # It also loses the step under way, and stands still while the worker comes back.
-    for name, text, wait_s in (("a", "pause worker:a:1", 10), ("b", "kill worker:b:0", 1.5)):
+    for name, text, wait_s in (("a", "pause worker:a:1", 8.5), ("b", "kill worker:b:0", 1.5)):
         lost, back = (each.held_up_s for each in results(events).regroups if each.job == name)
         assert held[text] == {name: pytest.approx(lost + back)}
         at = next(e.at for e in events if isinstance(e, ev.Fault) and text.endswith(e.target))
