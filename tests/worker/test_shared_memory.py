@@ -72,7 +72,11 @@ def until(condition):
 
 
 def is_halted(process):
-    return not process.is_alive() or "stopped" in Path(f"/proc/{process.pid}/status").read_text()
+    status = Path(f"/proc/{process.pid}/status")
+    try:
+        return not process.is_alive() or "stopped" in status.read_text()
+    except (FileNotFoundError, ProcessLookupError):  # It was reaped between the two checks.
+        return True
 
 
 @pytest.mark.parametrize(
