@@ -105,9 +105,10 @@ The rate follows the number of downloads, and not the number of callers, the cre
 which both pods read in full. That machine's disk was not timed, and the 5.5 GB/s above may have been another host's. A like disk gave 3.3 and 3.7 GB/s to 6 and 12 direct readers, and 1.2 to 2.3 through the page cache.
 
 So restores of one object at one moment now share its pieces in the node's memory. Each still hashes all that it sends, and a check or a copy always reads the disk.
-If the inference is right, the downloads fall to about 1.8 s and the restore to about 3 s. **This has not been timed on a quiet machine.**
+We expected about 3 s. **Three runs on a quiet machine took 5.85, 4.16 and 4.22 s,** so the disk was not the only bound.
+Their saves took 7.5, 6.9 and 6.4 s, against 5.2 to 5.4 before. The old build was not run beside them, so either the host or these changes may be the cause.
 
-In the same run, two snapshots held the job for 0.48 and 0.44 s, of which 0.27 s went on the check of the weights and its wait for the script. The steps after them were 1.3 and 0.8 s longer than usual, or 0.59 and 0.36 s a GB.
+In the timeline's run, two snapshots held the job for 0.48 and 0.44 s, of which 0.27 s went on the check of the weights and its wait for the script. The steps after them were 1.3 and 0.8 s longer than usual, or 0.59 and 0.36 s a GB.
 So the stall is not the first use of the buffer, as we had thought. About half of it comes after the copy, while the upload runs beside the step.
 
 ## A collapse under overload
@@ -127,7 +128,7 @@ A silent peer is still missed after 3 s, but its poll waits for 20 s. The forty 
 
 ## What is left
 
-- A restore's floor of 2 has not been shown to be met, and the stall misses its floor.
+- A restore and the stall both miss their floors.
 - Callers still dial about 17 times for each put to a starved store, though most of those calls now cost the node little.
 - Threads in a worker's uploads alone may keep the shorter stall at less cost. That has not been timed.
 - Weights still arrive in new memory and are then copied, for 0.15 s. Moments stay where they arrive.
