@@ -485,6 +485,22 @@ def test_a_risky_setting_holds_checkpoints_back_only_for_a_while(failovers):
     assert world.now - began > LONGEST_TRIAL_S and job.configuration.setting == SAFE
 
 
+@pytest.mark.parametrize("failover", [False, True])
+def test_one_slow_step_does_not_end_a_young_trial(failover):
+    world = World()
+    job = world.start()
+    world.change(job, BAD, risky=True)
+    began = world.now
+    for steps, seconds in [(10, 0.25)] * 15 + [(1, 3.0), (5, 0.25), (5, 0.25)]:
+        job.step(steps, seconds)
+        if failover:
+            world.elect()
+        world.settle()
+        world.tick()
+        world.settle()
+    assert world.now - began < LONGEST_TRIAL_S / 2 and job.configuration.setting == BAD
+
+
 def test_a_loss_that_levels_off_on_a_slow_link_does_not_drive_the_job_to_32_bits():
     run = Run(declared(max_samples=10**9, tolerance=0.02), CONGESTED_S)
     assert {each.bits for each in run.train(1500, floor=3.5)[-500:]} == {0.35}

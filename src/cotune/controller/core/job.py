@@ -230,12 +230,17 @@ class Job:
     def with_account(self, record: JobRecord) -> JobRecord:
         return replace(record, account=self.books.account)
 
-    def on_trial_s(self, now: float) -> float:
-        """How long risky settings have been in force. Steps tell of the time before a failover."""
+    def has_been_on_trial(self, now: float, seconds: float) -> bool:
+        """For over so long. Its steps tell of the time before a failover."""
         if not (self.confirmed and self.confirmed.risky):
-            return 0.0
-        steps = self.step - self.confirmed.effective_step
-        return max(now - self._trial_began_at, steps * self.progress.step_s)
+            return False
+        first, step_s = self.confirmed.effective_step, self.progress.step_s
+        steps = self.step - first
+        # The last step may have met a spike in the load. The trace is dearer, but has the mean.
+        spans = self.trace.spans() if steps * step_s > seconds else ()
+        if timed := [span for span in spans if span.first >= first]:
+            step_s = sum(span.seconds for span in timed) / sum(span.steps for span in timed)
+        return max(now - self._trial_began_at, steps * step_s) > seconds
 
     def trains_on(self, now: float) -> bool:
         """Its newest generation still reports, so it can save for another launch."""

@@ -54,7 +54,7 @@ def _forced(
             return _safe(job.proven, spec, failed), Reason(
                 "frozen", "tuning is frozen, which ends the trial"
             )
-        if job.on_trial_s(now) > LONGEST_TRIAL_S:
+        if job.has_been_on_trial(now, LONGEST_TRIAL_S):
             return _safe(job.proven, spec, failed), Reason(
                 "overdue", "the trial held checkpoints back"
             )
