@@ -490,7 +490,7 @@ def test_one_slow_step_does_not_end_a_young_trial(failover):
     world = World()
     job = world.start()
     world.change(job, BAD, risky=True)
-    began = world.now
+    began, before = world.now, len(job.ran)
     for steps, seconds in [(10, 0.25)] * 15 + [(1, 3.0), (5, 0.25), (5, 0.25)]:
         job.step(steps, seconds)
         if failover:
@@ -498,7 +498,8 @@ def test_one_slow_step_does_not_end_a_young_trial(failover):
         world.settle()
         world.tick()
         world.settle()
-    assert world.now - began < LONGEST_TRIAL_S / 2 and job.configuration.setting == BAD
+    assert world.now - began < LONGEST_TRIAL_S / 2
+    assert {setting for *_, setting in job.ran[before:]} == {BAD}
 
 
 def test_a_loss_that_levels_off_on_a_slow_link_does_not_drive_the_job_to_32_bits():
