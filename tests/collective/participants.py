@@ -10,7 +10,7 @@ import numpy as np
 from cotune.codecs.ladder import spec_of
 from cotune.collective import TreeExchange
 from cotune.collective.core.plan import Plan
-from cotune.core.configuration import Grant, Setting, Stamp
+from cotune.core.configuration import Grant, Packing, Setting, Stamp
 from cotune.core.tickets import Ticket
 from cotune.lab.replay.exchange import StandInExchange
 from cotune.transport.segments import shared_zeros
@@ -52,10 +52,9 @@ class Member:
 
 
 class Participants(list):
-    def begin(self, stamp, bits, **way):
-        attempts = [
-            member.exchange.begin(stamp, spec_of(Setting(bits, 1)), **way) for member in self
-        ]
+    def begin(self, stamp, bits, packing=Packing.NONE, **way):
+        spec = spec_of(Setting(bits, 1), packing=packing)
+        attempts = [member.exchange.begin(stamp, spec, **way) for member in self]
         for member, attempt in zip(self, attempts, strict=True):
             attempt.ready(len(member.shapes))
         return attempts

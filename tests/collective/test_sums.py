@@ -7,7 +7,7 @@ import torch
 from cotune.codecs.chunks import MOST_FLOATS
 from cotune.codecs.spec import FP32
 from cotune.collective.core import layout, plan
-from cotune.core.configuration import Stamp
+from cotune.core.configuration import Packing, Stamp
 from cotune.core.labels import Kind
 from cotune.lab.costs import StandIn, round_cost
 from cotune.lab.hardware import Hardware
@@ -61,6 +61,23 @@ def test_the_result_is_the_sum_and_the_same_on_every_worker(pod_of, machines):
                 pods = len(members.plan.pods)
                 assert gateways == (members.plan.gateways_per_pod * pods if pods > 1 else 0)
             assert not any(member.troubles for member in members)
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize(("pod_of", "machines"), ALL.values(), ids=ALL)
+def test_packing_saves_bytes_and_changes_no_bit_of_the_result(pod_of, machines):
+    async def run():
+        async with participants(pod_of, SHAPES, machines=machines) as members:
+            for rank, member in enumerate(members):
+                member.gradient[:] = np.random.default_rng(rank).normal(size=len(member.gradient))
+            results, sent = set(), []
+            for step, packing in enumerate(Packing, 1):
+                reports = await members.round(step, 16.0, packing=packing)
+                results |= {member.result.tobytes() for member in members}
+                sent.append(sum(it.transfer.sent_bytes for it in reports if it.transfer))
+            assert len(results) == 1
+            assert max(sent[1:]) <= 0.85 * sent[0]
 
     asyncio.run(run())
 

@@ -14,6 +14,7 @@ from cotune.codecs.streaming import Stream
 from cotune.core.configuration import SAFE_BITS, Setting
 from cotune.torch import Job, Resumable, Session
 from cotune.worker.core import bit_rate
+from cotune.worker.core.packing import PackingChoice
 from tests.pytorch.launching import Launcher
 
 
@@ -85,12 +86,24 @@ def test_a_script_that_edits_its_gradients_gets_no_coding_noise(slow_link, tmp_p
     assert first < 8 and later and min(later) >= 32
 
 
-def test_a_job_with_no_option_keeps_to_floats(slow_link, tmp_path):
+def train_unpacked(options):
+    PackingChoice.observe = lambda *_: None
+    return train(options)
+
+
+def test_a_job_with_no_option_sums_floats_in_far_fewer_bytes_to_the_same_bits(slow_link, tmp_path):
     launcher = Launcher(tmp_path, "cotune")
     launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "job.ticket"
     slow_link("ticket", "job", "--out", ticket)
-    (results, _), _ = launcher.run(train, {"max_steps": 5})
+    (results, gauges), _ = launcher.run(train, {"max_steps": 7})
     assert {each.setting for each in results} == {Setting(16, 1)}
+    assert gauges["cotune/sent_bits"] < 10
+    assert "Coded sums took" in slow_link("explain", "job")
+    launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "plain.ticket"
+    slow_link("ticket", "plain", "--out", ticket)
+    (plain, gauges), _ = launcher.run(train_unpacked, {"max_steps": 7})
+    assert "cotune/sent_bits" not in gauges
+    assert [(it.loss, it.grad_norm) for it in results] == [(it.loss, it.grad_norm) for it in plain]
 
 
 def bits_of_each_step():

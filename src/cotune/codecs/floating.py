@@ -2,7 +2,7 @@
 
 A payload is the values, end to end. If most are zero it has only the others, then their patterns,
 and then the length of those. A payload without patterns is known by its size, so a dense gradient
-pays nothing for them. journal/zeros.md has the measurements.
+pays nothing for them. journal/zeros.md has the measurements. A packed one ends in a length of 0.
 """
 
 from collections.abc import Iterable, Sequence
@@ -15,8 +15,10 @@ import numpy as np
 from cotune.codecs.chunks import MOST_FLOATS
 from cotune.codecs.interface import Payload, Usage
 from cotune.codecs.kernels import add_up
+from cotune.codecs.lossless.packer import Packer
 from cotune.codecs.patterns import Outline, Pattern
 from cotune.codecs.spec import FP32, CodecSpec
+from cotune.core.configuration import Packing
 from cotune.core.gradients import Floats, Shapes, Values
 
 # With more of its values live, leaving out a chunk's zeros costs more time than it saves bytes.
@@ -29,6 +31,7 @@ _SURE_GLANCE, _SURELY_DENSE = 256, 0.75
 # The least stretches of a gradient that are judged, and the values of each.
 _GLANCED = 64
 _LENGTH_BYTES = 4
+_PACKED = bytes(_LENGTH_BYTES)
 
 
 class _Zeros(msgspec.Struct, array_like=True):
@@ -49,6 +52,9 @@ class FloatCoder:
         # By sender: as last committed, and in the round under way.
         self._patterns: dict[int, list[Pattern]] = {}
         self._next_patterns: dict[int, list[Pattern]] = {}
+        self._packer = Packer(shapes, spec.packing is Packing.GUESSES) if spec.packing else None
+        # What it last packed, and the plain values, which saves it unpacking them.
+        self._packed: tuple[bytes, memoryview] | None = None
 
     def encode(self, pod_sum: Floats, step: int, out: Floats | None = None) -> Payload:
         self.abandon()
@@ -64,7 +70,8 @@ class FloatCoder:
         return payload
 
     def finish(self, payloads: Sequence[Payload], out: Floats) -> None:
-        views = [memoryview(payload).cast("B") for payload in payloads]
+        views = [self._unpacked(memoryview(payload).cast("B")) for payload in payloads]
+        self._packed = None
         add_up([view for view in views if len(view) == self.size], out)
         for view in views:
             if len(view) != self.size:
@@ -74,14 +81,14 @@ class FloatCoder:
         self._patterns |= self._next_patterns
 
     def abandon(self) -> None:
-        self._next_patterns, self.usage = {}, Usage()
+        self._next_patterns, self.usage, self._packed = {}, Usage(), None
 
     def scale_residuals(self, share: float) -> None:
         pass
 
     def _write(self, sender: int, values: Floats) -> Payload:
         if not _is_mostly_zero(values):
-            return self._plain(values)
+            return self._pack(self._plain(values))
         last, tensors = self._last_patterns(sender), [values[place] for place in self._places]
         patterns = self._next_patterns[sender] = list(map(Pattern.next_of, last, tensors))
         told = msgspec.msgpack.encode(_Zeros(sender, list(map(Pattern.outline, patterns, last))))
@@ -95,6 +102,22 @@ class FloatCoder:
             exact, values = values, np.empty(len(values), self._type)
             add_up([exact.data], values)
         return values.view(np.uint8).data
+
+    def _pack(self, plain: memoryview) -> Payload:
+        if not self._packer or len(packed := self._packer.pack(plain) + _PACKED) >= self.size:
+            return plain
+        self._packed = packed, plain
+        return packed
+
+    def _unpacked(self, payload: memoryview) -> memoryview:
+        if not self._packer or len(payload) == self.size or payload[-_LENGTH_BYTES:] != _PACKED:
+            return payload
+        if (own := self._packed) and len(own[0]) == len(payload) and own[0].startswith(payload):
+            return own[1]
+        try:
+            return self._packer.unpack(payload[:-_LENGTH_BYTES])
+        except ValueError as error:
+            raise ValueError(f"a payload is refused: {error}") from error
 
     def _add_sparse(self, payload: memoryview, out: Floats) -> None:
         zeros = self._zeros_in(payload)

@@ -6,7 +6,7 @@ from math import ceil, inf, log2, prod
 from msgspec import Struct
 
 from cotune.codecs.bounded.format import matrices
-from cotune.core.configuration import BOUNDED_RUNGS, FULL_BITS, HALF_BITS
+from cotune.core.configuration import BOUNDED_RUNGS, FULL_BITS, HALF_BITS, Packing
 from cotune.core.gradients import Shapes
 
 # A vector gets a finer grid, and each tensor has a head.
@@ -34,6 +34,8 @@ class CodecSpec(Struct, frozen=True):
     whitened: bool = False
     # Of the noise that the bound allows, what this sender may add. At 0 it sends exact values.
     noise_share: float = 1.0
+    # Only for bfloat16.
+    packing: Packing = Packing.NONE
 
     def __post_init__(self) -> None:
         given = [number for number in (self.bound, self.bits) if number is not None]
@@ -45,9 +47,9 @@ class CodecSpec(Struct, frozen=True):
         return self.form in (Form.CAUTIOUS, Form.BOLD)
 
     @property
-    def is_floating(self) -> bool:
+    def is_plain(self) -> bool:
         """Such a codec treats each value alone, so a gradient may be cut anywhere."""
-        return self.form in (Form.FP32, Form.BF16)
+        return not (self.is_bounded or self.packing)
 
     @property
     def feedback(self) -> bool:

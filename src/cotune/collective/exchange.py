@@ -99,7 +99,7 @@ class TreeExchange:
         if self._spine is None or spec != self._spine.spec:
             if not self._has_all_shards(self._seat.plan):
                 raise CotuneError(f"each pod needs all {self._pod_shards} of its shards' workers")
-            self._seat = self._seats[-1 if spec.is_floating else 0]
+            self._seat = self._seats[-1 if spec.is_plain else 0]
             self._spine = self._spine_for(spec)
             self._arrivals.memory.clear()
             share = self.pacer.share if self.pacer else 0

@@ -21,7 +21,7 @@ class Spine:
     """Lasts for as long as its codec does. Its coders take over the state of those `before`."""
 
     def __init__(self, seat: Endpoint, spec: CodecSpec, before: "Spine | None") -> None:
-        self.spec, self._is_floating = spec, spec.is_floating
+        self.spec, self._is_plain = spec, spec.is_plain
         plan, pods = seat.plan, len(seat.plan.pods)
         size = 4 * len(seat.buffers.gradient) * seat.pod_shards
         # Over this pod's link, in one round, until one has shown how many there really are.
@@ -50,8 +50,8 @@ class Spine:
         if len(duty.owners) == 1:
             return terms
         chunk, work, coder = duty.chunk, post.work, self.coders[duty.chunk.start]
-        run = work.add if self._is_floating else work.code
-        begins = len(duty.owners) == 2 and not self._is_floating
+        run = work.add if self._is_plain else work.code
+        begins = len(duty.owners) == 2 and not self._is_plain
         begun = len(own) * (begins and self._begun + len(own) <= _MOST_BEGUN_VALUES)
         total = _room(post, begun) if begun else None
         self._begun += begun
@@ -69,27 +69,27 @@ class Spine:
         return [total.data]
 
     def usage(self) -> Usage:
-        return Usage.total(() if self._is_floating else [it.usage for it in self.coders.values()])
+        return Usage.total(() if self._is_plain else [it.usage for it in self.coders.values()])
 
     async def assist(self, post: Post, duty: Duty) -> None:
         """On the pod's other workers. Gateways relay frames by themselves, so none has to."""
 
     def _are_terms(self, coder: Coder, payloads: list[Payload]) -> bool:
-        """A floating codec sends values with few zeros as they are."""
-        return self._is_floating and {memoryview(it).nbytes for it in payloads} == {coder.size}
+        """A plain codec sends values with few zeros as they are."""
+        return self._is_plain and {memoryview(it).nbytes for it in payloads} == {coder.size}
 
     def _encode(
         self, post: Post, duty: Duty, own: Values, terms: list[Payload], total: Floats | None
     ) -> Payload:
-        is_plain = self._is_floating and is_dense(own)
-        wanted = self._type if is_plain else np.dtype(np.float32)
+        is_as_given = self._is_plain and is_dense(own)
+        wanted = self._type if is_as_given else np.dtype(np.float32)
         if len(terms) > 1 or own.dtype != wanted:
-            is_lent = is_plain and duty.gateway in post.seat.near and not post.courier
+            is_lent = is_as_given and duty.gateway in post.seat.near and not post.courier
             own = np.frombuffer(post.take(len(own) * wanted.itemsize, is_lent), wanted)
             add_up(terms, own)
         coder = self.coders[duty.chunk.start]
         coder.abandon()
-        return own.data if is_plain else coder.encode(own, post.stamp.step, total)
+        return own.data if is_as_given else coder.encode(own, post.stamp.step, total)
 
     async def _swap(self, post: Post, duty: Duty, payload: Payload) -> list[Payload]:
         """The payloads whose sum is the result: the same ones, in the same order, in every pod."""
@@ -105,7 +105,7 @@ class Spine:
             payloads.append(payload if owner == rank else await post.receive_across(owner, chunk))
         if len(others) == 1:
             return payloads
-        run = post.work.add if self._is_floating else post.work.code
+        run = post.work.add if self._is_plain else post.work.code
         merged = await run(duty.chunk, self.coders[duty.chunk.start].merge, payloads)
         return [post.send_across(others, chunk, merged)]
 

@@ -4,6 +4,7 @@ Throughout cotune, sizes are bytes, rates are bytes a second and times are secon
 generations, versions and entry numbers count from 1; ranks, pods, replicas and attempts from 0.
 """
 
+from enum import IntEnum
 from math import sqrt
 from typing import Literal, TypeAlias
 
@@ -58,6 +59,16 @@ BOUNDED_RUNGS: dict[float, tuple[Form, float]] = {
 SAFE_BITS = next(bits for bits, rule in BOUNDED_RUNGS.items() if rule == ("cautious", SAFE_BOUND))
 # Any other rung fixes the bits, and the bound follows. The form is cautious from so many on.
 _LEAST_CAUTIOUS_BITS = 1.5
+
+
+class Packing(IntEnum):
+    """How a sum at 16 bits saves bytes on the spine. Its result is the same, to the bit."""
+
+    NONE = 0
+    # The bytes that hold the exponents are compressed.
+    BYTES = 1
+    # Matrices go as factors, and each value's distance from their product.
+    GUESSES = 2
 
 
 def in_pod_bits(rung: float) -> float:

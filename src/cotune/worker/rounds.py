@@ -185,7 +185,7 @@ class Rounds:
     def begin(self, spec: CodecSpec, in_one_trip: bool = False) -> None:
         """Only a step can go `in_one_trip`, as the lead then decides on its own pod's vote."""
         self._spec, self._final_tensors = spec, 0
-        self._defers_last = spec.is_floating and self._plan.gradient_bytes <= _MOST_DEFERRED_BYTES
+        self._defers_last = spec.is_plain and self._plan.gradient_bytes <= _MOST_DEFERRED_BYTES
         if in_one_trip and self.exchange.can_keep(spec):
             self.trip = Trip(self.parcels, self._plan, self._placement.rank, self.stamp)
         self._begin_attempt(spec)

@@ -77,7 +77,7 @@ async def summed_step(
     setting, noise_share = rounds.configuration.setting, 1.0
     if context.spec.guards(setting) and follows(context.trainer, LimitsNoise):
         noise_share = context.trainer.noise_share
-    spec = spec_of(setting, context.spec.whitens, noise_share)
+    spec = spec_of(setting, context.spec.whitens, noise_share, orders.packing)
     if follows(context.trainer, HasBf16Gradient):
         context.trainer.sums_in_bf16 = spec != FP32
     rounds.begin(spec, in_one_trip=True)

@@ -13,6 +13,7 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
+from cotune.codecs.interface import Usage
 from cotune.codecs.streaming import Piece, shard_count
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Signals
@@ -123,7 +124,8 @@ class EmulatedJob:
             pod.script.note(result)
         result, applied = outcomes[0]
         self.spine.scale_residuals(applied.residual_share)
-        self.signals = with_usage(applied.signals, self.setting, self.spine.usage)
+        usage = self.spine.usage if self.setting.form else Usage()
+        self.signals = with_usage(applied.signals, self.setting, usage)
         self._rate_share = applied.rate_share
         return result
 

@@ -130,6 +130,8 @@ class Timing(Struct, array_like=True):
             return
         if sent_bits := step.signals.sent_bits:
             _add(self.sent_bits, setting.bits, sent_bits)
+        elif not setting.form:  # Its floats are no longer packed.
+            self.sent_bits.pop(setting.bits, None)
         if sent and (nominal := _payload_bytes(spec, sent_bits or self._bits(spec, setting.bits))):
             _add(self.overhead, setting.bits, sent / nominal)
         _add(self.pod_s, setting.bits, parts.pod_s)

@@ -6,7 +6,7 @@ from typing import Literal
 from msgspec import Struct, field
 
 from cotune.codecs.interface import Usage
-from cotune.core.configuration import Configuration, Grant, Position, Stamp
+from cotune.core.configuration import Configuration, Grant, Packing, Position, Stamp
 from cotune.core.entries import Manifest, Shard
 from cotune.core.measurements import Measurement, Transfer
 from cotune.core.tickets import Address
@@ -71,6 +71,8 @@ class Orders(Struct, frozen=True, array_like=True, omit_defaults=True):
     sizes: tuple[int, ...] = ()
     # The ranks that upload this step's snapshot, unless any may.
     uploaders: tuple[int, ...] = ()
+    # Of the next step's sum.
+    packing: Packing = Packing.NONE
 
 
 class Committed(Message, frozen=True):
