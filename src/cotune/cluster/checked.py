@@ -16,9 +16,11 @@ def encode_checked(value: msgspec.Struct) -> bytes:
     return b'%b,"check":"%b"}' % (start, xxh3_64_hexdigest(start).encode())
 
 
-def decode_checked(text: bytes, kind: type[T]) -> T | None:
+def decode_checked(text: bytes, kind: type[T], needs_hash: bool = False) -> T | None:
     """None if it is damaged. Releases up to 0.3.0 wrote no hash."""
     if (found := _CHECKED.fullmatch(text)) and xxh3_64_hexdigest(found[1]) != found[2].decode():
+        return None
+    if needs_hash and not found:
         return None
     try:
         return msgspec.json.decode(text, type=kind)

@@ -72,7 +72,8 @@ class Disk:
             if described.id in self.deleted:
                 path.unlink()
             elif path.name.endswith(_DAMAGED) or path.stat().st_size != described.size:
-                path.replace(self._path(described, _DAMAGED))
+                with contextlib.suppress(OSError):
+                    path.replace(self._path(described, _DAMAGED))
                 self.damaged[described.id] = described
             else:
                 self._note(described)
@@ -280,8 +281,10 @@ class Disk:
     def _files(self) -> Iterator[tuple[Path, Object]]:
         for path in list(self.data.glob("job-*/*")):
             fields = path.name.removesuffix(_DAMAGED).replace("+", "/").split("~")
-            with contextlib.suppress(msgspec.ValidationError):
-                yield path, msgspec.convert([path.parent.name, *fields], Object, strict=False)
+            with contextlib.suppress(msgspec.ValidationError, UnicodeError):
+                named = msgspec.convert([path.parent.name, *fields], Object, strict=False)
+                if fields[2] == str(named.size) and path.is_file():
+                    yield path, named
 
 
 def _unlink(*paths: Path) -> None:

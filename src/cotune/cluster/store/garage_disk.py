@@ -11,7 +11,7 @@ import os
 import re
 import shutil
 import struct
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -159,7 +159,9 @@ def recipes(catalogs: Collection[Catalog]) -> tuple[list[Recipe], list[bytes], i
     for bucket, name in (pair for catalog in catalogs for pair in catalog.buckets.items()):
         names[bucket].add(name)
     rows: dict[tuple[bytes, str], list[Row]] = defaultdict(list)
-    for row in sorted({it for each in catalogs for it in each.rows}, key=lambda it: -it.time):
+    # A small record's name has no hash, so only the other nodes can outvote a damaged one.
+    votes = Counter(row for each in catalogs for row in each.rows)
+    for row in sorted(votes, key=lambda it: (-it.time, -votes[it])):
         rows[row.bucket, row.key].append(row)
     live, dead, strange = list[Recipe](), list[bytes](), 0
     shards = (each for each in rows if not each[1].endswith(SYNCED))

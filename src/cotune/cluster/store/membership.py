@@ -27,7 +27,7 @@ class Membership:
         self._path, self._configured, self._number = path, configured, number
         self._saved = _File()
         with contextlib.suppress(FileNotFoundError):
-            self._saved = decode_checked(path.read_bytes(), _File) or self._saved
+            self._saved = decode_checked(path.read_bytes(), _File, needs_hash=True) or self._saved
         self.members = self._saved.members
         versions = {each.number: each.version + 1 for each in self.members}
         edited = set(configured).difference(self._saved.configured)

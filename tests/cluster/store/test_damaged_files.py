@@ -1,0 +1,44 @@
+"""What a failing disk or a careless hand leaves on one node costs at most that node's copy."""
+
+import os
+from itertools import permutations
+
+import pytest
+from msgspec.structs import replace
+
+from cotune.cluster.store.disk import Disk
+from cotune.cluster.store.garage_disk import Catalog, Row, recipes
+from cotune.cluster.store.membership import Membership
+from cotune.core.tickets import Address
+from cotune.storage.checkpoints.nodes.directory import Member
+
+BUCKET = "job-" + "a" * 32
+
+
+def test_a_node_starts_beside_stray_files_and_vouches_for_none(tmp_path):
+    def path(key, size):
+        return tmp_path / "data" / BUCKET / f"{key}~{'1' * 16}~{size}~{'2' * 32}"
+
+    path("folder", 3).mkdir(parents=True)
+    path("link", 3).symlink_to(tmp_path / "nothing")
+    for key, size in ("sound", 3), ("odd", "3.0"), ("not-text", os.fsdecode(b"\xb3")):
+        path(key, size).write_bytes(b"abc")
+    (disk := Disk(tmp_path)).load()
+    assert [each.key for each in disk.listed(BUCKET, "")] == ["sound"]
+
+
+def test_a_list_of_members_whose_hash_is_damaged_too_is_not_believed(tmp_path):
+    members = tuple(Member(n, Address("127.0.0.1", 1000 + n), 0) for n in range(3))
+    Membership(path := tmp_path / "members.json", members, 0)
+    removed = path.read_text().replace("1002],0,0", "1002],0,2", 1)
+    assert removed != path.read_text()
+    path.write_text(removed.replace("check", "bheck"))
+    assert Membership(path, members, 0).members == members
+
+
+@pytest.mark.parametrize("damaged", [b"a recorc", b"a recore", b"b record", b"a rec\0rd"])
+def test_two_of_garages_disks_outvote_a_damaged_record(damaged):
+    sound = Row(b"id", "records/1", 1, b"version", 8, b"a record")
+    for rows in permutations([sound, sound, replace(sound, inline=damaged)]):
+        [recipe], _, _ = recipes([Catalog({b"id": BUCKET}, [row]) for row in rows])
+        assert recipe.ways[0] == (sound.inline,)
