@@ -70,7 +70,13 @@ def test_a_stash_is_written_though_another_worker_tidies_the_folder_meanwhile(tm
     assert loaded(tmp_path).found.position == (1, 7)
 
 
-@pytest.mark.parametrize("spoil", [lambda it: it[:-1], lambda it: it[5:], lambda _: b""])
+def with_another_index(file):
+    return file.replace(b'"index":', b'"index":1')
+
+
+@pytest.mark.parametrize(
+    "spoil", [lambda it: it[:-1], lambda it: it[5:], lambda _: b"", with_another_index]
+)
 def test_a_damaged_stash_is_not_offered(tmp_path, spoil):
     keep(tmp_path, 7)
     path = next(tmp_path.glob("*/*"))

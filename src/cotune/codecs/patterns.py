@@ -56,8 +56,11 @@ class Pattern:
         )
 
     def next_from(self, outline: Outline) -> "Pattern":
-        rows, columns = _hear(outline[0], self._rows), _hear(outline[1], self._columns)
-        holes = _hear(outline[2], self._holes[_places(rows)] & columns)
+        try:
+            rows, columns = _hear(outline[0], self._rows), _hear(outline[1], self._columns)
+            holes = _hear(outline[2], self._holes[_places(rows)] & columns)
+        except (IndexError, zlib.error) as error:
+            raise ValueError(f"a pattern of zeros is malformed: {error}") from None
         return self._next(rows, columns, holes)
 
     @cached_property
@@ -132,7 +135,8 @@ def _hear(told: bytes, before: Bytes) -> Bytes:
         count, bits = len(told) // 5, np.zeros(before.size, np.uint8)
         bits[np.frombuffer(told[1 + count :], "<u4")] = np.frombuffer(told, np.uint8, count, 1)
     else:
-        bits = np.frombuffer(zlib.decompress(told[1:], -zlib.MAX_WBITS), np.uint8)
+        inflated = zlib.decompressobj(-zlib.MAX_WBITS).decompress(told[1:], before.size + 1)
+        bits = np.frombuffer(inflated, np.uint8)
     heard = bits.reshape(before.shape)
     return heard ^ before if told[0] & _CHANGE else heard
 

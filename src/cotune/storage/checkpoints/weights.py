@@ -9,6 +9,8 @@ from typing import Any
 import numpy as np
 import safetensors
 
+from cotune.core.errors import CotuneError
+
 MODEL_FILE = "model.safetensors"
 MODEL_PREFIX = "parts.model."
 HEADER = "header"
@@ -46,6 +48,13 @@ def model_file(shards: Iterable[bytes]) -> bytes | None:
         }
     except safetensors.SafetensorError:
         return None
+    try:
+        return _model_file(tensors)
+    except (ValueError, LookupError, TypeError, AttributeError, RecursionError) as error:
+        raise CotuneError(f"the checkpoint's header cannot be made out: {error!r:.200}") from error
+
+
+def _model_file(tensors: dict[str, Any]) -> bytes | None:
     header = tensors.pop(HEADER, None)
     if header and (table := _items_of(json.loads(bytes(header["data"]))["state"]).get(SLICES)):
         sharded = _items_of(_items_of(table)["tensors"])

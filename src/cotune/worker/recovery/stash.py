@@ -210,7 +210,7 @@ class Stash:
         for state in sorted(by_state, key=self._merit, reverse=True):
             labels = by_state[state]
             is_bad = state in self._useless or state.progress in self.unsound
-            if len(labels) < state.shards or is_bad:
+            if is_bad or not 0 < state.shards == sum(0 <= it < state.shards for it in labels):
                 continue
             # Ranks may hold one step under different positions.
             if own_part := own_parts.get((state.life, state.progress)):
