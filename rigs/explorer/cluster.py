@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
+from math import inf
 from pathlib import Path
 from random import Random
 
@@ -23,6 +24,7 @@ from cotune.core.transactions import Outcome, Transaction
 from cotune.history.events import EntrySaved
 from cotune.lab.ledger import write
 from cotune.storage.checkpoints import StoreError, StoreFull
+from cotune.storage.checkpoints.hedging import REVIEW_S
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.policy import Decision, JobView
 from cotune.worker.context import Context
@@ -286,8 +288,10 @@ class Store:
     def __init__(self, cluster: Cluster, *_: object) -> None:
         self._cluster = cluster
 
-    async def put(self, generation: int, step: int, data: bytes, *_: object) -> Shard:
-        await self._reach()
+    async def put(
+        self, generation: int, step: int, data: bytes, is_urgent: bool = False, *_: object
+    ) -> Shard:
+        await self._reach(is_urgent)
         if self._cluster.upload_s:
             await asyncio.sleep(self._cluster.upload_s)
         if self._cluster.store_is_full:
@@ -303,7 +307,7 @@ class Store:
             self._cluster.doomed.add((generation, step))
         if state.doomed_from and state.doomed_from <= step:
             self._cluster.diverged.add((generation, step))
-        await self._reach()
+        await self._reach(is_urgent)
         return shard
 
     async def get(self, shard: Shard) -> bytes:
@@ -319,9 +323,10 @@ class Store:
         await self._reach()
         self._cluster.delete(failed.__eq__)
 
-    async def _reach(self) -> None:
+    async def _reach(self, is_urgent: bool = False) -> None:
+        """The real client turns from a silent node after `REVIEW_S`, so none uses a grace up."""
         network = self._cluster.network
-        await asyncio.sleep(10 * network.delay())
+        await asyncio.sleep(min(10 * network.delay(), 8 * REVIEW_S if is_urgent else inf))
         while not network.is_open(CURRENT.get().node, STORE):
             await asyncio.sleep(0.5)
 
