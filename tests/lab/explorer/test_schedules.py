@@ -77,6 +77,14 @@ def test_pods_that_are_cut_apart_and_signalled_leave_a_step_to_resume_from():
     assert explore(4400283, PINNED_LATER).breaches == []
 
 
+def test_a_new_process_that_leads_old_workers_does_not_take_their_launch_for_a_rival():
+    assert explore(4600923, PINNED_LATER).breaches == []
+
+
+def test_a_save_waits_for_a_streaming_pod_that_has_yet_to_find_the_lead():
+    assert explore(4500377, PINNED_LATER).breaches == []
+
+
 def test_racing_launches_give_up_no_step_whose_holders_are_in_reach():
     assert explore(27, ("relaunch",)).breaches == []
 

@@ -6,6 +6,7 @@ cut-off worker is then never slower than starting again with it.
 """
 
 from collections.abc import Collection, Mapping
+from math import inf
 
 from cotune.core.configuration import Position
 from cotune.core.jobs import StartCause
@@ -59,7 +60,9 @@ class Roster:
         committed: Position = ORIGIN,
         restart_s: float = RESTART_S,
         extras: int = 0,
+        save_waits_s: float = inf,
     ) -> None:
+        self._save_waits_s = save_waits_s
         self._workers, self.least, self._restart_s = workers, least, restart_s
         self._fingerprint, self._regulars = fingerprint, range(workers - extras)
         # The newest step that is known to have committed.
@@ -224,7 +227,9 @@ class Roster:
         return self._is_waiting(now)
 
     def _is_waiting(self, now: float) -> bool:
-        is_due = not self.is_asked_to_save and any(now < until for until in self._awaited.values())
+        is_due = any(now < until for until in self._awaited.values())
+        if self._awaited and self.is_asked_to_save:  # Without them, the step can only be stashed.
+            is_due = self.save_can_wait(now)
         return is_due and (self.unheard | self.strays) - {*self._present} >= self._awaited.keys()
 
     def awaited(self, now: float) -> Collection[int]:
@@ -233,6 +238,10 @@ class Roster:
 
     def leaving_for(self, now: float) -> float:
         return now - min(now, self.launch.must_save_since, *self._leaving.values())
+
+    def save_can_wait(self, now: float) -> bool:
+        """After that, a worker that is being ended leaves the generation to stash its step."""
+        return self.leaving_for(now) < self._save_waits_s
 
     def is_whole(self, participants: Collection[int]) -> bool:
         return not self._absent_from(participants)

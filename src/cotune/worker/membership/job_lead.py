@@ -45,6 +45,7 @@ from cotune.worker.core.spine_wait import SpineWait
 from cotune.worker.core.steering import Steering
 from cotune.worker.membership.controller_link import ControllerLink
 from cotune.worker.membership.convener import Convener
+from cotune.worker.membership.departure import OVERDUE_SHARE
 from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.shutdown import Shutdown
 from cotune.worker.membership.timekeeper import Timekeeper
@@ -86,6 +87,7 @@ class JobLead:
             committed=live.position if live else ORIGIN,
             restart_s=min(RESTART_S, place.patience / 2),
             extras=place.extras,
+            save_waits_s=OVERDUE_SHARE * place.grace,
         )
         self._course, self._launch = self._roster.course, self._roster.launch
         if last and last.participants[0] != place.rank:
@@ -485,7 +487,7 @@ class JobLead:
                 case ledger_side.Knock():
                     self._controller.knock(item)
                 case ledger_side.Evicted(launch):
-                    self._shutdown.on_evicted(by_own_launch=launch == self._convener.launch_id)
+                    self._shutdown.on_evicted(launch, self._convener.launch_id)
                 case ledger_side.Refused(reason):
                     rendezvous, self._convener.rendezvous = self._convener.rendezvous, None
                     self._shutdown.on_refused(reason, rendezvous.suspects if rendezvous else [])

@@ -18,7 +18,6 @@ from cotune.worker.core.lead_work import Work
 from cotune.worker.core.rendezvous import newest_of
 from cotune.worker.core.round_messages import Finished, Held, Hello, StandBy, Stop
 from cotune.worker.core.round_roster import Roster
-from cotune.worker.membership.departure import OVERDUE_SHARE
 from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.standby import outlived
 
@@ -52,6 +51,8 @@ class Shutdown:
         self._launch = roster.launch
         # The last step that it has failed to save.
         self._tried: Held | None = None
+        # Whose step it offers. A new process may lead workers of a launch that it has yet to join.
+        self._offers_for = 0
         # Some worker has trained, so a new one's error is only its own.
         self.has_veterans = False
         self._standby: asyncio.Task[None] | None = None
@@ -62,14 +63,14 @@ class Shutdown:
 
     @property
     def save_can_wait(self) -> bool:
-        """After that, a worker that is being ended leaves the generation to stash its step."""
-        return self._roster.leaving_for(self._clock()) < OVERDUE_SHARE * self._placement.grace
+        return self._roster.save_can_wait(self._clock())
 
     def offer_newest(self) -> None:
         """Lets the controller know which step another group must wait for."""
         roster, live = self._roster, self._newest
         self.has_veterans |= any(not its.is_new for its in roster.answers.values())
         if not self._launch.ending:
+            self._offers_for = newest_of(roster.answers)[1]
             can_save = not (live and self._tried and live.progress <= self._tried.progress)
             self._perform(self._lead.hold(self._clock(), live.position if live else None, can_save))
 
@@ -131,10 +132,10 @@ class Shutdown:
         for rank in suspects:
             self._gathering.turn_away(rank, refusal)
 
-    def on_evicted(self, by_own_launch: bool) -> None:
+    def on_evicted(self, by_launch: int | None, own_launch: int) -> None:
         if self._launch.is_closed:
             return
-        if not by_own_launch:
+        if by_launch not in (own_launch, self._offers_for or own_launch):
             self.wind_up(Stop(REPLACED.text, is_fenced=True))
         elif self._roster.missing(self._clock()):  # Or else it goes on, and the others join it.
             if self._launch.allows("save"):
