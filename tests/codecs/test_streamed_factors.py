@@ -132,18 +132,6 @@ def test_a_tile_that_is_not_finite_goes_back_to_blocks_and_lands_so(bad, either_
     assert np.isnan(pods.agreed[:, 500]).all()
 
 
-@pytest.mark.parametrize(("shrunk_to", "bits"), [(1, 4), (0.5, 2.5), (0.01, 1)])
-def test_a_last_settling_sends_less_of_a_distance_that_has_shrunk(shrunk_to, bits):
-    pods = pods_of(SQUARE, shares=(1.0,))
-    pods.code(0.3, 0, pods.train())
-    (stream,), longest = pods.streams, pods.energy()
-    pods.own[:] = pods.agreed + shrunk_to * (pods.own - pods.agreed)
-    pieces = stream.code(0, None, 4, 0, seed=0, settles=True, spares=True)
-    stream.land(pieces, (), pods.shares)
-    assert sent_bits(pieces, pods) == pytest.approx(bits, rel=0.02)
-    assert pods.energy() < 0.03 * longest
-
-
 def test_a_damaged_payload_is_refused_before_anything_changes_or_stays_in_bounds():
     pods = pods_of(((64, 70), (5,)))
     pods.cross(1, 0, pods.train())

@@ -391,11 +391,3 @@ def test_a_coordinate_whose_gradient_has_long_been_zero_no_longer_counts():
     for _ in range(2500):
         match.observe(dict.fromkeys(shares, np.float32([1, 0])), shares)
     assert match.rate(0) == 1
-
-
-def test_a_settling_leaves_no_more_where_half_of_the_distances_are_zero():
-    own = np.random.default_rng(0).choice(np.float32([-1, 0, 0, 1]), 2**14)
-    distance, agreed = own.copy(), np.zeros_like(own)
-    stream = Stream([own], [agreed], 0)
-    stream.land(stream.code(0, None, 4, 0, seed=0, settles=True), (), {0: 1.0})
-    assert np.square(agreed - distance).sum() < 0.03 * np.square(distance).sum()

@@ -27,8 +27,6 @@ MOST_PASSES = 32
 STEPS_AHEAD = 2
 # Factors do about as much harm as blocks, with this share of the bits.
 FACTORED_SHARE = 0.5
-# So many halve the energy of a distance.
-BITS_OF_A_HALVING = 0.75
 # All of a piece but its payload.
 _NAME = itemgetter(0, 1, 2)
 # The payload of a shard with tiles: that of its blocks, its factors, and its list of tiles.
@@ -77,7 +75,7 @@ class Stream:
         # Only the worker that codes a shard keeps these up.
         self._books = [np.zeros((BOOKS, shard.blocks), np.float32) for shard in self._shards]
         self._mask_bytes = [np.zeros(shard.blocks, np.uint8) for shard in self._shards]
-        self._steps, self._most_energy = [0] * self.shards, [0.0] * self.shards
+        self._steps = [0] * self.shards
         # By shard, oldest first: this pod's late pieces that have not landed.
         self._flying: list[list[Piece]] = [[] for _ in self._shards]
         # By shard and payload: this pod's pieces, until they land, so that none is unpacked twice.
@@ -91,7 +89,6 @@ class Stream:
         late_bits: float,
         seed: int,
         noise_share: float = 0.0,
-        settles: bool = False,
         factors: bool = False,
         spares: bool = False,
     ) -> list[Piece]:
@@ -103,11 +100,8 @@ class Stream:
         Beside an on-time piece, the late one aims at where the pod will be, as far as the `Match`'s
         `noise_share` allows. Without noise to damp them, the pods would swing against each other.
 
-        What a piece that `settles` leaves is dropped, so its masks come on top of its bits.
-
         With `factors`, a step that `spares` bits sends only so many as do the harm that blocks
-        would with all. A settling that spares them leaves as much as it would of the longest
-        distance so far.
+        would with all.
         """
         if gradient is not None and not is_flat(gradient, self._values):
             raise ValueError(f"the gradient must be a flat fp32 array of {self._values} values")
@@ -121,13 +115,9 @@ class Stream:
         turn = self._turn(part, has_stepped=gradient is not None)
         floor = _floor(kernels.measure(part, ahead, gradient, turn, books, masks, needs))
         sent = [each.factors for each in flying]
-        energy = search.run(part, gradient if factors else None, sent, needs, total, aim)
-        energy += float(books[blocks.ENERGY].sum(dtype=float))
-        most = self._most_energy[shard] = max(self._most_energy[shard], energy)
+        search.run(part, gradient if factors else None, sent, needs, total, aim)
         in_blocks = BLOCK * (part.blocks - self._skipped[shard])
-        if spares and settles and 0 < energy <= most < math.inf:
-            on_time_bits = max(total - BITS_OF_A_HALVING * math.log2(most / energy), total / 4)
-        elif spares and self._skipped[shard]:
+        if spares and self._skipped[shard]:
             needed = max(in_blocks + FACTORED_SHARE * search.listed_values, 1)
             total *= min(needed / (BLOCK * part.blocks), 1)
             on_time_bits = min(on_time_bits, total / 2) if late_bits else total
@@ -141,8 +131,7 @@ class Stream:
                 size = min(size, max(earned, LEAST_BYTES + int(in_blocks * total / 8)))
             room, entry_bits = payload.room(size, part.blocks)
             at = np.empty(min(room // entry_bits, MOST_PASSES * part.blocks), np.int32)
-            charged = np.zeros_like(masks) if settles else masks
-            count = kernels.choose(needs, charged, room, entry_bits, MOST_PASSES, at)
+            count = kernels.choose(needs, masks, room, entry_bits, MOST_PASSES, at)
             entries = _blank(f"{seed} {self._pod} {shard} {late}", floor, at[:count])
             masked = kernels.encode(part, ahead, late * STEPS_AHEAD * aim, books, entries)
             entries = Entries(*entries[:-1], entries.changes[: masked * SIGN_BYTES])
@@ -244,7 +233,7 @@ class Stream:
                 self._skipped[part.number] += sign * books.shape[1]
 
     def _turn(self, part: Shard, has_stepped: bool) -> tuple[int, int]:
-        """The stretch of blocks to survey: all of them at first, and to settle."""
+        """The stretch of blocks to survey: all of them at first, and with no new gradient."""
         steps = self._steps[part.number] = self._steps[part.number] + has_stepped
         if steps == 1 or not has_stepped:
             return 0, part.blocks

@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 from torch import Tensor
 
-from cotune.codecs.streaming import Match, Piece, Stream
+from cotune.codecs.streaming import Match, Piece, Stream, settling
 from cotune.collective import cores
 from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats
@@ -136,6 +136,8 @@ class Streamed:
         if tally.reached_by_latest and self._average.kept("average"):
             self._average.drop("average")
             weights.average(0, {})
+        if weights.is_updated:
+            self._step_sizes.observe(weights.committed.values, weights.own.values)
         self._land(arrivals)
         self._move_average(heard, offer)
         weights.show_agreed()
@@ -187,14 +189,16 @@ class Streamed:
         if self._bounded is not None and self._learner.has_ended:
             return uncoded(to_array(self._bounded), self._pod, sending.shards, stream.shards)
 
-        def code(shard: int) -> list[Piece]:
-            bits, spares = sending.on_time_bits, sending.spares and self._learner.has_ended
-            return stream.code(shard, None, bits, 0, -self._step, settles=True, spares=spares)
-
         # What the script has written replaces the pseudo-gradient.
-        stream.use(weights.shards(weights.agreed if self._find_writes() else weights.committed))
-        pieces = chain.from_iterable(cores.each(code, sending.shards))
-        return [with_metadata(piece, b"") for piece in pieces]
+        own = weights.agreed if self._find_writes() else weights.committed
+        grids = self._step_sizes.grids(sending.on_time_bits)
+        given = own.values, weights.agreed.values, self._sharding.mapped.packing.starts, grids
+
+        def code(shard: int) -> Piece:
+            payload = settling.encode(*given, shard, stream.shards)
+            return with_metadata(Piece(self._pod, shard, False, payload), b"")
+
+        return list(cores.each(code, sending.shards))
 
     def settle(self, arrivals: Arrivals) -> int:
         due, all_metadata = apart(arrivals.due)
@@ -209,7 +213,7 @@ class Streamed:
             self._learner.state.progress.dropped_distances += len(arrivals.shares) - 1
             self._bounded = None
         elif not is_written:
-            self._stream.land(due, (), arrivals.shares, cores.each, weights.outer_update)
+            self._land_rests(due, arrivals.shares)
         self._counters.shares = {}
         self._report_drops()
         self._forget_update()
@@ -217,6 +221,15 @@ class Streamed:
         weights.show_agreed()
         self._digest, self.owes_settling = self._learner.state.digest(), False
         return self._compared_digest(self._will_unite or self._is_written)
+
+    def _land_rests(self, due: list[Piece], shares: Mapping[int, float]) -> None:
+        starts, shards = self._sharding.mapped.packing.starts, self._stream.shards
+
+        def move(shard: int, agreed: Floats, out: Floats) -> None:
+            payloads = [(it.payload, shares[it.pod]) for it in due if it.shard == shard]
+            settling.land(payloads, agreed, out, starts, shard, shards)
+
+        self._started().move_agreed(move, shards)
 
     def drop_step(self) -> None:
         """The generation has ended, and with it the step under way and the pieces in flight."""
@@ -246,6 +259,7 @@ class Streamed:
             "will_unite": self._will_unite,
             "bounded": None if takes_back else self._bounded,
             "match": self._match.state(),
+            "step_sizes": self._step_sizes.state(),
             "books": msgspec.msgpack.encode(self._counters),
             "update": tuple(self._update) if self._update and with_update else None,
             "optimizer": self._learner.optimizer_part.uncommitted() if with_update else None,
@@ -266,6 +280,7 @@ class Streamed:
         for tensor, saved in zip(weights.hidden(), state["weights"], strict=True):
             tensor.copy_(saved)
         self._match.load(state["match"])
+        self._step_sizes.load(state["step_sizes"])
         self._will_unite = state["will_unite"]
         self._is_apart, self.owes_settling = True, self._learner.has_ended
         if (
@@ -332,6 +347,7 @@ class Streamed:
 
     def _adopt_agreed(self) -> None:
         self._started().adopt_agreed()
+        self._step_sizes.start_over()
         self._stream.start_over()
 
     def _forget_update(self) -> None:
@@ -376,7 +392,8 @@ class Streamed:
     def _started(self) -> PodWeights:
         if not self._weights:
             self._weights = weights = PodWeights(self._sharding.mapped, bool(self._sharding.group))
-            shapes = self._sharding.mapped.packing.shapes
+            shapes = (packing := self._sharding.mapped.packing).shapes
+            self._step_sizes = settling.StepSizes(packing.starts, packing.sizes)
             self._stream = Stream(weights.own.flat, weights.agreed.flat, self._pod, tuple(shapes))
             self._digest = self._learner.state.digest()
         return self._weights

@@ -196,13 +196,32 @@ class PodWeights:
             and self._phase("copy", copy)
             and all(self._phase("move", partial(move_held, move)) for move in moves)
         ):
-            self.own, self._before, self._spare = own, self.own, self.agreed
-            self._latest, self._shown = (
-                (agreed, self._shown) if self.averages else (self._latest, agreed)
-            )
+            self.own, self._before = own, self.own
+            self._agree_on_spare()
         else:
             for move in moves:
                 move(self.shards(self.own))
+
+    def move_agreed(self, move: Callable[[int, Floats, Floats], None], shards: int) -> None:
+        """`move` takes a shard's number, the agreed weights, and where the moved ones are to go."""
+
+        def move_held(group: MachineGroup) -> None:
+            held = [*filter(group.holds, range(shards))]
+            group.make_ready(self._spare.values)
+            cores.each(lambda shard: move(shard, self.agreed.values, self._spare.values), held)
+
+        self._check_model()
+        if self._phase("commit", bool) and self._phase("move", move_held):
+            self._agree_on_spare()
+        else:
+            agreed = self.agreed.values
+            cores.each(lambda shard: move(shard, agreed, agreed), range(shards))
+
+    def _agree_on_spare(self) -> None:
+        if self.averages:
+            self._latest, self._spare = self._spare, self._latest
+        else:
+            self._shown, self._spare = self._spare, self._shown
 
     def average(self, gain: float, saved: Mapping[Tensor, Tensor]) -> None:
         """After a landing, moves the average so far toward the agreed weights. At 1 there is none.

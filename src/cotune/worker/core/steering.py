@@ -13,7 +13,7 @@ from cotune.worker.core.quotas import Quotas, pod_shares
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_messages import Held, Ready
 
-# This leaves under a fiftieth of the squared distance. A job that streams at more settles at those.
+# A settling is as precise as one step would be at so many bits, or at the job's if those are more.
 SETTLING_BITS = 4.0
 
 
