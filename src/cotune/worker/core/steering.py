@@ -1,13 +1,15 @@
 """The lead's orders for each step, from what it has measured of the steps before."""
 
 import math
+from collections import Counter
 
 from msgspec.structs import replace
 
-from cotune.core.configuration import Setting
+from cotune.core.configuration import HALF_BITS, Setting
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement, Signals
 from cotune.worker.core.measuring import measure
+from cotune.worker.core.packing import PackingChoice
 from cotune.worker.core.parts import parts_of
 from cotune.worker.core.quotas import Quotas, pod_shares
 from cotune.worker.core.round import Sequel
@@ -27,6 +29,7 @@ class Steering:
         # The step that is to be decided next is streamed.
         self.streams = False
         self._quotas = Quotas(workers, (), spec.keeps_batch, (), spec.even_shares)
+        self._packing = PackingChoice()
 
     @property
     def far_slower(self) -> set[int]:
@@ -48,6 +51,7 @@ class Steering:
             False,
         )
         self._participants, self._pods = participants, pods
+        self._smallest_pod = min(Counter(self._active_pods).values())
         # Until the opening is decided: the state, if the pods begin apart.
         self._apart = carried if carried and carried.apart else None
         # Of the last streamed step that was ordered, or that any pod has updated for.
@@ -68,6 +72,8 @@ class Steering:
         settle = self.unites(setting)
         orders = replace(sequel.orders, last=last)
         self.streams = setting.streams
+        if setting.gradient_bits == HALF_BITS:
+            orders = replace(orders, packing=self._packing.packing)
         if opening and self._redone:
             quotas = self._quotas.of_redone(self._redone) if self._elastic else ()
             accumulation = math.ceil(self._redone / self._workers)
@@ -97,5 +103,7 @@ class Steering:
         parts = parts_of(vote, len(self._active_pods), step_s, update_s)
         measurement = measure(self.spec.name, vote, setting, step_s, parts, signals)
         self.step_s = step_s
+        if not setting.streams:
+            self._packing.observe(measurement.transfers, self._smallest_pod * self.spec.cores)
         self._quotas.observe(now, vote.paces, step_s / setting.accumulation / 10)
         return measurement
