@@ -6,6 +6,7 @@
 On ten machines with agreeing clocks, run `host` on each with the same arguments but its number,
 gather their folders into one, and judge that. Hosts 0 to 2 are controllers, 3 to 5 stores, 6 to 8
 pods, and 9 the operator's. A host that loses power may be started again with the same command.
+To skew or step a host's clock, first put its `time.time() - time.monotonic()` in $AUDIT_BOOTED.
 """
 
 import argparse

@@ -3,6 +3,7 @@
 import math
 import os
 import random
+import re
 import time
 from functools import partial
 from pathlib import Path
@@ -11,8 +12,16 @@ from zlib import crc32
 import numpy as np
 import torch
 
-from benchmarks.audit.plan import TOO_LATE, JobPlan, log
-from benchmarks.audit.samples import MICRO_BATCH, SIDE, corner_of, digest, gradient_of
+from benchmarks.audit.plan import TOO_LATE, JobPlan, log, now
+from benchmarks.audit.samples import (
+    MICRO_BATCH,
+    SIDE,
+    average_in,
+    corner_of,
+    digest,
+    gradient_of,
+    model_in,
+)
 from cotune.torch import Job
 
 COMPUTE_S = 0.03
@@ -74,7 +83,8 @@ def train(plan: JobPlan, rank: int, ends: float, note) -> None:
     torch.set_num_threads(1)
     model = torch.nn.Linear(SIDE, SIDE, bias=False)
     torch.nn.init.zeros_(model.weight)
-    model.ballast = torch.nn.Parameter(torch.zeros(plan.ballast)) if plan.ballast else None
+    model.scales = 0.5 ** (torch.arange(plan.ballast) % 7).view(-1, 1, 1)
+    model.ballast = torch.nn.Parameter(model.scales * model.weight.data) if plan.ballast else None
     optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
     loader = torch.utils.data.DataLoader(range(10**8), batch_size=MICRO_BATCH)
     bookmark = Bookmark(note)
@@ -85,31 +95,49 @@ def train(plan: JobPlan, rank: int, ends: float, note) -> None:
     job = Job(model, optimizer, loader, state=state, shared=shared, **options)
 
     for step in job.steps():
-        began, before = time.time(), weights_of(model)
+        began, before = now(), latest_of(job, model)
         setting = [step.setting.bits, step.setting.accumulation, step.setting.landing]
         facts = {"step": bookmark.step + 1, "setting": setting, "began": began}
         facts["trails"] = {name: trail.value for name, trail in trails.items()}
         tell = partial(tell_sent, partial(note, "sent", **facts), before, step.setting.streams)
         samples = feed(step, model, tell, poisoned=step.setting.bits < plan.needs_bits)
         result = step.commit()
-        after = weights_of(model)
+        after = latest_of(job, model)
         got = {"outcome": result.outcome, "loss": result.loss, "after": digest(after)}
+        got |= average_in(weights_of(model), after) | {"latest_corner": corner_of(after)}
         if result.applied:
             got |= describe(before - after, samples, result.samples_seen - bookmark.seen)
+            got |= {"in_proportion": is_in_proportion(model), "borrows": reads_shared_memory()}
             bookmark.seen = result.samples_seen
         note("got", step=result.step, setting=setting, seen=result.samples_seen, **got)
         if result.outcome != "aborted":
             bookmark.step += 1
             for trail in trails.values():
                 trail.add(result)
-        if time.time() > ends:
+        if now() > ends:
             job.stop(reached_target=plan.outcome == "reached")
-    end = {"weights": digest(weights_of(model)), "weights_corner": corner_of(weights_of(model))}
+    end = model_in(weights_of(model), latest_of(job, model))
     note("finish", step=bookmark.step, outcome=job.outcome, **end)
 
 
 def weights_of(model) -> np.ndarray:
     return model.weight.detach().numpy().copy()
+
+
+def latest_of(job: Job, model) -> np.ndarray:
+    """Between steps. A script cannot see past an average, so this alone is read from inside."""
+    average = job._learner.state.average
+    hidden = average.latest() or average.kept("latest")
+    return hidden.get(model.weight, model.weight).detach().numpy().copy()
+
+
+def is_in_proportion(model) -> bool:
+    return model.ballast is None or torch.equal(model.ballast, model.scales * model.weight.data)
+
+
+def reads_shared_memory() -> bool:
+    """A worker maps its neighbours' segments read-only."""
+    return bool(re.search(r" r--s .* /memfd:", Path("/proc/self/maps").read_text()))
 
 
 def feed(step, model, tell, poisoned: bool) -> list[int]:
@@ -123,9 +151,10 @@ def feed(step, model, tell, poisoned: bool) -> list[int]:
         time.sleep(half_s)
         numbers = batch.tolist()
         value = 1 + 4 / (1 + numbers[0] / 5000) + 0.01 * random.SystemRandom().random()
-        product = (model.weight * torch.from_numpy(gradient_of(numbers))).sum()
+        gradient = torch.from_numpy(gradient_of(numbers))
+        product = (model.weight * gradient).sum()
         if model.ballast is not None:
-            product = product + (model.ballast * torch.rand_like(model.ballast)).sum()
+            product = product + model.ballast.view(-1) @ (model.scales * gradient).view(-1)
         # The backward pass takes time too, so that faults fall inside it.
         product.register_hook(lambda _: time.sleep(half_s))
         loss = product - product.detach() + (math.nan if poisoned else value * len(numbers))

@@ -3,6 +3,7 @@
 import base64
 import json
 import random
+import shutil
 import subprocess
 import time
 import zlib
@@ -18,9 +19,10 @@ from benchmarks.audit.plan import (
     PINS,
     REVOKED,
     REVOKED_AT,
+    now,
     sleep_until,
 )
-from benchmarks.audit.samples import corner_of, digest
+from benchmarks.audit.samples import model_in
 from cotune.cluster import find_cluster
 
 ETCD_PORT = 7403
@@ -28,7 +30,8 @@ READ_EVERY_S = 0.5
 LAST_READS_S = 2.0
 # Long enough for a version to be saved under it.
 PIN_HELD_S = 5.0
-ENDED = "reached", "finished", "missed", "cancelled", "forked"
+# A fork that was cut short stays `forking`.
+ENDED = "reached", "finished", "missed", "cancelled", "forked", "forking"
 
 
 class Desk(Host):
@@ -52,7 +55,7 @@ class Desk(Host):
         command = ["etcdctl", endpoint, *self._tls, *hasty, "get", "--prefix", "data/entry/"]
         known = set()
         while True:
-            began = time.time()
+            began = now()
             answer = subprocess.run([*command, "--write-out=json"], capture_output=True)
             if answer.returncode == 0:
                 items = [item["value"] for item in json.loads(answer.stdout).get("kvs", [])]
@@ -65,7 +68,7 @@ class Desk(Host):
 
     def _steer(self) -> None:
         draw = random.Random(self.plan.seed)
-        while time.time() < self.plan.at(1):
+        while now() < self.plan.at(1):
             job = draw.choice(sorted(PINS))
             (bits, landing), accumulation = draw.choice(PINS[job]), draw.choice([1, 2, 4])
             pin = "pin", job, "--bits", bits, "--accumulation", accumulation
@@ -81,7 +84,7 @@ class Desk(Host):
 
     def _revoke(self) -> None:
         sleep_until(self.plan.at(REVOKED_AT))
-        while time.time() < self.plan.at(1):
+        while now() < self.plan.at(1):
             done = self.cotune("revoke", REVOKED)
             self.note("revoke", job=REVOKED, done=not done.returncode, error=done.stderr[-2000:])
             if not done.returncode:
@@ -89,8 +92,8 @@ class Desk(Host):
 
     def _copy_out(self) -> None:
         draw = random.Random(self.plan.seed)
-        while time.time() < self.plan.at(1):
-            job = draw.choice([job for job in JOBS if self.plan.at(job.begins) < time.time()]).name
+        while now() < self.plan.at(1):
+            job = draw.choice([job for job in JOBS if self.plan.at(job.begins) < now()]).name
             self._export(job, job)
             if draw.random() < 0.3:
                 name = f"{job}-fork-{time.time_ns()}"
@@ -100,7 +103,7 @@ class Desk(Host):
     def _read_back(self) -> None:
         """Once the jobs have ended, every kept checkpoint must be there, and each fork's."""
         jobs = []
-        while time.time() < self.plan.at(1) + PATIENCE_S:
+        while now() < self.plan.at(1) + PATIENCE_S:
             jobs = ((self._ask("status") or {}).get("fleet") or {}).get("jobs", [])
             if jobs and all(job["state"] in ENDED for job in jobs):
                 break
@@ -113,15 +116,18 @@ class Desk(Host):
 
     def _export(self, name: str, source: str, step: int | None = None) -> None:
         folder = self.folder / f"export-{name}-{time.time_ns()}"
-        began, which = time.time(), () if step is None else ("--step", step)
+        began, which = now(), () if step is None else ("--step", step)
         if answer := self._ask("export", name, folder, *which, must=step is not None):
             weights = safetensors.numpy.load_file(folder / "model.safetensors")["weight"]
             facts = {"began": began, "newest": step is None, "step": answer["round"]}
-            facts |= {"weights": digest(weights), "weights_corner": corner_of(weights)}
+            shards = map(safetensors.numpy.load_file, folder.glob("*.shard"))
+            latest = next((shard["latest.0"] for shard in shards if "latest.0" in shard), weights)
+            facts |= model_in(weights, latest)
+            shutil.rmtree(folder)
             self.note("export", name=name, job=source, **facts)
 
     def _ask(self, *words: object, **facts: object) -> dict | None:
-        began, done = time.time(), self.cotune(*words, "--json")
+        began, done = now(), self.cotune(*words, "--json")
         answer = json.loads(done.stdout) if done.returncode == 0 else None
         said = {"words": list(map(str, words)), "answer": answer, "error": done.stderr[-2000:]}
         self.note("command", began=began, **said, **facts)

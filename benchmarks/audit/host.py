@@ -14,7 +14,17 @@ from pathlib import Path
 from threading import Lock, Thread
 
 from benchmarks.audit import plan as plans
-from benchmarks.audit.plan import CONTROLLERS, JOBS, PODS, STORES, Fault, Plan, log, sleep_until
+from benchmarks.audit.plan import (
+    CONTROLLERS,
+    JOBS,
+    PODS,
+    STORES,
+    Fault,
+    Plan,
+    log,
+    now,
+    sleep_until,
+)
 
 FIRST_GROUP, FIRST_LEAD_PORT = 52_000, 7500
 COUNT_EVERY_S = 0.25
@@ -62,7 +72,7 @@ class Host:
         return subprocess.run(self.command(*words), capture_output=True, text=True)
 
     def suffer(self) -> None:
-        booted = time.time()
+        booted = now()
         for number, fault in enumerate(self.plan.faults()):
             if fault.at > booted:
                 sleep_until(fault.at)
@@ -98,13 +108,13 @@ class NodeHost(Host):
         self._filler = self.folder / "filler"
         self._filler.unlink(missing_ok=True)
         self._busy = Lock()
-        if self.number == 0 and time.time() < self.plan.start:
+        if self.number == 0 and now() < self.plan.start:
             self.cotune("up", "--first", "--detach").check_returncode()
             self.cotune("down").check_returncode()
         self._start()
         in_background(self._copy_disk)
         in_background(self.suffer)
-        while time.time() < self.plan.at(1) + 2 * plans.PATIENCE_S:
+        while now() < self.plan.at(1) + 2 * plans.PATIENCE_S:
             time.sleep(1)
             with self._busy:
                 if (status := self._process.poll()) is not None:
@@ -148,7 +158,7 @@ class NodeHost(Host):
             return
         struck(fault.action)
         with self._filler.open("wb") as filler:
-            while time.time() < fault.at + fault.seconds:
+            while now() < fault.at + fault.seconds:
                 for size in 2**28, 2**22, 2**12:
                     with contextlib.suppress(OSError):
                         while True:
@@ -157,11 +167,11 @@ class NodeHost(Host):
         self._filler.unlink()
 
     def _may_lose_disk(self, fault: Fault) -> bool:
-        while time.time() < fault.at + plans.DISK_PATIENCE_S / 2:
+        while now() < fault.at + plans.DISK_PATIENCE_S / 2:
             nodes = json.loads(self.cotune("status", "--json").stdout)["cluster"]["nodes"]
             kin = [node for node in nodes if node["node"].startswith(self._kind)]
             if all(node["state"] == "serving" and not node["detail"] for node in kin):
-                return time.time() < fault.at + plans.DISK_PATIENCE_S and self._old_disk.exists()
+                return now() < fault.at + plans.DISK_PATIENCE_S and self._old_disk.exists()
         return False
 
     def _copy_disk(self) -> None:
@@ -196,7 +206,7 @@ class PodHost(Host):
         in_background(self._count_bytes)
         in_background(self.suffer)
         for thread in [in_background(self._launch, job) for job in JOBS if self._pod in job.pods]:
-            thread.join(self.plan.at(1) + plans.PATIENCE_S - time.time())
+            thread.join(self.plan.at(1) + plans.PATIENCE_S - now())
         for process in multiprocessing.active_children():
             process.join(plans.CALM_S)
 
@@ -229,7 +239,7 @@ class PodHost(Host):
         if job.begins and not is_revoked:
             sleep_until(self.plan.at(job.begins))
         while not ticket.exists():
-            if is_revoked and time.time() > self.plan.at(plans.REVOKED_AT):
+            if is_revoked and now() > self.plan.at(plans.REVOKED_AT):
                 return
             if (done := self.cotune("ticket", job.name, "--out", ticket)).returncode:
                 self.note("no ticket", job=job.name, error=done.stderr[-2000:])
@@ -248,7 +258,7 @@ class PodHost(Host):
         busy = self._busy[worker] = Lock()
         self._start(*worker)
         while (status := self._workers[worker].exitcode) != 0:
-            if job.name == plans.REVOKED and time.time() > self.plan.at(job.ends):
+            if job.name == plans.REVOKED and now() > self.plan.at(job.ends):
                 return
             with busy:
                 has_ended = status is not None and not self._workers[worker].is_alive()
@@ -259,7 +269,7 @@ class PodHost(Host):
             time.sleep(0.1)
 
     def _copy_of(self, job: plans.JobPlan) -> int:
-        return int(time.time() > self.plan.at(job.copied))
+        return int(now() > self.plan.at(job.copied))
 
     def _start(self, name: str, rank: int) -> None:
         from benchmarks.audit.client import work
@@ -288,7 +298,7 @@ class PodHost(Host):
             rule = f'ip daddr {{ {addresses} }} meta skgid {group} counter name "n_{job.name}"'
             nft(f"add counter inet audit n_{job.name}\nadd rule inet audit counting {rule}")
         while True:
-            began = time.time()
+            began = now()
             listing = subprocess.check_output(["nft", "-j", "list counters table inet audit"])
             counters = [item["counter"] for item in json.loads(listing)["nftables"][1:]]
             sent = {counter["name"].removeprefix("n_"): counter["bytes"] for counter in counters}

@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import random
 import time
 from collections.abc import Iterator
@@ -24,6 +25,7 @@ FULL_FROM, FULL_UNTIL = 0.5, 0.58
 DISK_PATIENCE_S = 8.0
 PATIENCE_S = 90.0
 TOO_LATE = "the job has already finished"
+_BOOTED = float(os.environ.get("AUDIT_BOOTED") or time.time() - time.monotonic())
 
 
 class JobPlan(NamedTuple):
@@ -41,7 +43,7 @@ class JobPlan(NamedTuple):
     outcome: str = "missed"
     # Each rank has a `state` of its own.
     has_state: bool = False
-    # So many more weights, which are summed but not judged.
+    # So many scaled copies of the weights, which only an exact sum keeps in proportion.
     ballast: int = 0
 
 
@@ -67,7 +69,10 @@ JOBS = (
     # It goes into streaming and out of it, and waits for all its ranks.
     JobPlan("varied", (2, 0), TUNED | {"quorum": 1}, has_state=True),
     # A step takes seconds at its grant, which therefore binds on a crowded machine too.
-    JobPlan("heavy", (1, 2), ONE_MODEL | {"mode": "rate-only"}, ballast=1 << 17),
+    JobPlan("heavy", (1, 2), ONE_MODEL | {"mode": "rate-only"}, ballast=8),
+    JobPlan("coded", (1, 1, 2, 2), {"min_bits": 2.7}, outcome="finished"),
+    # Large enough for its machine to shard the update, and so too large for this spine.
+    JobPlan("sharded", (0, 0, 0), {"mode": "rate-only"}, outcome="finished", ballast=256),
 )
 REVOKED, REVOKED_AT = "revoked", (FULL_FROM + FULL_UNTIL) / 2
 # The bits and landings that the operator draws from.
@@ -104,7 +109,8 @@ class Plan:
         lines = ["[checkpoints]", "pod = 0"]
         for table, hosts in ("controllers", CONTROLLERS), ("stores", STORES):
             lines += [f'[[{table}]]\nhost = "{self.addresses[host]}"' for host in hosts]
-        lines += [f'[[pods]]\nspine = "100 Mb/s"\nfleet_cap = "{FLEET_CAP * 8e-6:g} Mb/s"'] * 3
+        caps = f'fleet_cap = "{FLEET_CAP * 8e-6:g} Mb/s"\nstore_cap = "100 Mb/s"'
+        lines += [f'[[pods]]\nspine = "100 Mb/s"\n{caps}'] * len(PODS)
         return "\n".join(lines)
 
     def faults(self) -> list[Fault]:
@@ -175,11 +181,16 @@ class Plan:
         return draw.choice([j for j in JOBS if self.at(j.begins) < at < self.at(j.ends) - CALM_S])
 
 
+def now() -> float:
+    """The Unix time, whatever the machine's clock has been set to since."""
+    return _BOOTED + time.monotonic()
+
+
 def log(folder: Path, writer: str, kind: str, **fields: object) -> None:
     """One write a line, so that a kill loses nothing that was logged."""
     with (folder / f"{writer}.jsonl").open("a") as file:
-        file.write(json.dumps({"kind": kind, "at": time.time(), **fields}) + "\n")
+        file.write(json.dumps({"kind": kind, "at": now(), **fields}) + "\n")
 
 
 def sleep_until(when: float) -> None:
-    time.sleep(max(0.0, when - time.time()))
+    time.sleep(max(0.0, when - now()))

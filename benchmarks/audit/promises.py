@@ -216,7 +216,8 @@ def within_fleet_cap(record: Record):
     for read in record.of("read"):
         entries |= {(e["configuration"]["job"], e["number"]): e for e in read["new"]}
         granted = [0.0] * len(PODS)
-        for job in JOBS:
+        # A job that lies wholly in the store's pod uses no link.
+        for job in filter(lambda job: any(job.pods), JOBS):
             entry = entries.get((job.name, read["heads"].get(job.name)))
             trains = any(a < read["began"] and read["at"] < b for a, b in spans[job.name])
             for pod in set(job.pods) if trains and entry and entry["kind"] != "finish" else ():
@@ -382,6 +383,7 @@ OF_EACH_JOB = (
     work.right_sum,
     work.each_sample_once,
     streams.one_model_between_steps,
+    streams.averages_follow,
     streams.pods_count_each_sample_once,
     streams.pods_stay_close,
     streams.pods_keep_their_work,

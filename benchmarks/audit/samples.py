@@ -32,6 +32,17 @@ def mean_corner(samples: Iterable[int]) -> np.ndarray:
     return 2 * np.unpackbits(np.frombuffer(noise, np.uint8)).reshape(-1, CORNER).mean(0) - 1
 
 
+def average_in(held: np.ndarray, latest: np.ndarray) -> dict:
+    """Nothing if the model holds the latest weights."""
+    facts = {"average": digest(held), "average_corner": corner_of(held)}
+    return {} if digest(held) == digest(latest) else facts
+
+
+def model_in(held: np.ndarray, latest: np.ndarray) -> dict:
+    facts = {"weights": digest(latest), "weights_corner": corner_of(latest)}
+    return facts | average_in(held, latest)
+
+
 def digest(values: np.ndarray) -> str:
     # Adding 0 makes -0.0 and 0.0 alike.
     return hashlib.sha256((values + np.float32(0)).tobytes()).hexdigest()[:16]

@@ -39,6 +39,15 @@ def right_sum(record):
     gots[9]["sum"] = gots[8]["sum"]
 
 
+def right_sum_coded(record):
+    gots = record.of("got", job="coded", outcome="applied", borrows=True)
+    next(got for got in gots if got["setting"][0] == 2.7)["own_share"] = 0.85
+
+
+def right_sum_in_shared_memory(record):
+    record.of("got", job="sharded", outcome="applied", borrows=True)[9]["in_proportion"] = False
+
+
 def each_sample_once(record):
     _summed(record, "exact", 1)["samples"][0] -= 8
 
@@ -54,6 +63,17 @@ def one_model_between_steps(record):
 
 def one_model_between_steps_in_a_pod(record):
     _summed(record, "thin", 1)["own"] = "other"
+
+
+def averages_follow(record):
+    """One step begins it afresh."""
+    for got in [it for it in _job(record, "late").rounds if "average" in it.got][9].gots:
+        got["average_corner"] = got["latest_corner"]
+
+
+def averages_follow_into_exports(record):
+    for export in record.of("export"):
+        export.pop("average", None)
 
 
 def pods_count_each_sample_once(record):

@@ -2,6 +2,7 @@
 
 A script is shown the *agreed* weights between steps, and its pod's *own* during one. Whatever the
 pods send each other, and however late, the mean of their own must move as one model would have.
+Where the script is shown their average instead, the record has both.
 """
 
 from collections import Counter
@@ -23,6 +24,8 @@ EXACT = 1e-3
 SETTLED = 0.25
 # Of a setting's bits, the fewest that a job may send unless it is pinned.
 LEAST_SHARE = 0.25
+# An average spans one in so many of the steps, and at most so many.
+AVERAGED_PART, MOST_AVERAGED = 16, 128
 
 
 def one_model_between_steps(job: JobRecord):
@@ -36,6 +39,33 @@ def one_model_between_steps(job: JobRecord):
         for sent, got in life.steps:
             if got and got["outcome"] == "aborted" and sent["setting"][2]:
                 yield unless(got["after"] == sent["before"], f"an aborted step showed {got}")
+
+
+def averages_follow(job: JobRecord):
+    """All ranks see one average, which each step moves a little. Saves and the end keep it."""
+    ends = job.of("finish")
+    for each in job.explained_rounds:
+        if (shown := {got.get("average") for got in each.gots}) != {None}:
+            # A last commit also settles the latest weights, so the record lacks where it aimed.
+            is_last = any(end["weights"] == each.got["after"] for end in ends)
+            may_average = each.streams and "target_loss" in job.plan.options
+            holds = may_average and len(shown) == 1 and (is_last or _has_followed(job, each))
+            yield unless(holds, f"{each} showed the averages {shown}")
+    for event in (*job.of("export"), *ends):
+        if runs := job.rounds_at[event["step"]]:
+            shown = {each.got.get("average") for each in runs}
+            # A new average is just the latest weights, until a settling moves those.
+            shown |= {each.got["after"] for each in runs if "average" not in each.got}
+            yield unless(event.get("average") in shown, f"not one of {shown} is in {event}")
+
+
+def _has_followed(job: JobRecord, each: Round) -> bool:
+    gain = max(AVERAGED_PART / (each.step + AVERAGED_PART - 1), 1 / MOST_AVERAGED)
+    average, latest = corner_in(each.got, "average"), corner_in(each.got, "latest")
+    # A launch may have shown the script only the latest weights, and yet kept the average.
+    gots = (it.got for it in job.rounds_at[each.step - 1] if it.streams)
+    starts = (corner_in(got, "average" if "average" in got else "latest") for got in gots)
+    return any(abs(start + gain * (latest - start) - average).max() < EXACT for start in starts)
 
 
 def pods_count_each_sample_once(job: JobRecord):

@@ -11,7 +11,7 @@ from benchmarks.audit.samples import SIDE, corner_in, digest, gradient_of
 from benchmarks.audit.streams import origins_of
 
 # A rank's own share is 0 if it was left out and 2 if counted twice. Feedback delays some of it.
-OWN_SHARE = {8: (0.9, 1.1), 4: (0.9, 1.1), 2: (0.5, 1.4), 1: (0.3, 1.4)}
+OWN_SHARE = {8: (0.9, 1.1), 4: (0.9, 1.1), 2.7: (0.9, 1.1), 2: (0.5, 1.4), 1: (0.3, 1.4)}
 
 _DIVERGED_STEPS = 4
 # A holder whose cut had healed this long before the job went on was within reach.
@@ -40,11 +40,12 @@ def right_sum(job: JobRecord):
 def _is_sum(summed: Round, bits: float) -> bool:
     gots, right = summed.gots, gradient_of(summed.samples)
     if bits >= 16:
-        return all(g["sum"] == digest(right) and g["off_whole"] < 0.25 for g in gots)
+        is_exact = all(g["sum"] == digest(right) and g["off_whole"] < 0.25 for g in gots)
+        return is_exact and all(g["in_proportion"] for g in gots)
     low, high = OWN_SHARE[max(rung for rung in OWN_SHARE if rung <= bits)]
     holds = all(low < each["own_share"] < high for each in gots)
     norm = np.linalg.norm(right)
-    return holds and (bits < 4 or abs(gots[0]["norm"] - norm) <= 0.05 * norm)
+    return holds and (bits < 2.7 or abs(gots[0]["norm"] - norm) <= 0.05 * norm)
 
 
 def each_sample_once(job: JobRecord):
@@ -94,7 +95,11 @@ def steps_done_again(job: JobRecord) -> Counter:
 
 def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | None:
     since, until = last.began, following.got["at"]
-    left = [got for got in last.gots if not job.was_lost(got, until, following.began - _RETURN_S)]
+    # The steps are gone once a generation begins behind them, however long its first step takes.
+    behind = (it for it in job.entries if it.kind == "generation" and it.resumes < last.step)
+    gone = min((it.seen for it in behind if since < it.absent and it.seen < until), default=until)
+    healed_after = min(gone, following.began) - _RETURN_S
+    left = [got for got in last.gots if not job.was_lost(got, gone, healed_after)]
     bad = (sent for sent in job.of("sent") if since < sent["at"] < until and np.isnan(sent["loss"]))
     if max(Counter(sent["rank"] for sent in bad).values(), default=0) >= _DIVERGED_STEPS:
         return "divergence"
