@@ -1,4 +1,4 @@
-"""Runs the bounded coder's kernels on odd gradients and damaged payloads, under ASan and UBSan.
+"""Runs the summing coders' kernels on odd gradients and damaged payloads, under ASan and UBSan.
 
     python rigs/sanitise.py [CASES]
 
@@ -18,6 +18,7 @@ ROOT = Path(__file__).parents[1]
 FLAGS = "-O1 -g -w -shared -fPIC -fsanitize=address,undefined -fno-sanitize-recover=all"
 CHECKS = """
 from cotune.codecs.bounded import kernels
+from tests.codecs import test_lossless as lossless
 from tests.codecs.bounded import test_kernels as checks
 import pytest
 
@@ -28,6 +29,11 @@ for name in kernels.BUILDS:
     with pytest.MonkeyPatch.context() as patch:
         checks.test_a_sum_that_the_sender_begins_has_the_bits_of_a_receivers(patch, name, {cases})
 checks.test_damage_behind_a_sound_checksum_is_refused_or_decoded_alike({cases})
+assert {folder!r} in lossless.packer.join.__self__.__file__
+for kind in lossless.MATRICES:
+    lossless.test_a_reader_with_no_past_gets_back_every_bit(kind, True)
+for kind in "low rank", "empty lines", "any size":
+    lossless.test_a_damaged_payload_never_gives_other_values(kind, {cases})
 print("No fault in", *kernels.BUILDS)
 """
 
@@ -36,7 +42,7 @@ def build(folder):
     shutil.copytree(ROOT / "src", Path(folder, "src"), ignore=shutil.ignore_patterns("*.so"))
     project = tomllib.loads((ROOT / "pyproject.toml").read_text())
     for module in project["tool"]["setuptools"]["ext-modules"]:
-        if ".bounded." in module["name"]:
+        if {"bounded", "lossless"} & {*module["name"].split(".")}:
             (source,), include = module["sources"], sysconfig.get_path("include")
             flags = [*module["extra-compile-args"], *FLAGS.split(), "-DLARGEST_REGION=0"]
             out = Path(source).with_suffix(".abi3.so")

@@ -99,17 +99,17 @@ def test_the_sign_of_a_guess_of_zero_does_not_matter():
 
 
 @pytest.mark.parametrize("kind", ["low rank", "empty lines"])
-def test_a_damaged_payload_never_gives_other_values(kind):
+def test_a_damaged_payload_never_gives_other_values(kind, cases=300):
     values, random, reader = chunk(kind), np.random.default_rng(1), Packer(SHAPES, True)
     sound, refused = Packer(SHAPES, True).pack(values.data), 0
-    for trial in range(300):
+    for trial in range(cases):
         damaged, at = bytearray(sound), int(len(sound) ** random.random())
         damaged[at] ^= int(random.integers(1, 256))
         try:
             assert reader.unpack(damaged[: None if trial % 10 else at]) == values.tobytes()
         except ValueError:
             refused += 1
-    assert refused > 270
+    assert refused > 0.9 * cases
 
 
 @pytest.mark.parametrize("pods", [2, 4])

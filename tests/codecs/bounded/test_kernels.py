@@ -65,6 +65,7 @@ def decoded_alike(shapes, payloads):
 def test_every_build_decodes_what_any_sent_to_the_same_bits(monkeypatch, sender, cases=40):
     use(monkeypatch, sender)
     monkeypatch.setattr(rule, "LARGEST_FALL", np.inf)
+    monkeypatch.setattr(rule, "LARGEST_TYPICAL_FALL", np.inf)
     for seed in range(cases):
         pods, steps = odd_case(seed)
         sent, owed = [], 0
