@@ -42,7 +42,7 @@ _TOTALS_GAUGES: dict[str, tuple[str, Callable[[Totals], float | None]]] = {
     "most_saved_seconds": ("The high end", lambda totals: totals.most_saved_s),
     "forecast_bytes": ("What tuning would have saved", lambda totals: totals.forecast_bytes),
     "forecast_seconds": ("The same, in time", lambda totals: totals.forecast_s),
-    "sent_bits": ("For each value, under the bounded coder", lambda totals: totals.sent_bits),
+    "sent_bits": ("For each value of a packed or coded sum", lambda totals: totals.sent_bits),
     "added_noise_ratio": ("Its error's variance over a value's", lambda totals: totals.added_noise),
 }
 _LINK_GAUGES: dict[str, tuple[str, Callable[[LinkStatus], float | None]]] = {

@@ -6,8 +6,8 @@ from typing import NamedTuple
 from cotune.core.configuration import FINE_BOUND, SAFE_BITS, SAFE_BOUND, Setting
 
 # Whether a job with no option may take the cautious form, within its optimizer's safe bound. If
-# not, it keeps to floats, and the headline fleet takes five times as long. It is off because the
-# checks on harm are not complete. Turn it on once they are: journal/default-bound.md lists them.
+# not, it packs floats, and the headline fleet takes over twice as long. It is off because readers
+# wrote recipes that it harms. Turn it on once none can: journal/default-bound.md lists the checks.
 CAUTIOUS_BY_DEFAULT = False
 # For a job that ends only at its target, which harm costs only time.
 MILD_BITS = 8.0

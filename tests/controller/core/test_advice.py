@@ -59,6 +59,12 @@ def test_a_finite_job_is_told_each_option_that_would_help_even_after_its_end(cap
     assert "waiting for gradients to cross the spine, for 90% of its time" in text
 
 
+def test_the_cautious_form_is_named_though_coarser_ones_are_quicker(capsys, monkeypatch):
+    monkeypatch.setitem(ROUND_S, Setting(2.7, 1), 3.0)
+    told, _ = explained(capsys, counts=True, safe_bound=0.25)
+    assert [each.option for each in told.advice] == ["min_bits=0.5", "min_bits=2.7"]
+
+
 def test_no_larger_batch_is_advised_to_a_script_that_counts_steps(capsys):
     told, _ = explained(capsys, counts=True)
     assert [each.option for each in told.advice] == ["min_bits=0.5"]

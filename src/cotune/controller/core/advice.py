@@ -32,7 +32,9 @@ def options_for(spec: JobSpec, setting: Setting) -> Options:
     options: Options = {}
     is_coarser = all(setting.bits < each.bits for each in safe if each.streams == setting.streams)
     if is_coarser and (spec.iid_data or not spec.terms.allow(setting)):
-        tolerance = spec.terms.tolerance_for(setting)
+        # A tolerance would allow far more harm than the cautious form does.
+        is_safe = setting.is_cautious_within(spec.safe_bound)
+        tolerance = None if is_safe else spec.terms.tolerance_for(setting)
         options |= {"tolerance": tolerance} if tolerance else {"min_bits": setting.bits}
     if all(setting.accumulation != each.accumulation for each in safe):
         options["max_accumulation"] = max(setting.accumulation, spec.default.accumulation)
@@ -72,6 +74,8 @@ def advise(
         key = names.pop() if len(names) == 1 else ""
         if key == "tolerance" and options[key] == to_stream:
             key = "streaming"  # The least word is named, though a wider one may gain more.
+        elif key == "min_bits" and each.setting.is_cautious_within(spec.safe_bound):
+            key = "cautious"
         if price and options and key not in best and not _upsets_count(spec, each.setting, recent):
             best[key] = _advice(as_typed(options), preferred, price, compute_s, can_hurt=True)
             if key == "tolerance" and spec.length:
