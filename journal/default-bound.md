@@ -2,6 +2,7 @@
 
 A job may get the cautious form unasked only if its final loss stays within 2% of exact training's on 2, 4 and 8 pods, and a reader of its code fails to break it in an hour.
 **That does not hold yet, so `CAUTIOUS_BY_DEFAULT` is off.** Three readers have each broken it. No version has lasted an hour, and three recipes still pass the limit.
+The default [packs 16 bits without loss](lossless.md) instead.
 
 All figures are real training with the pods emulated, in percent above exact training at paired seeds.
 
