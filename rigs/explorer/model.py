@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -148,6 +148,8 @@ class StreamingModel(Model):
         # What only one pod held, and the job went on or was saved without.
         self.dropped: list[str] = []
         self._keeps_optimizer = self._stays_apart = False
+        # Its pod's own state, if the next that it restores is another's and later.
+        self._stashed: State | None = None
 
     async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
         await asyncio.sleep(self._world.network.delay())
@@ -169,6 +171,7 @@ class StreamingModel(Model):
         self._world.shares[self._step].append(self.assignment.by_pod())
         pieces = self._pieces(sending, False, self._name) if sending.on_time_bits else []
         pieces += self._pieces(sending, True, self._name) if sending.late_bits else []
+        self._sent = self._due({sending.pod}, self._name if sending.on_time_bits else "")
         return Contribution(commit.tally, True, 0.0), pieces
 
     async def land(self, arrivals: Arrivals) -> Applied:
@@ -226,6 +229,16 @@ class StreamingModel(Model):
     def stay_apart(self, is_so: bool) -> None:
         self._stays_apart = is_so
 
+    async def unlanded_update(self, sent: Sequence[Piece]) -> bytes:
+        await asyncio.sleep(self._world.network.delay())
+        state = self.state
+        if state.updated and sorted((*it[:3], bytes(it.payload)) for it in sent) != self._sent:
+            self.wrong.append(state.step + 1)
+        return _packed(0, replace(state, step=state.step + 1)) if state.updated else b""
+
+    def keep_stashed(self, shards: Sequence[bytes], update: bytes) -> None:
+        self._stashed = unpacked(update or shards[0]) if shards else None
+
     async def agreed_digests(self) -> set[int]:
         return {self.state.weights}
 
@@ -269,7 +282,13 @@ class StreamingModel(Model):
         if state.own is not None and before.own is not None and state.pod != before.pod:
             behind = state.step - before.step
             self.taken_whole.append("one step" if behind == 1 else "more" if behind else "no step")
-        if state.pod != self._pod:
+        if own := self._stashed:
+            if (own.pod, own.step) != (self._pod, state.step):
+                self.dropped.append(f"its pod's stash of step {state.step}")
+            state.pod, state.moments = own.pod, own.moments
+            state.own = _mixed(own.own, state.weights) if state.unsettled else None
+            self._world.transitions["took up a stash that lagged"] += 1
+        elif state.pod != self._pod:
             state.own, state.updated = None, 0
             if self._pod in state.pods and (state.unsettled or not self._keeps_optimizer):
                 self.dropped.append(f"its pod's state of step {state.step}")
@@ -308,13 +327,15 @@ class StreamingModel(Model):
     def _pieces(self, sending: Sending, late: bool, name: str) -> list[Piece]:
         return [Piece(sending.pod, shard, late, name.encode()) for shard in sending.shards]
 
-    def _take(self, arrivals: Arrivals, name: str) -> None:
-        state, shards = self.state, range(shard_count(self._world.values))
+    def _due(self, pods: set[int], name: str) -> list[tuple[int, int, bool, bytes]]:
+        shards = range(shard_count(self._world.values))
         names = [each for each in ((False, name), (True, self._flying)) if each[1]]
-        pods = {self._world.pods[rank] for rank in self.assignment.participants}
-        right = [(p, n, late, it.encode()) for p in pods for n in shards for late, it in names]
+        return sorted((p, n, late, it.encode()) for p in pods for n in shards for late, it in names)
+
+    def _take(self, arrivals: Arrivals, name: str) -> None:
+        state = self.state
         due = sorted((*piece[:3], bytes(piece.payload)) for piece in arrivals.due)
-        if due != sorted(right):
+        if due != self._due(set(self._active_pods), name):
             self.wrong.append(state.step + 1)
         state.pod = self._world.pods[self.rank]
         state.own = _mixed(state.weights if state.own is None else state.own, due)

@@ -154,7 +154,8 @@ class Worker:
             self.unsaved = 0 if may_stash and self._has_on_disk(applied[1]) else applied[1]
 
     def _has_on_disk(self, step: int, since: int = 0) -> bool:
-        states = (label.state for label in self._disk if label.state.position[0] >= since)
+        shards = (label for label in self._disk if label.index < label.state.shards)
+        states = (label.state for label in shards if label.state.position[0] >= since)
         held = Counter(state for state in states if state.position[1] >= step)
         return self.model.shards in held.values()
 

@@ -53,6 +53,10 @@ class Parcels:
         labels = _labels(kind, self._plan.shards, *self._plan.pods)
         return all(self._crossing.get(stamp, label) for label in labels)
 
+    def of_own_pod(self, stamp: Stamp, kind: Kind) -> list[Parcel | None]:
+        labels = _labels(kind, self._plan.shards, self._pod)
+        return [self._crossing.get(stamp, label) for label in labels]
+
     async def gather(self, stamp: Stamp, kind: Kind, pods: Iterable[int]) -> list[Parcel]:
         """Waits for all of these pods' streamed parcels of a kind."""
         self.in_use, get = True, self._crossing.get

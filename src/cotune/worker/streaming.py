@@ -103,7 +103,11 @@ class Streaming:
         posted = clock()
         rounds.parcels.post(stamp, sorted(parts, key=itemgetter(0)))
 
-        ballots, due, leaving = await self._gather(stamp, bool(sending.late_bits))
+        late = self._late
+        try:
+            ballots, due, leaving = await self._gather(stamp, bool(sending.late_bits))
+        finally:
+            self._note_sent(stamp, late)
         waited_s = clock() - posted
         self._own_s, self._committed_at = posted - self._committed_at, posted + waited_s
         self._rate.observe(self._own_s, posted, self._committed_at)
@@ -228,6 +232,14 @@ class Streaming:
         leaving = await self._pieces(late, Kind.LATE, [self._pod])
         self._late = late
         return ballots, due, leaving
+
+    def _note_sent(self, stamp: Stamp, late: Stamp | None) -> None:
+        """For a stash, as other pods may land the step though this one does not."""
+        held = self._rounds.parcels.of_own_pod
+        parcels = held(stamp, Kind.ON_TIME) + (held(late, Kind.LATE) if late else [])
+        if all(parcels):
+            pieces = [_piece(it) for it in parcels if it and it.payload]
+            self._context.holdings.sent = (stamp.generation, stamp.step), pieces
 
     async def _pieces(self, stamp: Stamp | None, kind: Kind, pods: Iterable[int]) -> list[Piece]:
         parcels = await self._rounds.parcels.gather(stamp, kind, pods) if stamp else ()

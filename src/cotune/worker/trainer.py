@@ -235,6 +235,16 @@ class HasPodShard(Protocol):
     def stay_apart(self, is_so: bool) -> None:
         """Whether the next `restore` may leave the pods with different optimizers."""
 
+    async def unlanded_update(self, sent: Sequence[Piece]) -> bytes:
+        """What this pod would hold alone had the aborted step landed, with `sent`; or empty."""
+
+    def keep_stashed(self, shards: Sequence[bytes], update: bytes) -> None:
+        """Unless there are no `shards`, the next `restore` is of another pod's later state.
+
+        This pod's optimizer and distance are then taken from these, which are its own stash. That
+        lacks a settling; or a landing, if it comes with its `unlanded_update`.
+        """
+
 
 @runtime_checkable
 class HasBf16Gradient(Protocol):

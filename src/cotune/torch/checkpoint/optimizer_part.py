@@ -77,6 +77,14 @@ class OptimizerPart:
         self._before, self._backup = None, Backup()  # The optimizer may now hold those tensors.
         self._load(saved)
 
+    def load_moments(self, saved: Any) -> None:
+        """The rates and other options stay, as a schedule may have moved them since."""
+        groups = [group for each in self._all for group in each.param_groups]
+        options = [deepcopy({key: it[key] for key in it.keys() - BY_PLACE}) for it in groups]
+        self.load_state_dict(saved)
+        for group, its in zip(groups, options, strict=True):
+            group.update(_keeping_tensors(group, its))
+
     def _present(self) -> Mapping[str, Any]:
         with self._in_order():
             saved = {**self._optimizer.state_dict(), _IN_MODELS_ORDER: True}

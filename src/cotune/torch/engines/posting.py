@@ -113,6 +113,7 @@ class PostingTrainer:
         # During a save: the script was stopped between two steps; and why it may not be done.
         self.is_interrupted, self.doubt = False, ""
         self._is_fetching = self._keeps_optimizer = self._stays_apart = False
+        self._stashed: tuple[Sequence[bytes], bytes] = (), b""
 
     @property
     def gradient(self) -> Values:
@@ -229,6 +230,12 @@ class PostingTrainer:
     def stay_apart(self, is_so: bool) -> None:
         self._stays_apart = is_so
 
+    async def unlanded_update(self, sent: Sequence[Piece]) -> bytes:
+        return await self._call(partial(self.streamed.unlanded_update, sent))
+
+    def keep_stashed(self, shards: Sequence[bytes], update: bytes) -> None:
+        self._stashed = shards, update
+
     async def lend(self, shard: int, apart: bool, with_update: bool = True) -> Sequence[Blob]:
         lend = self._if_whole(shard, self._learner.state.lend)
         stream = partial(self.streamed.state, with_update) if apart else lambda: None
@@ -332,7 +339,10 @@ class PostingTrainer:
         self._learner.replica.pod = self._pod  # Until a summed step shows that pods are not apart.
         optimizer = self._learner.optimizer_part
         own = deepcopy(optimizer.state_dict()) if self._keeps_optimizer else None
-        self.streamed.load(self._learner.restore(shards), self._stays_apart)
+        self.streamed.load(stream := self._learner.restore(shards), self._stays_apart)
+        (stashed, update), self._stashed = self._stashed, ((), b"")
+        if stashed:
+            self.streamed.catch_up(stream, stashed, update)
         if own:
             optimizer.load_state_dict(own)
             self._learner.updater.reset()

@@ -6,11 +6,13 @@ the script sees the same loss, data position and end on all ranks, as under a su
 
 import logging
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from itertools import chain
 from typing import Any
 
 import msgspec
+import numpy as np
+import torch
 from torch import Tensor
 
 from cotune.codecs.streaming import Match, Piece, Stream, settling
@@ -18,6 +20,7 @@ from cotune.collective import cores
 from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats
 from cotune.core.measurements import Signals
+from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.average import gain_at
 from cotune.torch.checkpoint.pod_shards import Pods
 from cotune.torch.learner import Learner, Offer
@@ -257,6 +260,8 @@ class Streamed:
             "weights": self._weights.hidden(with_update),
             "is_updated": self._weights.is_updated and with_update,
             "will_unite": self._will_unite,
+            "was_void": self._was_void,
+            "has_dropped": self._has_dropped,
             "bounded": None if takes_back else self._bounded,
             "match": self._match.state(),
             "step_sizes": self._step_sizes.state(),
@@ -281,7 +286,7 @@ class Streamed:
             tensor.copy_(saved)
         self._match.load(state["match"])
         self._step_sizes.load(state["step_sizes"])
-        self._will_unite = state["will_unite"]
+        self._will_unite, self._was_void = state["will_unite"], state["was_void"]
         self._is_apart, self.owes_settling = True, self._learner.has_ended
         if (
             state["pod"] != self._pod
@@ -293,6 +298,42 @@ class Streamed:
         if state["optimizer"]:
             self._learner.optimizer_part.take_uncommitted(state["optimizer"])
             self._learner.updater.reset()
+
+    def unlanded_update(self, sent: Sequence[Piece]) -> bytes:
+        self._take_writes()
+        if not self._update:
+            return b""
+        weights = self._started()
+        update = {
+            "to_agreed": torch.from_numpy(weights.agreed.values - weights.own.values),
+            "sent": [(*it[:3], bytes(it.payload)) for it in apart(self._valid(sent))[0]],
+            "optimizer": self._learner.optimizer_part.uncommitted(),
+            "bounded": self._bounded,
+        }
+        return snapshots.pack(update)
+
+    def catch_up(self, ahead: Mapping[str, Any], shards: Sequence[bytes], update: bytes) -> None:
+        """After `load` of another pod's state. The rest is as in `HasPodShard.keep_stashed`."""
+        stashed, weights = snapshots.unpack(shards)[0], self._started()
+        landed = snapshots.unpack([update])[0] if update and not self._was_void else {}
+        optimizer = landed.get("optimizer") or stashed["parts"]["optimizer"]
+        self._learner.optimizer_part.load_moments(optimizer)
+        self._learner.updater.reset()
+        self._has_dropped = ahead["has_dropped"] and bool(self._share)
+        if not self.is_unsettled or ahead["has_dropped"]:
+            return
+        self._step_sizes.load((stashed.get("stream") or ahead)["step_sizes"])
+        if not landed:  # The step was taken back, so the agreed weights have not moved.
+            for own, saved in zip(weights.own.shaped, stashed["stream"]["weights"], strict=False):
+                own.copy_(saved)
+            return
+        self._bounded = landed["bounded"]
+        np.subtract(weights.agreed.values, to_array(landed["to_agreed"]), out=weights.own.values)
+        sent = (Piece(*each) for each in landed["sent"])
+        due = [piece for piece in sent if not (piece.late and self._will_unite)]
+        # The agreed weights hold these already, so they only leave the pseudo-gradient.
+        self._stream.land(due, (), {self._pod: 0.0}, cores.each, weights.outer_update)
+        self._stream.recall()
 
     @property
     def is_unsettled(self) -> bool:
@@ -476,9 +517,12 @@ class Streamed:
 
         return list(chain.from_iterable(cores.each(code, sending.shards)))
 
+    def _valid(self, due: Sequence[Piece]) -> list[Piece]:
+        return [piece for piece in due if not (piece.late and self._was_void)]
+
     def _land(self, arrivals: Arrivals) -> None:
-        valid = [piece for piece in arrivals.due if not (piece.late and self._was_void)]
-        (due, all_metadata), (leaving, _) = apart(valid), apart(arrivals.leaving)
+        due, all_metadata = apart(self._valid(arrivals.due))
+        leaving, _ = apart(arrivals.leaving)
         landing, self._was_void = due, False
         if self._will_unite:  # A late piece may be older than what the script has written.
             self._stream.recall()

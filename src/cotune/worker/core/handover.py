@@ -10,7 +10,7 @@ from cotune.core.entries import LossCause
 from cotune.core.tickets import Address
 from cotune.worker.core.digests import unsound_states
 from cotune.worker.core.own_parts import newest_by_rank
-from cotune.worker.core.pod_state import as_held, lost_pods, stash_holders
+from cotune.worker.core.pod_state import as_held, lagging_holders, lost_pods, stash_holders
 from cotune.worker.core.round_messages import Held, OwnPart, Present, Stashed, Wanted
 from cotune.worker.core.slices import can_make, is_slice, slice_sources
 
@@ -91,7 +91,9 @@ class Inventory:
         self.stashed = self._best_stash(needed)
         if has_rank_state and self._stashes and not (self.stashed or self._live):
             self.lost = self.lost or "rank-state"
-        if self.stashed and not self._stash_holders(self.stashed):
+        # By each streaming pod whose stash is behind that one, the ranks that have it.
+        self._lagging = self._lagging_pods(self.stashed) if self.stashed else {}
+        if self.stashed and not (self._stash_holders(self.stashed) and all(self._lagging.values())):
             self.stashed, self.lost = None, self.lost or (None if self._live else "pod-state")
 
     def require_settled(self) -> None:
@@ -131,6 +133,14 @@ class Inventory:
 
     def _stash_holders(self, best: Stashed) -> set[int]:
         return stash_holders(best, {rank: self._answers[rank] for rank in self._level(best)})
+
+    def _lagging_pods(self, best: Stashed) -> dict[int, set[int]]:
+        sound = {rank: self._answers[rank] for rank in self._stashes}
+        behind = set(best.pods) - {sound[rank].pod for rank in self._stash_holders(best)}
+        return {pod: lagging_holders(best, pod, sound) for pod in behind}
+
+    def lagging(self, position: Position | None) -> dict[int, set[int]]:
+        return self._lagging if position and self._is_stashed(position) else {}
 
     def _is_stashed(self, position: Position) -> bool:
         return self.stashed is not None and self.stashed.position == position

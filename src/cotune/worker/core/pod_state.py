@@ -30,15 +30,34 @@ def lost_pods(live: Mapping[int, Held], answers: Mapping[int, Present]) -> set[i
 
 
 def stash_holders(best: Stashed, level: Mapping[int, Present]) -> set[int]:
-    """Of the ranks with a stash of that step, those to take it from. None do, if a pod lacks it."""
+    """Of the ranks with a stash of that step, those to take it from."""
     if not best.pods:
         return {rank for rank, its in level.items() if its.stashed == best}
-    fitting = {
-        rank: its.pod
-        for rank, its in level.items()
-        if its.stashed and (its.stashed.pod, its.stashed.digest) == (its.pod, best.digest)
-    }
-    return set(fitting) if set(best.pods) <= set(fitting.values()) else set()
+    # The digest may be of an average, which a settling does not move.
+    alike = best.digest, bool(best.shares)
+    return {rank for rank, its in _own(level).items() if (its.digest, bool(its.shares)) == alike}
+
+
+def lagging_holders(best: Stashed, pod: int, answers: Mapping[int, Present]) -> set[int]:
+    """The ranks whose stash of that pod lacks only the last step's landing, or a settling.
+
+    The pod can take the shared state from another, and go on with its own optimizer and distance.
+    """
+
+    def lags(rank: int, its: Stashed) -> bool:
+        if (its.life, its.progress) == (best.life, best.progress):
+            return bool(its.shares) and not best.shares
+        return answers[rank].has_stashed_update and its.precedes(best)
+
+    able = {r: its.progress for r, its in _own(answers).items() if its.pod == pod and lags(r, its)}
+    newest = max(able.values(), default=None)
+    return {rank for rank, progress in able.items() if progress == newest}
+
+
+def _own(answers: Mapping[int, Present]) -> dict[int, Stashed]:
+    """The stashes that are of their finder's pod."""
+    found = ((rank, its.stashed) for rank, its in answers.items() if its.stashed)
+    return {rank: its for rank, its in found if its.pod == answers[rank].pod}
 
 
 def as_held(stashed: Stashed) -> Held:

@@ -152,6 +152,8 @@ class Rendezvous:
         lacking = self._inventory.lacking_own_part(begin.carried)
         landing = self._inventory.landing if self._inventory.is_live(begin.carried) else set()
         pieces = sources(plan, 0, self._inventory.landed) if landing else {}
+        if lagging := self._inventory.lagging(begin.carried):
+            pieces = sources(plan, 0, set[int]().union(*lagging.values()))
 
         takers = set[int]().union(*givers)
 
@@ -185,6 +187,7 @@ class Rendezvous:
                 _has_stashed_part(answers[rank], begin, carried[self.pods[rank]]),
                 plan.machine_of,
                 near_lead if rank in doors else {},
+                self.pods[rank] in lagging,
             )
 
         return {rank: start(rank) for rank in self.participants}

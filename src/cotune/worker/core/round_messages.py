@@ -319,6 +319,12 @@ class Stashed(Struct, frozen=True, order=True):
     def merit(self) -> tuple[object, ...]:
         return self.life, self.progress, self.position, self.revised, not self.updated
 
+    def precedes(self, later: "Stashed") -> bool:
+        """Whether streaming pods went from this state to that one in one step."""
+        generation, step = self.position
+        is_next = (later.life, later.progress) == (self.life, (generation, step + 1))
+        return is_next and self.pod in self.pods and self.pod in later.pods
+
 
 class Digests(Struct, frozen=True, array_like=True):
     """Of the weights that a worker's last step gave it, as in `Applied`."""
@@ -369,6 +375,8 @@ class Present(Message, frozen=True):
     digests: Digests | None = None
     # The `progress` of states that its machine's stash shows to be wrong.
     unsound: tuple[Position, ...] = ()
+    # Beside `stashed` lies its streaming pod's update for the next step.
+    has_stashed_update: bool = False
 
 
 class Given(Message, frozen=True):
@@ -530,6 +538,8 @@ class Start(Message, frozen=True):
     machines: tuple[int, ...] = ()
     # For an heir: the doors of those that are most likely to be lost with the lead.
     near_lead: dict[int, Address] = {}
+    # Its pod's stash lags `carried`, and gives only what that pod alone held, through `landing`.
+    lags: bool = False
 
     @property
     def is_apart(self) -> bool:

@@ -126,5 +126,5 @@ class Departure:
             return _log.error("step %d is lost, unless the store takes it: %s", step, error)
         if self._tried:
             words = "the store does not have step %d yet; a launch that finds %s resumes there"
-            words += ", if every pod has stashed that step" * (len(live.pods) > 1)
+            words += ", if every pod has left a stash" * (len(live.pods) > 1)
             _log.warning(words, step, path)

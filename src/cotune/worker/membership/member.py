@@ -367,6 +367,7 @@ class Member:
             bool(start and start.carried and self._is_new and not holdings.live),
             digests=holdings.digests,
             unsound=tuple(holdings.stash.unsound),
+            has_stashed_update=bool(holdings.stash.update),
         )
 
     async def _leave_generation(self, call: RollCall | None) -> None:
@@ -448,6 +449,7 @@ class Member:
                 stashed=stash.found,
                 has_own_part=stash.has_own_part,
                 unsound=tuple(stash.unsound),
+                has_stashed_update=bool(stash.update),
             )
             self._send(self._present)
 

@@ -10,6 +10,7 @@ from typing import IO, NamedTuple
 
 from msgspec.structs import replace
 
+from cotune.codecs.streaming import Piece
 from cotune.core.configuration import Configuration, Position, Stamp
 from cotune.worker.core.own_parts import newest_by_rank
 from cotune.worker.core.round_messages import Digests, Held, OwnPart
@@ -36,6 +37,8 @@ class Holdings:
         self.stash, self.room = stash, room or Room()
         self.unlanded: Unlanded | None = None
         self.landed: tuple[Position, Arrivals] | None = None
+        # Of the last streamed step that it took: its pod's pieces that were to land in that.
+        self.sent: tuple[Position, Sequence[Piece]] | None = None
         # What the trainer holds. None while it may be loading another state.
         self.live: Held | None = None
         self.copy: Held | None = None

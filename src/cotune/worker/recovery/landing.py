@@ -1,4 +1,10 @@
-"""A streamed step that only some have landed. The others need its pieces, and no whole state."""
+"""A streamed step that only some have landed. The others need its pieces, and no whole state.
+
+In a new launch they do take a whole state, and add what their own pod has stashed.
+"""
+
+from collections.abc import Sequence
+from itertools import accumulate, pairwise
 
 import msgspec
 import numpy as np
@@ -8,6 +14,7 @@ from cotune.worker.core.round import TALLY_TYPE
 from cotune.worker.recovery.holdings import Holdings
 from cotune.worker.trainer import Applied, Arrivals, Blob, Streams
 
+_SIZE = np.dtype("<i8")
 _Packed = tuple[
     list[tuple[int, int, bool, bytes]], dict[int, float], dict[int, bytes], tuple[int, ...], bytes
 ]
@@ -31,3 +38,17 @@ def unpack(packed: Blob) -> Arrivals:
     due, shares, tallies, non_finite_ranks, offer = msgspec.msgpack.decode(packed, type=_Packed)
     by_pod = {pod: np.frombuffer(tally, TALLY_TYPE) for pod, tally in tallies.items()}
     return Arrivals([Piece(*each) for each in due], shares, (), by_pod, non_finite_ranks, offer)
+
+
+def pack_stash(shards: Sequence[bytes], update: bytes) -> list[bytes]:
+    """In parts, so that none is copied."""
+    files = [*shards, update]
+    return [np.array([len(files), *map(len, files)], _SIZE).tobytes(), *files]
+
+
+def unpack_stash(packed: Blob) -> tuple[list[bytes], bytes]:
+    count = int(np.frombuffer(packed, _SIZE, 1)[0])
+    sizes = np.frombuffer(packed, _SIZE, 1 + count)
+    edges = accumulate(sizes[1:].tolist(), initial=sizes.nbytes)
+    *shards, update = (bytes(packed[start:stop]) for start, stop in pairwise(edges))
+    return shards, update

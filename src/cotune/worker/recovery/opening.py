@@ -58,6 +58,11 @@ class Opening:
                 assert isinstance(self._trainer, HasOwnPart)
                 last = await shards.saved_parts()
                 return [last and self._trainer.part_in(last, index - pieces - 1)]
+            if index == pieces and start.lags:
+                stash = self._holdings.stash
+                assert carried and stash.found
+                has_landed = stash.found.progress == carried.progress
+                return landing.pack_stash(stash.shards, b"" if has_landed else stash.update)
             if index == pieces:
                 assert landed
                 return [landing.pack(landed[1])]
@@ -99,6 +104,8 @@ class Opening:
             self._trainer.keep_optimizer(bool(stays_apart and carried and carried.keeps_optimizer))
         if isinstance(self._trainer, HasPodShard):
             self._trainer.stay_apart(start.is_apart)
+            own = landing.unpack_stash(await self.relay.get(pieces)) if start.lags else ([], b"")
+            self._trainer.keep_stashed(*own)
         self._restoring, self._start, self._holdings.landed = True, start, None
         count = len(start.sources) + len(self._own_shards)
         digest = await self._trainer.restore(self._fetch if count else None, count)
@@ -196,7 +203,22 @@ class Opening:
         state = replace(state, digest=digest, pods=live.pods, shares=shares)
         if live.pods and (applied := self._holdings.digests):
             state = replace(state, pod_digest=applied.of_pod)
-        return live if await self._holdings.stash.keep(state, own_shard, make) else None
+        if not await self._holdings.stash.keep(state, own_shard, make):
+            return None
+        await self._stash_update(state, lambda: steady() is live)
+        return live
+
+    async def _stash_update(self, state: Stashed, is_steady: Callable[[], bool]) -> None:
+        """Of the next step, which other pods may have landed. It goes last, as few have."""
+        trainer, sent, (generation, step) = self._trainer, self._holdings.sent, state.position
+        if not (isinstance(trainer, HasPodShard) and sent and sent[0] == (generation, step + 1)):
+            return
+
+        async def make() -> bytes | None:
+            update = await trainer.unlanded_update(sent[1]) if is_steady() else None
+            return update if is_steady() else None
+
+        await self._holdings.stash.add_update(state, make)
 
     async def record_pod_weights(self, position: Position) -> None:
         """So that `cotune check` knows them again, should a generation start from them."""

@@ -181,6 +181,8 @@ class Stash:
         self.found: Stashed | None = None
         self.has_own_part = False
         self.shards: list[bytes] = []
+        # A streaming pod's update for the next step, if it has left one. Its index is the next.
+        self.update = b""
         # By their `progress`: states that have a tombstone, or two stashes with unequal weights.
         self.unsound: set[Position] = set()
         self._useless: set[Stashed] = set()
@@ -224,16 +226,19 @@ class Stash:
                 if not isinstance(error, OSError):
                     self._useless.add(state)
                 continue
-            self.found, self.shards = state, shards
+            update = b""
+            with contextlib.suppress(KeyError, OSError, msgspec.DecodeError):
+                update = await folder.read(labels[state.shards])
+            self.found, self.shards, self.update = state, shards, update
             self.has_own_part = labels[state.shards - 1].rank == self._rank
             return
 
     def _merit(self, state: Stashed) -> tuple[object, ...]:
         """Pods that share a folder each need their own stash."""
-        return state.life, state.progress, bool(state.pods) and state.pod == self._pod, state.merit
+        return state.life, not state.pods or state.pod == self._pod, state.merit
 
     def unload(self) -> None:
-        self.found, self.shards, self.unsound = None, [], set()
+        self.found, self.shards, self.update, self.unsound = None, [], b"", set()
 
     async def condemn(self, progress: Position) -> None:
         """Leaves a tombstone, as a worker that has not heard may stash that state elsewhere."""
@@ -270,10 +275,20 @@ class Stash:
             if not (wanted := [label for label in wanted if label not in held]):
                 break
             await asyncio.sleep(_POLL_S)
-        await folder.remove(
-            lambda other: (other.life, other.progress) < (state.life, state.progress)
-        )
+
+        def is_outdated(other: Stashed) -> bool:
+            is_needed = other.pod != state.pod and other.precedes(state)
+            return (other.life, other.progress) < (state.life, state.progress) and not is_needed
+
+        await folder.remove(is_outdated)
         return True
+
+    async def add_update(self, state: Stashed, make: Callable[[], Awaitable[Blob | None]]) -> None:
+        assert self._folder
+        try:
+            await self._folder.write(Label(state, state.shards), make)
+        except OSError as error:
+            _log.warning("the stash is of no use if another pod is a step ahead: %s", error)
 
     async def drop(self, up_to_step: float = float("inf")) -> None:
         if self._folder:
