@@ -1,8 +1,10 @@
 """A streaming pod keeps its distance and optimizer, or the job goes back. `finish` checks that."""
 
 import pytest
+from msgspec.structs import replace
 
 from cotune.worker.core import handover
+from cotune.worker.core.round_messages import Present, Stashed
 from rigs.explorer.schedule import judge
 from tests.lab.explorer.test_stories import entered, finish, no_trials  # noqa: F401
 from tests.lab.explorer.test_ways_out import given_up, pause, unsaved
@@ -42,3 +44,31 @@ def test_a_build_that_streams_on_without_it_is_caught(monkeypatch):
     monkeypatch.setattr(handover, "lost_pods", lambda *_: set())
     kill_the_second_pod(world := unsaved(monkeypatch))
     assert world.run() and "dropped the state of pods {1}" in str(judge(world))
+
+
+UNSETTLED = Stashed((1, 9), (1, 9), 2, pod=0, digest=5, pods=(0, 1), shares=((0, 0.5), (1, 0.5)))
+NEXT_STEP = {"position": (1, 10), "progress": (1, 10), "digest": 6}
+
+
+@pytest.mark.parametrize(
+    ("ahead", "has_update", "lagging"),
+    [
+        ({}, True, {}),
+        (NEXT_STEP, True, {0: {0}}),
+        (NEXT_STEP, False, None),
+        ({"position": (2, 10), "progress": (2, 10), "digest": 6}, True, None),
+        ({"position": (1, 11), "progress": (1, 11), "digest": 6}, True, None),
+        ({"digest": 6}, True, None),
+        # It has settled; and then updated again; and its script is shown an average.
+        ({"revised": 1, "digest": 6, "shares": ()}, False, {0: {0}}),
+        ({"revised": 1, "digest": 6, "updated": 2}, False, {0: {0}}),
+        ({"revised": 1, "updated": 2}, False, {0: {0}}),
+    ],
+)
+def test_a_pods_stash_may_lack_one_landing_or_a_settling_but_no_more(ahead, has_update, lagging):
+    answers = {
+        pod: Present(1, pod, None, 0, stashed=its, has_stashed_update=has_update)
+        for pod, its in enumerate([UNSETTLED, replace(UNSETTLED, pod=1, **ahead)])
+    }
+    held = handover.Inventory(answers, 2, 2, own_shard=False, personal=False)
+    assert (held.stashed and held.lagging(held.stashed.position)) == lagging

@@ -34,8 +34,8 @@ def stash_holders(best: Stashed, level: Mapping[int, Present]) -> set[int]:
     if not best.pods:
         return {rank for rank, its in level.items() if its.stashed == best}
     # The digest may be of an average, which a settling does not move.
-    alike = best.digest, bool(best.shares)
-    return {rank for rank, its in _own(level).items() if (its.digest, bool(its.shares)) == alike}
+    alike = {rank: its for rank, its in _own(level).items() if its.digest == best.digest}
+    return {rank for rank, its in alike.items() if not _lacks_settling(its, best)}
 
 
 def lagging_holders(best: Stashed, pod: int, answers: Mapping[int, Present]) -> set[int]:
@@ -46,12 +46,18 @@ def lagging_holders(best: Stashed, pod: int, answers: Mapping[int, Present]) -> 
 
     def lags(rank: int, its: Stashed) -> bool:
         if (its.life, its.progress) == (best.life, best.progress):
-            return bool(its.shares) and not best.shares
+            return _lacks_settling(its, best)
         return answers[rank].has_stashed_update and its.precedes(best)
 
     able = {r: its.progress for r, its in _own(answers).items() if its.pod == pod and lags(r, its)}
     newest = max(able.values(), default=None)
     return {rank for rank, progress in able.items() if progress == newest}
+
+
+def _lacks_settling(its: Stashed, best: Stashed) -> bool:
+    """A pod that has settled has `shares` again, once it has updated for the next step."""
+    has_settled = best.revised > its.revised or not best.shares
+    return bool(its.shares) and has_settled
 
 
 def _own(answers: Mapping[int, Present]) -> dict[int, Stashed]:
