@@ -34,7 +34,7 @@ An earlier estimate by exact SVD, which showed that the idea was worth building,
 | `deliveries`, whose tables are mostly zeros | 4.35 | 3.8 |
 | ns of one busy core for a dense value: to pack; to unpack | 2.5 to 5; 1.4 to 3 | 35 to 70; 11 to 23 |
 
-Narrow models with many tokens gain least. A large language model on large batches is probably nearer 9 bits than 6, and we have not measured one.
+Narrow models with many tokens gain least. So do large batches: three layers of the pretrained SmolLM2-135M, on 16,384 tokens, took 11.0 and 10.1 bits. Larkspur's jobs are probably more like that.
 The floor for the default needs about 3.5 bits, which no lossless code of these gradients is likely to reach.
 
 ## The design
