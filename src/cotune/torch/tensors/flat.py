@@ -145,8 +145,12 @@ class Copy:
 
     def view(self, index: int) -> Tensor:
         """It has a storage of its own, so saving or sharing it leaves the others alone."""
-        shape, start = self._packing.shapes[index], 4 * self._packing.starts[index]
-        return torch.from_numpy(np.ndarray(shape, np.float32, self.values, start))
+        shape, start = self._packing.shapes[index], 4 * int(self._packing.starts[index])
+        if not (count := prod(shape)):
+            return torch.from_numpy(np.ndarray(shape, np.float32, self.values, start))
+        # An array for each would take 150 bytes more.
+        flat = torch.frombuffer(self.values, dtype=torch.float32, count=count, offset=start)
+        return flat.resize_(shape)
 
     def renew(self) -> None:
         """It is then zeros, in other memory."""
