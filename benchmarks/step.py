@@ -89,6 +89,7 @@ def start_rank(options, rank, contender, seed, port, folder):
         "COTUNE_HISTORY": folder / f"{port}-{rank}",
     } | ({"PYTHONPATH": source} if source else {})
     task = {"contender": name, "seed": seed, "far_hosts": far_hosts(options)}
+    task["same_heap"] = options.same_heap and name != "joint" and not name[0].isdigit()
     task |= {key: getattr(options, key) for key in TASK}
     return subprocess.Popen(
         [sys.executable, Path(__file__).with_name("step_rank.py"), json.dumps(task)],
@@ -183,6 +184,7 @@ def main():
     add("--pods", type=int, default=2)
     add("--tenant", type=float, default=0, help="Mb/s of UDP that each pod sends to the next")
     add("--slow", action="store_true", help="the last worker runs at half speed, and may resize")
+    add("--same-heap", action="store_true", help="others too keep theirs, and in huge pages")
     add("--loop", choices=["plain", "session", "transformers", "lightning"], default="plain")
     add("--model", default="gpt", help="or a workload; or a number of tensors, of 1M values in all")
     add("--width", type=int, default=768)

@@ -325,6 +325,15 @@ def read_meters(far_hosts):
     return Reading(time.perf_counter(), time.process_time(), *counts, *passes)
 
 
+def use_heap_as_job_does():
+    from races.methods import use_huge_pages
+
+    from cotune.torch.tensors.memory import keep_freed_memory
+
+    keep_freed_memory()
+    use_huge_pages()
+
+
 def report(**figures):
     print("\nreport", json.dumps(figures), flush=True)
 
@@ -389,7 +398,10 @@ def main(
 
 
 if __name__ == "__main__":
-    report(**main(**json.loads(sys.argv[1])))
+    task = json.loads(sys.argv[1])
+    if task.pop("same_heap"):
+        use_heap_as_job_does()
+    report(**main(**task))
     if dist.is_initialized():
         dist.barrier()
         os._exit(0)  # DDP can deadlock as it is torn down.

@@ -1,5 +1,6 @@
 """The outside peers, each as one rank of a gloo process group that really trains a workload."""
 
+import itertools
 import time
 import warnings
 from contextlib import nullcontext
@@ -12,6 +13,7 @@ from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_
 from torch.distributed.algorithms.model_averaging.averagers import PeriodicModelAverager
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import SGD, Adam, AdamW, NAdam
+from torch.optim.optimizer import register_optimizer_step_post_hook
 
 from cotune.lab.workloads.judge import Judge
 
@@ -93,6 +95,14 @@ class Ddp(Peer):
         )
         for _ in range(dummy_steps):
             self.backward(list(range(self.workload.batch_size)))
+
+
+def use_huge_pages():
+    """As a job does. That speeds the model's own passes, so its rivals get it too."""
+    from cotune.torch import huge_pages  # An earlier cotune, which is no rival, lacks it.
+
+    steps = itertools.count(1)
+    register_optimizer_step_post_hook(lambda *_: huge_pages.after_steps(next(steps)))
 
 
 def hooked(model, hook, group=None, **options):

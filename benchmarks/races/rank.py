@@ -142,6 +142,7 @@ def main(entry, folder, number, processes):
             report(outcome | {"source": str(Path(cotune.__file__).parent)})
         return
     dist.init_process_group("gloo")
+    methods.use_huge_pages()
     outcome = methods.train(entry.method, *arguments)
     if dist.get_rank() == 0:
         report(outcome)

@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 from cotune.core.configuration import Setting
 from cotune.core.errors import CotuneError, Unsound
 from cotune.core.jobs import JobSpec
+from cotune.torch import huge_pages
 from cotune.torch.checkpoint.boundary import StepBoundary
 from cotune.torch.engines.engine import Engine
 from cotune.torch.engines.posting import (
@@ -233,6 +234,7 @@ class Tuned(Engine):
             self._learner.state.saw_unsettled = self._streamed.owes_settling
             if result and result.applied:
                 self._applied_steps += 1
+                huge_pages.after_steps(self._applied_steps)
                 self._trainer.soundness.confirm(result.lr, result.grad_norm)
             return result
 
