@@ -45,7 +45,7 @@ def test_a_chunks_trees_hold_every_worker_once_and_use_only_links_that_exist(
 
 
 @pytest.mark.parametrize("size", [65, 128, 500, 2048])
-def test_no_worker_of_a_wide_pod_hears_over_six_others_and_all_carry_about_the_same(size):
+def test_no_worker_of_a_wide_pod_hears_over_four_others_and_all_carry_about_the_same(size):
     plan, heard = Plan([0] * size, LARGE), Counter()
     pod = plan.pods[0]
     chunks = range(pod.lanes * len(pod.groups) if size < 200 else 3)
@@ -54,7 +54,7 @@ def test_no_worker_of_a_wide_pod_hears_over_six_others_and_all_carry_about_the_s
         assert sorted(below(partial(pod.children, chunk=chunk), pod.owner(chunk))) == [*pod.ranks]
         for rank in pod.ranks:
             children = pod.children(rank, chunk)
-            assert len(children) <= 6 and peers[rank] >= {*children}
+            assert len(children) <= 4 and peers[rank] >= {*children}
             assert all(pod.parent(child, chunk) == rank for child in children)
             heard[rank] += len(children)
     assert size > 200 or max(heard.values()) < 1.1 * len(chunks)

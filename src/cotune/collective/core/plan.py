@@ -64,15 +64,17 @@ class Pod:
 
     def parent(self, rank: int, chunk: int) -> int | None:
         members, fan_in = self._group_tree(rank, chunk)
-        if index := members.index(rank):
-            return members[(index - 1) // fan_in]
+        if rank != (summer := self._summer(self._groups[rank], chunk)):
+            return members[(index - 1) // fan_in] if (index := members.index(rank)) else summer
         place = self._place(rank, chunk)
         return self._summer_at((place - 1) // self._fan_in, chunk) if place else None
 
     def children(self, rank: int, chunk: int) -> tuple[int, ...]:
         members, fan_in = self._group_tree(rank, chunk)
-        in_group = members[members.index(rank) * fan_in + 1 :][:fan_in]
-        if rank != members[0]:
+        in_group = members[:1]
+        if rank in members:
+            in_group = members[members.index(rank) * fan_in + 1 :][:fan_in]
+        if rank != self._summer(self._groups[rank], chunk):
             return in_group
         first = self._place(rank, chunk) * self._fan_in + 1
         places = range(first, min(first + self._fan_in, len(self.groups)))
@@ -88,12 +90,17 @@ class Pod:
         return found - {rank}
 
     def _group_tree(self, rank: int, chunk: int) -> tuple[tuple[int, ...], int]:
-        """Its group, level by level, and the fan-in. Shared memory is read in one level."""
+        """Its group, level by level, and the fan-in. Shared memory is read in one level.
+
+        A summer that hears other groups is left out, and hears its own through one member. That
+        makes no path longer than those through the other groups.
+        """
         group = self._groups[rank]
         first = group.index(self._summer(group, chunk))
         if rank in self._machines or not self.is_deep:
             return (group[first], *group[:first], *group[first + 1 :]), MAX_GROUP
-        return group[first:] + group[:first], self._fan_in
+        hears_groups = self._place(rank, chunk) * self._fan_in + 1 < len(self.groups)
+        return group[first + hears_groups :] + group[:first], self._fan_in
 
     def _place(self, rank: int, chunk: int) -> int:
         """Of its group in the chunk's tree, level by level. The owner's is 0."""

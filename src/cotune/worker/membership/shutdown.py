@@ -69,8 +69,9 @@ class Shutdown:
         """Lets the controller know which step another group must wait for."""
         roster, live = self._roster, self._newest
         self.has_veterans |= any(not its.is_new for its in roster.answers.values())
-        if not self._launch.ending:
+        if not roster.running:
             self._offers_for = newest_of(roster.answers)[1]
+        if not self._launch.ending:
             can_save = not (live and self._tried and live.progress <= self._tried.progress)
             self._perform(self._lead.hold(self._clock(), live.position if live else None, can_save))
 
@@ -255,7 +256,10 @@ class Shutdown:
 
     @property
     def _newest(self) -> Held | None:
-        held = (self._holdings.live, *(its.live for its in self._roster.answers.values()))
+        own = self._holdings.live
+        if own and self._roster.running and own.progress[0] == self._lead.generation:
+            return own  # All answers are older.
+        held = (own, *(its.live for its in self._roster.answers.values()))
         return max(filter(None, held), key=lambda it: (it.progress, it.position), default=None)
 
     def _spares_the_job(self, failure: Stop) -> bool:
