@@ -6,7 +6,6 @@ import asyncio
 import contextlib
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
-from math import inf
 from pathlib import Path
 from random import Random
 
@@ -24,7 +23,6 @@ from cotune.core.transactions import Outcome, Transaction
 from cotune.history.events import EntrySaved
 from cotune.lab.ledger import write
 from cotune.storage.checkpoints import StoreError, StoreFull
-from cotune.storage.checkpoints.hedging import REVIEW_S
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.policy import Decision, JobView
 from cotune.worker.context import Context
@@ -98,6 +96,8 @@ class Cluster:
         self.store_is_full, self.refused_at = False, -1.0
         # What each shard takes, beyond the network's delays.
         self.upload_s = 0.0
+        # When each began, and until when the store's own delay has held it.
+        self.delayed_puts: list[tuple[float, float]] = []
         # The share of writes whose answer is lost, and of the leads' messages.
         self.doubt = self.loss = 0.0
         self.uplinks: list[Uplink] = []
@@ -288,10 +288,8 @@ class Store:
     def __init__(self, cluster: Cluster, *_: object) -> None:
         self._cluster = cluster
 
-    async def put(
-        self, generation: int, step: int, data: bytes, is_urgent: bool = False, *_: object
-    ) -> Shard:
-        await self._reach(is_urgent)
+    async def put(self, generation: int, step: int, data: bytes, *_: object) -> Shard:
+        await self._reach(began := self._cluster.loop.time())
         if self._cluster.upload_s:
             await asyncio.sleep(self._cluster.upload_s)
         if self._cluster.store_is_full:
@@ -307,7 +305,7 @@ class Store:
             self._cluster.doomed.add((generation, step))
         if state.doomed_from and state.doomed_from <= step:
             self._cluster.diverged.add((generation, step))
-        await self._reach(is_urgent)
+        await self._reach(began)
         return shard
 
     async def get(self, shard: Shard) -> bytes:
@@ -323,10 +321,12 @@ class Store:
         await self._reach()
         self._cluster.delete(failed.__eq__)
 
-    async def _reach(self, is_urgent: bool = False) -> None:
-        """The real client turns from a silent node after `REVIEW_S`, so none uses a grace up."""
+    async def _reach(self, put_began: float | None = None) -> None:
         network = self._cluster.network
-        await asyncio.sleep(min(10 * network.delay(), 8 * REVIEW_S if is_urgent else inf))
+        delay_s = 10 * network.delay()
+        if put_began is not None:
+            self._cluster.delayed_puts.append((put_began, network.loop.time() + delay_s))
+        await asyncio.sleep(delay_s)
         while not network.is_open(CURRENT.get().node, STORE):
             await asyncio.sleep(0.5)
 

@@ -119,15 +119,21 @@ class Network:
         server.process.after(0, server.accept, theirs)
         return ours
 
-    async def probe(self, address: Address, timeout: float, dscp: int = 0) -> Reply:
+    async def probe(
+        self, address: Address, timeout: float, dscp: int = 0, of_process: bool = False
+    ) -> Reply:
         """A paused process's kernel answers too."""
         server, deadline = self._servers[address], self.loop.time() + timeout
         nodes = CURRENT.get().node, server.process.node
-        await asyncio.sleep(self.delay())
-        while not self.is_open_both_ways(*nodes):
+
+        def is_paused() -> bool:
+            return server.process.alive and not server.process.running
+
+        await asyncio.sleep(4 * self.latency if of_process else self.delay())
+        while not self.is_open_both_ways(*nodes) or (of_process and is_paused()):
             if self.loop.time() >= deadline:
                 return "silent"
-            await asyncio.sleep(timeout / 4)
+            await asyncio.sleep(1.0 if of_process else timeout / 4)
         return "listening" if server.process.alive and not server.closed else "vacant"
 
     def _is_silent(self, caller: Process, address: Address) -> bool:

@@ -129,7 +129,13 @@ class Worker:
     def _run_out_of_grace(self, since: float) -> None:
         if self.process.running and self.process.woke_at < since and self._notice.waits:
             hangs = (it.model.hangs_until for it in self._world.workers if it.process.alive)
-            self._note_unsaved(may_stash=max(self._world.hindered_at, *hangs) >= self._signalled_at)
+            was_hindered = max(self._world.hindered_at, *hangs) >= self._signalled_at
+            # The store has yet to answer a put that was sent in good time.
+            is_store_late = any(
+                since <= began < since + GRACE_S / 2 and until >= since + GRACE_S
+                for began, until in self._world.cluster.delayed_puts
+            )
+            self._note_unsaved(may_stash=was_hindered or is_store_late)
         self._exit()
 
     def _on_released(self) -> None:

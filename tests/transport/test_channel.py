@@ -11,7 +11,7 @@ from cotune.core.tickets import Address
 from cotune.transport import ChannelClosed, Refused, connect, serve, tcp, tls
 from cotune.transport.certificates import issue
 from cotune.transport.channel import MAX_MESSAGE_BYTES
-from cotune.transport.sockets import Listener, dial
+from cotune.transport.sockets import Listener, dial, probe
 
 ANY_PORT = Address("127.0.0.1", 0)
 NODE = issue(b"secret", None)
@@ -26,6 +26,20 @@ async def echoing(**options):
 
     with contextlib.closing(await serve(ANY_PORT, NODE, echo, **options)) as server:
         yield server
+
+
+def test_a_probe_of_a_process_needs_more_than_its_kernel():
+    async def run():
+        async with echoing() as server:
+            assert await probe(server.address, 30, of_process=True) == "listening"
+            assert not server.refused
+        assert await probe(server.address, 30, of_process=True) == "vacant"
+        with socket.create_server(ANY_PORT) as paused:
+            address = Address(*paused.getsockname())
+            assert await probe(address, 30) == "listening"
+            assert await probe(address, 0.2, of_process=True) == "silent"
+
+    asyncio.run(run())
 
 
 def test_messages_arrive_whole_and_in_order_though_receives_are_cancelled():

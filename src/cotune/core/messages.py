@@ -35,6 +35,9 @@ MAX_DOORS = 4
 TOKEN_BITS = 32
 # A group may do its last step again: one pod can always have applied it alone.
 REDONE_STEPS = 1
+# Ranks that are told to leave a generation wait this long for a commit that is on its way, which is
+# cheaper than fetching the state.
+WINDING_DOWN_S, LONGEST_WINDING_DOWN_S = 1.0, 5.0
 
 # A caller's identity is one of these; the first two are followed by a job's name or a pod's number.
 JOB, MONITOR, OPERATOR = "job:", "monitor:", "operator"
@@ -144,6 +147,8 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     # The store is too full for its snapshot.
     needs_room: bool = False
     standstill: Standstill | None = None
+    # For how long its gateways may send on, once it has left a generation.
+    winding_down_s: float = WINDING_DOWN_S
 
 
 class Launches(Struct, frozen=True):

@@ -73,15 +73,22 @@ async def _dial(address: Address, identity: str, key: Key, dscp: int) -> Session
         raise
 
 
-async def probe(address: Address, timeout: float, dscp: int = 0) -> Reply:
-    """By TCP's handshake alone: its packets are small, and a busy process's kernel answers too."""
+async def probe(address: Address, timeout: float, dscp: int = 0, of_process: bool = False) -> Reply:
+    """By TCP's handshake alone: its packets are small, and a busy process's kernel answers too.
+
+    One `of_process` also waits for the listener to hang up on it, which a paused one cannot.
+    """
+    loop = asyncio.get_running_loop()
     replies: asyncio.Queue[Reply] = asyncio.Queue()
 
     async def call() -> None:
         try:
             host = await resolve(address.host)
             with _new_socket(host, dscp) as sock:
-                await asyncio.get_running_loop().sock_connect(sock, (host, address.port))
+                await loop.sock_connect(sock, (host, address.port))
+                if of_process:
+                    sock.shutdown(socket.SHUT_WR)
+                    await loop.sock_recv(sock, 1)
         except OSError as error:
             if isinstance(error, ConnectionRefusedError):
                 replies.put_nowait("vacant")

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from cotune.collective import OpenExchange
 from cotune.core.jobs import JobSpec
+from cotune.core.messages import LONGEST_WINDING_DOWN_S, WINDING_DOWN_S
 from cotune.worker.placement import Placement
 from cotune.worker.recorder import Recorder
 from cotune.worker.recovery.holdings import Holdings
@@ -30,6 +31,12 @@ class Context(NamedTuple):
     @property
     def has_rank_state(self) -> bool:
         return isinstance(self.trainer, HasRankState) and self.trainer.has_rank_state
+
+    @property
+    def winding_down_s(self) -> float:
+        """A rank with `state` that misses the last commit sends the whole job back."""
+        longer_s = min(self.placement.grace / 8, LONGEST_WINDING_DOWN_S)
+        return max(WINDING_DOWN_S, longer_s * self.has_rank_state)
 
     @property
     def slices(self) -> int:

@@ -55,10 +55,6 @@ from cotune.worker.trainer import (
     is_in_step,
 )
 
-# A roll call may overtake the last commit. Waiting for that is cheaper than fetching the state.
-_LAST_COMMIT_S = 1.0
-# A rank with `state` that misses it sends the whole job back, so it waits this share of the grace.
-_LAST_COMMIT_SHARE, _LONGEST_LAST_COMMIT_S = 0.125, 5.0
 _SHARED_UPDATE_S = 5.0
 
 
@@ -165,10 +161,8 @@ class Generation:
         """Stops training, but never in the middle of an update. None: no lead has called."""
         if not self.training:
             return
-        longer_s = min(_LAST_COMMIT_SHARE * self._placement.grace, _LONGEST_LAST_COMMIT_S)
-        wait_s = max(_LAST_COMMIT_S, longer_s * self._context.has_rank_state)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(wait_s):
+            async with asyncio.timeout(self._context.winding_down_s):
                 await self._finish_step(committed)
         # An update that a machine's workers give up, each does again alone and in its own memory.
         self._rounds.machine.wind_down()

@@ -4,6 +4,7 @@ import pytest
 
 from cotune.history.results.regroups import regroups
 from cotune.worker.core.reach import Reach
+from cotune.worker.membership.liveness import Liveness
 from rigs.explorer.exchange import Link
 from rigs.explorer.network import Channel
 from rigs.explorer.schedule import judge
@@ -28,13 +29,23 @@ def stalled(monkeypatch, streams, steps=10):
 
 
 @pytest.mark.parametrize("streams", [False, True])
-@pytest.mark.parametrize("listens", [True, False])
-def test_a_worker_that_is_heard_through_the_exchange_is_not_dropped(monkeypatch, streams, listens):
-    if not listens:
+@pytest.mark.parametrize("heard", ["through the exchange", "at its door", None])
+def test_a_worker_that_is_heard_in_another_way_is_not_dropped(monkeypatch, streams, heard):
+    if heard != "through the exchange":
         monkeypatch.setattr(Reach, "hears", lambda *_: False)
+    if heard != "at its door":
+        monkeypatch.setattr(Liveness, "is_shown", False)
     world = stalled(monkeypatch, streams)
     assert world.run(deadline=2000) and judge(world) == []
-    assert (not regroups(world.events)) == listens
+    assert (not regroups(world.events)) == bool(heard)
+
+
+def test_one_that_answers_only_at_its_door_is_dropped_in_the_end(monkeypatch):
+    monkeypatch.setattr(Reach, "hears", lambda *_: False)
+    monkeypatch.setattr("cotune.worker.membership.liveness.LONGEST_STALL_S", 10)
+    world = stalled(monkeypatch, streams=False)
+    assert world.run(deadline=2000) and judge(world) == []
+    assert regroups(world.events)
 
 
 @pytest.mark.parametrize("rank", range(4))

@@ -72,8 +72,12 @@ def test_a_side_that_was_ahead_does_not_overrule_a_generation_that_began_since()
     assert explore(4401197, PINNED_LATER).breaches == []
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/pods-can-stash-different-steps.md")
 def test_pods_that_are_cut_apart_and_signalled_leave_a_step_to_resume_from():
+    assert explore(4600595, PINNED_LATER).breaches == []
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/pods-can-stash-different-steps.md")
+def test_so_they_do_in_their_first_streamed_step():
     assert explore(4400283, PINNED_LATER).breaches == []
 
 
@@ -83,6 +87,25 @@ def test_a_new_process_that_leads_old_workers_does_not_take_their_launch_for_a_r
 
 def test_a_save_waits_for_a_streaming_pod_that_has_yet_to_find_the_lead():
     assert explore(4500377, PINNED_LATER).breaches == []
+
+
+def test_a_worker_that_holds_the_last_step_is_not_sent_away_before_that_is_saved():
+    assert explore(4701431, PINNED_LATER, grows=True).breaches == []
+
+
+def test_a_gateway_that_wakes_holds_back_until_it_knows_that_its_grant_stands():
+    assert explore(4701472, PINNED_LATER, shares_memory=True).breaches == []
+
+
+def test_a_second_launch_waits_for_ranks_with_state_to_finish_their_last_step():
+    assert explore(4701543, PINNED_LATER, has_rank_state=True).breaches == []
+
+
+def test_a_store_that_outlasts_the_grace_may_leave_the_step_in_a_stash_but_not_lose_it(monkeypatch):
+    assert explore(4410075, PINNED_LATER, grows=True).breaches == []
+    monkeypatch.setattr("rigs.explorer.world.Worker._has_on_disk", lambda *_: False)
+    breaches = explore(4410075, PINNED_LATER, grows=True).breaches
+    assert "lost work: rank 2 was let go with step 11 not saved" in breaches
 
 
 def test_racing_launches_give_up_no_step_whose_holders_are_in_reach():

@@ -22,7 +22,15 @@ from cotune.core.configuration import Configuration, Grant, Position, Reason, Se
 from cotune.core.entries import EXITED, Ending, JobOutcome, Manifest
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement
-from cotune.core.messages import ORIGIN, GenerationRequest, Launches, Report, Standstill, Update
+from cotune.core.messages import (
+    LONGEST_WINDING_DOWN_S,
+    ORIGIN,
+    GenerationRequest,
+    Launches,
+    Report,
+    Standstill,
+    Update,
+)
 from cotune.tuning.policy import Decision, JobView
 
 # Until then, a lead that only seemed to have exited may still come back and go on.
@@ -82,8 +90,8 @@ class Job:
         # It has reported from the newest generation, and sent every measurement.
         self.in_touch = False
         self.ended_generation = 0
-        # When the newest one's own lead said so, unless it was only to save.
-        self.left_at, self._has_rounds = -inf, True
+        # Set when the newest one's own lead says so, unless it was only to save.
+        self.winds_down_until, self._has_rounds = -inf, True
         # Until when the newest generation's gateways may not know that its lead has exited.
         self.leaderless_until = -inf
         # By generation, when each silent launch whose lead has exited will have stopped sending.
@@ -334,7 +342,7 @@ class Job:
         self.holders.hear(now, report, newest.generation)
         if report.left == newest.generation:
             if report.generation == report.left > self.ended_generation and self._has_rounds:
-                self.left_at = now
+                self.winds_down_until = now + min(LONGEST_WINDING_DOWN_S, report.winding_down_s)
             self.ended_generation = newest.generation
             self._unbook(newest.generation)
         if report.generation != newest.generation or not self.live or report.is_stuck:
@@ -532,7 +540,8 @@ class Job:
         return self.testimony.adopt(record) if self.testimony.accepted else record
 
     def generation_opened(self, now: float, step: int) -> None:
-        self.left_at, self._has_rounds = -inf, not (self.request and self.request.only_saves)
+        self.winds_down_until = -inf
+        self._has_rounds = not (self.request and self.request.only_saves)
         if self.ending or (self.number and not self.live):
             self.concluded = EXITED if self.is_stopped else self.ending or Ending("finished")
         elif self.checkpoint and not self.number:  # A fork, too, only waits to be launched.

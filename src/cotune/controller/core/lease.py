@@ -26,8 +26,6 @@ ANSWER_S = 2.0
 HOLDING_BACK_S = 7.0
 # Gateways that were cut off from a lead do not see it exit, and take this long to hold back.
 LOST_LEAD_S = 10.0
-# Ranks that are told to leave a generation wait this long for a commit that is on its way.
-WINDING_DOWN_S = 1.0
 # For a lead to tell its gateways.
 _TELLING_S = 1.0
 

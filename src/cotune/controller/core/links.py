@@ -7,7 +7,7 @@ from math import inf, isfinite
 from msgspec.structs import replace
 
 from cotune.controller.core.job import Job
-from cotune.controller.core.lease import HOLDING_BACK_S, LOST_LEAD_S, WINDING_DOWN_S
+from cotune.controller.core.lease import HOLDING_BACK_S, LOST_LEAD_S
 from cotune.core.configuration import Grant
 from cotune.core.jobs import FleetSpec, JobSpec
 from cotune.core.measurements import LinkSample
@@ -147,7 +147,7 @@ class Links:
         spec = job.latest.spec
         if not (spec and job.holds_share and job.granted < self.unlimited(spec)):
             return False
-        if not request.live and request.cause == "first" and now - job.left_at < WINDING_DOWN_S:
+        if not request.live and request.cause == "first" and now < job.winds_down_until:
             return True
         if not request.live and now < job.leaderless_until:
             return True

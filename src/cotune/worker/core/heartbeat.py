@@ -59,9 +59,13 @@ class Pulse:
         self._quiet = self._faint_ticks = 0
 
     @property
-    def is_faint(self) -> bool:
+    def is_late(self) -> bool:
         """A ping has gone unanswered for a whole tick."""
-        return self._quiet >= 2 * Doubt.TROUBLE and not self._is_heard_otherwise()
+        return self._quiet >= 2 * Doubt.TROUBLE
+
+    @property
+    def is_faint(self) -> bool:
+        return self.is_late and not self._is_heard_otherwise()
 
     @property
     def is_out(self) -> bool:

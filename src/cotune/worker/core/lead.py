@@ -28,6 +28,7 @@ from cotune.core.messages import (
     REDONE_STEPS,
     REPORT_GAP,
     TOKEN_BITS,
+    WINDING_DOWN_S,
     GenerationRequest,
     Report,
     Standstill,
@@ -66,7 +67,10 @@ REPLACED = Reason("fenced", "another lead has begun to start this job, and takes
 class Lead:
     """Unless it `saves`, it gives way to another launch at once."""
 
-    def __init__(self, control_interval: float, saves: bool = False) -> None:
+    def __init__(
+        self, control_interval: float, saves: bool = False, winding_down_s: float = WINDING_DOWN_S
+    ) -> None:
+        self._winding_down_s = winding_down_s
         self._interval, self._saves = control_interval, saves
         self._backlog, self._report_gap = Backlog(), REPORT_GAP
         self._reported_at = self._kept_alive_at = -inf
@@ -604,6 +608,7 @@ class Lead:
                     deserted=self._search.deserted,
                     sighted=self._search.take_sighting(),
                     standstill=self._standstill,
+                    winding_down_s=self._winding_down_s,
                 )
             )
         self._unanswered = 0

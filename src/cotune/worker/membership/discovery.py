@@ -151,8 +151,10 @@ async def try_door(ticket: Ticket, door: Address, asks_recipe: bool = False) -> 
         return await _greet(channel, Whereabouts(0, door, "waits", asks_recipe=asks_recipe))
 
 
-async def probe_door(placement: Placement, door: Address, seconds: float = PROBE_S) -> Reply:
-    return await probe(seen_from(placement.lead, door), seconds, placement.ticket.dscp)
+async def probe_door(
+    placement: Placement, door: Address, seconds: float = PROBE_S, of_process: bool = False
+) -> Reply:
+    return await probe(seen_from(placement.lead, door), seconds, placement.ticket.dscp, of_process)
 
 
 async def probe_doors(placement: Placement, order: Probe) -> Probed:

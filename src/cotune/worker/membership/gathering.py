@@ -7,7 +7,9 @@ from collections.abc import Callable, Collection, Iterable
 
 import msgspec
 
+from cotune.core.tickets import Address
 from cotune.transport import Channel, ChannelClosed
+from cotune.worker.context import Context
 from cotune.worker.core.heartbeat import Doubt, Naps, Pulse, Senses
 from cotune.worker.core.round_messages import (
     Finished,
@@ -23,7 +25,8 @@ from cotune.worker.core.round_messages import (
     ToLead,
     Uploaded,
 )
-from cotune.worker.core.round_roster import Mail, Roster
+from cotune.worker.core.round_roster import TOO_LATE, Mail, Roster
+from cotune.worker.membership.liveness import Liveness
 
 # How long a lead that is done waits for the last ranks to hear of it.
 FAREWELL_S = 10.0
@@ -41,15 +44,15 @@ _log = logging.getLogger(__name__)
 class Gathering:
     def __init__(
         self,
+        context: Context,
         roster: Roster,
-        own_rank: int,
         on_change: Callable[[], None],
         on_uploaded: Callable[[Uploaded], None],
         on_failed: Callable[[Stop], None],
         senses: Senses,
     ) -> None:
-        self._roster, self._own_rank, self._hears = roster, own_rank, senses.hears
-        self.spare_s = senses.spare_s
+        self._roster, self._own_rank, self._hears = roster, context.placement.rank, senses.hears
+        self._context, self.spare_s = context, senses.spare_s
         self._on_change, self._on_uploaded, self._on_failed = on_change, on_uploaded, on_failed
         self.on_answer: Callable[[int, Pong | Probed], None] = lambda *_: None
         self.on_hang_up: Callable[[int], None] = lambda _: None
@@ -60,6 +63,8 @@ class Gathering:
         # Set when the rank's holder answers a ping, or goes.
         self._pings: dict[int, asyncio.Event] = {}
         self._pulses: dict[int, Pulse] = {}
+        self._liveness: dict[int, Liveness] = {}
+        self._doors: dict[int, Address] = {}
         self._naps = Naps(self._clock())
         # By rank, the last of the lead's naps since which it has answered; and its own, if it asks.
         self._vouched: dict[int, int] = {}
@@ -79,10 +84,11 @@ class Gathering:
             return
         is_short, spare_s = bool(doubt) and self._is_short, self.spare_s()
         for rank in self._channels.keys() - {self._own_rank}:
-            sign = self._pulses[rank].tick(doubt, spare_s)
+            sign, liveness = self._pulses[rank].tick(doubt, spare_s), self._liveness[rank]
+            liveness.tick(self._doors.get(rank))
             if sign == "ping":
                 self.post([(rank, Ping(is_short=is_short or self._pulses[rank].is_faint))])
-            elif sign == "silent" and self._roster.may_lose_some:
+            elif sign == "silent" and self._roster.may_lose_some and not liveness.is_shown:
                 self._drop(rank, "it is silent", silent=True).abort()
         self._was_short = None
 
@@ -96,6 +102,8 @@ class Gathering:
 
     def close(self) -> None:
         self._closed = True
+        for liveness in self._liveness.values():
+            liveness.stop()
         while self._channels:
             self._channels.popitem()[1].close()
 
@@ -138,14 +146,22 @@ class Gathering:
         if self._closed:
             return
         if refusal := self._roster.refusal(hello):
+            if refusal is TOO_LATE and hello.last_generation:  # It may hold the last step too.
+                await self._ending.wait()
+                if self._roster.launch.state != "finished":
+                    return
             _log.warning("turned a worker away: %s", refusal.why)
             channel.send(msgspec.msgpack.encode(refusal))
             return
         rank = hello.rank
         if earlier := self._channels.get(rank):
             earlier.abort()
+            self._liveness[rank].stop()
+        if self._processes.get(rank) != hello.process:
+            self._doors.pop(rank, None)
         self._channels[rank], self._processes[rank] = channel, hello.process
         self._pulses[rank] = Pulse(lambda: self._hears(rank), channel.is_unanswered)
+        self._liveness[rank] = Liveness(self._context, self._pulses[rank])
         self._to_see_off.add(rank)
         self._roster.found(self._clock(), rank)
         self.post(self._roster.hello(hello))
@@ -172,6 +188,7 @@ class Gathering:
             _log.warning("lost touch with rank %d: %s", rank, why)
         self._roster.disconnected(self._clock(), rank, silent)
         self._settle_ping(rank)
+        self._liveness[rank].stop()
         self._was_short = None
         return self._channels.pop(rank)
 
@@ -197,6 +214,7 @@ class Gathering:
         self._pulses[rank].heard()
         match message:
             case Present():
+                self._doors[rank] = message.ports.door
                 self._roster.answer(rank, message)
                 self._on_arrival()
             case Given():

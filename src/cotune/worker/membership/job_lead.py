@@ -75,7 +75,7 @@ class JobLead:
         self._clock, self._senses = asyncio.get_running_loop().time, senses
         ticket, workers, live = place.ticket, place.workers, context.holdings.live
         kind = Lead if ticket.controllers else SoloLead
-        self._lead = kind(ticket.control_interval, place.keeps_checkpoints)
+        self._lead = kind(ticket.control_interval, place.keeps_checkpoints, context.winding_down_s)
         self._controller = ControllerLink(context, self._lead, self._perform)
         self._roster = Roster(
             self._clock(),
@@ -93,7 +93,7 @@ class JobLead:
         if last and last.participants[0] != place.rank:
             self._roster.probation.blame(self._clock(), last.participants[0])
         listeners = self._review, self._on_uploaded, self._on_failed
-        self._gathering = Gathering(self._roster, place.rank, *listeners, senses)
+        self._gathering = Gathering(context, self._roster, *listeners, senses)
         self._watchdog = Watchdog(
             context, self._roster, last, self._gathering, self._set_aside, self._review
         )
@@ -270,6 +270,7 @@ class JobLead:
         if self.running and applied.finished:
             self._course.on("finish")
             self._roster.probation.pardon(now, range(self._placement.workers))  # All get the end.
+            self._watchdog.is_outnumbered = False
             self._admit_joiners()
         self._reached = applied.reached
         self._wants_proof = applied.signals.unproven and not applied.finished

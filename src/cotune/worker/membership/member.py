@@ -41,6 +41,7 @@ from cotune.worker.core.round_messages import (
 )
 from cotune.worker.membership.departure import Departure
 from cotune.worker.membership.discovery import as_seen_from_here, probe_doors
+from cotune.worker.membership.liveness import Liveness
 from cotune.worker.membership.notice import Notice
 from cotune.worker.membership.succession import Succession
 from cotune.worker.recovery.saved_parts import SavedParts
@@ -74,6 +75,7 @@ class Member:
         )
         self._channel: Channel | None = None
         self._pulse = Pulse(self._succession.hears_lead, lambda _: False)
+        self._liveness = Liveness(context, self._pulse)
         self._doubting, self._waking, self._patience = asyncio.Event(), Usual(), Patience()
         # Of the last generation that this process was in.
         self._start: Start | None = None
@@ -165,6 +167,7 @@ class Member:
             self._doubting.set()
             self._channel = await self._succession.reach()
             ending = await self._follow(self._channel) if self._channel else self._give_up()
+            self._liveness.stop()
         return ending
 
     async def _sit_out(self) -> None:
@@ -227,6 +230,7 @@ class Member:
         """Returns how the job ended, or None if only the channel did."""
         self._standing.on("find lead")
         self._pulse = Pulse(self._succession.hears_lead, channel.is_unanswered)
+        self._liveness = Liveness(self._context, self._pulse)
         call = self._call.call if self._call else 0
         last, launch = self._last_generation, self._start.launch if self._start else 0
         self._send(replace(self._hello, last_generation=last, launch=launch, call=call))
@@ -283,6 +287,7 @@ class Member:
                     if nap > self._naps_cleared:
                         self._naps_cleared = nap
                         self._cleared.set()
+                        self._spare_spine()
                 case Stop() if self._is_for_others(order):
                     await self._leave_lead(order, _LOOK_AGAIN_S)
                     return None
@@ -478,6 +483,8 @@ class Member:
             await asyncio.sleep(share * Naps.LONG_S)
             self._naps.count(now := self._clock())
             self._waking.add(now - due)
+            if self._uncleared_nap:
+                self._doubting.set()
 
     async def _stands(self) -> None:
         """What reached a worker while it was paused may be of a step that was given up since."""
@@ -517,17 +524,32 @@ class Member:
             if self._generation:
                 self._generation.teach(self._patience)
             sign = self._pulse.tick(doubt, self._spare_s())
+            self._liveness.tick(self._succession.lead_door if could else None)
             if sign == "ping":
                 self._send(Ping())
-            elif sign == "silent" and could and self._channel:
+            elif sign == "silent" and could and self._channel and not self._liveness.is_shown:
                 self._succession.note_silence()
                 self._channel.abort()
             self._lacks_ranks &= doubt >= Doubt.TROUBLE
-            if self._generation:
-                is_stuck = self._lacks_ranks or self._pulse.is_faint
-                self._generation.hold_back(is_stuck or not self._standing.is_led)
+            if nap := self._uncleared_nap:
+                self._send(Ping(nap))
+            self._spare_spine()
             self._doubting.clear()
-            await (asyncio.sleep(TICK_S) if doubt else self._doubting.wait())
+            await (asyncio.sleep(TICK_S) if doubt or nap else self._doubting.wait())
+
+    @property
+    def _uncleared_nap(self) -> int:
+        """Its last, if another generation may have been given the grant meanwhile."""
+        naps, trains = (
+            self._naps.count(self._clock()),
+            self._generation and self._generation.training,
+        )
+        return naps if trains and naps > self._naps_cleared else 0
+
+    def _spare_spine(self) -> None:
+        if self._generation:
+            is_stuck = self._lacks_ranks or self._pulse.is_faint or not self._standing.is_led
+            self._generation.hold_back(is_stuck or bool(self._uncleared_nap))
 
     def _give_up(self) -> Finished | Stop:
         place = self._placement

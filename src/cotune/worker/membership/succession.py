@@ -90,6 +90,10 @@ class Succession:
         )
         return bool(leads_it) and self._senses.hears(self._last)
 
+    @property
+    def lead_door(self) -> Address | None:
+        return self._followed[1] if self._followed else None
+
     def started(self, start: Start) -> None:
         self._start = start
         if self._inquiry:
