@@ -1,10 +1,26 @@
 # Pods can stash different steps
 
-Ids: none. State: open.
+Ids: none. State: fixed, but open for a job with `state`.
 
 A model found it with the explorer, at seed 4400283, and another in live training. A one-way cut leaves one streaming pod a step ahead of the other. All workers then get a signal before the cut heals, and each pod stashes the step that it holds.
-A relaunch needs the same step from every pod, so it goes back to the checkpoint, and names the steps that it gives up. No acknowledged checkpoint is lost.
+A relaunch needed the same step from every pod, so it went back to the checkpoint. So it did if only some pods had finished a settling. No acknowledged checkpoint was lost.
 
-A fix needs the pod that is ahead to stash the step's pieces too, and the other its unlanded update. That was not built.
+The pod that is behind has always taken the step, as no pod lands one without all votes. So after its stash it now writes one more file: its optimizer and distance with that update, and its own pieces that were to land.
+A relaunch gives it the state of the pod that is ahead. It then loads its own optimizer, and adds its distance less those pieces to the agreed weights. After a missed settling it needs only its optimizer.
+With Adam that file is three quarters of the stash's size. It goes last, so it delays no stash. Labels and the other files are as before, so earlier releases' stashes still open.
 
-Expected to fail: `test_pods_that_are_cut_apart_and_signalled_leave_a_step_to_resume_from`.
+| other option | why not |
+| --- | --- |
+| the pod that is ahead goes back a step | its optimizer and its script's objects have moved on |
+| the other pod lands the step from stashed pieces, as in a running job | a landing is part of the script's `commit`, and a new launch is in none |
+
+In 400 simulated runs, each with a cut and a signal to all, 203 went back with the catching up switched off, and none with it.
+
+The first version took a stash with `shares` for unsettled. A pod that has settled and then updated has those too, and one explored schedule in 200 went back for that.
+
+A rank's `state` of the later step exists only where the script has seen that step end, so a job with `state` still goes back. Its lagging pod would have to take the step again alone, which was not built.
+
+The manual of 0.4.0 promised that a step is only stashed if the store is at fault. That cannot hold now, as 0.4.0 kept the promise by saving without a silent pod's or rank's state. In simulation, with one of four workers
+away and its pod's other worker there, a step was acknowledged within 4.4 s of the signal after a pause or cut, and within 22 s after a hang.
+
+Tests: `tests/pytorch/test_lagging_stashes.py` and `test_a_signal_in_a_one_way_cut_costs_no_step`, whose case with `state` is expected to fail.

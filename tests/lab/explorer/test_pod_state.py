@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from cotune.worker.core import handover
 from cotune.worker.core.round_messages import Present, Stashed
 from rigs.explorer.schedule import judge
+from tests.lab.explorer.test_losses import pre_empt_all
 from tests.lab.explorer.test_stories import entered, finish, no_trials  # noqa: F401
 from tests.lab.explorer.test_ways_out import given_up, pause, unsaved
 
@@ -72,3 +73,17 @@ def test_a_pods_stash_may_lack_one_landing_or_a_settling_but_no_more(ahead, has_
     }
     held = handover.Inventory(answers, 2, 2, own_shard=False, personal=False)
     assert (held.stashed and held.lagging(held.stashed.position)) == lagging
+
+
+WITH_STATE = pytest.mark.xfail(strict=True, reason="journal/bugs/pods-can-stash-different-steps.md")
+
+
+@pytest.mark.parametrize("has_rank_state", [False, pytest.param(True, marks=WITH_STATE)])
+def test_a_signal_in_a_one_way_cut_costs_no_step(monkeypatch, has_rank_state):
+    world = unsaved(monkeypatch)
+    world.has_rank_state, blocks = has_rank_state, world.between({0, 1}, {2, 3})
+    world.at(5, world.network.cut, blocks)
+    pre_empt_all(world, 6)
+    world.at(40, world.network.heal, blocks)
+    finish(world)
+    assert not given_up(world) and world.transitions["took up a stash that lagged"] == 2

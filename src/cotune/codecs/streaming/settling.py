@@ -40,9 +40,8 @@ class StepSizes:
         self._tensors = tensors = np.repeat(np.arange(len(sizes)), counts)
         # Each sample is drawn from a stretch of its own.
         turns = np.arange(len(tensors)) - (np.cumsum(counts) - counts)[tensors]
-        self._edges = [
-            starts[tensors] + sizes[tensors] * (turns + n) // counts[tensors] for n in (0, 1)
-        ]
+        first, stop = (sizes[tensors] * (turns + n) // counts[tensors] for n in (0, 1))
+        self._firsts, self._widths = starts[tensors] + first, stop - first
         self._counts = np.maximum(counts, 1)
         self.start_over()
 
@@ -54,7 +53,8 @@ class StepSizes:
         self._steps += 1
         if self._steps % _EVERY and self._steps.bit_count() > 1:
             return
-        at = np.random.default_rng(self._steps).integers(self._edges[0], self._edges[1])
+        draws = np.random.default_rng(self._steps).random(len(self._widths))
+        at = self._firsts + (draws * self._widths).astype(np.int64)
         squares = np.square(after[at] - before[at], dtype=float)
         means = np.bincount(self._tensors, squares, len(self._counts)) / self._counts
         self._squares += (self._steps - self._measured) * np.where(np.isfinite(means), means, 0)

@@ -143,15 +143,15 @@ class Search:
         needs: Ints,
         bits: float,
         noise_share: float,
-    ) -> float:
-        """Finds a step's candidates, beside the blocks' `needs`. Returns the energy that it saw."""
+    ) -> None:
+        """Finds a step's candidates, beside the blocks' `needs`."""
         self._candidates, self.fitting = [], b""
         if gradient is None or bits >= MOST_BITS or not self.tiles:
-            return 0.0
+            return
         roots = [math.log(notes.root) for notes in self._notes if notes.root]
         weighing = math.exp(sum(roots) / max(len(roots), 1)), 1 + STRETCH * noise_share
         rank, room = max(round(GROUPS_OF_A_BIT * bits**0.5), 1) * GROUP, bits * shard.blocks * BLOCK
-        candidates, fitting, energy = list[_Candidate](), 0, 0.0
+        candidates, fitting = list[_Candidate](), 0
         for number, (tile, notes) in enumerate(zip(self.tiles, self._notes, strict=True)):
             if _LEAST_BITS_OF_A_LEVEL * (tile.rows + tile.width) > room:
                 continue
@@ -162,7 +162,7 @@ class Search:
                 )
                 ahead = tuple([(it, 0.0, True) for sent in flying for it in sent.get(number, ())])
                 survey = gradient[tile.flat], notes.books, notes.surveys % SURVEY_STEPS
-                found, seen, notes.root, idle = tile_kernels.search(
+                found, _, notes.root, idle = tile_kernels.search(
                     *tile.within(shard), ahead, *survey, wanted, *weighing
                 )
                 notes.surveys, notes.taken = notes.surveys + 1, 0
@@ -171,14 +171,12 @@ class Search:
                 notes.rest = bool(wanted) if notes.fits else SURVEY_STEPS
                 if found and notes.fits:
                     candidates += [(gain, number, factor) for gain, factor in found]
-                    energy += seen
             fitting |= notes.fits << number
         self.fitting = fitting.to_bytes(-(-len(self.tiles) // 8), "little") if fitting else b""
         if candidates:
             candidates.sort(reverse=True)
             worths = np.array([gain * weighing[0] for gain, _, _ in candidates])
             self._candidates = [*zip(candidates, bytes_worth_more(needs, worths), strict=True)]
-        return energy
 
     def take(self, size: int) -> tuple[Factors, int, int]:
         """The factors for a piece of so many bytes, and the bytes that they leave to blocks.
