@@ -68,6 +68,8 @@ class Call:
     packs: bool = False
     # It must wait until the script asks for its next step.
     follows_script: bool = False
+    # It leaves the weights as they are, so their hash still holds.
+    only_reads: bool = False
 
 
 @dataclass(frozen=True)
@@ -218,7 +220,7 @@ class PostingTrainer:
 
     async def lend_snapshot(self, shards: Sequence[int], apart: bool) -> dict[int, list[Blob]]:
         lend = partial(self._lend_snapshot, shards, apart)
-        return await self._call(self._if_whole(min(shards), lend), packs=True)
+        return await self._call(self._if_whole(min(shards), lend), packs=True, only_reads=True)
 
     def _lend_snapshot(self, shards: Sequence[int], apart: bool) -> dict[int, list[Blob]]:
         state, count = self._learner.state, self._shared_shards
@@ -261,7 +263,8 @@ class PostingTrainer:
 
     async def own_part(self) -> bytes:
         packs = not self._is_fetching  # Or else it is for its own restore.
-        self._part_step, self.own_step, part = await self._call(self._own_part, packs)
+        made = await self._call(self._own_part, packs, only_reads=True)
+        self._part_step, self.own_step, part = made
         return part
 
     def _own_part(self) -> tuple[int, int, bytes]:
@@ -307,7 +310,7 @@ class PostingTrainer:
         if progress.spikes.is_running_away and not progress.finished:
             raise Unsavable("its loss is growing tenfold with each step")
         survey = self._if_whole(0 if has_first_shard else 1, self.soundness.objection)
-        if objection := await self._call(survey):
+        if objection := await self._call(survey, only_reads=True):
             raise Unsavable(objection)
 
     def recipe(self) -> bytes:
@@ -403,8 +406,12 @@ class PostingTrainer:
         return await answer
 
     async def _call(
-        self, work: Callable[[], T], packs: bool = False, follows_script: bool = False
+        self,
+        work: Callable[[], T],
+        packs: bool = False,
+        follows_script: bool = False,
+        only_reads: bool = False,
     ) -> T:
         answer: Future[T] = Future()
-        self.requests.put(Call(work, self._assignment, answer, packs, follows_script))
+        self.requests.put(Call(work, self._assignment, answer, packs, follows_script, only_reads))
         return await answer

@@ -370,11 +370,22 @@ class Tuned(Engine):
 
     def _serve(self, call: Call) -> None:
         if not (answer := call.answer).cancelled():
-            self._learner.assignment, self._digest = call.assignment, None
+            self._learner.assignment = call.assignment
             try:
-                self._answer(answer, call.work())
+                self._answer(answer, self._keeping_digest(call))
             except Exception as error:  # It comes back as the end, once the others have heard.
                 self._loop.post(partial(_fail, answer, error))
+
+    def _keeping_digest(self, call: Call) -> object:
+        """Where it can, as hashing a large model again would lengthen a snapshot's stall."""
+        digest, self._digest = self._digest, None
+        signs = self._few.signs_of_writes() if call.only_reads else None
+        result = call.work()
+        if call.work == self._learner.state.digest:
+            self._digest = result
+        elif call.only_reads and signs == self._few.signs_of_writes():  # A hook may have written.
+            self._digest = digest
+        return result
 
     def _on_signal(self) -> None:
         if self._peers and self._preemption.pending:
