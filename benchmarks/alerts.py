@@ -17,6 +17,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 
 import aiohttp
@@ -35,7 +36,7 @@ from cotune.controller.core.work import Freeze
 from cotune.controller.web import VIEWER, viewer_password
 from cotune.core.entries import Manifest, Shard
 from cotune.core.jobs import FleetSpec, LinkSpec
-from cotune.core.messages import Report
+from cotune.core.messages import Report, Standstill
 from cotune.storage.checkpoints.store import Store
 from rigs.cluster import Process
 from tests.controller.core.world import spec_of
@@ -122,6 +123,9 @@ scrape_configs:
 
     async def jobs_go_wrong(self):
         (await self.launch("stuck")).configuration = None
+        for cause in "hung", "saving":
+            job, standstill = await self.launch(cause), Standstill(cause, "a drill", 700)
+            job.configuration, job.lead.tick = None, partial(job.lead.tick, standstill=standstill)
         (await self.launch("dead")).task.cancel()
         regrouping, restarting = await self.launch("regrouping"), await self.launch("restarting")
         regrouping.configuration = None
@@ -136,6 +140,7 @@ scrape_configs:
         await jobs.operator(self.cluster).command(Freeze(True))
         self.nodes["monitor:1"].kill()
         await self.expect("a lead stops stepping", "JobStuck", "CheckpointsLate")
+        await self.expect("leads report long standstills", "JobStalled", "JobWaiting")
         await self.expect("a lead exits", "JobOutOfReach")
         await self.expect("a rank never returns", "JobNotStarting")
         await self.expect("four restarts", "JobRestarting")
@@ -176,10 +181,10 @@ scrape_configs:
         await self.expect("two stores are killed", "NodeDown", "StoreDown")
         stores[0].kill()
         for store in stores:
-            for block in [path for path in (store.disk).rglob("*") if len(path.stem) == 64]:
-                block.unlink()
+            for path in store.disk.glob("data/job-*/*"):
+                os.truncate(path, 1)
             store.start()
-        await self.expect("every copy of some blocks is lost", "StoreHealingSlow", "StoreNotHealed")
+        await self.expect("every copy is cut short", "StoreHealingSlow", "StoreNotHealed")
 
     async def leaders_go_wrong(self):
         for _ in range(5):
