@@ -168,7 +168,7 @@ class StreamingModel(Model):
             state.own = _mixed(self._own_weights, state.moments)
         state.updated, state.pod, self._updated_for = batch, sending.pod, self._step
         self._may_land, self._bits = True, (sending.on_time_bits, sending.late_bits)
-        self._world.shares[self._step].append(self.assignment.by_pod())
+        self._world.shares[self._step].append(self.assignment.landing_shares())
         pieces = self._pieces(sending, False, self._name) if sending.on_time_bits else []
         pieces += self._pieces(sending, True, self._name) if sending.late_bits else []
         self._sent = self._due({sending.pod}, self._name if sending.on_time_bits else "")

@@ -17,6 +17,7 @@ from torch.nn.functional import cross_entropy
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
 from cotune.core.errors import CotuneError
+from cotune.core.jobs import JobSpec
 from cotune.history.check import check
 from cotune.history.events import CheckpointAcknowledged, GenerationEntered, Regrouped, RoundApplied
 from cotune.history.files import read_history
@@ -120,7 +121,7 @@ def await_step(folder, step):
         time.sleep(0.05)
 
 
-def through_a_loss(launch, folder, kind, options, lost, replaced_at):
+def through_a_loss(launch, folder, kind, options, lost, replaced_at, script=script):
     arguments = folder, kind, options, Dies(lost)
     workers = [launch.start(rank, script, *arguments) for rank in range(launch.workers)]
     try:
@@ -176,6 +177,37 @@ def test_while_streaming_only_a_pods_last_worker_costs_any_step(tmp_path, is_its
     assert [each.absent for each in found] == [(2,), ()]
     assert [each.steps_done_again for each in found] == [8 * is_its_pods_last, 0]
     assert schedule == pytest.approx(EPOCHS * SAMPLES // 6, abs=1)
+
+
+def shrinking_script(folder, *arguments):
+    """It notes each landing's shares, whether the pods' counts seem to lean, and each settling."""
+    land, settle, JobSpec.keeps_batch = Streamed.land, Streamed.settle, False
+
+    def note(*what):
+        with (folder / "landings").open("a") as file:
+            file.write(f"{json.dumps(what)}\n")
+
+    def noting_land(self, arrivals, setting):
+        shares = arrivals.shares[0], round(arrivals.batch_shares[0], 2)
+        note(*shares, bool(self._counters.counts.leanings))
+        return land(self, arrivals, setting)
+
+    def noting_settle(self, arrivals):
+        note("at the end" if self._learner.has_ended else "early")
+        return settle(self, arrivals)
+
+    Streamed.land, Streamed.settle = noting_land, noting_settle
+    return script(folder, *arguments)
+
+
+def test_pods_of_four_need_not_settle_when_one_of_them_is_lost_or_replaced(tmp_path):
+    launch, options = Launcher(tmp_path, "cotune", 8), {"pin": (0.5, 1, "split")}
+    launch._pods = 2
+    _, found = through_a_loss(launch, tmp_path, "dealt", options, 2, 20, shrinking_script)
+    assert [(each.absent, each.steps_done_again) for each in found] == [((2,), 0), ((), 0)]
+    assert_each_sample_once(tmp_path)
+    noted = {tuple(json.loads(line)) for line in (tmp_path / "landings").read_text().splitlines()}
+    assert noted == {(0.5, 0.5, False), (0.5, 0.43, False), ("at the end",)}
 
 
 def evaluate_for_ever(folder, job, model, step):

@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from cotune.worker.core.quotas import Quotas
+from cotune.worker.core.quotas import Quotas, landing_shares
 
 
 def timed(quotas, paces, start=0, seconds=6):
@@ -82,3 +82,16 @@ def test_a_far_slower_worker_is_given_nothing_and_tried_ever_more_seldom():
             tried.append(now)
         quotas.observe(now, paces.items(), 0.01)
     assert tried == [0, 1, 2, 3, 124, 365, 846]
+
+
+@pytest.mark.parametrize(
+    ("each", "away", "share"), [(4, 1, 1 / 2), (128, 9, 1 / 2), (4, 2, 1 / 3), (2, 1, 1 / 3)]
+)
+def test_streaming_pods_keep_their_weights_unless_that_adds_much_noise(each, away, share):
+    shares = landing_shares(range(away, 2 * each), (), [0] * each + [1] * each)
+    assert shares == pytest.approx({0: share, 1: 1 - share})
+
+
+def test_a_pod_with_no_micro_batch_has_no_weight():
+    assert landing_shares([2, 3], (), [0, 0, 1, 1]) == {1: 1}
+    assert landing_shares(range(4), (0, 0, 2, 2), [0, 0, 1, 1]) == {0: 0, 1: 1}

@@ -94,7 +94,7 @@ class Streaming:
             news, pieces = await self._trainer.update(commit, sending)
         assert holdings.live
         batch = assignment.micro_batches(orders.accumulation or setting.accumulation)
-        spread = Spread(assignment.by_pod(), max(SETTLING_BITS, setting.step_bits))
+        spread = Spread(assignment.landing_shares(), max(SETTLING_BITS, setting.step_bits))
         holdings.live = replace(holdings.live, apart=True, updated=batch, spread=spread)
         holdings.unlanded = Unlanded(stamp, rounds.configuration, assignment)
         parts = [(Kind.LATE if it.late else Kind.ON_TIME, it.shard, it.payload) for it in pieces]
@@ -120,6 +120,7 @@ class Streaming:
             {pod: np.frombuffer(each.vote.tally, TALLY_TYPE) for pod, each in ballots.items()},
             verdict.non_finite_ranks,
             verdict.offer,
+            assignment.by_pod(),
         )
         landing = partial(self._land, arrivals, sending.on_time_bits + sending.late_bits)
         return Decided(verdict, foreign_stamps, landing, busy_s + waited_s, vote)

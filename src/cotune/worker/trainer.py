@@ -12,7 +12,7 @@ from cotune.core.errors import CotuneError
 from cotune.core.gradients import Floats
 from cotune.core.measurements import Measurement, Signals, Transfer
 from cotune.transport.pacer import Pacer
-from cotune.worker.core.quotas import pod_shares
+from cotune.worker.core.quotas import landing_shares, pod_shares
 
 # In place of the step of a bundle that holds a backup.
 ANY_STEP = -1
@@ -70,7 +70,11 @@ class Assignment(Struct, frozen=True):
     def micro_batches(self, accumulation: int) -> int:
         return sum(self.quota(rank, accumulation) for rank in self.participants)
 
+    def landing_shares(self) -> dict[int, float]:
+        return landing_shares(self.participants, self.quotas, self.pods)
+
     def by_pod(self) -> dict[int, float]:
+        """Their shares of the batch."""
         return pod_shares(self.participants, self.quotas, self.pods)
 
     def share(self, accumulation: int) -> float:
@@ -137,6 +141,8 @@ class Arrivals(Struct, frozen=True):
     # Only their own pods have skipped the step.
     non_finite_ranks: tuple[int, ...] = ()
     offer: bytes = b""
+    # The pods' shares of the batch; by default, their weights.
+    batch_shares: Mapping[int, float] = {}
 
 
 class Trainer(Buffers, Protocol):

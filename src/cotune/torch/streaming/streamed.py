@@ -127,9 +127,10 @@ class Streamed:
         was_to_unite, self._will_unite = self._will_unite, needs_one_model
         if heard.is_void:
             return self._take_back(result)
-        self._match.observe(heard.samples, arrivals.shares)
+        batch_shares = arrivals.batch_shares or arrivals.shares
+        self._match.observe(heard.samples, batch_shares)
         if tally.more:  # An epoch's last step says nothing of the others.
-            self._observe_counts(heard.counts, arrivals.shares)
+            self._observe_counts(heard.counts, batch_shares)
         offer.buffers = buffer_deltas.expand(offer.buffers, learner.buffers)
         if needs_one_model:  # Buffers that are too large to send may differ until pods unite.
             offer.buffers = learner.buffers.without_unsent(offer.buffers)
@@ -463,7 +464,10 @@ class Streamed:
     def _apply(self, tally: Tally, skipped: StepResult) -> Updating[StepResult]:
         learner, weights, count = self._learner, self._started(), tally.count
         if tally.more and self._share:
-            count = self._counters.counts.divisor(count, self._share, learner.micro_batches)
+            share = (
+                learner.assignment.by_pod()[self._pod] if learner.assignment.pods else self._share
+            )
+            count = self._counters.counts.divisor(count, share, learner.micro_batches)
         summed = learner.gradients.shared or learner.gradients.total
         sample = self._match.sample(summed, skipped.step) / count
         self._readings = Readings(tally.sketch, sample)

@@ -28,6 +28,8 @@ _NOTABLE = 1.15
 _WORTH_SHRINKING = 1.06
 # Sizes move by this share of a micro-batch, or by a sample. None grows by more, for memory's sake.
 _GRAINS, _MOST_GROWTH = 64, 4 / 3
+# The variance of a mean with the pods' usual weights, over that of one weighted by their batches.
+_MOST_VARIANCE = 1.025
 
 
 class Quotas:
@@ -206,6 +208,21 @@ def pod_shares(
 ) -> dict[int, float]:
     """Of a step's micro-batches. They are the same at any accumulation."""
     return dict(_pod_shares(tuple(participants), tuple(quotas), tuple(pods)))
+
+
+def landing_shares(
+    participants: Iterable[int], quotas: Sequence[int], pods: Sequence[int]
+) -> dict[int, float]:
+    """The streaming pods' weights in their mean.
+
+    To change those the pods must settle, so they keep their usual ones while that costs little.
+    """
+    actual = pod_shares(participants, quotas, pods)
+    usual = pod_shares(range(len(pods)), (), pods)
+    if usual.keys() != actual.keys() or not all(actual.values()):
+        return actual
+    variance = sum(usual[pod] ** 2 / share for pod, share in actual.items())
+    return usual if variance <= _MOST_VARIANCE else actual
 
 
 @lru_cache(8)

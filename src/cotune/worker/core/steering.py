@@ -11,7 +11,7 @@ from cotune.core.measurements import Measurement, Signals
 from cotune.worker.core.measuring import measure
 from cotune.worker.core.packing import PackingChoice
 from cotune.worker.core.parts import parts_of
-from cotune.worker.core.quotas import Quotas, pod_shares
+from cotune.worker.core.quotas import Quotas, landing_shares
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_messages import Held, Ready
 
@@ -85,7 +85,9 @@ class Steering:
             orders = replace(orders, quotas=quotas, sizes=sizes, timed=timed)
         # A distance lands at the share for which it was earned, and a checkpoint lacks none.
         shares = (
-            pod_shares(self._participants, orders.quotas, self._pods) if setting.streams else None
+            landing_shares(self._participants, orders.quotas, self._pods)
+            if setting.streams
+            else None
         )
         settle |= self._shares is not None and (sequel.snapshot or shares != self._shares)
         self._apart, self._shares = None, shares

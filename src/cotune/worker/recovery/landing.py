@@ -16,7 +16,12 @@ from cotune.worker.trainer import Applied, Arrivals, Blob, Streams
 
 _SIZE = np.dtype("<i8")
 _Packed = tuple[
-    list[tuple[int, int, bool, bytes]], dict[int, float], dict[int, bytes], tuple[int, ...], bytes
+    list[tuple[int, int, bool, bytes]],
+    dict[int, float],
+    dict[int, bytes],
+    tuple[int, ...],
+    bytes,
+    dict[int, float],
 ]
 
 
@@ -30,14 +35,15 @@ async def land(trainer: Streams, holdings: Holdings, arrivals: Arrivals) -> Appl
 def pack(arrivals: Arrivals) -> bytes:
     """Without the late pieces that were leaving, as a new generation recalls those."""
     tallies = {pod: tally.tobytes() for pod, tally in arrivals.tallies.items()}
-    rest = arrivals.non_finite_ranks, arrivals.offer
+    rest = arrivals.non_finite_ranks, arrivals.offer, arrivals.batch_shares
     return msgspec.msgpack.encode((arrivals.due, arrivals.shares, tallies, *rest))
 
 
 def unpack(packed: Blob) -> Arrivals:
-    due, shares, tallies, non_finite_ranks, offer = msgspec.msgpack.decode(packed, type=_Packed)
+    fields = msgspec.msgpack.decode(packed, type=_Packed)
+    due, shares, tallies = fields[:3]
     by_pod = {pod: np.frombuffer(tally, TALLY_TYPE) for pod, tally in tallies.items()}
-    return Arrivals([Piece(*each) for each in due], shares, (), by_pod, non_finite_ranks, offer)
+    return Arrivals([Piece(*each) for each in due], shares, (), by_pod, *fields[3:])
 
 
 def pack_stash(shards: Sequence[bytes], update: bytes) -> list[bytes]:
