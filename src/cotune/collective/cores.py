@@ -4,9 +4,12 @@ import os
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
+from contextvars import ContextVar
 from functools import cache, partial
 from threading import Lock
 from typing import TypeVar
+
+from cotune.core.pages import PASS_THREADS
 
 Item = TypeVar("Item")
 Returned = TypeVar("Returned")
@@ -16,6 +19,7 @@ _JOBS_FOR_EACH_CORE = 2
 _LEAST_HELPED_BYTES = 1 << 25
 
 _count = 1
+_least = ContextVar("least", default=1)
 # Inside `in_bursts`, the jobs that wait for the next one, with their sizes.
 _backlog: list[tuple[int, Callable[[], None]]] | None = None
 _lock = Lock()
@@ -67,6 +71,16 @@ def in_bursts() -> Iterator[None]:
                 _threads(_count).submit(job)
 
 
+@contextmanager
+def borrowed() -> Iterator[None]:
+    """While the machine's other workers wait for this one, `each` may use their cores."""
+    token = _least.set(PASS_THREADS)
+    try:
+        yield
+    finally:
+        _least.reset(token)
+
+
 def burst() -> None:
     """Run the jobs that wait, once there are enough for all cores, and return when they end."""
     with _lock:
@@ -87,8 +101,8 @@ def _run(call: Callable[[], Returned], future: Future[Returned]) -> None:
 
 def each(call: Callable[[Item], Returned], items: Iterable[Item]) -> list[Returned]:
     """In the order of `items`, so that the number of cores never shows in a result."""
-    items = list(items)
-    return list((_threads(_count).map if _count > 1 and len(items) > 1 else map)(call, items))
+    items, count = list(items), max(_count, _least.get())
+    return list((_threads(count).map if count > 1 and len(items) > 1 else map)(call, items))
 
 
 @cache

@@ -60,7 +60,9 @@ class Average:
         """Once the model has been loaded."""
         self._kind = "latest" if "latest" in tree else "average"
         saved = tree.get(self._kind, {}).items()
-        self._kept = {self._weights[n]: it.to(torch.float32, copy=True) for n, it in saved}
+        # A streaming pod copies the latest weights to its own memory at once.
+        lasts = self._kind == "average" or not tree.get("stream")
+        self._kept = {self._weights[n]: it.to(torch.float32, copy=lasts) for n, it in saved}
         self._seen = self._digest() if self._kept else 0
 
     def kept(self, kind: Kind) -> Mapping[Tensor, Tensor]:

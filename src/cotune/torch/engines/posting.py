@@ -10,6 +10,7 @@ from queue import SimpleQueue
 from typing import Any, TypeVar
 
 from cotune.codecs.streaming import Piece
+from cotune.collective import cores
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.errors import CotuneError, Unsound
 from cotune.core.gradients import Values
@@ -378,8 +379,9 @@ class PostingTrainer:
         is_other_step = step != self._learner.state.progress.step
         # Some error's traceback may keep the request, which must not then keep a whole state.
         unloaded, packed = [packed], ()
-        await self._call(lambda: self._load(unloaded.pop()), follows_script=is_other_step)
-        return await self._call(self._learner.state.digest)
+        load = cores.borrowed()(lambda: self._load(unloaded.pop()))
+        await self._call(load, follows_script=is_other_step)
+        return await self._call(cores.borrowed()(self._learner.state.digest))
 
     async def offer_weights(self) -> None:
         await self._call(self._learner.offer_weights)

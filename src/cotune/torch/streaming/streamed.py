@@ -29,6 +29,7 @@ from cotune.torch.streaming.counts import Counts
 from cotune.torch.streaming.metadata import UNCODED, apart, take_uncoded, uncoded, with_metadata
 from cotune.torch.streaming.pod_reports import Heard, Readings, Update
 from cotune.torch.streaming.weights import PodWeights
+from cotune.torch.tensors.flat import copy_tensors
 from cotune.torch.tensors.hashes import Hashed
 from cotune.torch.tensors.memory import to_array
 from cotune.torch.update.optimizers import is_stock
@@ -283,8 +284,7 @@ class Streamed:
             self._average.drop("latest")
         self._counters = msgspec.msgpack.decode(state["books"], type=_Counters)
         weights.is_updated = state["is_updated"]
-        for tensor, saved in zip(weights.hidden(), state["weights"], strict=True):
-            tensor.copy_(saved)
+        copy_tensors(weights.hidden(), state["weights"])
         self._match.load(state["match"])
         self._step_sizes.load(state["step_sizes"])
         self._will_unite, self._was_void = state["will_unite"], state["was_void"]

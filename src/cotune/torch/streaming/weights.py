@@ -22,7 +22,7 @@ from cotune.collective import cores
 from cotune.core.gradients import Floats
 from cotune.torch.sharding.group import MachineGroup
 from cotune.torch.tensors import hashes
-from cotune.torch.tensors.flat import Copy
+from cotune.torch.tensors.flat import Copy, copy_tensors
 from cotune.torch.tensors.mapped import Mapped
 from cotune.torch.tensors.memory import address
 
@@ -281,8 +281,7 @@ class PodWeights:
         return False
 
     def _fill(self, copy: Copy, values: Mapping[Tensor, Tensor]) -> None:
-        for parameter, tensor in zip(self._packing.parameters, copy.shaped, strict=True):
-            tensor.copy_(values.get(parameter, parameter.data))
+        copy_tensors(copy.shaped, [values.get(it, it.data) for it in self._packing.parameters])
 
     def _derive(self, target: Copy, start: Copy, end: Copy, gain: float) -> Copy:
         """What is to replace `target`: so much of the way from `start` to `end`."""

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import cached_property, partial
+from itertools import pairwise
 from math import prod
 from operator import attrgetter
 from typing import Any, TypeAlias
@@ -53,6 +54,14 @@ def copier(targets: Ints, sources: Ints, sizes: Ints, is_spare: bool = False) ->
         cuts = np.flatnonzero(np.diff(ends // _UNCACHED_BYTES)) + 1
         copy = partial(cores.each, copy_spares, np.split(table, cuts))
     return partial(_copy_or_put_off, copy, table.tobytes()) if is_spare else copy
+
+
+def copy_tensors(targets: Sequence[Tensor], sources: Sequence[Tensor]) -> None:
+    pairs = [*zip(targets, sources, strict=True)]
+    ends = np.cumsum([each.nbytes for each in targets]) // _UNCACHED_BYTES
+    cuts = 0, *(np.flatnonzero(np.diff(ends)) + 1).tolist(), len(pairs)
+    batches = (pairs[start:stop] for start, stop in pairwise(cuts))
+    cores.each(lambda batch: [target.copy_(source.detach()) for target, source in batch], batches)
 
 
 def copy_spares(table: Ints) -> None:

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 from torch import Tensor
 
-from cotune.torch.tensors.flat import Copy, Ints, Packing
+from cotune.torch.tensors.flat import Copy, Ints, Packing, copy_bytes
 from cotune.torch.tensors.memory import holders
 from cotune.transport.segments import Window
 
@@ -51,7 +51,8 @@ class Mapped:
             return None
         (hidden := self._copy_in(Window(4 * self.packing.size))).read_parameters()
         window.clear()
-        np.copyto((held := self._copy_in(window)).values, hidden.values)
+        held, offsets = self._copy_in(window), 4 * self.packing.starts
+        copy_bytes(held.address + offsets, hidden.address + offsets, 4 * self.packing.sizes)
         self._shown = None
         self._move_in(window)
         return held, hidden
