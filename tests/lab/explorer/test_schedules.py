@@ -108,6 +108,10 @@ def test_a_store_that_outlasts_the_grace_may_leave_the_step_in_a_stash_but_not_l
     assert "lost work: rank 2 was let go with step 11 not saved" in breaches
 
 
+def test_a_refused_launch_ends_no_old_worker_that_finds_its_lead_late():
+    assert explore(4705392, PINNED_LATER).breaches == []
+
+
 def test_racing_launches_give_up_no_step_whose_holders_are_in_reach():
     assert explore(27, ("relaunch",)).breaches == []
 

@@ -271,4 +271,6 @@ class Shutdown:
         finished_in = self._lead.finished_in if reason.code == "too-late" else 0
         is_over = reason.code in ("finished", "too-late", "cancelled")
         saved_step = None if is_over else self._lead.saved_step
-        return Stop(reason.text, reason.code in ("fenced", "failed"), finished_in, saved_step)
+        stop = Stop(reason.text, reason.code in ("fenced", "failed"), finished_in, saved_step)
+        # A worker that has trained may yet find this lead, and was not what was refused.
+        return replace(stop, is_newcomers=reason.code == "refused" and not self.has_veterans)
