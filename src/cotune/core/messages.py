@@ -196,6 +196,8 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     launches: Launches | None = None
     # In place of `REPORT_GAP`, if the leader has too many jobs to hear each that often.
     report_gap: float = REPORT_GAP
+    # How often a fault has left the job to begin from a checkpoint, or from nothing.
+    restores: int = 0
 
 
 class Presence(Struct, frozen=True, tag=True):

@@ -1,5 +1,7 @@
 """A checkpoint that takes longer to upload than the job goes between two faults."""
 
+from itertools import product
+
 import pytest
 
 from cotune.history.events import CheckpointAcknowledged, Regrouped
@@ -41,3 +43,13 @@ def test_a_snapshot_is_given_up_when_the_job_goes_back():
     assert world.run() and judge(world) == []
     went_back = min(world.cluster.went_back)
     assert min(each.generation for each in world.of(CheckpointAcknowledged)) >= went_back
+
+
+@pytest.mark.parametrize("ranks", [[0], [3], range(4)])
+def test_only_faults_that_cost_the_job_its_state_bring_its_snapshots_closer(ranks):
+    world = calm(steps=10_000, step_s=2, checkpoint_every=200)
+    for at, rank in product((10, 20, 30), ranks):
+        world.at(at, world.kill, rank, 3)
+    world.run(deadline=300)
+    saves = len(world.of(CheckpointAcknowledged))
+    assert saves > 4 if len(ranks) == 4 else saves == 1

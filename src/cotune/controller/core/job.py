@@ -295,6 +295,7 @@ class Job:
             asker=self.request.token if self.request and evicts else None,
             awaited=self._awaited if evicts else None,
             handovers=saved.carried if saved.entry and saved.entry.kind == "generation" else (),
+            restores=saved.restores,
         )
 
     def answer_inquiry(self) -> Update:

@@ -129,6 +129,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     weight: float | None = None
     # The generation and clock in the last report of a lead that has exited.
     last_words: tuple[int, float] = (0, 0.0)
+    # How often its workers have lost its state, so that a generation began without it.
+    restores: int = 0
 
     @property
     def is_live(self) -> bool:

@@ -109,7 +109,7 @@ class Lead:
         self._cut_version = 0
         self._share, self._capacity, self._unanswered = 1.0, inf, 0
         self._hurried, self._trusted_from = False, 0
-        self._snapshots, self._returns = Snapshots(0.0, 0, HEALTHY_STEPS), 0
+        self._snapshots, self._restores = Snapshots(0.0, 0, HEALTHY_STEPS), 0
 
     @property
     def unsaved_measurements(self) -> int:
@@ -272,6 +272,7 @@ class Lead:
 
         The snapshot is settled first: it is of weights that the next step's risk does not touch.
         """
+        self._snapshots.note_commit(now, step)
         snapshot = every is not None and self.snapshot_due(now, step, every)
         before, following = self._in_force, self.announce(step + 1)
         assert before
@@ -466,7 +467,7 @@ class Lead:
 
     def _witness(self, now: float, entry: Entry, update: Update) -> list[Work]:
         token = update.token
-        self._entry, self._token = entry, token
+        self._entry, self._token, self._restores = entry, token, update.restores
         work: list[Work] = []
         published = self._snapshots.published
         if published and entry.checkpoint == replace(published, is_crossing=False):
@@ -544,10 +545,8 @@ class Lead:
         self._copies = RollbackSchedule(
             now, self._spec, lacks_copy or was_empty, self._trusted_from
         )
-        # Going back is no fault, and a job that has diverged should not hurry to save.
-        cause = self._request.cause if self._request else None
-        self._returns += cause in ("diverged", "undone")
-        faults = 0 if cause == "diverged" else max(0, configuration.generation - 1 - self._returns)
+        # A job that has diverged should not hurry to save.
+        faults = 0 if self._request and self._request.cause == "diverged" else self._restores
         self._request, self._hurried = None, False
         self._phase = "running"
         self._generation = configuration.generation

@@ -56,7 +56,7 @@ class Snapshots:
         faults: int = 0,
         cost_s: float = 0.0,
     ) -> None:
-        """`faults` counts those of the job's whole life. `cost_s` is what a snapshot may take."""
+        """`faults` are all that have sent the job to the store. A snapshot may take `cost_s`."""
         self._began_at, self._faults, self.cost_s = now, faults, cost_s
         self._restored_step, self._unsaved_steps = restored_step, unsaved_steps
         self._healthy_steps = healthy_steps
@@ -77,6 +77,11 @@ class Snapshots:
     @property
     def is_under_way(self) -> bool:
         return self._uploading or self._uploaded is not None
+
+    def note_commit(self, now: float, step: int) -> None:
+        """The opening may have waited long for a state, which is no part of a step's time."""
+        if step == self._restored_step and not self.is_under_way:
+            self._began_at = self._taken_at = now
 
     def due(self, now: float, step: int, every: float) -> bool:
         """If so, it counts as uploading."""
