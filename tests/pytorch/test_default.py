@@ -1,6 +1,5 @@
 """A job with no option or with `min_bits`, under the real tuner, on a slow link."""
 
-import math
 import os
 import subprocess
 import sys
@@ -108,7 +107,8 @@ def test_a_job_with_no_option_sums_floats_in_far_fewer_bytes_to_the_same_bits(sl
 
 def bits_of_each_step():
     """What the pod was asked to stream, and what it sent. Only rank 1 finds the link short."""
-    bit_rate._SHORT_WAIT = [math.inf, -1][int(os.environ["RANK"])]
+    strain = [1e-3, 1e3][int(os.environ["RANK"])]
+    bit_rate.BitRate.observe = lambda rate, *_: setattr(rate, "strain", strain)
     torch.manual_seed(0)
     model, steps, code = nn.Linear(256, 256, bias=False), [], Stream.code
 

@@ -1,5 +1,6 @@
+from itertools import groupby
 from math import inf
-from statistics import harmonic_mean
+from statistics import fmean, harmonic_mean
 
 import pytest
 from hypothesis import given
@@ -115,14 +116,42 @@ def test_a_pod_slows_for_the_pod_that_hears_it_worst():
     assert rate.choose(BITS, elsewhere=1 / 0.2) == pytest.approx(0.2)
 
 
-@pytest.mark.parametrize(
-    ("waits", "is_short"),
-    [([0.08] * 900, False), ([0.3] * 30 + [0] * 70, False), ([2] * 6 + [0] * 900, True)],
-)
-@pytest.mark.parametrize("is_straggling", [False, True])
-def test_only_lasting_or_long_waits_for_the_link_make_it_short(waits, is_short, is_straggling):
-    rate = BitRate()
-    for now, wait in enumerate([0, *waits]):
-        rate.hear({1: now + wait * OWN_S * is_straggling}, now + wait * OWN_S * is_straggling)
-        rate.observe(OWN_S, now, now + wait * OWN_S)
-    assert rate.is_short == (is_short and not is_straggling)
+def factored_steps(capacities, straggling_s=0.0):
+    """Each step's choice of factors, its bits and its wait, where factors send half as much."""
+    rate, now, sent, steps = BitRate(), 0.0, 0.0, []
+    for capacity in capacities:
+        waited_s, is_short = straggling_s + max(0, OWN_S * (sent / capacity - 1)), rate.is_short
+        bits = rate.choose(BITS, sent_share=0.5 if is_short else 1)
+        sent = bits / 2 if is_short else bits
+        rate.hear({1: now + straggling_s}, now + waited_s)
+        rate.judge_link(BITS, rate.strain)
+        rate.observe(OWN_S, now, now + waited_s)
+        now += waited_s + OWN_S
+        steps.append((is_short, bits, waited_s / OWN_S))
+    return zip(*steps, strict=True)
+
+
+def test_factors_serve_only_while_the_link_is_short_and_then_spare_the_wait():
+    are_short, bits, waits = factored_steps([5.0] * 20 + [0.6 * BITS] * 200 + [5.0] * 100)
+    assert not any(are_short[:20] + are_short[255:])
+    assert all(are_short[30:220])
+    assert fmean(waits[30:220]) < 0.1
+    assert harmonic_mean(bits[30:220]) >= BITS
+
+
+@pytest.mark.parametrize(("capacity", "straggling_s"), [(1.05 * BITS, 0.0), (5.0, 2.0)])
+def test_a_link_that_carries_the_settings_bits_is_never_short(capacity, straggling_s):
+    are_short, _, _ = factored_steps([capacity] * 300, straggling_s)
+    assert not any(are_short)
+
+
+@pytest.mark.parametrize("share", [0.8, 0.85, 0.9, 0.95, 1.0])
+def test_a_link_that_nearly_suffices_seldom_changes_the_coder(share):
+    are_short, _, _ = factored_steps([share * BITS] * 500)
+    assert len([*groupby(are_short)]) < 50
+
+
+@given(st.lists(st.floats(0.01, 10), min_size=1, max_size=300))
+def test_no_change_of_coder_takes_a_run_below_the_bits_of_its_setting(capacities):
+    _, bits, _ = factored_steps(capacities)
+    assert harmonic_mean(bits) >= BITS * (1 - 1e-9)

@@ -16,7 +16,7 @@ import xxhash
 from msgspec.structs import replace
 
 from cotune.codecs.spec import BF16
-from cotune.codecs.streaming import Piece
+from cotune.codecs.streaming import FACTORED_SHARE, Piece
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Stamp
 from cotune.core.errors import WeightsDiffer
@@ -176,9 +176,10 @@ class Streaming:
         is_pinned = len(self._context.spec.offered) == 1 or configuration.warrant == "pin"
         floor = floor_bits(self._context.spec, configuration.grant, self._own_s)
         limits = setting.step_bits, self._elsewhere, self._least_bits, floor
-        bits = None if is_pinned else self._rate.choose(*limits)
         fits = not is_pinned and self._least_bits < inf
         self._spares = self._rate.is_short and not (is_pinned or fits)
+        sent_share = FACTORED_SHARE if self._spares else 1.0
+        bits = None if is_pinned else self._rate.choose(*limits, sent_share)
         factors = self._spares or fits or setting.needs_factors(len(self._plan.pods))
         return self._sending(*setting.parts(bits, stamp.step, self._rate_share), factors)
 
@@ -214,7 +215,7 @@ class Streaming:
             result_finite=True,
             offer=None if news.offer is None else (self._rank, news.offer),
         )
-        ballot = Ballot(vote, self._rounds.clock(), self._rate.strain, is_short=self._rate.is_short)
+        ballot = Ballot(vote, self._rounds.clock(), self._rate.strain)
         return [(Kind.BALLOT, 0, packed)] if (packed := pack(ballot, self._decide)) else []
 
     async def _gather(
@@ -227,7 +228,8 @@ class Streaming:
         others = {pod: ballot for pod, ballot in ballots.items() if pod != self._pod}
         self._rate.hear({pod: it.sent_at for pod, it in others.items()}, self._rounds.clock())
         self._elsewhere = max((ballot.strain for ballot in others.values()), default=0.0)
-        self._rate.is_short |= any(ballot.is_short for ballot in ballots.values())
+        strain = max(ballot.strain for ballot in ballots.values())
+        self._rate.judge_link(self._rounds.configuration.setting.step_bits, strain)
         due = await self._pieces(self._late, Kind.LATE, pods)
         due += await self._pieces(stamp, Kind.ON_TIME, pods)
         leaving = await self._pieces(late, Kind.LATE, [self._pod])

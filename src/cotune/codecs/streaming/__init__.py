@@ -5,6 +5,6 @@ This is the one statement of the algorithm, for the product and the emulation al
 
 from cotune.codecs.streaming.layout import shard_count
 from cotune.codecs.streaming.match import Match
-from cotune.codecs.streaming.stream import Piece, Stream, piece_bytes
+from cotune.codecs.streaming.stream import FACTORED_SHARE, Piece, Stream, piece_bytes
 
-__all__ = ["Match", "Piece", "Stream", "piece_bytes", "shard_count"]
+__all__ = ["FACTORED_SHARE", "Match", "Piece", "Stream", "piece_bytes", "shard_count"]

@@ -20,9 +20,11 @@ LEAST_SHARE, MOST_SHARE = 0.25, 1.5
 MOST_CREDIT = 200.0
 # A wait of up to this share of a step's own time is let pass, and the bits then rise by as much.
 HARMLESS_WAIT = 0.04
-# A link is short once steps wait for more than this share of their own time, in a running mean
-# with that gain. Factors take about half of such a share.
-_SHORT_WAIT, _WAIT_GAIN = 0.1, 0.01
+# A link is short once the setting's bits would take so many steps to cross, in a running mean with
+# that gain. Factors take about half of such a wait to code.
+_SHORT_LOAD, _LOAD_GAIN = 1.1, 0.2
+# It stays so for this many steps more, as each change of coder wastes part of a step's bits.
+SHORT_STEPS = 16
 # Where they are only a ceiling, the wait that is let pass is this share, and this over the bits:
 # the fewer are sent, the more each is worth. That also levels the jobs that share a queue.
 _LEAST_WAIT, _WAIT_AT_ONE_BIT = 0.02, 0.0007
@@ -58,12 +60,21 @@ class BitRate:
         self._offsets: dict[int, tuple[float, float]] = {}
         # One over the bits that would just fit on their way here.
         self.strain = 0.0
-        self._mean_wait, self.is_short = 0.0, False
+        self._load, self._short_steps = 1.0, 0
+
+    @property
+    def is_short(self) -> bool:
+        return self._short_steps > 0
 
     def hear(self, sent_at: Mapping[int, float], now: float) -> None:
         """The other pods' ballots are in. On an empty link, they would have been sooner."""
         queued = (self._queued_s(pod, at, now) for pod, at in sent_at.items())
         self._due_at = now - min(queued, default=0.0)
+
+    def judge_link(self, bits: float, strain: float) -> None:
+        """By the setting's `bits` and the highest `strain` on any ballot, so all workers agree."""
+        self._load += _LOAD_GAIN * (bits * strain - self._load)
+        self._short_steps = SHORT_STEPS if self._load > _SHORT_LOAD else self._short_steps - 1
 
     def crossed(self, busy_s: float) -> None:
         """By the kernel's acknowledgements, which a busy machine does not delay."""
@@ -74,9 +85,6 @@ class BitRate:
         """The step's pieces are in too. `own_s` is its time without waiting."""
         held_s = now - max(posted_at, self._due_at)
         self._has_room = self._crossing_s <= HARMLESS_WAIT * own_s
-        if own_s > 0:
-            self._mean_wait += _WAIT_GAIN * (held_s / own_s - self._mean_wait)
-            self.is_short |= self._mean_wait > _SHORT_WAIT
         if self._fits and own_s > 0:
             self._follow(held_s / own_s)
         elif held_s > HARMLESS_WAIT * own_s and self._bits_before:
@@ -85,17 +93,25 @@ class BitRate:
             self.strain = max(self.strain / (1 + HARMLESS_WAIT), _LEAST_STRAIN)
 
     def choose(
-        self, bits: float, elsewhere: float = 0.0, least_bits: float = inf, floor_bits: float = inf
+        self,
+        bits: float,
+        elsewhere: float = 0.0,
+        least_bits: float = inf,
+        floor_bits: float = inf,
+        sent_share: float = 1.0,
     ) -> float:
-        """`elsewhere` is the highest `strain` in the other pods. `least_bits` need no credit."""
+        """`elsewhere` is the highest `strain` in the other pods. `least_bits` need no credit.
+
+        A coder that does as well with fewer sends only `sent_share` of bits that go by credit.
+        """
         self._fits = least_bits < bits
         if self._fits:
             self._assured = _PART_OF_FLOOR * floor_bits
             enough = min(LEAST_FITTING_SHARE * bits, self._assured)
             chosen = self._fit(bits, max(least_bits, enough), elsewhere)
         else:
-            chosen = self._on_credit(bits, elsewhere)
-        self._bits_before, self._bits = self._bits, chosen
+            chosen = self._on_credit(bits, elsewhere, sent_share)
+        self._bits_before, self._bits = self._bits, sent_share * chosen
         return chosen
 
     def _follow(self, wait: float) -> None:
@@ -115,13 +131,14 @@ class BitRate:
             least = max(least, min((1 + 2 * _FITTING_RISE) * self._bits, most_bits))
         return max(1 / max(self.strain, elsewhere), least)
 
-    def _on_credit(self, mean_bits: float, elsewhere: float) -> float:
+    def _on_credit(self, mean_bits: float, elsewhere: float, sent_share: float) -> float:
+        sent = sent_share * mean_bits
         # It starts at the setting's own, as a long step's first waits would be dear.
-        self.strain = min(self.strain or 1 / mean_bits, 1 / (LEAST_SHARE * mean_bits))
+        self.strain = min(self.strain or 1 / sent, 1 / (LEAST_SHARE * sent))
         strain = max(self.strain, elsewhere)
         least = max(LEAST_SHARE, 1 / (1 + self._credit))
         most = MOST_SHARE if self._credit < MOST_CREDIT else 1.0
-        share = min(max(1 / (strain * mean_bits), least), most)
+        share = min(max(1 / (strain * sent), least), most)
         self._credit += 1 - 1 / share
         return share * mean_bits
 

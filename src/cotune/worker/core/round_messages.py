@@ -97,8 +97,6 @@ class Ballot(Struct, frozen=True, array_like=True):
     strain: float = 0.0
     # From the lead's pod: the commit, but for what the other pods' votes add to it.
     sequel: Committed | None = None
-    # As in its `BitRate`.
-    is_short: bool = False
 
 
 class Aborted(Message, frozen=True):
