@@ -270,8 +270,10 @@ class World:
             self.at(0, self.ambushes.pop(), worker)
 
     def start(self, rank: int) -> None:
-        """A launcher starts nothing once some rank has ended well."""
-        if not any(worker.returned for worker in self.workers):
+        """A launcher starts nothing once a rank of its own has ended well. Nor does a new one."""
+        own = [worker for worker in self.workers if worker.launch == self.launch]
+        has_begun = any(worker.model.has_joined for worker in own)
+        if not any(worker.returned for worker in (own if has_begun else self.workers)):
             self.ranks[rank] = Worker(self, rank, self.launch)
             self.workers.append(self.ranks[rank])
 
