@@ -112,6 +112,10 @@ def test_a_refused_launch_ends_no_old_worker_that_finds_its_lead_late():
     assert explore(4705392, PINNED_LATER).breaches == []
 
 
+def test_a_late_request_of_a_worker_that_was_cut_off_does_not_reopen_a_finished_job():
+    assert explore(4706094, PINNED_LATER).breaches == []
+
+
 def test_racing_launches_give_up_no_step_whose_holders_are_in_reach():
     assert explore(27, ("relaunch",)).breaches == []
 

@@ -10,6 +10,7 @@ from cotune.controller.core.origins import (
     awaited_by,
     carried_upload,
     given_up,
+    has_missed_end,
     origin_of,
     saved_of,
 )
@@ -87,6 +88,8 @@ class Author:
     def _generation(
         self, now: float, job: Job, request: GenerationRequest, frozen: bool
     ) -> JobRecord | None:
+        if has_missed_end(job, request):  # Its lead stops once it has heard the last entry.
+            return None
         spec, newest = request.spec, job.newest
         origin = origin_of(job, request)
         goes_on = origin.carried and origin.carried == request.live

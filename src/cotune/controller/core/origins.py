@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from cotune.controller.core.holders import LONGEST_WAIT_S
 from cotune.controller.core.job import Job
+from cotune.controller.core.records import success_in
 from cotune.core.configuration import Position
 from cotune.core.entries import GivenUp, LossCause, Manifest, leads_to
 from cotune.core.jobs import StartCause
@@ -142,9 +143,19 @@ def _leads_to(held: Position, job: Job) -> bool:
     return leads_to(held, (job.generation, inf), dict(job.latest.carried))
 
 
+def has_missed_end(job: Job, request: GenerationRequest) -> bool:
+    """Its workers' own launch has finished the job without them, so it is no relaunch."""
+    has_finished = not job.live and success_in(job.ending)
+    return bool(has_finished and request.holds and _is_same_launch(job, request))
+
+
+def _is_same_launch(job: Job, request: GenerationRequest) -> bool:
+    return 0 < request.token >> TOKEN_BITS == (job.latest.token or 0) >> TOKEN_BITS
+
+
 def _worth_s(job: Job, request: GenerationRequest, steps: int) -> float:
     """A new launch waits no longer than doing the steps again takes: their holders may be dead."""
-    if 0 < request.token >> TOKEN_BITS == (job.latest.token or 0) >> TOKEN_BITS:
+    if _is_same_launch(job, request):
         return LONGEST_WAIT_S
     recent = [span.seconds for span in job.trace.last_steps(_TIMED_STEPS)]
     redo_s = steps * sum(recent) / max(len(recent), 1)
