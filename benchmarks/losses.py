@@ -332,6 +332,10 @@ def minutely(
         ratio = round(reached[0] / calm_s, 3) if reached.size else None
         held_up = sum(each.held_up_s for each in regroups(launch.events())) / (time.time() - began)
         figures = {"calm_s": round(calm_s), "ratio": ratio, "share_held_up": round(held_up, 3)}
+        # These tell a job that stood still from one that needed more steps.
+        ends = [[event.at for event in each.steps()] for each in (calm, launch)]
+        figures["steps"] = [*map(len, ends)]
+        figures["longest_standstill_s"] = round(np.diff([*ends[1], time.time()]).max(), 1)
         print(json.dumps(figures | costs(launch.events())))
 
 
