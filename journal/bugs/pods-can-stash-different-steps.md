@@ -17,6 +17,9 @@ With Adam that file is three quarters of the stash's size. It goes last, so it d
 In 400 simulated runs, each with a cut and a signal to all, 203 went back with the catching up switched off, and none with it.
 
 The first version took a stash with `shares` for unsettled. A pod that has settled and then updated has those too, and one explored schedule in 200 went back for that.
+It also refused a lagging stash of a summed step, which a pod leaves if the cut comes in the first streamed one.
+
+A pod stashes nothing if it has taken no step, or if the store has its last, as when it could save a summed one by itself. The one step by which another pod is ahead is then done again.
 
 A rank's `state` of the later step exists only where the script has seen that step end, so a job with `state` still goes back. Its lagging pod would have to take the step again alone, which was not built.
 

@@ -23,6 +23,8 @@ from cotune.worker.core import pod_state
 from cotune.worker.core.round_messages import Present
 from cotune.worker.membership.member import Member
 from cotune.worker.parcels import Parcels
+from tests.pytorch import test_aborted_updates as tally
+from tests.pytorch.emulating import SUMMED, trained
 from tests.pytorch.test_on_cluster import launcher
 
 STEPS, BATCH, LAST = 12, 4, 7
@@ -119,3 +121,26 @@ def test_the_next_launch_does_no_step_again_and_counts_each_once(
     assert [*map(int, (tmp_path / "steps of 0").read_text().split())] == [*range(1, STEPS + 1)]
     assert max(errors) < 1e-4  # A step is about 0.5.
     assert check(read_history(tmp_path / "history")).violations == []
+
+
+@pytest.mark.parametrize("setting", [tally.SPLIT, tally.LATE, tally.ON_TIME])
+def test_a_pod_catches_up_with_the_first_streamed_step_from_a_stash_of_a_summed_one(setting):
+    first, second, sent = tally.tallying(SUMMED), tally.tallying(setting), []
+    ahead, behind = first.pods
+
+    def miss(arrivals, _):
+        sent.extend(piece for piece in arrivals.due if piece.pod == 1)
+        raise TimeoutError
+
+    first.step()
+    first.setting, behind.streamed.land = setting, miss
+    with pytest.raises(TimeoutError):
+        first.step()
+    behind.streamed.drop_step()
+    behind.learner.resume()
+    stash = behind.learner.state.pack(), behind.streamed.unlanded_update(sent)
+    for pod in second.pods:
+        tally.lend(ahead, pod)
+    second.pods[1].streamed.catch_up(ahead.streamed.state(), *stash)
+    trained(second, tally.SAMPLES // tally.BATCH - 2)
+    assert tally.counts(second.pods[0]) == tally.once(range(tally.SAMPLES))

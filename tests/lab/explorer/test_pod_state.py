@@ -87,3 +87,13 @@ def test_a_signal_in_a_one_way_cut_costs_no_step(monkeypatch, has_rank_state):
     world.at(40, world.network.heal, blocks)
     finish(world)
     assert not given_up(world) and world.transitions["took up a stash that lagged"] == 2
+
+
+def test_a_stash_of_a_summed_step_may_lack_the_first_streamed_one():
+    stashes = replace(UNSETTLED, pods=(), shares=()), replace(UNSETTLED, pod=1, **NEXT_STEP)
+    answers = {
+        pod: Present(1, pod, None, 0, stashed=its, has_stashed_update=True)
+        for pod, its in enumerate(stashes)
+    }
+    held = handover.Inventory(answers, 2, 2, own_shard=False, personal=False)
+    assert held.lagging((1, 10)) == {0: {0}}

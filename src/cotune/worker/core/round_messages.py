@@ -321,7 +321,7 @@ class Stashed(Struct, frozen=True, order=True):
         """Whether streaming pods went from this state to that one in one step."""
         generation, step = self.position
         is_next = (later.life, later.progress) == (self.life, (generation, step + 1))
-        return is_next and self.pod in self.pods and self.pod in later.pods
+        return is_next and self.pod in later.pods
 
 
 class Digests(Struct, frozen=True, array_like=True):

@@ -235,7 +235,8 @@ class Stash:
 
     def _merit(self, state: Stashed) -> tuple[object, ...]:
         """Pods that share a folder each need their own stash."""
-        return state.life, not state.pods or state.pod == self._pod, state.merit
+        is_own = state.pod == self._pod
+        return state.life, is_own or not state.pods, state.progress, is_own, state.merit
 
     def unload(self) -> None:
         self.found, self.shards, self.update, self.unsound = None, [], b"", set()
