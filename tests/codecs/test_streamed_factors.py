@@ -53,7 +53,7 @@ def test_pods_agree_keep_their_mean_and_what_never_moved(seed, either_kernels, m
         assert (np.vstack([pods.own, pods.agreed])[:, still] == pods.start[still]).all()
         np.testing.assert_allclose(pods.mean(), mean, atol=1e-5)
     # All but the tile with a hole.
-    assert listed(pods) == SIZES[1] + SIZES[3] + SIZES[6] * 2 // 3
+    assert listed(pods) == SIZES[1] + SIZES[3] + 192 * 70
     pods.cross(0)
     for stream in pods.streams:
         stream.recall()
@@ -108,6 +108,37 @@ def test_factors_in_flight_are_not_sent_again(either_kernels):
     for _ in range(3):
         pods.cross(0, 0.3, gradients)
     np.testing.assert_allclose((pods.agreed[0] - pods.start)[pods.live], 0.5, atol=0.01)
+
+
+@pytest.mark.parametrize("shape", [(184, 184), (150, 133), (300, 70), (1000, 17), (70, 1001)])
+def test_no_block_that_is_still_coded_holds_a_value_of_a_tile(shape, monkeypatch):
+    monkeypatch.setattr(tiles, "TILE_VALUES", 2**13)
+    shapes = (7,), shape, (9,), shape
+    weights = [np.zeros(prod(each), np.float32) for each in shapes]
+    (shard,), (dealt,) = layout.lay_out(weights, weights), tiles.deal(shapes, 1)
+    # For each place in the blocks: its tile; or -1 for any other value, and -2 for none.
+    owners = np.full(shard.blocks * layout.BLOCK, -2)
+    for start, stop in shard.table[:, :2]:
+        owners[start:stop] = -1
+    for number, tile in enumerate(dealt):
+        owners[shard.table[tile.tensor, 0] :][tile.span] = number
+    by_block = owners.reshape(shard.blocks, -1)
+    assert (owners == -1).sum() == 7 + 9
+    for number, tile in enumerate(dealt):
+        skipped = by_block[tile.blocks(shard)]
+        assert (skipped == number).sum() == (skipped != -2).sum() == tile.values
+        assert tile.rows >= tiles.LEAST_SIDE
+
+
+def test_the_distance_stays_small_at_the_end_of_a_matrix_that_fills_no_whole_block():
+    pods = pods_of(((184, 184), (184,)))
+    pods.noise_share, longest = 1.0, []
+    for _ in range(300):
+        gradients = pods.train()
+        gradients[:, 183 * 184 :] *= 30
+        pods.cross(0.1, 0.9, gradients)
+        longest.append(np.abs(pods.own - pods.agreed).max())
+    assert max(longest) < 3 * max(longest[:10])
 
 
 @pytest.mark.parametrize(("kind", "share"), [("dense", 0.5), ("table", 1), ("pruned", 1)])

@@ -1,7 +1,8 @@
 """Where each value of a model lies among the blocks, and each block among the shards.
 
-Tensors lie end to end, except that a large one starts a block, so that its rows straddle few. Runs
-of blocks are dealt to the shards in turn, which makes each shard a fair sample of the model.
+Tensors lie end to end, except that a large one shares no block with another. So its rows straddle
+few, and factors can take its blocks' place. Runs of blocks are dealt to the shards in turn, which
+makes each shard a fair sample of the model.
 """
 
 from collections.abc import Sequence
@@ -34,13 +35,13 @@ class Shard(NamedTuple):
 
 
 def lay_out(own: Sequence[Floats], agreed: Sequence[Floats]) -> list[Shard]:
-    rows, stop, values = [], 0, 0
+    rows, start, stop, values = [], 0, 0, 0
     for mine, ours in zip(own, agreed, strict=True):
         if not (is_flat(mine, mine.size) and is_flat(ours, mine.size)):
             raise ValueError("own and agreed weights must be flat fp32 arrays of the same sizes")
         if not (mine.flags.writeable and ours.flags.writeable):
             raise ValueError("own and agreed weights must be writeable")
-        start = stop + (-stop % BLOCK if mine.size >= LARGE_TENSOR else 0)
+        start = stop + (-stop % BLOCK if max(mine.size, stop - start) >= LARGE_TENSOR else 0)
         stop = start + mine.size
         rows.append((start, stop, values, mine.ctypes.data, ours.ctypes.data))
         values += mine.size

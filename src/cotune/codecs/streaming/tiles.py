@@ -2,7 +2,8 @@
 
 A tile is some whole rows of a matrix. One shard's coder has it, but its blocks lie in all shards.
 So a piece lists the tiles that factors can serve, and all of a pod's coders go by the lists that
-have landed.
+have landed. No block holds both a tile's values and others: what both coders sent would overshoot,
+by more at each step.
 """
 
 import math
@@ -61,14 +62,14 @@ class Tile(NamedTuple):
         return shard.own[self.tensor][self.span], shard.agreed[self.tensor][self.span], self.width
 
     def blocks(self, shard: Shard) -> slice:
-        """Those of the shard's that hold nothing else."""
+        """Those of the shard's that hold its values."""
 
         def before(block: int) -> int:
             turns, rest = divmod(block, shard.shards * RUN)
             return turns * RUN + min(max(rest - shard.number * RUN, 0), RUN)
 
         start = int(shard.table[self.tensor, 0]) + self.span.start
-        return slice(before(-(-start // BLOCK)), before((start + self.values) // BLOCK))
+        return slice(before(start // BLOCK), before(-(-(start + self.values) // BLOCK)))
 
 
 @dataclass(slots=True)
@@ -93,7 +94,9 @@ def deal(shapes: Shapes, shards: int) -> list[list[Tile]]:
         rows, width = math.prod(shape[:1]), math.prod(shape[1:])
         if min(rows, width) >= LEAST_SIDE and rows * width >= LEAST_VALUES:
             count = -(-rows // max(TILE_VALUES // width, TILE_ROWS))
-            for a, b in pairwise(rows * n // count * width for n in range(count + 1)):
+            unit = math.lcm(width, BLOCK)
+            cuts = {rows * n // count * width // unit * unit for n in range(count)}
+            for a, b in pairwise([*sorted(cuts), rows * width]):
                 shard = loads.index(min(loads))
                 dealt[shard].append(Tile(tensor, slice(a, b), slice(start + a, start + b), width))
                 loads[shard] += b - a
