@@ -42,3 +42,10 @@ def test_two_of_garages_disks_outvote_a_damaged_record(damaged):
     for rows in permutations([sound, sound, replace(sound, inline=damaged)]):
         [recipe], _, _ = recipes([Catalog({b"id": BUCKET}, [row]) for row in rows])
         assert recipe.ways[0] == (sound.inline,)
+
+
+def test_a_bucket_is_moved_though_one_of_garages_disks_has_its_name_damaged():
+    row = Row(b"id", "records/1", 1, b"version", 8, b"a record")
+    catalogs = [Catalog({b"id": name}, [row]) for name in ("job-\0", BUCKET, BUCKET)]
+    [recipe], _, strange = recipes(catalogs)
+    assert (recipe.object.bucket, strange) == (BUCKET, 0)

@@ -172,11 +172,11 @@ def recipes(catalogs: Collection[Catalog]) -> tuple[list[Recipe], list[bytes], i
             dead += (key_id(name, key) + _STAMP for name in names[bucket] if whole)
             continue
         listed = [row.inline for row in rows.get((bucket, key + SYNCED), []) if row.inline]
-        try:
-            live += (_recipe(name, key, whole, listed, catalogs) for name in sorted(names[bucket]))
-            strange += not names[bucket]
-        except msgspec.ValidationError:
-            strange += 1
+        before = len(live)
+        for name in sorted(names[bucket]):
+            with contextlib.suppress(msgspec.ValidationError):
+                live.append(_recipe(name, key, whole, listed, catalogs))
+        strange += len(live) == before
     return live, dead, strange
 
 
