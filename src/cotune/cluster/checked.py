@@ -24,5 +24,5 @@ def decode_checked(text: bytes, kind: type[T], needs_hash: bool = False) -> T | 
         return None
     try:
         return msgspec.json.decode(text, type=kind)
-    except (msgspec.DecodeError, UnicodeDecodeError):
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         return None

@@ -2,10 +2,13 @@
 
 import os
 from itertools import permutations
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
+from cotune.cluster.checked import decode_checked
+from cotune.cluster.store import garage_disk
 from cotune.cluster.store.disk import Disk
 from cotune.cluster.store.garage_disk import Catalog, Row, recipes
 from cotune.cluster.store.membership import Membership
@@ -49,3 +52,12 @@ def test_a_bucket_is_moved_though_one_of_garages_disks_has_its_name_damaged():
     catalogs = [Catalog({b"id": name}, [row]) for name in ("job-\0", BUCKET, BUCKET)]
     [recipe], _, strange = recipes(catalogs)
     assert (recipe.object.bucket, strange) == (BUCKET, 0)
+
+
+def test_damage_that_reads_as_deep_nesting_stops_no_node(tmp_path):
+    assert decode_checked(b"[" * 100_000, list) is None
+    (folder := tmp_path / "metadata" / "db.lmdb").mkdir(parents=True)
+    (folder / "data.mdb").touch()
+    with mock.patch.object(garage_disk, "_Trees") as trees:
+        trees().items.return_value = [(b"key", b"\x91" * 100_000)]
+        assert not garage_disk.GarageDisk(tmp_path).catalog().is_readable

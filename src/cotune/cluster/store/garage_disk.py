@@ -42,7 +42,14 @@ _ROOT = struct.Struct("<40xQ")
 _NO_PAGE = 2**64 - 1
 _BRANCH = _OVERFLOWS = 1
 _DEEPEST = 32
-_MALFORMED = (struct.error, ValueError, LookupError, TypeError, msgspec.MsgspecError)
+_MALFORMED = (
+    struct.error,
+    ValueError,
+    LookupError,
+    TypeError,
+    RecursionError,
+    msgspec.MsgspecError,
+)
 
 
 class Row(msgspec.Struct, frozen=True, array_like=True):
