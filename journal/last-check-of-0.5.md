@@ -1,9 +1,90 @@
 # The last check of 0.5
 
-The audit had [never passed on this release](outside-check-of-0.5.md#the-audit). A model that wrote none of the product ran it again, with seeds that were fixed beforehand.
+The audit had [never passed on this release](outside-check-of-0.5.md#the-audit). A model that had written none of the product ran it again, with seeds that were fixed beforehand.
+That model also changed the judge, and fixed what its fuzzing found.
+
+## Every run of the audit
+
+All are live training for 300 s. A run passes if it has no breach, and if every check catches its spoiled copy of the record.
+
+| seed | commit | where | faults | rounds; streamed | result |
+| --- | --- | --- | --- | --- | --- |
+| 6101 | `b338edd3` | 12 cores | 206 | 8,626; 6,888 | **failed,** with 82 breaches: (1) and (2) below |
+| 6101 | the same, with a changed audit | 12 cores | 208 | 12,355; 7,729 | **failed,** with 44 breaches and one spoiler missed: (3) and (4). It was ended by hand |
+| 6101 | `e99230b4`, with the audit of `62de16cb` | 12 cores | 208 | 12,136; 7,284 | passed |
+| 6201 | `ee64c1d0` | ten machines | 193, and five power cuts | 12,396; 6,938 | passed |
+
+### Where the audit was wrong
+
+1. **It took a running average for the agreed weights.** Four jobs end at a target that their script judges, and so are now shown an average. The judge therefore saw none of their settlings, and all 80 such breaches were theirs.
+   Passing `average_weights=False` would have left the default unchecked. The record now has both sets, and the old checks run on the latest weights with the same limits. A script cannot see those, so the client reads them from inside
+   the job, and the operator from an export's shards. The new check `averages_follow` holds each step's average to its formula within 0.001, and wants that very average in each export and at the end.
+2. **It dated a job's going back by its next step.** Two streaming jobs rightly gave up a pod that had been cut off for 7 and 9 s. Further faults then held them up for 25 and 45 s, and the judge found the cut long healed.
+   It now asks who was lost when the generation that went back began. A holder that is lost only after that no longer excuses anything.
+3. **The new job `sharded` could not be read back in time.** Its eight checkpoints of 17 MB were paced at the fleet's cap of 1 MB/s, so the nodes ended before the other jobs had been read. The cluster now has a `store_cap`.
+   The operator also no longer waits 90 s for a fork that failed on a full disk.
+4. **The new check missed a case.** An average begins as the latest weights, and a settling just then moves only those.
+
+### What it now covers
+
+| new | how it is judged |
+| --- | --- |
+| `coded`, with `min_bits=2.7` on two machines of two workers | each rank's share of the sum within 10%, and the sum's norm within 5%, as at 4 bits |
+| `sharded`, with 4.2M values on three workers of one machine | 256 scaled copies of the judged weights must stay in proportion, to the bit. `heavy` has eight |
+| shared memory | each step logs whether its process maps a neighbour's segment. Both jobs' spoilers need a step that did |
+| skewed clocks | the record's times come from each machine's steady clock |
+
+It still does not cover a streaming job with a sharded update, an optimizer with state, FSDP2, or a job of over four workers.
 
 ## The question for several machines
 
 **Does an acknowledged checkpoint, a ledger entry or a stash outlast a real power cut, and do the promises hold while clocks disagree and jump?** The store is new in this release,
-and has never lost unsynced writes. One machine cannot answer that, as a killed process keeps its page cache and all processes share one time of day. The audit has ten hosts, each with its own address,
+and had never lost unsynced writes. One machine cannot answer that, as a killed process keeps its page cache and all processes share one time of day. The audit has ten hosts, each with its own address,
 disk and clock, so ten small machines are the fewest that serve.
+
+They were virtual machines with 17 cores in all: one for each node, three for each pod and two for the operator. A power cut killed every process and dropped all unsynced writes, and the host was started again 3 s later.
+Clocks began between a day behind and three days ahead.
+
+| seconds into the run | beside the audit's own faults |
+| --- | --- |
+| 53 | one controller loses power |
+| 73, 113, 148, 273 | clocks jump, some ahead and some back: the controllers' by 2 hours, the pods' by 10 minutes, the stores' by 3 days, and all nine by 45 s |
+| 88, 288 | all three stores lose power |
+| 128 | one pod loses power |
+| 218 | all nine lose power |
+
+Every kept checkpoint read back right, and no ledger entry was lost. The run does not answer for stashes, as the judge excuses any unacknowledged step whose holders all lost power.
+
+## Fuzzing
+
+A throwaway script damaged sound inputs, both byte by byte and field by field, for 120 s each with seed 6301. A case failed if it raised anything but the decoder's own error, took 5 s, or added 200 MB. None did either of the last two.
+
+| input | cases | found |
+| --- | --- | --- |
+| the bounded coder's payloads, with the checksum off | 1,235,000; and 430,000 under ASan and UBSan, with seed 6302 | nothing |
+| streamed blocks and factors, through both native builds and numpy | 253,000; and 51,000 under those | nothing; the builds always agreed |
+| sums that leave out their zeros | 726,000 | errors of the wrong kind. Reading the code also showed that a pattern could inflate without bound |
+| references to shared memory | 497,000 | nothing |
+| a job's requests to three live store nodes | 12,900 | nothing that outlasted its connection |
+| a store node's file names, tombstones and list of members | 37,000 | **a dangling link, or a name that is not text, kept the node from starting.** It also vouched for a folder, and believed a list whose hash was damaged too |
+| one of three Garage databases | 64,000 | **one damaged bucket name kept that job's checkpoints from being moved,** though two disks had it whole |
+| shards' headers | 890,000 | an export of a foreign header ended in a traceback |
+| a stash's files | 46,000 | **a damaged index raised `KeyError` as the stash was loaded** |
+| cluster files, tickets and scenarios | 13,000 | nothing |
+| reports to a live leader | 1,700 | nothing that outlasted its connection |
+
+Those finds are fixed, each with a test that failed before. The first guess at Garage's was wrong: that a damaged record could outvote two sound ones. That was a bug too, but the fuzzer still failed after its fix.
+
+Two things were left. A message that nests a thousand deep raises `RecursionError`, and a download with an infinite floor `OverflowError`. At a store node or the leader, either ends only its sender's connection.
+Such nesting in a stash's header or a sparse sum is not caught either, but no damage to a disk or a link is likely to make it.
+
+## Alerts
+
+`promtool` 2.42 accepts all 20 rules, and `tests/controller/test_alerts.py` passes with it. `benchmarks/alerts.py` had fallen behind: it reported no standstill, and damaged blocks that the store no longer has.
+With that mended, all 20 fired in a real Prometheus, `CotuneJobWaiting` among them, and none while all was well.
+
+## Switches
+
+| `benchmarks/switches.py` | commit | result |
+| --- | --- | --- |
+| 8 workers, 40 switches and 2 failovers | `ee64c1d0` | no mixed round, wrong sum or hang in 352 steps |
