@@ -119,6 +119,20 @@ async def test_a_pod_with_no_store_pays_for_one_copy_up_and_one_down(tmp_path):
         assert 2 * len(data) < grant.spent < 2.1 * len(data)
 
 
+@pytest.mark.parametrize(
+    ("layout", "quantum", "sent"),
+    [({}, 16 * MB, 2), ({}, 8 * MB, 1), ({"pods": (0, 0, 0)}, 16 * MB, 1)],
+)
+@synchronous
+async def test_an_ample_grant_pays_for_both_copies_only_on_one_machine(
+    tmp_path, layout, quantum, sent
+):
+    async with healed(tmp_path, **layout) as (cluster, _):
+        (grant := Counting()).quantum = quantum
+        shard = await store_of(cluster, pacer=grant, pod=1).put(1, 1, os.urandom(MB))
+        assert grant.spent // MB == sent and len(files_of(cluster, shard)) > 1
+
+
 @synchronous
 async def test_a_node_sends_only_what_is_paid_for_and_little_is_paid_ahead(tmp_path, monkeypatch):
     async def watched(wire, data, pacer=None):

@@ -11,7 +11,7 @@ import xxhash
 
 from cotune.core.entries import Shard
 from cotune.transport.metering import Pacer
-from cotune.transport.pacer import LARGEST_WRITE
+from cotune.transport.pacer import LARGEST_BATCH, LARGEST_WRITE
 
 Blob = bytes | memoryview
 
@@ -59,6 +59,11 @@ class SmallGrant:
 
     def __init__(self, pacer: Pacer | None) -> None:
         self._pacer, self._lock = pacer, asyncio.Lock()
+
+    @property
+    def outruns_disks(self) -> bool:
+        """It is 4 GB/s or more."""
+        return bool(self._pacer and self._pacer.quantum >= LARGEST_BATCH)
 
     def turn(self) -> contextlib.AbstractAsyncContextManager[None]:
         is_small = self._pacer and self._pacer.quantum < LARGEST_WRITE

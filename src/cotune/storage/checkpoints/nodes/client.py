@@ -345,8 +345,9 @@ class _Endpoint(Member, frozen=True):
 class _Placing:
     """Puts one object on two nodes that are far enough apart.
 
-    If both are in the caller's pod, it sends to both at once. Otherwise it sends once, and that
-    node passes it on, so no byte crosses the caller's link twice.
+    If both are in the caller's pod, it sends to both at once. So it does on its own machine, if the
+    grant can spare that. Otherwise it sends once, and that node reads its disk to pass it on, so no
+    byte crosses the caller's link twice.
     """
 
     def __init__(self, nodes: Nodes, tries: _Round, upload: Upload, described: Object) -> None:
@@ -360,7 +361,10 @@ class _Placing:
         self._copying = Progress()
 
     async def run(self) -> None:
-        size, both_near = self._object.size, self._directory.safe_pair(self._near)
+        near = self._near
+        if self._nodes.grant.outruns_disks:
+            near = [each for each in self._reachable if not each.may_meet_tenants(self._nodes.pod)]
+        size, both_near = self._object.size, self._directory.safe_pair(near)
         try:
             async with self._nodes.sending, self._nodes.grant.turn():
                 sends = [quickest(self._offer_send, size) for _ in range(2 if both_near else 1)]
