@@ -41,7 +41,7 @@ async def test_a_clock_that_jumps_deletes_nothing_that_was_written_again(
 async def test_a_copy_of_what_has_been_deleted_is_not_sent_to_its_end(tmp_path, monkeypatch):
     write, size, received, going_on = direct.write, 8 << 20, [], asyncio.Event()
 
-    async def held_write(path, described, source, turn):
+    async def held_write(path, described, source, turn, _):
         async def counted(room):
             received.append(count := await source(room))
             await going_on.wait()

@@ -1,14 +1,14 @@
 """Reads and writes an object's file past the page cache, and checks its hash on the way."""
 
-import asyncio
 import contextlib
 import errno
 import fcntl
 import os
+import threading
+import time
 import weakref
 from collections import Counter
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -18,7 +18,7 @@ from cotune.cluster.store.turns import SLOTS, Turn
 from cotune.storage.checkpoints.failures import Corrupt
 from cotune.storage.checkpoints.hedging import in_thread
 from cotune.storage.checkpoints.nodes.messages import Object
-from cotune.storage.checkpoints.nodes.wire import FRAME_BYTES, Buffers
+from cotune.storage.checkpoints.nodes.wire import FRAME_BYTES, Buffers, helper_threads
 
 PIECE_BYTES = 4 << 20
 
@@ -27,11 +27,16 @@ _PAGE = 4096
 _MOST_SHARED = 48
 _pieces = Buffers(PIECE_BYTES + FRAME_BYTES, most_kept=4 * SLOTS)
 # Not the loop's own, which resolves names: a disk that hangs must not silence the node.
-_threads = ThreadPoolExecutor(8 * SLOTS, "disk")
+_threads = helper_threads(8 * SLOTS, "disk")
+# While the network keeps up, one thread moves piece after piece between it and the disk, as each
+# hand-over waits for a core. After so long, the transfer must take its turn again.
+_RUN_S = 0.05
 
 T = TypeVar("T")
 # Puts the next bytes into the room that it is given, which takes any frame, and counts them.
 Source = Callable[[memoryview], Awaitable[int]]
+# On the disk's thread: moves those of the next bytes that need no waiting for, and counts them.
+Shortcut = Callable[[memoryview], int]
 
 
 class _Piece:
@@ -40,28 +45,47 @@ class _Piece:
     def __init__(self) -> None:
         self.buffer = (loan := contextlib.ExitStack()).enter_context(_pieces.lend())
         weakref.finalize(self, loan.close)
-        self.lock, self.is_read = asyncio.Lock(), False
+        self.lock, self.is_read = threading.Lock(), False
 
 
 # By inode and offset. A piece stays only while its file is open, so no other file has that inode.
 _shared: dict[tuple[tuple[int, int], int], _Piece] = {}
 _sharers: Counter[tuple[int, int]] = Counter()
+_sharing = threading.Lock()
 
 
 async def on_disk(work: Callable[..., T], *arguments: Any) -> T:
     return await in_thread(_threads, work, *arguments)
 
 
-async def write(path: Path, described: Object, source: Source, turn: Turn) -> None:
+async def write(
+    path: Path, described: Object, source: Source, turn: Turn, take: Shortcut | None = None
+) -> None:
     """Return once the file has those very bytes, and is synced."""
-    hasher, written = xxhash.xxh3_128(), 0
+    hasher, written, filled = xxhash.xxh3_128(), 0, 0
 
-    def write_piece(size: int) -> None:
-        hasher.update(buffer[:size])
-        rest, at = buffer[: _in_pages(size)], written
-        while rest:
-            count = os.pwrite(file, rest, at)
-            rest, at = rest[count:], at + count
+    def room() -> memoryview | None:
+        """Unless the buffer holds the next piece."""
+        left = described.size - written
+        return buffer[filled:left] if filled < min(PIECE_BYTES, left) else None
+
+    def write_pieces() -> None:
+        nonlocal written, filled
+        deadline = time.monotonic() + _RUN_S
+        while not room() and (size := min(PIECE_BYTES, filled)):
+            hasher.update(buffer[:size])
+            rest, at = buffer[: _in_pages(size)], written
+            while rest:
+                count = os.pwrite(file, rest, at)
+                rest, at = rest[count:], at + count
+            buffer[: filled - size] = buffer[size:filled]
+            written, filled = written + size, filled - size
+            if time.monotonic() > deadline:
+                return
+            while take and (free := room()) and time.monotonic() < deadline + _RUN_S:
+                if not (count := take(free)):
+                    return
+                filled += count
 
     def seal() -> None:
         os.ftruncate(file, described.size)
@@ -71,15 +95,12 @@ async def write(path: Path, described: Object, source: Source, turn: Turn) -> No
     with _opened(path, os.O_WRONLY) as file, _pieces.lend() as buffer:
         if described.size:
             await on_disk(os.posix_fallocate, file, 0, _in_pages(described.size))
-        filled = 0
-        while wanted := min(PIECE_BYTES, described.size - written):
+        while written < described.size:
             with turn.on_the_network():
-                while filled < wanted:
-                    filled += await source(buffer[filled : described.size - written])
+                while free := room():
+                    filled += await source(free)
             await turn.take()
-            await on_disk(write_piece, wanted)
-            buffer[: filled - wanted] = buffer[wanted:filled]
-            written, filled = written + wanted, filled - wanted
+            await on_disk(write_pieces)
         if hasher.hexdigest() != described.digest:
             raise Corrupt("it is unlike its hash")
         await on_disk(seal)
@@ -92,38 +113,54 @@ async def read(
     start: int = 0,
     stop: int | None = None,
     may_share: bool = False,
+    offer: Shortcut | None = None,
 ) -> AsyncGenerator[memoryview]:
     """Each piece is valid until the next. Of a whole object, the last comes only if it is sound.
 
     A job's pods restore at the same moment, so those that `may_share` use the disk only once.
+    It yields only what `offer` has left.
     """
     stop = described.size if stop is None else stop
     hasher, is_whole = xxhash.xxh3_128(), (start, stop) == (0, described.size)
+    at = start - start % _PAGE
 
-    def read_piece(piece: _Piece, at: int, size: int) -> None:
-        if not piece.is_read and os.preadv(file, [piece.buffer[: _in_pages(size)]], at) < size:
-            raise Corrupt("its copy is cut short")
-        piece.is_read = True
+    def read_piece(piece: _Piece) -> memoryview:
+        size = min(PIECE_BYTES, stop - at)
+        with piece.lock:
+            if not piece.is_read and os.preadv(file, [piece.buffer[: _in_pages(size)]], at) < size:
+                raise Corrupt("its copy is cut short")
+            piece.is_read = True
         hasher.update(piece.buffer[:size])
         if is_whole and at + size == stop and hasher.hexdigest() != described.digest:
             raise Corrupt("its copy is corrupt")
+        return piece.buffer[max(start - at, 0) : size]
+
+    def read_pieces() -> tuple[_Piece, memoryview]:
+        """The last of them, and what is left of it."""
+        nonlocal at
+        deadline = time.monotonic() + _RUN_S
+        while True:
+            rest, at = read_piece(piece := piece_at(at)), at + PIECE_BYTES
+            rest = rest[offer(rest) if offer else 0 :]
+            if rest or at >= stop or time.monotonic() > deadline:
+                return piece, rest
 
     with _opened(path, os.O_RDONLY) as file, _pieces_of(file, may_share and is_whole) as piece_at:
         await turn.take()
-        for at in range(start - start % _PAGE, stop, PIECE_BYTES):
+        while at < stop:
             await turn.take()
-            async with (piece := piece_at(at)).lock:
-                await on_disk(read_piece, piece, at, size := min(PIECE_BYTES, stop - at))
+            _held, rest = await on_disk(read_pieces)
             with turn.on_the_network():
-                yield piece.buffer[max(start - at, 0) : size]
+                yield rest
 
 
 @contextlib.contextmanager
 def _pieces_of(file: int, are_shared: bool) -> Iterator[Callable[[int], _Piece]]:
     def shared_piece(at: int) -> _Piece:
-        piece = _shared[inode, at] = _shared.get((inode, at)) or _Piece()
-        if len(_shared) > _MOST_SHARED:
-            del _shared[next(iter(_shared))]
+        with _sharing:
+            piece = _shared[inode, at] = _shared.get((inode, at)) or _Piece()
+            if len(_shared) > _MOST_SHARED:
+                del _shared[next(iter(_shared))]
         return piece
 
     if not are_shared:
@@ -137,8 +174,9 @@ def _pieces_of(file: int, are_shared: bool) -> Iterator[Callable[[int], _Piece]]
         _sharers[inode] -= 1
         if not _sharers[inode]:
             del _sharers[inode]
-            for key in [each for each in _shared if each[0] == inode]:
-                del _shared[key]
+            with _sharing:
+                for key in [each for each in _shared if each[0] == inode]:
+                    del _shared[key]
 
 
 @contextlib.contextmanager

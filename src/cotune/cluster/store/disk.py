@@ -175,9 +175,10 @@ class Disk:
         start: int = 0,
         stop: int | None = None,
         may_share: bool = False,
+        offer: direct.Shortcut | None = None,
     ) -> AsyncGenerator[memoryview]:
         """A copy that turns out to be bad is no longer held, so the others replace it."""
-        pieces = direct.read(self._path(described), described, turn, start, stop, may_share)
+        pieces = direct.read(self._path(described), described, turn, start, stop, may_share, offer)
         try:
             async with contextlib.aclosing(pieces):
                 async for piece in pieces:
@@ -283,7 +284,7 @@ class Disk:
             fields = path.name.removesuffix(_DAMAGED).replace("+", "/").split("~")
             with contextlib.suppress(msgspec.ValidationError, UnicodeError):
                 named = msgspec.convert([path.parent.name, *fields], Object, strict=False)
-                if fields[2] == str(named.size) and path.is_file():
+                if fields[2:] == [str(named.size), named.digest] and path.is_file():
                     yield path, named
 
 

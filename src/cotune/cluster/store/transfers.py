@@ -100,33 +100,38 @@ class Transfers:
         if request.crosses_spine:
             pacer = self._spine_pacer() if request.floor is None else None
             wire.yield_to_tenants(self._buffer_s, pacer.floor if pacer else request.floor or 0.0)
-        credit, is_paid = inf if request.floor is None else 0, asyncio.Event()
-
+        paid, sent, is_paid = inf if request.floor is None else 0, 0, asyncio.Event()
         wire.silence_s = inf
 
         async def listen() -> None:
-            nonlocal credit
+            nonlocal paid
             while True:
-                more = (await wire.receive(Credit)).size
-                credit += more
+                paid += (await wire.receive(Credit)).size
                 is_paid.set()
 
+        def within_credit(piece: memoryview) -> memoryview:
+            return piece[: int(min(len(piece), paid - sent))]
+
+        def offer(piece: memoryview) -> int:
+            nonlocal sent
+            sent += (count := wire.offer(within_credit(piece)))
+            return count
+
         async def send(pieces: AsyncGenerator[memoryview]) -> None:
-            nonlocal credit
+            nonlocal sent
             async with contextlib.aclosing(pieces):
                 async for piece in pieces:
                     while piece:
-                        while not credit:
+                        while not (part := within_credit(piece)):
                             is_paid.clear()
                             await is_paid.wait()
-                        credit -= (size := int(min(len(piece), credit)))
-                        await wire.write(piece[:size], pacer)
-                        piece = piece[size:]
+                        await wire.write(part, pacer)
+                        sent, piece = sent + len(part), piece[len(part) :]
 
         with self.turns.enter(Priority.RESTORE, request.bucket, stop - start) as turn:
             activity.turn = turn
             await wire.send(Go(stop - start))
-            pieces = self._disk.read(described, turn, start, stop, may_share=True)
+            pieces = self._disk.read(described, turn, start, stop, may_share=True, offer=offer)
             await beside(send(pieces), listen())
 
     async def copy(self, request: Put, target: Member, activity: Activity) -> None:
@@ -142,12 +147,15 @@ class Transfers:
             nonlocal own_failure
             if pacer:
                 wire.yield_to_tenants(self._buffer_s, pacer.floor)
+            pieces = self._disk.read(described, turn, offer=wire.offer)
             try:
-                async with contextlib.aclosing(self._disk.read(described, turn)) as pieces:
+                async with contextlib.aclosing(pieces):
                     async for piece in pieces:
                         await wire.write(piece, pacer)
             except Failure as failure:
                 raise (own_failure := Failure(str(failure))) from None
+            with turn.on_the_network():
+                await wire.flush()
 
         with self.turns.enter(request.priority, described.bucket, described.size) as turn:
             activity.turn = turn
@@ -168,21 +176,26 @@ class Transfers:
         progress, turn = activity.progress, activity.turn
         assert turn
 
-        async def source(room: memoryview) -> int:
-            if not progress.moved:  # Only now has it been given its room.
-                await wire.send(Go(described.size))
-            count: int = await wire.receive(None, room[:FRAME_BYTES])
-            if not count:
-                raise ConnectionError("it sent no data")
+        def counted(count: int) -> int:
             progress.moved += count
             self._disk.check_wanted(described)  # Or it would keep a slow spine from the live ones.
             return count
+
+        async def source(room: memoryview) -> int:
+            if not progress.moved:  # Only now has it been given its room.
+                await wire.send(Go(described.size))
+            if not (count := await wire.receive(None, room[:FRAME_BYTES])):
+                raise ConnectionError("it sent no data")
+            return counted(count)
+
+        def take(room: memoryview) -> int:
+            return counted(wire.take(room[:FRAME_BYTES]))
 
         self._check_room(described, is_record)
         await turn.take()
         self._check_room(described, is_record)
         try:
-            await direct.write(draft, described, source, turn)
+            await direct.write(draft, described, source, turn, take)
         except Corrupt:
             raise Failure("it arrived unlike its hash") from None
 

@@ -51,9 +51,14 @@ class _Thread(threading.local):
 _this_thread = _Thread()
 
 
+def helper_threads(count: int, name: str) -> ThreadPoolExecutor:
+    """Those that may `offer` data to a wire, and `take` it."""
+    return ThreadPoolExecutor(count, name, setattr, (_this_thread, "may_block", True))
+
+
 @cache
 def _threads() -> ThreadPoolExecutor:
-    return ThreadPoolExecutor(_THREADS, "cotune-store", setattr, (_this_thread, "may_block", True))
+    return helper_threads(_THREADS, "cotune-store")
 
 
 os.register_at_fork(after_in_child=_threads.cache_clear)
@@ -99,9 +104,11 @@ class Wire:
         self._header = memoryview(bytearray(_HEADER.size))
         self._header_read: _Read | None = None
         self._frame: tuple[bool, int] | None = None
+        # A read that `take` has left unfinished, with the sizes of its frames.
+        self._data_read: tuple[_Read, list[int]] | None = None
         self._throttle: Throttle | None = None
         self._may_write = asyncio.Event()
-        self._is_thread_writing = False
+        self._writing = threading.Lock()
         self.silence_s = inf
         self.heard_at = -inf
 
@@ -123,7 +130,7 @@ class Wire:
         self._window.begin(RoundBytes(0))
 
     def close(self) -> None:
-        self._header_read = None
+        self._header_read = self._data_read = None
         if self._throttle:
             self._throttle.close()
         if self._socket.fileno() >= 0:
@@ -137,17 +144,45 @@ class Wire:
             await asyncio.sleep(0)
 
     async def send(self, message: object) -> None:
-        await self._flush()
+        await self.flush()
         self._seal(False, msgspec.msgpack.encode(message))
-        await self._flush()
+        await self.flush()
 
     def send_if_free(self, message: object) -> None:
         """For a heartbeat, which is needless while other bytes are on their way."""
-        if self._is_thread_writing:
+        if not self._writing.acquire(blocking=False):
             return
-        if not self._unsent:
-            self._seal(False, msgspec.msgpack.encode(message))
+        try:
+            if not self._unsent:
+                self._seal(False, msgspec.msgpack.encode(message))
+            self._push()
+        finally:
+            self._writing.release()
+
+    def offer(self, data: memoryview) -> int:
+        """On a helper thread that the writing task waits for. Counts what has gone in a moment.
+
+        That task must `write` the rest, or `flush`. It then hears of any error.
+        """
+        return self._push_frames(data) if self._is_for_a_thread(len(data)) else 0
+
+    def take(self, room: memoryview) -> int:
+        """On a helper thread that the reading task waits for. Counts what has come in a moment.
+
+        If that is nothing, the task must `receive` into the same room.
+        """
+        if not self._is_for_a_thread(len(room)) or self._lacks_header():
+            return 0
+        if next(read := self._read_data(room, sizes := list[int]()), False):
+            self._data_read = read, sizes
+            return 0
+        return sum(sizes)
+
+    async def flush(self) -> None:
         self._push()
+        while self._unsent:
+            await self._ready(to_write=True)
+            self._push()
 
     async def write(self, data: memoryview, pacer: Pacer | None = None) -> None:
         _writers[pacer] += 1
@@ -182,14 +217,17 @@ class Wire:
 
         It may wait a moment for more data, until `room` has no more than a frame's size left.
         """
+        if self._data_read:
+            (read, sizes), self._data_read = self._data_read, None
+            await self._finish(read)
+            return sum(sizes)
         await self._finish(iter(self._lacks_header, False))
         assert self._frame
         is_data, size = self._frame
         if size > (len(room or b"") if is_data else self._most_bytes) or not size:
             raise Damaged(f"a frame of {size} bytes was not expected")
         if is_data and room:
-            sizes: list[int] = []
-            read = self._read_data(room, sizes)
+            read = self._read_data(room, sizes := [])
             if self._is_for_a_thread(size):
                 await in_thread(_threads(), next, read, False)
             await self._finish(read)
@@ -210,30 +248,29 @@ class Wire:
         return size
 
     async def _send_data(self, data: memoryview) -> None:
-        await self._flush()
+        await self.flush()
         while data:
-            if not self._is_for_a_thread(len(data)):
-                data = self._push_frames(data)
+            if self._is_for_a_thread(len(data)):
+                data = data[await in_thread(_threads(), self._push_frames, data) :]
             else:
-                self._is_thread_writing = True
-                try:
-                    data = await in_thread(_threads(), self._push_frames, data)
-                finally:
-                    self._is_thread_writing = False
-            await self._flush()
+                data = data[self._push_frames(data) :]
+            await self.flush()
 
     def _is_for_a_thread(self, size: int) -> bool:
         return bool(_THREADS) and size >= _LARGE_BYTES and not self._throttle
 
-    def _push_frames(self, data: memoryview) -> memoryview:
-        """Returns what it has not sealed."""
-        deadline = _deadline()
-        while True:
-            self._seal(True, data[:FRAME_BYTES])
+    def _push_frames(self, data: memoryview) -> int:
+        """Counts what it has sealed. A socket that has failed does so again in `flush`."""
+        sealed, deadline = 0, _deadline()
+        with self._writing, contextlib.suppress(OSError):
             self._push()
-            data = data[FRAME_BYTES:]
-            if self._unsent or not data or time.monotonic() > deadline:
-                return data
+            while not self._unsent and (frame := data[sealed : sealed + FRAME_BYTES]):
+                self._seal(True, frame)
+                sealed += len(frame)
+                self._push()
+                if time.monotonic() > deadline:
+                    break
+        return sealed
 
     def _seal(self, is_data: bool, content: bytes | memoryview) -> None:
         self._unsent = self._sealer.seal([_HEADER.pack(is_data, len(content)), content])
@@ -245,12 +282,6 @@ class Wire:
         with contextlib.suppress(BlockingIOError):
             if self._unsent:
                 self._unsent = self._unsent[self._socket.send(self._unsent, flags) :]
-
-    async def _flush(self) -> None:
-        self._push()
-        while self._unsent:
-            await self._ready(to_write=True)
-            self._push()
 
     def _lacks_header(self) -> bool:
         if not self._frame:
