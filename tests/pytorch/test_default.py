@@ -133,3 +133,29 @@ def test_all_pods_turn_to_factors_once_the_link_holds_one_up(slow_link, tmp_path
     for steps in launcher.run(bits_of_each_step):
         first, *_, last = (sent / asked for asked, sent in steps)
         assert first > 0.95 and 0.1 < last <= 0.5
+
+
+def floors_in_bits():
+    floors, choose = [], bit_rate.BitRate.choose
+
+    def noted(rate, bits, elsewhere, least_bits, floor_bits, *rest):
+        floors.append(floor_bits)
+        return choose(rate, bits, elsewhere, least_bits, floor_bits, *rest)
+
+    bit_rate.BitRate.choose = noted
+    torch.manual_seed(0)
+    model, loader = nn.Linear(512, 512), DataLoader(torch.randn(400, 512), 8, shuffle=True)
+    job = Job(model, torch.optim.AdamW(model.parameters()), loader, held_out_target=0.0)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch).square().sum(), count=batch.numel())
+        job.report(3 - step.commit().step)
+    return floors
+
+
+def test_workers_that_send_what_fits_know_how_few_bits_their_floor_carries(slow_link, tmp_path):
+    launcher = Launcher(tmp_path, "cotune")
+    launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "job.ticket"
+    slow_link("ticket", "job", "--out", ticket)
+    first, second = launcher.run(floors_in_bits)
+    assert 0 < first[-1] < float("inf") and 0 < second[-1] < float("inf")

@@ -174,13 +174,14 @@ class Streaming:
         """Each worker's own choice, for the shards that it codes. A pin's bits do not yield."""
         configuration, setting = self._rounds.configuration, self._rounds.configuration.setting
         is_pinned = len(self._context.spec.offered) == 1 or configuration.warrant == "pin"
-        floor = floor_bits(self._context.spec, configuration.grant, self._own_s)
+        size, pods = self._context.spec.gradient_bytes, len(self._plan.pods)
+        floor = floor_bits(size, pods, configuration.grant, self._own_s)
         limits = setting.step_bits, self._elsewhere, self._least_bits, floor
         fits = not is_pinned and self._least_bits < inf
         self._spares = self._rate.is_short and not (is_pinned or fits)
         sent_share = FACTORED_SHARE if self._spares else 1.0
         bits = None if is_pinned else self._rate.choose(*limits, sent_share)
-        factors = self._spares or fits or setting.needs_factors(len(self._plan.pods))
+        factors = self._spares or fits or setting.needs_factors(pods)
         return self._sending(*setting.parts(bits, stamp.step, self._rate_share), factors)
 
     async def _land(self, arrivals: Arrivals, sent_bits: float) -> Applied:

@@ -105,7 +105,7 @@ class Steps:
         setting, outbox = self._setting, self._outbox
         assert setting
         now = self._clock.now
-        floor = floor_bits(self._spec, self.grant, self._own_s)
+        floor = floor_bits(self._spec.gradient_bytes, len(self._pods), self.grant, self._own_s)
         self.streamed_bits = self._rate.choose(setting.bits, 0.0, self._least_bits, floor)
         on_time, late = setting.parts(self.streamed_bits)
         self._own_s, self._posted_at = now - self.began + stream.landing_s, now

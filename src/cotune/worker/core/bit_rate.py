@@ -12,7 +12,6 @@ from collections.abc import Mapping
 from math import inf
 
 from cotune.core.configuration import FULL_BITS, LEAST_FITTING_SHARE, Grant, fewest_fitting
-from cotune.core.jobs import JobSpec
 
 # Of the setting's bits.
 LEAST_SHARE, MOST_SHARE = 0.25, 1.5
@@ -45,9 +44,9 @@ _DRIFT = 2e-4
 _LEAST_STRAIN = 1e-3
 
 
-def floor_bits(spec: JobSpec, grant: Grant, step_s: float) -> float:
+def floor_bits(gradient_bytes: int, pods: int, grant: Grant, step_s: float) -> float:
     """What the job's guaranteed rate carries in a step; infinite until a step has been timed."""
-    whole = spec.gradient_bytes * (len(spec.pod_sizes) - 1)
+    whole = gradient_bytes * (pods - 1)
     return FULL_BITS * grant.floor * step_s / whole if step_s and whole > 0 else inf
 
 
