@@ -21,7 +21,7 @@ from tests.tuning.test_no_harm import (
     Run,
     declared,
 )
-from tests.tuning.toy import Model, Student, play, settings_of, spec
+from tests.tuning.toy import Bench, Model, Student, play, settings_of, spec
 
 EXACT, FEWEST = Setting(32, 1), Setting(0.35, 1, landing="split")
 
@@ -172,6 +172,19 @@ def test_a_job_that_averages_opens_streaming_on_any_slow_link(load, idle_crossin
     policy.admit(0.0, job := declared(held_out_target=1.0), None)
     setting = policy.start(0.0, job.name, "first", 0, {}).setting
     assert (setting.bits, setting.streams) == (bits, bits < 32)
+
+
+@pytest.mark.parametrize(("bits", "are_ranked"), [(0.25, False), (0.0625, True)])
+def test_only_jobs_whose_bits_cannot_yield_get_priorities(bits, are_ranked):
+    offered = (EXACT, *(Setting(each, 1, landing="split") for each in (0.25, 0.0625)))
+    bench = Bench(*(spec(f"job-{n}", offered=offered, gradient_bytes=10**n) for n in (8, 10)))
+    for view in bench.views.values():
+        view.pinned = Setting(bits, 1, landing="split")
+        view.current = replace(view.current, setting=view.pinned)
+    for _ in range(5):
+        bench.step(lambda _: Signals(3.0))
+    light, heavy = (view.current.grant.priority for view in bench.views.values())
+    assert light > 1 > heavy if are_ranked else light == 1 == heavy
 
 
 def test_after_a_divergence_no_setting_is_left_whose_workers_could_send_fewer_bits():

@@ -49,6 +49,7 @@ class Belief:
         self.default = grid.index.get(spec.default, len(grid) - 1)
         self._observer = Observer(memory)
         self._other_batch = grid.accumulation != spec.default.accumulation
+        self._least_fitting_bits = spec.least_fitting_bits
         # Of the newest step that had a learning rate.
         self._signals = Signals(None)
         self._codes = np.array([code(each) for each in grid.settings], dtype=float)
@@ -85,10 +86,14 @@ class Belief:
         return self.timing.patience.value > 0 and self.memory.setting in (None, own) and is_sound
 
     @property
+    def least_fitting_bits(self) -> float:
+        """At a streamed setting of more, its workers send what fits."""
+        return math.inf if self._signals.rate_has_fallen else self._least_fitting_bits
+
+    @property
     def planned_share(self) -> Reals:
         """Of each setting's bytes, those that must have room."""
-        least = math.inf if self._signals.rate_has_fallen else self.spec.least_fitting_bits
-        bits = self.grid.bits
+        bits, least = self.grid.bits, self.least_fitting_bits
         planned = np.maximum(bits - (1 - _FITTING_SHARE) * np.minimum(bits, _FITTING_BITS), least)
         return np.where(self.grid.streams, np.minimum(planned / bits, 1.0), 1.0)
 

@@ -1,7 +1,8 @@
 """Turns a plan into decisions: each job's setting with its grant.
 
 Ceilings stay open, as senders yield by themselves. Priority follows Smith's rule: the job whose
-waiting costs most for each byte goes first.
+waiting costs most for each byte goes first. Jobs that send what fits gain nothing by an order
+(journal/priorities.md), so they keep a priority of 1.
 """
 
 import math
@@ -38,7 +39,9 @@ class Granter:
         beliefs: Mapping[str, Belief],
     ) -> Iterator[Decision]:
         board, regrants = planner.board, 0
-        ranks = priorities(board.value, board.chosen(board.sent_bytes) * self._ranked)
+        settings = ((board.setting(row), beliefs[name]) for name, row in board.row.items())
+        fits = np.array([it.streams and it.bits > own.least_fitting_bits for it, own in settings])
+        ranks = priorities(board.value, board.chosen(board.sent_bytes) * self._ranked * ~fits)
         for row, (seat, priority) in enumerate(zip(board.seats, ranks.tolist(), strict=True)):
             view, belief = jobs.get(seat.name), beliefs[seat.name]
             # A version that is pending when a job diverges carries its setting into the restart.
