@@ -76,9 +76,9 @@ def test_pods_that_are_cut_apart_and_signalled_leave_a_step_to_resume_from():
     assert explore(4600595, PINNED_LATER).breaches == []
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/pods-can-stash-different-steps.md")
 def test_so_they_do_in_their_first_streamed_step():
-    assert explore(4400283, PINNED_LATER).breaches == []
+    outcome = explore(4400283, PINNED_LATER)
+    assert outcome.breaches == [] and outcome.seen["took up a stash that lagged"]
 
 
 def test_a_new_process_that_leads_old_workers_does_not_take_their_launch_for_a_rival():
