@@ -1,5 +1,7 @@
 """A streaming pod keeps its distance and optimizer, or the job goes back. `finish` checks that."""
 
+from itertools import product
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,7 +9,7 @@ from cotune.worker.core import handover
 from cotune.worker.core.round_messages import Present, Stashed
 from rigs.explorer.schedule import judge
 from tests.lab.explorer.test_losses import pre_empt_all
-from tests.lab.explorer.test_stories import entered, finish, no_trials  # noqa: F401
+from tests.lab.explorer.test_stories import cut_off, entered, finish, no_trials  # noqa: F401
 from tests.lab.explorer.test_ways_out import given_up, pause, unsaved
 
 
@@ -97,3 +99,13 @@ def test_a_stash_of_a_summed_step_may_lack_the_first_streamed_one():
     }
     held = handover.Inventory(answers, 2, 2, own_shard=False, personal=False)
     assert held.lagging((1, 10)) == {0: {0}}
+
+
+@pytest.mark.parametrize("ranks", [{0, 1}, {2, 3}])
+@pytest.mark.parametrize("down_s", [4, 9])
+def test_a_pod_that_is_cut_off_again_and_again_is_taken_back_each_time(monkeypatch, ranks, down_s):
+    world = unsaved(monkeypatch, steps=300)
+    for at, rank in product((5, 25, 45), ranks):
+        cut_off(world, rank, at, down_s)
+    finish(world)
+    assert not given_up(world)

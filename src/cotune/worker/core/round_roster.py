@@ -218,6 +218,12 @@ class Roster:
         if rank in self._lost_at:
             self._lost_at[rank] = min(self._lost_at[rank], now)
 
+    def take_back(self, now: float, needed: set[int]) -> bool:
+        """Ends the probation of those that are in touch, and says whether any was on one."""
+        ranks = needed.intersection(self.probation.waiting, self.connected)
+        self.probation.pardon(now, ranks)
+        return bool(ranks)
+
     def wait_for(self, now: float, pods: Collection[Collection[int]], seconds: float) -> bool:
         """Holds the next group back if each of these groups has a rank that may come back."""
         away = (self.unheard | self.strays) & self._lost_at.keys()

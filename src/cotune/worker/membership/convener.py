@@ -102,6 +102,8 @@ class Convener:
         if not (held := self._take_stock(answers)):
             return
         lost = [[r for r, its in enumerate(self.pods) if its == pod] for pod in held.lost_pods]
+        if self._roster.take_back(now, {rank for ranks in lost for rank in ranks}):
+            return self.request()
         if self._roster.wait_for(now, lost, wait_s(place.checkpoint_every)):
             words = "waiting for the streaming pods %s, as going on without them means going back"
             return _log.warning(words, sorted(held.lost_pods))
