@@ -1,10 +1,11 @@
 from functools import partial
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
 
-from cotune.torch.streaming.moments import Moments
+from cotune.torch.streaming.moments import Moments, _means
 from tests.pytorch.emulating import Script, emulated, trained
 
 BITS, SHARDS = 0.5, 3
@@ -57,8 +58,37 @@ def test_a_moment_that_either_pod_lacks_is_left_alone():
 
 
 def test_an_optimizer_with_no_second_moment_keeps_all_bits_for_the_weights():
-    assert pod(0)[0].exist()
-    assert not pod(0, torch.optim.SGD)[0].exist()
+    assert pod(0)[0].single_bits(8) == 1
+    assert not pod(0, torch.optim.SGD)[0].single_bits(8)
+
+
+@pytest.mark.parametrize("rare", [(256, 1), (1, 64), (1, 1)], ids=["rows", "columns", "whole"])
+def test_single_values_are_pooled_where_gradients_come_in_fits_and_not_where_they_are_steady(rare):
+    torch.manual_seed(0)
+    steady, fitful = parameters = [nn.Parameter(torch.zeros(256, 64)) for _ in range(2)]
+    moments = Moments(parameters, optimizer := torch.optim.Adam(parameters))
+    for step in range(64):
+        # Unlike a table's, these gradients are never zero.
+        sizes = torch.where((torch.rand(rare) < 0.02) | (step == 0), 1, 1e-3 * (rare != (1, 1)))
+        steady.grad = torch.randn(256, 64) * torch.logspace(-4, 0, 64)
+        fitful.grad = torch.randn(256, 64) * sizes
+        optimizer.step()
+        moments.find_tables(flat := torch.cat([steady.grad, fitful.grad]).flatten().numpy())
+        moments.find_steady(flat)
+    assert moments.single_bits(64) == 4
+    part = moments.part(4, 0, 0, 1)
+    pooled = [optimizer.state[each]["exp_avg_sq"].zero_() for each in parameters]
+    moments.take(part, 0.5)
+    assert not pooled[0].any() and pooled[1].all()
+
+
+@pytest.mark.parametrize("width", [8, 64, 128])
+def test_a_rows_mean_is_added_in_an_order_that_no_processor_changes(width):
+    rows = np.random.default_rng(0).random((500, width), np.float32)
+    sums = rows.reshape(500, -1, 8).cumsum(axis=1)[:, -1]
+    for _ in range(3):
+        sums = sums[:, ::2] + sums[:, 1::2]
+    assert (_means(rows) == sums[:, 0] / width).all()
 
 
 def test_a_centred_moment_is_not_pooled_as_its_variance_could_turn_negative():
@@ -87,7 +117,7 @@ def test_an_optimizer_may_keep_more_than_dictionaries_in_its_state():
     optimizer = torch.optim.SGD(parameters)
     optimizer.state.update({"k": torch.tensor([1]), parameters[0]: torch.ones(3)})
     moments = Moments(parameters, optimizer)
-    assert not moments.exist()
+    assert not moments.single_bits(8)
     moments.take(moments.part(8, 0, 0, 1), 0.5)
 
 

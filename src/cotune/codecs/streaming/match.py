@@ -21,6 +21,10 @@ FORGOTTEN = 1e-100
 # While fewer picks than this share have met a gradient, as in a table of unused rows, the others
 # are drawn again.
 LEAST_LIVE = 1 / 4
+# Early in a run the last layers may see little noise, and steps that suit the rest then harm them.
+# So the first picks are of so many last tensors, and a job moves from their match to the rest's in
+# so many steps: journal/separate-adams.md.
+LAST_PICKS, LAST_TENSORS, RAMP_STEPS = 64, 4, 100
 FORMAT = 2
 
 
@@ -32,10 +36,13 @@ class Match:
     """Equal to the bit on all workers that observe the same."""
 
     def __init__(self, *sizes: int) -> None:
-        """Of the gradient's tensors."""
+        """Of the gradient's tensors, which begin with the model's last."""
         self._sizes, values = np.array([size for size in sizes if size], np.uint64), sum(sizes)
         picks = mixed(np.arange(SAMPLES, dtype=np.uint64)) % max(values, 1)
-        self._picks = np.sort(picks).astype(np.intp) if values > SAMPLES else np.arange(values)
+        self._picks = picks.astype(np.intp) if values > SAMPLES else np.arange(values)
+        self._last = LAST_PICKS if values > SAMPLES else 0
+        tensors = np.arange(self._last) % max(len(self._sizes[:LAST_TENSORS]), 1)
+        self._picks[: self._last] = self._within(tensors, np.arange(self._last, dtype=np.uint64))
         # For each pick, running means of the mean gradient's square and of its noise.
         self._squares = np.zeros((2, len(self._picks)))
         self._rates: dict[int, float] = {}
@@ -64,17 +71,23 @@ class Match:
         self._squares += GAIN * (np.stack([np.square(mean), noise]) - self._squares)
         self._squares[self._squares < FORGOTTEN] = 0
         is_live = np.asarray(self._squares.any(axis=0))
-        mean, noise = self._squares[:, is_live]
-        if len(self._picks) == SAMPLES and len(mean) < LEAST_LIVE * SAMPLES:
+        if len(self._picks) == SAMPLES and is_live[self._last :].mean() < LEAST_LIVE:
             self._draw_again(~is_live)
-        # `fsum` is exact, so no processor's order of adding matters.
-        kept = math.fsum((mean / (mean + noise * (len(pods) - 1))).tolist())
-        self.noise_share = min(((len(mean) + 1) / (kept + 1) - 1) / (len(pods) - 1), 1.0)
+        self.noise_share = _noise_share(self._squares[:, self._last :], len(pods))
         self._rates = {pod: math.sqrt(1 + self.noise_share * (1 / shares[pod] - 1)) for pod in pods}
 
     def rate(self, pod: int) -> float:
         """How much larger this pod's gradient is than the mean, in root mean square."""
         return self._rates.get(pod, 1.0)
+
+    def ramped(self, pod: int, step: int) -> float:
+        """How much longer this pod's step is to be."""
+        if step >= RAMP_STEPS or not (self._last and self.noise_share):
+            return self.rate(pod)
+        last = _noise_share(self._squares[:, : self._last], len(self._rates))
+        rate = self.rate(pod)
+        first = math.sqrt(1 + (rate * rate - 1) * min(last / self.noise_share, 1))
+        return first + (rate - first) * step / RAMP_STEPS
 
     def state(self) -> bytes:
         """For a worker that joins."""
@@ -94,5 +107,15 @@ class Match:
     def _draw_again(self, which: NDArray[np.bool_]) -> None:
         """All tensors are as likely, however large."""
         drawn = mixed((self._picks * SAMPLES + np.arange(SAMPLES)).astype(np.uint64))
-        tensors, starts = drawn % len(self._sizes), np.cumsum(self._sizes) - self._sizes
-        self._picks[which] = (starts[tensors] + mixed(drawn) % self._sizes[tensors])[which]
+        self._picks[which] = self._within(drawn % len(self._sizes), drawn)[which]
+
+    def _within(self, tensors: NDArray[np.integer], drawn: NDArray[np.uint64]) -> NDArray[np.intp]:
+        starts = np.cumsum(self._sizes) - self._sizes
+        return np.asarray(starts[tensors] + mixed(drawn) % self._sizes[tensors], np.intp)
+
+
+def _noise_share(squares: NDArray[np.float64], pods: int) -> float:
+    mean, noise = squares[:, squares.any(axis=0)]
+    # `fsum` is exact, so no processor's order of adding matters.
+    kept = math.fsum((mean / (mean + noise * (pods - 1))).tolist())
+    return min(((len(mean) + 1) / (kept + 1) - 1) / (pods - 1), 1.0)

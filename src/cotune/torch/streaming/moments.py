@@ -2,7 +2,7 @@
 
 A table's rare row is seen by few pods, and Adam takes a full step on the little that each has seen.
 That costs several percent of the loss. So pods pool the mean of each row of a table every few
-steps, and three pods or more also pool all single values, in turn.
+steps, and three pods or more also pool single values in turn, unless a tensor's gradient is steady.
 """
 
 import math
@@ -14,18 +14,24 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from cotune.codecs.streaming.blocks import mixed
 from cotune.core.gradients import Floats
 from cotune.torch.tensors.memory import to_array
 
 # Two pods do as well without single values.
 LEAST_PODS = 3
-# Of a streamed step's bits, for single values, and at most as much again for rows. At one bit,
-# every value has its turn in 64 steps.
+# Of a streamed step's bits, the most for single values, and as much again for rows. At one bit,
+# a value has its turn in 64 steps.
 SHARE = 1 / 8
 # A row has its turn no more often than once in so many steps.
 _ROW_STEPS = 4
 # A matrix is a table if this share of its rows has no gradient in a step that is looked at.
 _IDLE_ROWS, _LOOK_EVERY = 1 / 4, 64
+# Evenness is 0.64 for normal noise, and about the share of rows in use for a table. A tensor is
+# steady while its running mean, with this gain, is over half of the former.
+_STEADY_EVENNESS, _EVENNESS_GAIN = 1 / 3, 1 / 4
+# It is judged this often, by so many values. A tensor with fewer than the last is always pooled.
+_JUDGE_EVERY, _SAMPLES, _LEAST_STEADY = 16, 1024, 4096
 # As Adam, Adagrad and RMSprop name them.
 _KEYS = "exp_avg_sq", "sum", "square_avg"
 # A value goes as the quarter of an octave in which it lies, counted up from a floor that leaves
@@ -54,9 +60,8 @@ class Moments:
         # Their rows, by parameter. A run names its place, so workers need not agree on these.
         self._tables: dict[int, int] = {}
         self._steps = 0
-
-    def exist(self) -> bool:
-        return any(self._moment(index) is not None for index in self._sizes)
+        # The sizes of those whose single values are pooled.
+        self._singles, self._evenness = self._sizes, dict[int, float]()
 
     def find_tables(self, gradient: Floats) -> None:
         """By the gradient, as a table need not be an `nn.Embedding`."""
@@ -68,20 +73,45 @@ class Moments:
                 if 0 < is_used.mean() <= 1 - _IDLE_ROWS:
                     self._tables[index] = shape[0]
 
+    def find_steady(self, gradient: Floats) -> None:
+        """Unlike idle rows, this also shows a softmax's rare classes, and a layer's rare inputs."""
+        if self._steps % _JUDGE_EVERY:
+            return
+        start, drawn = 0, mixed(np.arange(_SAMPLES, dtype=np.uint64) + self._steps * _SAMPLES)
+        for index, size in self._sizes.items():
+            if size >= _LEAST_STEADY and (moment := self._moment(index)) is not None:
+                at = (drawn % size).astype(np.int64)
+                squares = to_array(moment.take(torch.from_numpy(at)).float())
+                now = _evenness(gradient[start + at], squares)
+                known = self._evenness.get(index, now)
+                self._evenness[index] = known + _EVENNESS_GAIN * (now - known)
+            start += size
+        self._singles = {
+            index: size
+            for index, size in self._sizes.items()
+            if self._evenness.get(index, 0) <= _STEADY_EVENNESS
+        }
+
+    def single_bits(self, bits: float) -> float:
+        """What single values take of a step's `bits`."""
+        exist = any(self._moment(index) is not None for index in self._singles)
+        return SHARE * bits * sum(self._singles.values()) / self._values if exist else 0.0
+
     def row_bits(self, bits: float) -> float:
         """What the rows take of a step's `bits`."""
         return min(SHARE * bits, 8 * sum(self._tables.values()) / _ROW_STEPS / self._values)
 
     def part(self, bits: float, step: int, shard: int, shards: int, row_bits: float = 0) -> bytes:
         """The values and rows whose turn it is. The bits are all shards', for each weight."""
-        runs = []
-        for by_rows, sizes, its_bits in (False, self._sizes, bits), (True, self._tables, row_bits):
+        runs, kinds = [], ((False, self._singles, bits), (True, self._tables, row_bits))
+        for by_rows, sizes, its_bits in kinds:
             if not its_bits:
                 continue
             steps = math.ceil(round(8 * sum(sizes.values()) / self._values / its_bits, 6))
             for index, span in _in_turn(sizes, step * shards + shard, steps * shards):
                 if (rows := self._rows(index, by_rows)) is not None:
-                    runs.append(_Run(index, by_rows, span.start, *_code(_means(rows[span]))))
+                    means = _means(to_array(rows[span].float()))
+                    runs.append(_Run(index, by_rows, span.start, *_code(means)))
         return msgspec.msgpack.encode(runs) if runs else b""
 
     @np.errstate(invalid="ignore")
@@ -92,11 +122,13 @@ class Moments:
                 continue
             rows = rows[run.start :][: len(run.codes)]
             # In numpy, which fuses nothing: a pod's workers must get the same bits.
-            values, ours = to_array(rows.float()), _means(rows)
+            ours = _means(values := to_array(rows.float()))
             rise = np.float32(share) * (_nearest(ours, run) - ours)
             # What the other pod has seen is spread over the row, and no value falls below zero.
             kept = np.divide(ours + rise, ours, out=np.ones_like(ours), where=rise < 0)
-            rows.copy_(torch.from_numpy(values * kept[:, None] + np.fmax(rise, 0)[:, None]))
+            values *= kept[:, None]
+            values += np.fmax(rise, 0)[:, None]
+            rows.copy_(torch.from_numpy(values))
 
     def _rows(self, index: int, by_rows: bool) -> Tensor | None:
         """A view of a moment. Unless `by_rows`, each value is a row."""
@@ -127,10 +159,17 @@ def _in_turn(sizes: Mapping[int, int], turn: int, turns: int) -> Iterator[tuple[
         start, stop = start - size, stop - size
 
 
-def _means(rows: Tensor) -> Floats:
-    """A running sum has one order on every processor."""
-    values = to_array(rows.float())
-    return np.asarray(values.cumsum(axis=1)[:, -1] / np.float32(values.shape[1]))
+@np.errstate(all="ignore")
+def _evenness(gradient: Floats, squares: Floats) -> float:
+    """The mean's square over the mean square, of the sizes that the optimizer makes of these."""
+    sizes = np.abs(gradient, dtype=float) / np.sqrt(squares)
+    sizes[~np.isfinite(sizes)] = 0
+    return float(sizes.mean() ** 2 / (np.square(sizes).mean() or 1))
+
+
+def _means(rows: Floats) -> Floats:
+    """Numpy's pairwise sum has one order on every processor."""
+    return rows[:, 0] if rows.shape[1] == 1 else rows.sum(axis=1) / np.float32(rows.shape[1])
 
 
 def _code(values: Floats) -> tuple[int, bytes]:

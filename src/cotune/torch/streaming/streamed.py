@@ -472,7 +472,7 @@ class Streamed:
         sample = self._match.sample(summed, skipped.step) / count
         self._readings = Readings(tally.sketch, sample)
         # A longer step would overshoot a bound.
-        match = 1.0 if self._will_unite else self._match.rate(self._pod)
+        match = 1.0 if self._will_unite else self._match.ramped(self._pod, skipped.step)
         is_whole = not learner.gradients.shared
         with learner.updater.sparing():
             learner.optimizer_part.begin_update(copies_state=is_whole)
@@ -508,8 +508,9 @@ class Streamed:
         if gradient is not None and self._pods > 1:
             self._moments.find_tables(gradient)
             rows = self._moments.row_bits(on_time + late)
-            if self._pods >= moments.LEAST_PODS and self._moments.exist():
-                singles = moments.SHARE * (on_time + late)
+            if self._pods >= moments.LEAST_PODS:
+                self._moments.find_steady(gradient)
+                singles = self._moments.single_bits(on_time + late)
         pooled = singles + rows
         bits = (on_time, late - pooled) if late else (on_time - pooled, late)
 
