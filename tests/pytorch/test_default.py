@@ -1,6 +1,7 @@
 """A job with no option or with `min_bits`, under the real tuner, on a slow link."""
 
 import os
+import re
 import subprocess
 import sys
 
@@ -97,7 +98,7 @@ def test_a_job_with_no_option_sums_floats_in_far_fewer_bytes_to_the_same_bits(sl
     (results, gauges), _ = launcher.run(train, {"max_steps": 7})
     assert {each.setting for each in results} == {Setting(16, 1)}
     assert gauges["cotune/sent_bits"] < 10
-    assert "Coded sums took" in slow_link("explain", "job")
+    assert re.search(r"Coded sums took .* in \d\d% of its batches", slow_link("explain", "job"))
     launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "plain.ticket"
     slow_link("ticket", "plain", "--out", ticket)
     (plain, gauges), _ = launcher.run(train_unpacked, {"max_steps": 7})

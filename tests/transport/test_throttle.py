@@ -1,5 +1,6 @@
 import asyncio
 import socket
+import time
 from contextlib import ExitStack
 
 from cotune.core.configuration import Grant
@@ -23,3 +24,19 @@ def test_what_a_stalled_connection_sends_again_holds_up_the_others(monkeypatch):
     with ExitStack() as stack:
         address = stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()
         asyncio.run(run(*(stack.enter_context(socket.create_connection(address)) for _ in "ab")))
+
+
+def test_bytes_that_stalled_count_as_sent_once(monkeypatch):
+    async def run(sock):
+        pacer, counts, now = Pacer(1.0, 1.0, 0.005), tcp.info(sock), time.monotonic()
+        throttle = Throttle(sock, pacer, int)
+        handshake = pacer.usage.sent_bytes
+        throttle.wrote(90_000, of_frames=True)
+        throttle._poll(now + 5)
+        monkeypatch.setattr(tcp, "info", lambda _: counts._replace(payload_bytes=100_000))
+        throttle._audit(now + 6)
+        assert pacer.usage.sent_bytes == handshake + 100_000
+
+    with ExitStack() as stack:
+        address = stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()
+        asyncio.run(run(stack.enter_context(socket.create_connection(address))))

@@ -52,6 +52,8 @@ class Throttle:
         self._paid: tuple[int, float] | None = None
         # Taken from the bucket since the last audit, less what the kernel had yet to send then.
         self._charged = 0
+        # The same for the count of bytes sent, in which stalled ones must stand only once.
+        self._counted = 0
         self._usage = pacer.usage
         self._waiting_since: float | None = None
 
@@ -79,9 +81,10 @@ class Throttle:
         self.written += size
         self._writes.append(_Write(self.written, now, time.time()))
         self._window.wrote(size, now)
-        self._charged += wire_bytes(size, self._counts.segment)
+        on_wire = wire_bytes(size, self._counts.segment)
+        self._charged, self._counted = self._charged + on_wire, self._counted + on_wire
         if of_frames:
-            usage.sent_bytes += wire_bytes(size, self._counts.segment)
+            usage.sent_bytes += on_wire
             usage.round_trip_s = self._counts.least_rtt
             usage.busy.cover(self._waiting_since or now, now + self._window.rtt)
         self._waiting_since = None
@@ -153,7 +156,8 @@ class Throttle:
         sent = counts.payload_bytes - before.payload_bytes + headers
         extra, self._charged = max(0, sent - self._charged), max(0, self._charged - sent)
         self._pacer.bucket.repay(extra, now, self._pacer.interval)
-        self._pacer.usage.sent_bytes += extra
+        self._pacer.usage.sent_bytes += max(0, sent - self._counted)
+        self._counted = max(0, self._counted - sent)
         if counts.retransmissions != before.retransmissions:
             self._window.lost(now)
         self._window.dropped = counts.retransmissions - counts.duplicates

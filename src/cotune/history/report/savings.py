@@ -88,7 +88,8 @@ def _lines(totals: Totals, span: Span, own: str, advised: str) -> Iterator[str]:
     spent, sent = span(totals.seconds, 3), size(totals.sent_bytes)
     yield f"Spent {spent}: {time_by_part(totals)}. Sent {sent} over the spine."
     if coded := coding(totals):
-        yield f"Coded sums took {coded}."
+        share = totals.coded_batches / max(totals.batches, totals.coded_batches)
+        yield f"Coded sums took {coded}" + f", in {share:.0%} of its batches" * (share < 0.99) + "."
     if time := saved(totals, span):
         yield f"Saved against {own}, by estimate: {time}, and about {size(totals.saved_bytes)}."
     if time := forecast(totals, span):
