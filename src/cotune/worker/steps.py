@@ -343,6 +343,17 @@ class Generation:
         offer = await sharing.offer_start() if sharing else None
         if start.saving:  # No step follows, so no start is adopted.
             offer = shards.candidacy()
+        position = stamp.generation, stamp.step
+        since = carried.made_in if carried else 0
+        live = replace(
+            carried or Held(position, start.is_apart, pods=tuple(self._plan.pods) * start.is_apart),
+            position=position,
+            shards=None,
+            revised=0,
+            since=since,
+            stashed=False,
+        )
+        self._holdings.opening = live if live.pods else None
         verdict = await self._rounds.compare(self._digest, offer)
         if verdict is None:
             if carried or start.checkpoint or not sharing:
@@ -354,16 +365,7 @@ class Generation:
         self._opening.opened(keeps_copy=goes_on is not None)
         if not goes_on:
             self._holdings.forget_backups(before=stamp.generation)
-        position = stamp.generation, stamp.step
-        since = carried.made_in if carried else 0
-        live = self._holdings.live = replace(
-            carried or Held(position, start.is_apart, pods=tuple(self._plan.pods) * start.is_apart),
-            position=position,
-            shards=None,
-            revised=0,
-            since=since,
-            stashed=False,
-        )
+        self._holdings.live, self._holdings.opening = live, None
         saved_step = start.checkpoint.step if start.checkpoint else 0
         self._context.tasks.start(self._holdings.stash.drop(saved_step if carried else math.inf))
         self.finished, self._apart = live.finished, live.apart

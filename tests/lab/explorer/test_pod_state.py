@@ -1,14 +1,16 @@
 """A streaming pod keeps its distance and optimizer, or the job goes back. `finish` checks that."""
 
 from itertools import product
+from random import Random
 
 import pytest
 from msgspec.structs import replace
 
 from cotune.worker.core import handover
 from cotune.worker.core.round_messages import Present, Stashed
-from rigs.explorer.schedule import judge
-from tests.lab.explorer.test_losses import pre_empt_all
+from rigs.explorer.schedule import Faults, judge
+from rigs.explorer.world import World
+from tests.lab.explorer.test_losses import pre_empt_all, streaming
 from tests.lab.explorer.test_stories import cut_off, entered, finish, no_trials  # noqa: F401
 from tests.lab.explorer.test_ways_out import given_up, pause, unsaved
 
@@ -109,3 +111,17 @@ def test_a_pod_that_is_cut_off_again_and_again_is_taken_back_each_time(monkeypat
         cut_off(world, rank, at, down_s)
     finish(world)
     assert not given_up(world)
+
+
+@pytest.mark.parametrize("seed", [60, 126, 135, 208, 243, 284])
+def test_no_mix_of_short_cuts_and_pauses_costs_a_step(monkeypatch, seed):
+    """In these a pod was set apart between two generations, or missed an opening's verdict."""
+    streaming(monkeypatch)
+    draw = Random(seed)
+    pods = draw.choice([[0, 1], [0, 0, 1, 1], [0, 1, 2], [0, 0, 0, 1], [0, 1, 1, 2, 2]])
+    world = World(seed, pods, 60, step_s=0.6, checkpoint_every=600)
+    world.streams, world.network.straggle = True, 0
+    kinds = "isolate isolate flap flicker sever split pause flood halve reset crawl"
+    for _ in range(draw.randint(2, 4)):
+        world.at(3 + draw.random() * 30, Faults(world).fire, draw.choice(kinds.split()))
+    assert world.run(2000) and judge(world) == [] and not given_up(world)

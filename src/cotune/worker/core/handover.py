@@ -39,6 +39,7 @@ class Inventory:
         has_rank_state: bool = False,
         slices: int = 0,
     ) -> None:
+        answers = _with_openings(answers)
         self._answers, self._shards, self._own_shard = answers, shards, own_shard
         self._workers, self._personal = workers, personal
         self.has_rank_state, self.slices = has_rank_state, slices
@@ -219,6 +220,15 @@ class Inventory:
         whole = set.intersection(*({pod_of[rank] for rank in it} for it in by_shard[:shared]))
         able = {r for r, its in copies.items() if {pod_of[r], *its.pods} <= whole}
         return [ranks & able for ranks in by_shard[:shared]] + by_shard[shared:]
+
+
+def _with_openings(answers: Mapping[int, Present]) -> dict[int, Present]:
+    """An opening that one has seen commit had the votes of all, so all have taken its state up."""
+    opened = {its.live.position for its in answers.values() if its.live}
+    return {
+        rank: replace(its, live=held) if (held := its.opening) and held.position in opened else its
+        for rank, its in answers.items()
+    }
 
 
 def _own_progress(answer: Present) -> Position | None:

@@ -375,6 +375,8 @@ class Present(Message, frozen=True):
     unsound: tuple[Position, ...] = ()
     # Beside `stashed` lies its streaming pod's update for the next step.
     has_stashed_update: bool = False
+    # As in `Holdings`.
+    opening: Held | None = None
 
 
 class Given(Message, frozen=True):

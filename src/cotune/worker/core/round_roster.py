@@ -94,6 +94,8 @@ class Roster:
         self.probation = Probation()
         # Others cannot reach all the rest. By rank, until when a roll call waits for their answer.
         self._apart: dict[int, float] = {}
+        # By rank that has been set apart, when the job had last taken a step by then.
+        self._parted_at: dict[int, float] = {}
         # Those that have been blamed since they last connected.
         self._blamed: set[int] = set()
         # Those that have fallen silent since the last generation began, and how often most have.
@@ -202,11 +204,14 @@ class Roster:
         reach = generation, step + REDONE_STEPS * (not self.is_asked_to_save)
         return any(its.live and its.live.progress > reach for its in self._present.values())
 
-    def set_apart(self, now: float, ranks: Collection[int], together: Collection[int]) -> None:
+    def set_apart(
+        self, now: float, ranks: Collection[int], together: Collection[int], stepped_at: float
+    ) -> None:
         """Those that are `together` all reach each other, and `ranks` do not reach all of them."""
         self._apart = {rank: until for rank, until in self._apart.items() if rank not in together}
         for rank in ranks:
             self._apart.setdefault(rank, now + LOST_AFTER_S)
+            self._parted_at[rank] = stepped_at
         self.blame(now, self._starts.keys() & ranks)
 
     def give_up(self, now: float, rank: int, is_dead: bool) -> None:
@@ -227,16 +232,21 @@ class Roster:
     def wait_for(self, now: float, pods: Collection[Collection[int]], seconds: float) -> bool:
         """Holds the next group back if each of these groups has a rank that may come back."""
         away = (self.unheard | self.strays) & self._lost_at.keys()
-        silent = [away.intersection(ranks) for ranks in pods]
+        since = {rank: self._lost_at[rank] for rank in away}
+        since |= {rank: self._parted_at[rank] for rank in self._apart.keys() & self.connected}
+        silent = [since.keys() & ranks for ranks in pods]
         awaited = set().union(*silent) if all(silent) else ()
-        self._awaited = {rank: self._lost_at[rank] + seconds for rank in awaited}
+        self._awaited = {rank: since[rank] + seconds for rank in awaited}
         return self._is_waiting(now)
 
     def _is_waiting(self, now: float) -> bool:
         is_due = any(now < until for until in self._awaited.values())
         if self._awaited and self.is_asked_to_save:  # Without them, the step can only be stashed.
             is_due = self.save_can_wait(now)
-        return is_due and (self.unheard | self.strays) - {*self._present} >= self._awaited.keys()
+        if not is_due:
+            return False
+        away = (self.unheard | self.strays) - {*self._present}
+        return away | (self.apart & self.connected) >= self._awaited.keys()
 
     def awaited(self, now: float) -> Collection[int]:
         """The ranks for which `wait_for` holds the next group back."""

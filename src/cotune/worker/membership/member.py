@@ -373,6 +373,7 @@ class Member:
             digests=holdings.digests,
             unsound=tuple(holdings.stash.unsound),
             has_stashed_update=bool(holdings.stash.update),
+            opening=holdings.opening,
         )
 
     async def _leave_generation(self, call: RollCall | None) -> None:

@@ -212,7 +212,8 @@ class Watchdog:
         if survey and survey.is_over(now):
             self._survey = None
             if self._surveyed == (roster.call, roster.connected) and not roster.launch.is_ending:
-                self._survey_at = now + self._pause_s
+                is_urgent = roster.apart.intersection(roster.awaited(now))
+                self._survey_at = now + (_FIRST_PAUSE_S if is_urgent else self._pause_s)
                 self._pause_s = min(2 * self._pause_s, _LONGEST_PAUSE_S)
                 self._conclude(now, survey)
         elif not survey and now >= self._survey_at and roster.may_lose_some:
@@ -242,7 +243,7 @@ class Watchdog:
 
     def _conclude(self, now: float, survey: Survey) -> None:
         roster, own = self._roster, self._placement.rank
-        cuts = survey.cuts(self._progress.links_down(now - DEAD_LINK_S))
+        cuts = survey.cuts(self._progress.links_down(now - DEAD_LINK_S) if roster.running else ())
         alive, connected, inside = survey.alive, roster.connected, set(roster.participants)
 
         def largest(ranks: Iterable[int]) -> set[int]:
@@ -258,9 +259,9 @@ class Watchdog:
         self.is_outnumbered = is_better and self._is_enough(best)
         apart = (connected & survey.ranks) - kept
         if not (dropped := apart & inside):
-            roster.set_apart(now, apart, kept)
+            roster.set_apart(now, apart, kept, self._progress.stepped_at)
         elif (self._is_cut(survey.began) or len(kept) > len(inside)) and self._is_enough(kept):
-            roster.set_apart(now, apart, kept)
+            roster.set_apart(now, apart, kept, self._progress.stepped_at)
             why = f"ranks {listed(dropped)} cannot reach all of the others, and are set aside"
             self._end_generation(why)
         elif self._is_cut(survey.began) and roster.joiners:  # No commit will come to let them in.

@@ -41,6 +41,8 @@ class Holdings:
         self.sent: tuple[Position, Sequence[Piece]] | None = None
         # What the trainer holds. None while it may be loading another state.
         self.live: Held | None = None
+        # What a streaming pod holds if the last opening, whose verdict it missed, has committed.
+        self.opening: Held | None = None
         self.copy: Held | None = None
         # Of the last step that it applied, until a generation has opened since.
         self.digests: Digests | None = None

@@ -48,6 +48,8 @@ class Opening:
         """Returns the digest. `catch_up` is called first, with any landing that is owed."""
         self._holdings.stash.life = start.life
         carried, checkpoint, landed = start.carried, start.checkpoint, self._holdings.landed
+        if carried and (opening := self._holdings.opening) and opening.position == carried.position:
+            self._holdings.live, self._holdings.digests = opening, None
         if checkpoint and isinstance(self._trainer, TakesRoom):
             self._trainer.has_checkpoint = True
         stored = checkpoint.shards if checkpoint and not carried else ()
@@ -106,7 +108,8 @@ class Opening:
             self._trainer.stay_apart(start.is_apart)
             own = landing.unpack_stash(await self.relay.get(pieces)) if start.lags else ([], b"")
             self._trainer.keep_stashed(*own)
-        self._restoring, self._start, self._holdings.landed = True, start, None
+        self._restoring, self._start = True, start
+        self._holdings.landed = self._holdings.opening = None
         count = len(start.sources) + len(self._own_shards)
         digest = await self._trainer.restore(self._fetch if count else None, count)
         self._restoring, self._holdings.digests = False, None
