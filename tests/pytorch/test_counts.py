@@ -37,6 +37,22 @@ def test_tokens_of_long_batches_weigh_about_as_much_as_in_a_sum():
     assert not any(pod.streamed._counters.counts.are_uneven for pod in job.pods)
 
 
+@pytest.mark.parametrize("last", [(16, 1), (16, 0), (3, 3)])
+def test_from_the_second_epoch_on_a_short_last_step_weighs_its_samples_as_a_sum_does(last):
+    def loss_of(model, batch):
+        place, count = batch
+        return -count * model[0][place], count
+
+    def script(rank):
+        model = nn.ParameterList([torch.zeros(3)])
+        batches = [(2, 16)] * 2 + [(rank, last[rank])] * bool(last[rank])
+        return Script(model, torch.optim.SGD(model.parameters(), 1), batches, loss_of, sharded=True)
+
+    weights = trained(emulated(script), 15)[0].tolist()
+    wanted = [0.5 * bool(count) + 4 * count / sum(last) for count in last]
+    assert weights[:2] == pytest.approx(wanted, abs=0.1)
+
+
 def test_counts_that_vary_alike_in_all_pods_need_no_guess():
     counts, random = Counts(), Random(0)
     for _ in range(50):

@@ -132,6 +132,8 @@ class Streamed:
         self._match.observe(heard.samples, batch_shares)
         if tally.more:  # An epoch's last step says nothing of the others.
             self._observe_counts(heard.counts, batch_shares)
+        elif tally.count:
+            self._counters.counts.at_end = dict(heard.counts)
         offer.buffers = buffer_deltas.expand(offer.buffers, learner.buffers)
         if needs_one_model:  # Buffers that are too large to send may differ until pods unite.
             offer.buffers = learner.buffers.without_unsent(offer.buffers)
@@ -461,13 +463,17 @@ class Streamed:
         written = pod_reports.written_in_pod(tally, workers)
         return Update(*told, written, needs_latest, result.lr, result.lr_factor)
 
+    def _divisor(self, tally: Tally) -> float:
+        learner, counts = self._learner, self._counters.counts
+        if not self._share:
+            return tally.count
+        share = learner.assignment.by_pod()[self._pod] if learner.assignment.pods else self._share
+        if tally.more:
+            return counts.divisor(tally.count, share, learner.micro_batches)
+        return counts.last_divisor(tally.count, share, self._pod)
+
     def _apply(self, tally: Tally, skipped: StepResult) -> Updating[StepResult]:
-        learner, weights, count = self._learner, self._started(), tally.count
-        if tally.more and self._share:
-            share = (
-                learner.assignment.by_pod()[self._pod] if learner.assignment.pods else self._share
-            )
-            count = self._counters.counts.divisor(count, share, learner.micro_batches)
+        learner, weights, count = self._learner, self._started(), self._divisor(tally)
         summed = learner.gradients.shared or learner.gradients.total
         sample = self._match.sample(summed, skipped.step) / count
         self._readings = Readings(tally.sketch, sample)
