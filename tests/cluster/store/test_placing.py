@@ -120,17 +120,17 @@ async def test_a_pod_with_no_store_pays_for_one_copy_up_and_one_down(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("layout", "quantum", "sent"),
-    [({}, 16 * MB, 2), ({}, 8 * MB, 1), ({"pods": (0, 0, 0)}, 16 * MB, 1)],
+    ("layout", "quantum", "paid"),
+    [({}, 16 * MB, 0), ({}, 8 * MB, 1), ({"pods": (0, 0, 0)}, 16 * MB, 1)],
 )
 @synchronous
-async def test_an_ample_grant_pays_for_both_copies_only_on_one_machine(
-    tmp_path, layout, quantum, sent
+async def test_only_an_ample_grant_is_passed_over_and_only_on_one_machine(
+    tmp_path, layout, quantum, paid
 ):
     async with healed(tmp_path, **layout) as (cluster, _):
         (grant := Counting()).quantum = quantum
         shard = await store_of(cluster, pacer=grant, pod=1).put(1, 1, os.urandom(MB))
-        assert grant.spent // MB == sent and len(files_of(cluster, shard)) > 1
+        assert grant.spent // MB == paid and len(files_of(cluster, shard)) > 1
 
 
 @synchronous

@@ -246,11 +246,17 @@ class Nodes:
     async def ask(self, node: Member, request: object, kind: type[T], progress: Progress) -> T:
         return await self._caller.ask(node, request, kind, progress, self._pacer_to(node, progress))
 
+    def is_near(self, node: Member) -> bool:
+        """It is in the caller's pod; or on its machine, under a grant that would not bind."""
+        if node.may_meet_tenants(self.pod):
+            return False
+        return not node.is_far_from(self.pod) or self.grant.outruns_disks
+
     def _object(self, upload: Upload) -> Object:
         return Object(self._bucket, upload.key, upload.stamp, len(upload.data), upload.digest)
 
     def _pacer_to(self, node: Member, progress: Progress) -> Pacer | None:
-        return Timed(self._pacer, progress) if self._pacer and node.is_far_from(self.pod) else None
+        return Timed(self._pacer, progress) if self._pacer and not self.is_near(node) else None
 
     async def _round(self) -> _Round:
         """A ticket need name only one node that is still there."""
@@ -345,26 +351,22 @@ class _Endpoint(Member, frozen=True):
 class _Placing:
     """Puts one object on two nodes that are far enough apart.
 
-    If both are in the caller's pod, it sends to both at once. So it does on its own machine, if the
-    grant can spare that. Otherwise it sends once, and that node reads its disk to pass it on, so no
-    byte crosses the caller's link twice.
+    If both are near, it sends to both at once. Otherwise it sends once, and that node reads its
+    disk to pass it on, so no byte crosses the caller's link twice.
     """
 
     def __init__(self, nodes: Nodes, tries: _Round, upload: Upload, described: Object) -> None:
         self._nodes, self._tries, self._directory = nodes, tries, tries.directory
         self._upload, self._object = upload, described
         active = self._directory.active
-        self._near = [each for each in active if not each.is_far_from(nodes.pod)]
+        self._near = list(filter(nodes.is_near, active))
         self._reachable = self._near if nodes.stays_in_pod else active
         self._holders: list[Member] = []
         self._sources: Counter[Member] = Counter()
         self._copying = Progress()
 
     async def run(self) -> None:
-        near = self._near
-        if self._nodes.grant.outruns_disks:
-            near = [each for each in self._reachable if not each.may_meet_tenants(self._nodes.pod)]
-        size, both_near = self._object.size, self._directory.safe_pair(near)
+        size, both_near = self._object.size, self._directory.safe_pair(self._near)
         try:
             async with self._nodes.sending, self._nodes.grant.turn():
                 sends = [quickest(self._offer_send, size) for _ in range(2 if both_near else 1)]
