@@ -162,7 +162,7 @@ def test_only_a_job_that_ends_at_its_target_may_send_what_fits_and_not_below_its
 
 
 @pytest.mark.parametrize(
-    ("load", "idle_crossing_s", "bits"), [(0.0, 0.05, 32), (0.8, 0.05, 0.25), (0.8, 400.0, 1 / 16)]
+    ("load", "idle_crossing_s", "bits"), [(0.0, 0.05, 32), (0.8, 0.05, 1 / 8), (0.8, 400.0, 1 / 16)]
 )
 def test_a_job_that_averages_opens_streaming_on_any_slow_link(load, idle_crossing_s, bits):
     capacity = GRADIENT_BYTES / idle_crossing_s
@@ -172,6 +172,12 @@ def test_a_job_that_averages_opens_streaming_on_any_slow_link(load, idle_crossin
     policy.admit(0.0, job := declared(held_out_target=1.0), None)
     setting = policy.start(0.0, job.name, "first", 0, {}).setting
     assert (setting.bits, setting.streams) == (bits, bits < 32)
+
+
+def test_a_job_that_averages_leaves_a_quiet_link_unfilled():
+    job = declared(held_out_target=1.0)
+    run = Run(job, 2.0)
+    assert {each.bits for each in run.train(150)} == {1 / 8}
 
 
 @pytest.mark.parametrize(("bits", "are_ranked"), [(0.25, False), (0.0625, True)])

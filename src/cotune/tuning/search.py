@@ -31,9 +31,9 @@ from cotune.tuning.policy import Assessment, Decision, JobView
 
 # Bounds the time of a pass; the other jobs' outlooks wait for the next.
 _MOST_OUTLOOKS = 16
-# A job that averages opens at these streamed bits, or at what crosses in so many intervals. From
+# A job that averages opens at its `enough_bits`, or at what crosses in so many intervals. From
 # the least, its workers come down to the ladder's end by themselves.
-_OPENING_BITS, _LEAST_OPENING_BITS, _OPENING_INTERVALS = 0.25, 1 / 16, 1.5
+_LEAST_OPENING_BITS, _OPENING_INTERVALS = 1 / 16, 1.5
 
 
 class SharedMemory(Struct, array_like=True):
@@ -196,7 +196,7 @@ class SearchPolicy:
             # No sum would make up for the average, and its workers send only what fits.
             first_s = crossing_s / belief.planned_share * (_LEAST_OPENING_BITS / grid.bits).clip(1)
             excess = np.log(first_s / (_OPENING_INTERVALS * interval_s)).clip(0)
-            apart = np.abs(np.log(grid.bits / _OPENING_BITS)) + 2 * excess
+            apart = np.abs(np.log(grid.bits / belief.enough_bits)) + 2 * excess
             return np.asarray(apart + RULED_OUT / 10 * ~can_stream)
         if delay[belief.default] and (streamed := _first_streamed(spec)):
             # Streaming has its own costs, and is not left lightly, so it must beat every rung.

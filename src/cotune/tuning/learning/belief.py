@@ -38,6 +38,9 @@ _FITTING_SHARE, _FITTING_BITS = 1 / 16, 0.25
 # What a script gains by judging averaged weights, which the training loss does not show. The
 # average has removed the noise that a larger batch would, so that costs this much more an e-fold.
 _AVERAGING_GAIN, _AVERAGING_LOST = 0.25, 0.35
+# Such a job seldom gains by more streamed bits than these, on two pods and on more. But a spike in
+# the load waits for all that was posted, so an e-fold more must be seen to save this much.
+_ENOUGH_BITS, _AMPLE_GAIN = (0.125, 0.25), 0.1
 # Until its curve says otherwise, a run is expected to make this much progress.
 _USUAL_PROGRESS = 500.0
 
@@ -89,6 +92,10 @@ class Belief:
     def least_fitting_bits(self) -> float:
         """At a streamed setting of more, its workers send what fits."""
         return math.inf if self._signals.rate_has_fallen else self._least_fitting_bits
+
+    @property
+    def enough_bits(self) -> float:
+        return _ENOUGH_BITS[len(self.spec.pod_sizes) > 2]
 
     @property
     def planned_share(self) -> Reals:
@@ -152,9 +159,10 @@ class Belief:
             own_s = np.where(grid.streams, own_s, own_s + own_s[present])
         larger = np.log(grid.accumulation / self.spec.default.accumulation).clip(0)
         averaging = (_AVERAGING_GAIN - _AVERAGING_LOST * larger) * self.spec.averages * grid.streams
+        ample = np.log(grid.bits / self.enough_bits).clip(0) * self.spec.averages * grid.streams
         return Outlook(
             log_rounds=slowdown - np.log(grid.accumulation) - averaging,
-            reluctance=self.hazards.charges(),
+            reluctance=self.hazards.charges() + _AMPLE_GAIN * ample,
             switching=reunion,
             own_s=own_s,
             hidden_s=hidden_s,
