@@ -14,7 +14,7 @@ Only the last was built. The others' costs are estimates.
 | more passes of the steps' coder, until each block is near enough | a pass takes 1.07 bits and leaves 0.6 of the error, so a halving costs 1.5 bits. A small tensor also shares its block's error with its neighbours |
 | **round each tensor to a grid of its own, and compress the levels** | chosen. A halving costs 1 bit, each value has a bound, and a zero needs no mask |
 
-The grid is a quarter of the tensor's root mean square step since the last settling. A grid by the latest steps would shrink to nothing as the rate decays, and one by the distance would be coarse for just those tensors that the steps neglect.
+The grid was at first a quarter of the tensor's root mean square step since the last settling, and is now [a whole one](#a-coarser-grid). A grid by the latest steps would shrink to nothing as the rate decays, and one by the distance would be coarse for just those tensors that the steps neglect.
 The step is sampled at steps 1, 2 and 4, and then at every eighth. A tensor in which no update was seen goes exact.
 
 ## Figures
@@ -40,3 +40,21 @@ At 0.35 bits the last settling sends about 3 more bits a value. A job of 500 ste
 No fleet was timed for this change alone. The loss gains at most 0.1%, so what this buys is that each sample counts, and not a better model. A grid twice as coarse would save about a bit, and leave 0.1 of a step.
 
 Sampling adds 0.08 ms to a step with 50 tensors, and 0.5 ms with 30,000. The live replay still sends 4 bits a value for a settling.
+
+## A coarser grid
+
+Those bits bought no better loss, so the grid is now one step. That saves 1.3 to 2.5 bits a value. The method is as above, in new runs. Each cell has a quarter of a step and then a whole one.
+
+| model, bits | mid-run: left | bits a value | end: left | bits a value | held-out loss: exact mean; quarter; whole |
+| --- | --- | --- | --- | --- | --- |
+| `lion-lm`, 0.35 | 0.060; 0.25 | 6.6; 4.5 | 0.051; 0.21 | 4.1; 2.3 | 1.76611; 1.76611; 1.76613 |
+| `lstm-words`, 0.35 | 0.053; 0.21 | 3.0; 1.6 | 0.051; 0.20 | 2.3; 1.0 | 3.36422; 3.36424; 3.36415 |
+| `resnet`, 0.35 | 0.056; 0.22 | 6.8; 4.8 | 0.051; 0.20 | 4.0; 2.3 | 0.95244; 0.95253; 0.95259 |
+| `vit`, 0.35 | 0.055; 0.23 | 5.9; 3.9 | 0.051; 0.21 | 4.4; 2.5 | 2.59427; 2.59428; 2.59428 |
+| `gru-waves`, 0.35 | 0.053; 0.21 | 6.9; 4.9 | 0.059; 0.21 | 5.0; 3.1 | 0.03653; 0.03653; 0.03653 |
+| `lstm-lm`, 0.35 | 0.053; 0.21 | 5.9; 4.0 | 0.057; 0.23 | 4.3; 2.5 | 1.37172; 1.37171; 1.37173 |
+| `lstm-words`, 0.06 | 0.054; 0.21 | 4.8; 3.1 | 0.052; 0.21 | 5.2; 3.4 | 3.37556; 3.37555; 3.37563 |
+| `resnet`, 0.06 | 0.055; 0.23 | 9.0; 6.5 | 0.055; 0.23 | 7.7; 5.5 | 1.05544; 1.05548; 1.05657 |
+
+The worst cost is the last row's 0.1%. Pods that wait to go back to one model settle at every step, and a whole grid would then drop every update of under half the usual size. So it starts at a quarter,
+and grows with the root of the steps since the last settling, up to the sixteenth. That was reasoned, and not measured.

@@ -8,4 +8,4 @@ A settling gave the steps' coder 4 bits a value, and the pods then dropped what 
 
 A settling now has [its own coder](../settling.md), which bounds each value's error by its tensor's own step.
 
-Test: `test_a_settling_drops_under_a_tenth_of_each_tensors_own_step`.
+Test: `test_a_settling_drops_under_a_quarter_of_each_tensors_own_step`.
