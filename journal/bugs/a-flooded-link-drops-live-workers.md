@@ -14,4 +14,4 @@ still lost two, with 14 s of such slack. The unchanged build lost none in its on
 
 An outage is now [given longer on a flooded link](../outages.md#floods), by its round trip and by the outages that have ended. That made such drops rarer, but a flood that lets nothing through for that long is still a partition.
 
-Test: the last of `tests/lab/explorer/test_full_links.py`.
+Test: the last of `tests/lab/explorer/test_full_links.py`. Expected to fail: `test_a_flood_that_holds_everything_up_for_ten_seconds_costs_no_worker`.

@@ -1,6 +1,6 @@
 # Pods can stash different steps
 
-Ids: none. State: fixed, but open for a job with `state`.
+Ids: none. State: fixed, but open for a job with `state`, and for one step where a pod has none unsaved.
 
 A model found it with the explorer, at seed 4400283, and another in live training. A one-way cut leaves one streaming pod a step ahead of the other. All workers then get a signal before the cut heals, and each pod stashes the step that it holds.
 A relaunch needed the same step from every pod, so it went back to the checkpoint. So it did if only some pods had finished a settling. No acknowledged checkpoint was lost.
@@ -26,4 +26,4 @@ A rank's `state` of the later step exists only where the script has seen that st
 The manual of 0.4.0 promised that a step is only stashed if the store is at fault. That cannot hold now, as 0.4.0 kept the promise by saving without a silent pod's or rank's state. In simulation, with one of four workers
 away and its pod's other worker there, a step was acknowledged within 4.4 s of the signal after a pause or cut, and within 22 s after a hang.
 
-Tests: `tests/pytorch/test_lagging_stashes.py` and `test_a_signal_in_a_one_way_cut_costs_no_step`, whose case with `state` is expected to fail.
+Tests: `tests/pytorch/test_lagging_stashes.py` and `test_a_signal_in_a_one_way_cut_costs_no_step`, whose case with `state` is expected to fail. So is `test_a_signal_costs_no_step_when_only_one_pod_has_an_unsaved_one`.

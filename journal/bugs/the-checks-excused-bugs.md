@@ -1,6 +1,6 @@
 # The checks excused bugs
 
-Ids: K49, K50, K51, K52, K53. State: fixed, but K53's long runs have not been made.
+Ids: K49, K50, K51, K52, K53. State: fixed, but one of K53's long runs has not been made.
 
 A model found these by reading the checks' history. The audit, the explorer and `cotune check` had each been given an excuse after a failing run, and four tests a looser limit.
 
@@ -10,7 +10,7 @@ A model found these by reading the checks' history. The audit, the explorer and 
 | K50, the explorer | "another lead has begun" needs a rival, and a bad batch excuses only its own step. It still expects [the failure after a ruinous last save](a-signal-saved-ruined-weights.md) |
 | K51, `cotune check` | evidence no longer excuses a harmful setting of a job with a budget. It looks for every skipped version, and compares the weights of every restart. It [asks for evidence of a withdrawal](the-check-believes-any-withdrawal.md), and holds a version to a lowered ceiling |
 | K52, limits | herding is back at 0.1, and a cut shard has one try. The sparse sum must now be exact at 32 and 16 bits, keep every zero, and at 8 bits be within 0.02 of its norm. Its first limit, 0.1 for each value, was wrong for a rung that bounds only the norm: 3 values of 45,248 pass it. The hindsight rival is back at 0.7 for both knobs, on a recording with no streaming; with streaming one knob alone comes within 4% of the best fixed setting, so there it must match that setting |
-| K53, long runs | the audit on several machines, and ten runs of `./cotune-test` in a row, have not been made |
+| K53, long runs | the audit has [run on several machines](../last-check-of-0.5.md). Ten runs of `./cotune-test` in a row have not been made |
 
 The explorer now also accepts a signalled worker's stash if the job goes on from it. For a while it also did so after any lead's error; that excuse is gone, with [its bug](four-schedules-in-a-thousand-breached.md).
 The bugs behind the two excuses that stay, in K49 and K50, each have a line in the README's known issues, and a test that is expected to fail.

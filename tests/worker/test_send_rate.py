@@ -2,8 +2,11 @@
 
 from unittest import mock
 
+import pytest
+
 from cotune.core.configuration import Grant
 from cotune.transport.pacer import Pacer
+from cotune.worker.core.send_rate import CONTROL_PER_RANK, paced_grant
 from rigs.toy import Toy
 from tests.worker.test_alone import places, run_all
 
@@ -16,3 +19,9 @@ def test_each_pod_leaves_room_for_its_other_ranks_and_for_a_dropped_gateway():
         run_all(places([0, 1, 1, 1]), [Toy(rank, 4, 3) for rank in range(4)])
     ceilings = {call.args[1].ceiling for call in obey.call_args_list}
     assert ceilings - {4000} == {1e6 - 4000, 1e6 - 6000}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pings never wait for the grant")
+def test_so_it_does_under_a_tiny_ceiling():
+    pings = 7 * CONTROL_PER_RANK
+    assert paced_grant(Grant(6000, 6000), 1, pings, holds_back=False).ceiling + pings <= 6000

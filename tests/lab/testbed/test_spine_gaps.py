@@ -102,16 +102,29 @@ def paid_share_of_collectives():
 
 
 def readable_packets_of_a_method():
-    return readable_packets(by_method=True)
+    return readable_packets(broadcast_while_training, KNOWN, True)
 
 
-def readable_packets(by_method=False):
+def broadcast_before_any_job():
+    import torch
+
+    import cotune.torch  # noqa: F401
+
+    torch.distributed.init_process_group("gloo")
+    torch.distributed.broadcast_object_list([KNOWN])
+
+
+def readable_packets_before_any_job():
+    return readable_packets(broadcast_before_any_job)
+
+
+def readable_packets(script=broadcast_while_training, *arguments):
     from tests.pytorch.launching import Launcher
 
     tap, count = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ALL_PROTOCOLS)), 0
     tap.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 24)
     with tempfile.TemporaryDirectory() as folder:
-        Launcher(Path(folder), "cotune").run(broadcast_while_training, KNOWN, by_method)
+        Launcher(Path(folder), "cotune").run(script, *arguments)
     with tap, contextlib.suppress(BlockingIOError):
         while True:
             count += KNOWN in tap.recv(1 << 16, socket.MSG_DONTWAIT)
@@ -138,6 +151,11 @@ def test_what_a_group_sends_by_its_own_methods_is_encrypted():
 
 def test_a_torch_group_between_pods_is_encrypted():
     assert not probed(readable_packets)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a job seals the groups")
+def test_so_it_is_before_the_job_is_made():
+    assert not probed(readable_packets_before_any_job)
 
 
 # Not strict: on a busy machine the tenants may fail to fill the link.
