@@ -77,8 +77,8 @@ Live training at cb4e5a7e and seed 100, once each, with the constants fixed befo
 | scarce, `fixed:0.125:1:split` | 0.83 | 108 | 8 | 17 | 20 |
 
 - `joint` and `precision-only` took the same settings, so they differ only in priorities, and `joint` took 4% longer. Senders had only just [begun to hold priorities](priorities.md) on such a link.
-  The heavy jobs lost, and the light ones gained nothing. In the simulator priorities are level. Try equal priorities among jobs that send what fits, on the seen models first.
-- Waits on the scarce spine are far above the 7 to 9% of the simulator and of live replay on the seen models. We did not find out why. This spine is smaller, at 39 Mb/s, and at a load of 95%
+  The heavy jobs lost, and the light ones gained nothing. In the simulator priorities are level. [They turned out not to be the cause](scarce-fleet.md).
+- Waits on the scarce spine are far above the 7 to 9% of the simulator and of live replay on the seen models. [One cause was found later](bugs/real-workers-never-sent-their-fewest-bits.md). This spine is smaller, at 39 Mb/s, and at a load of 95%
   forty jobs' votes, headers and fewest bits would about fill what is free. Only fewer exchanges would then help.
 - A lower ceiling is better on a scarce spine, and the tuner does not find it, as it plans for the fewest bits. The simulator had shown 1 to 2% of this, with the recordings' bits scaled
   by 0.4 for the new coder. Opening at 0.125 bits won back only 0.4% there, and was not taken.

@@ -35,5 +35,5 @@ Keeping the window did nothing for priorities by itself.
 | twelve jobs of 14 to 86 kB at 671 Mb/s | 17.1 | not run | 17.5 |
 
 So it pays where the link is always full, and elsewhere the heaviest jobs lose more than they should. Floors stay whole for that reason, and because a grant promises them.
-In one later run of the scarce forty-job fleet, whose jobs send only what fits, the same settings without priorities were 4% faster.
+Jobs that send only what fits [neither gain nor lose by priorities](scarce-fleet.md) in the mean, while the heavy ones wait longer. So they get none.
 Links with a shared queue are unchanged. One batch of runs overloaded its cores, and was thrown away.
