@@ -35,6 +35,8 @@ from threading import Thread
 from torch.distributed import TCPStore
 
 DATAGRAM_BYTES, PAUSE_S = 8192, 0.005
+# A tenant that slept after each datagram would fall behind, and take much of a worker's core.
+LEAST_SLEEP_S = 0.001
 NAMED = re.compile(r"alone|joint|(ddp|pod)(16)?|(diloco(16)?|powersgd):\d+")
 OF_THE_WORST = "step_s", "forward_s", "backward_s", "peak_mb"
 SIZES = ("width", "layers", "vocabulary", "tokens")
@@ -50,7 +52,8 @@ def be_a_tenant(options):
     with socket.socket(type=socket.SOCK_DGRAM) as sock:
         sock.bind((options.hosts[options.machine], options.port))
         for sent in count():
-            time.sleep(max(0.0, began + sent * gap_s - time.monotonic()))
+            if (early_s := began + sent * gap_s - time.monotonic()) > 0:
+                time.sleep(max(early_s, LEAST_SLEEP_S))
             sock.sendto(bytes(DATAGRAM_BYTES), (facing, options.port))
 
 
