@@ -30,12 +30,12 @@ def test_bytes_that_stalled_count_as_sent_once(monkeypatch):
     async def run(sock):
         pacer, counts, now = Pacer(1.0, 1.0, 0.005), tcp.info(sock), time.monotonic()
         throttle = Throttle(sock, pacer, int)
-        handshake = pacer.usage.sent_bytes
         throttle.wrote(90_000, of_frames=True)
         throttle._poll(now + 5)
-        monkeypatch.setattr(tcp, "info", lambda _: counts._replace(payload_bytes=100_000))
+        counts = counts._replace(payload_bytes=100_000, packets=0)
+        monkeypatch.setattr(tcp, "info", lambda _: counts)
         throttle._audit(now + 6)
-        assert pacer.usage.sent_bytes == handshake + 100_000
+        assert pacer.usage.sent_bytes == 100_000
 
     with ExitStack() as stack:
         address = stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()
