@@ -28,6 +28,8 @@ def test_the_sdist_has_every_file_that_the_readme_names(tmp_path):
     subprocess.run([sys.executable, "-c", build], cwd=copy, check=True, capture_output=True)
     with tarfile.open(next(tmp_path.glob("*.tar.gz"))) as sdist:
         packed = {name.partition("/")[2] for name in sdist.getnames()}
+    # Without a header, a wheel is built with the slow kernels, and no error.
+    assert {str(path.relative_to(ROOT)) for path in ROOT.glob("src/**/*.[ch]")} <= packed
     words = re.findall(r"\w[\w./-]*\w", (ROOT / "README.md").read_text("utf-8"))
     named = {word for word in words if (copy / word).is_file()}
     assert any(word.startswith("scenarios/") for word in named)
