@@ -125,3 +125,11 @@ def test_no_mix_of_short_cuts_and_pauses_costs_a_step(monkeypatch, seed):
     for _ in range(draw.randint(2, 4)):
         world.at(3 + draw.random() * 30, Faults(world).fire, draw.choice(kinds.split()))
     assert world.run(2000) and judge(world) == [] and not given_up(world)
+
+
+def test_a_new_lead_waits_too_though_it_does_not_know_the_pods_of_absent_ranks(monkeypatch):
+    world = unsaved(monkeypatch, steps=300)
+    cut_off(world, 1, 5, 40)
+    world.at(7, world.kill, 0, 0)
+    finish(world)
+    assert not given_up(world)

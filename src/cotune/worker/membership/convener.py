@@ -85,6 +85,19 @@ class Convener:
             return None
         return held
 
+    def _ranks_of(self, pod: int) -> list[int]:
+        """To a new process, any regular rank that has yet to answer may be of that pod."""
+        place, answers = self._placement, self._roster.answers
+
+        def may_be_there(rank: int) -> bool:
+            if self.pods[rank] != UNKNOWN_POD:
+                return self.pods[rank] == pod
+            return (
+                answers[rank].pod == pod if rank in answers else rank < place.workers - place.extras
+            )
+
+        return [*filter(may_be_there, range(place.workers))]
+
     def request(self) -> None:
         """Call whenever the answers may have changed, while no generation runs."""
         now, place = self._clock(), self._placement
@@ -101,7 +114,7 @@ class Convener:
             return
         if not (held := self._take_stock(answers)):
             return
-        lost = [[r for r, its in enumerate(self.pods) if its == pod] for pod in held.lost_pods]
+        lost = [self._ranks_of(pod) for pod in held.lost_pods]
         if self._roster.take_back(now, {rank for ranks in lost for rank in ranks}):
             return self.request()
         if self._roster.wait_for(now, lost, wait_s(place.checkpoint_every)):
