@@ -6,6 +6,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from cotune.history.events import GenerationEntered
 from cotune.worker.core import handover
 from cotune.worker.core.round_messages import Present, Stashed
 from rigs.explorer.schedule import Faults, judge
@@ -133,3 +134,17 @@ def test_a_new_lead_waits_too_though_it_does_not_know_the_pods_of_absent_ranks(m
     world.at(7, world.kill, 0, 0)
     finish(world)
     assert not given_up(world)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/a-cut-off-pod-sent-its-job-back.md")
+def test_a_dropped_worker_can_stand_for_its_pod_while_no_step_has_followed(monkeypatch):
+    world = unsaved(monkeypatch, steps=300)
+    cut_off(world, 3, 5, 6)
+
+    def kill_its_neighbour():
+        if not any(each.generation == 2 for each in world.of(GenerationEntered)):
+            return world.at(0.02, kill_its_neighbour)
+        world.at(0.05, world.kill, 2, 20)
+
+    world.at(5, kill_its_neighbour)
+    assert world.run() and not given_up(world)
