@@ -1,7 +1,8 @@
 # The last check of 0.5
 
 The audit had [never passed on this release](outside-check-of-0.5.md#the-audit). A model that had written none of the product ran it again, with seeds that were fixed beforehand.
-That model also changed the judge, and fixed what its fuzzing found.
+That model then changed the judge, fixed what its fuzzing found, and made the settlings coarser.
+Another model read the changes to the judge's checks of work and of streams, and found them as strict.
 
 ## Every run of the audit
 
@@ -13,13 +14,14 @@ All are live training for 300 s. A run passes if it has no breach, and if every 
 | 6101 | the same, with a changed audit | 12 cores | 208 | 12,355; 7,729 | **failed,** with 44 breaches and one spoiler missed: (3) and (4). It was ended by hand |
 | 6101 | `e99230b4`, with the audit of `62de16cb` | 12 cores | 208 | 12,136; 7,284 | passed |
 | 6201 | `ee64c1d0` | ten machines | 193, and five power cuts | 12,396; 6,938 | passed |
+| 6103 | `69526d5b`, with [coarser settlings](settling.md#a-coarser-grid) | 3 cores | 207 | 2,740; 1,847 | passed. This seed was chosen just before its run |
 
 ### Where the audit was wrong
 
 1. **It took a running average for the agreed weights.** Four jobs end at a target that their script judges, and so are now shown an average. The judge therefore saw none of their settlings, and all 80 such breaches were theirs.
    Passing `average_weights=False` would have left the default unchecked. The record now has both sets, and the old checks run on the latest weights with the same limits. A script cannot see those, so the client reads them from inside
    the job, and the operator from an export's shards. The new check `averages_follow` holds each step's average to its formula within 0.001, and wants that very average in each export and at the end.
-2. **It dated a job's going back by its next step.** Two streaming jobs rightly gave up a pod that had been cut off for 7 and 9 s. Further faults then held them up for 25 and 45 s, and the judge found the cut long healed.
+2. **It dated a job's going back by its next step.** Two streaming jobs rightly gave up a pod that had been cut off for 7 and 9 s, as they save every 2 s. Further faults then held them up for 25 and 45 s, and the judge found the cut long healed.
    It now asks who was lost when the generation that went back began. A holder that is lost only after that no longer excuses anything.
 3. **The new job `sharded` could not be read back in time.** Its eight checkpoints of 17 MB were paced at the fleet's cap of 1 MB/s, so the nodes ended before the other jobs had been read. The cluster now has a `store_cap`.
    The operator also no longer waits 90 s for a fork that failed on a full disk.
@@ -63,17 +65,18 @@ A throwaway script damaged sound inputs, both byte by byte and field by field, f
 | --- | --- | --- |
 | the bounded coder's payloads, with the checksum off | 1,235,000; and 430,000 under ASan and UBSan, with seed 6302 | nothing |
 | streamed blocks and factors, through both native builds and numpy | 253,000; and 51,000 under those | nothing; the builds always agreed |
+| a settling's payloads, for 60 s | 287,000 | a frame could claim any amount of memory; and errors of the wrong kind |
 | sums that leave out their zeros | 726,000 | errors of the wrong kind. Reading the code also showed that a pattern could inflate without bound |
 | references to shared memory | 497,000 | nothing |
 | a job's requests to three live store nodes | 12,900 | nothing that outlasted its connection |
 | a store node's file names, tombstones and list of members | 37,000 | **a dangling link, or a name that is not text, kept the node from starting.** It also vouched for a folder, and believed a list whose hash was damaged too |
-| one of three Garage databases | 64,000 | **one damaged bucket name kept that job's checkpoints from being moved,** though two disks had it whole |
+| one of three Garage databases | 64,000 | **one damaged bucket name kept that job's checkpoints from being moved,** though two disks had it whole. Damage that read as deep nesting was not caught, here or in a list of members |
 | shards' headers | 890,000 | an export of a foreign header ended in a traceback |
 | a stash's files | 46,000 | **a damaged index raised `KeyError` as the stash was loaded** |
 | cluster files, tickets and scenarios | 13,000 | nothing |
 | reports to a live leader | 1,700 | nothing that outlasted its connection |
 
-Those finds are fixed, each with a test that failed before. The first guess at Garage's was wrong: that a damaged record could outvote two sound ones. That was a bug too, but the fuzzer still failed after its fix.
+Those finds are fixed, each with a test. The first guess at Garage's was wrong: that a damaged record could outvote two sound ones. That was a bug too, but the fuzzer still failed after its fix.
 
 Two things were left. A message that nests a thousand deep raises `RecursionError`, and a download with an infinite floor `OverflowError`. At a store node or the leader, either ends only its sender's connection.
 Such nesting in a stash's header or a sparse sum is not caught either, but no damage to a disk or a link is likely to make it.

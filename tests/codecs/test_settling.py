@@ -1,5 +1,7 @@
+import msgspec
 import numpy as np
 import pytest
+import zstandard
 
 from cotune.codecs.streaming import settling
 
@@ -73,3 +75,15 @@ def test_a_settling_soon_after_the_last_has_a_finer_grid(steps, grid):
     for _ in range(steps):
         sizes.observe(0 * ones, ones)
     assert sizes.grids(4) == pytest.approx(grid * (SIZES > 0))
+
+
+CLAIMS_A_PETABYTE = zstandard.FRAME_HEADER + b"\xc0\0" + (1 << 50).to_bytes(8, "little")
+
+
+@pytest.mark.parametrize("low", [None, b"no frame", CLAIMS_A_PETABYTE])
+def test_a_malformed_payload_is_refused(low):
+    own, agreed = step(), step(1)
+    first, *rest = msgspec.msgpack.decode(settling.encode(own, agreed, STARTS, STEPS, 0, 1))
+    chunks = [(first[0], low, *first[2:]), *rest] if low else [first]
+    with pytest.raises(ValueError):
+        settling.land([(msgspec.msgpack.encode(chunks), 1)], agreed, own, STARTS, 0, 1)

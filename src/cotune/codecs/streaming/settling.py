@@ -6,6 +6,7 @@ in which tensors begin at `starts`. journal/settling.md has the reasons.
 """
 
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from typing import TypeAlias
 
 import msgspec
@@ -106,14 +107,13 @@ def land(
     shards: int,
 ) -> None:
     """Gives `out` that shard of `agreed`, moved by each payload at its share, in this order."""
-    decompress = zstandard.ZstdDecompressor().decompress
-    of_pods = [(_read(payload), np.float32(share)) for payload, share in payloads]
-    for number, (span, _, lengths) in enumerate(_chunks(starts, len(agreed), shard, shards)):
+    decompressor, places = zstandard.ZstdDecompressor(), _chunks(starts, len(agreed), shard, shards)
+    of_pods = [[(it, np.float32(share)) for it in _read(payload)] for payload, share in payloads]
+    for (span, _, lengths), *chunks in zip(places, *of_pods, strict=True):
         # It is subtracted, as to add 0 would change the sign of a zero.
         back = np.zeros(span.stop - span.start, np.float32)
-        for chunks, share in of_pods:
-            grids, *planes, exact = chunks[number]
-            low, high = (np.frombuffer(decompress(it), np.uint8) for it in planes)
+        for (grids, *planes, exact), share in chunks:
+            low, high = (_expanded(it, len(back), decompressor) for it in planes)
             folded = high.astype(np.uint16) << 8 | low
             levels = (folded >> 1).view(np.int16) ^ -(folded & 1).view(np.int16)
             moves = levels * np.repeat(np.frombuffer(grids, np.float32) * share, lengths)
@@ -121,6 +121,15 @@ def land(
                 moves[levels == _EXACT] = np.frombuffer(exact, np.float32) * share
             back -= moves
         np.subtract(agreed[span], back, out=out[span])
+
+
+def _expanded(
+    frame: bytes, size: int, decompressor: zstandard.ZstdDecompressor
+) -> NDArray[np.uint8]:
+    with suppress(zstandard.ZstdError):
+        if zstandard.frame_content_size(frame) == size:
+            return np.frombuffer(decompressor.decompress(frame), np.uint8)
+    raise ValueError("a settling's levels are malformed")
 
 
 def _chunks(
