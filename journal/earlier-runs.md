@@ -64,3 +64,44 @@ the contenders took turns. Figures in bold miss their floor.
 - The tuner held every job at 0.35 bits, split, from its first step. So it ties with the best of the pins, at 1.00 of its time, where
   1.05 is allowed. `largest_move` and the reversals were 0, `tenants_kept` was 1.000, and no promise was broken. Counting
   changes of priority as moves gives 0.33 to 0.50, and 0.5 to 0.7 reversals a job-minute. `swing` is unmeasured, as this load is never steady.
+
+## Lost workers, before 0.5.0
+
+Live training of `deep-lm`, 4 streaming workers in two pods: `python benchmarks/losses.py`, with the arguments shown and `--way streaming`.
+It had 4 cores of a busy machine. No committed step was done again. Times are to the end of the next step, as the median and worst.
+
+| | aim | one rank restarted | `--torchrun` |
+| --- | --- | --- | --- |
+| `faults`, 4 times each: from SIGKILL | 15 s | 1.3 s, 2.2 s | 11.3 s, 11.6 s |
+| from SIGTERM | | 3.0 s, 3.6 s | 13.0 s, 13.6 s |
+| from SIGSTOP | 15 s | 10.3 s, 10.8 s | |
+| standing still for a replacement, 12 times | | 0.4 s, 0.5 s | |
+| `rejoin`: the same with 100M parameters on three cores, three times; a step takes 1.3 s | | 2.1 s, 2.2 s | |
+| `relaunch` on a capped link, 3 times each: after a power cut | 20 s | 11.5 s, 12.4 s | 11.8 s, 12.3 s |
+| beside old workers that are silent | 20 s | 14.4 s, 14.5 s | 14.4 s, 15.1 s |
+| `minutely --minutes 2`, once, on another machine's 8 cores: time to a loss with a kill a minute, over that with none | 1.25 | 1.19 | **1.42** |
+
+Both `relaunch` rows leave out [the wait for silent machines](bugs/a-generation-began-behind-live-steps.md), of up to 120 s, which 0.3.0 did not have.
+torchrun starts every process again, which is about three quarters of its time. In `minutely` it stood still for 31% of the run, and so
+missed. Under the other launcher a rank is back after 30 s.
+
+Live replay of 40 jobs on a spine 70 to 95% full: `python benchmarks/losses.py replay DIR --workers 8`, once, on 8 cores. A worker of
+each job is killed every minute, and is away for 20 s. Two thirds of the steps stream, and none was done again.
+
+| | aim | median | worst |
+| --- | --- | --- | --- |
+| from a kill to the start of the next step, 173 times | 15 s | 1.4 s | 8.5 s |
+| standing still for a replacement, with a 1.5 GB gradient, 153 times | | 5.6 s | 7.5 s |
+| time to the target over that with `--no-kills`, geometric mean | 1.25 | **1.29** | |
+
+Replay has no torchrun and no signals. With `--jobs 8`, once, on four busy cores, an early build of 0.5.0 gave **1.33**.
+
+## The ledger of 0.3.0
+
+Live, with real etcd on one machine: `python -m benchmarks.ledger` and the arguments shown.
+
+| | median | worst |
+| --- | --- | --- |
+| `failover`, 2 cores, 10 times: from killing the leader to the next one's first write | 0.59 s | 0.61 s |
+| the same, from pausing it | 0.77 s | 0.80 s |
+| `load --seconds 360`: a write of 512 bytes, with 400 writers each once a second | 5 ms | 10 ms (p99) |

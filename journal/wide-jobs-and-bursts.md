@@ -31,9 +31,13 @@ A round costs the lead about 2.3 ms, and 0.4 ms for each child in its tree, whic
 | 46: its group, and every other group | 23 |
 | 22, at 256 workers | 12.6 |
 | 6: three in its group, and three groups | 5.5 to 5.8, quiet |
+| 4: one in its group, and three groups | 4.6, 5.2 and 5.3, beside other runs on the same machine |
+
+The last row cost nothing: a summer's own group is off the longest path, so hanging it from one member leaves the tree as deep as it was. We had hoped for 4.9 ms.
+What is left is about 22 turns of the event loop for 34 messages, each after a wait in which the caches have gone cold. The worst rounds, of 14 to 42 ms, were not profiled at this size. At 512 workers, the worst held a tick that went through every rank's pulse.
 
 Two and two would just meet the aim of 5 ms, and were not taken. A level costs a hop, which we put at 0.25 ms, and each child 0.1 ms, so a binary tree would make the round
-itself about a third longer. It would also round to bfloat16 more often. A machine's workers read each other's memory in one level, so a lead with seven beside it has ten children. That was not timed.
+itself about a third longer. It would also round to bfloat16 more often. A machine's workers read each other's memory in one level, so a lead with seven beside it has ten children. That was not timed, and is unchanged.
 
 ## 400 launches at once
 

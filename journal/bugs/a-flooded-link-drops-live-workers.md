@@ -12,6 +12,7 @@ from its `commit`, and does not return unsettled weights.
 One attempt failed. A gateway counted a broken link as up for four times as long as its last write had taken to be acknowledged, up to 20 s. In a live replay of four workers through 60 s of that flood, the lead
 still lost two, with 14 s of such slack. The unchanged build lost none in its one run beside it, so the attempt was dropped.
 
-An outage is now [given longer on a flooded link](../outages.md#floods), by its round trip and by the outages that have ended. That made such drops rarer, but a flood that lets nothing through for that long is still a partition.
+An outage is now [given longer on a flooded link](../outages.md#floods), by its round trip and by the outages that have ended. That made such drops rarer.
+Probes with no data then ended them in three runs of three. A flood that lets not even those through, as under protected tenants, cannot be told from a partition.
 
 Test: the last of `tests/lab/explorer/test_full_links.py`. Expected to fail: `test_a_flood_that_holds_everything_up_for_ten_seconds_costs_no_worker`.
