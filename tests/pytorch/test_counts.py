@@ -53,6 +53,13 @@ def test_from_the_second_epoch_on_a_short_last_step_weighs_its_samples_as_a_sum_
     assert weights[:2] == pytest.approx(wanted, abs=0.1)
 
 
+@pytest.mark.parametrize(
+    "before", [{0: (8, 1.0)}, {0: (16, 1.0)}, {0: (8, 2 / 3), 1: (4, 1 / 3)}, {0: (3, 0.5)}]
+)
+def test_a_last_step_that_was_split_otherwise_foretells_nothing(before):
+    assert Counts(at_end=before).last_divisor(8, 0.5, 0) == 8
+
+
 def test_counts_that_vary_alike_in_all_pods_need_no_guess():
     counts, random = Counts(), Random(0)
     for _ in range(50):

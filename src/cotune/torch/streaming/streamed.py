@@ -133,7 +133,8 @@ class Streamed:
         if tally.more:  # An epoch's last step says nothing of the others.
             self._observe_counts(heard.counts, batch_shares)
         elif tally.count:
-            self._counters.counts.at_end = dict(heard.counts)
+            ends = {pod: (it, batch_shares.get(pod, 0.0)) for pod, it in heard.counts.items()}
+            self._counters.counts.at_end = ends
         offer.buffers = buffer_deltas.expand(offer.buffers, learner.buffers)
         if needs_one_model:  # Buffers that are too large to send may differ until pods unite.
             offer.buffers = learner.buffers.without_unsent(offer.buffers)
