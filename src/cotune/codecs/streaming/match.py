@@ -25,7 +25,18 @@ LEAST_LIVE = 1 / 4
 # So the first picks are of so many last tensors, and a job moves from their match to the rest's in
 # so many steps: journal/separate-adams.md.
 LAST_PICKS, LAST_TENSORS, RAMP_STEPS = 64, 4, 100
+# A model has tables if so many of a pod's picks are zero. Their rare rows need the whole match.
+TABLES_SHARE = 1 / 8
 FORMAT = 2
+
+
+class _State(msgspec.Struct, array_like=True):
+    format: int
+    squares: bytes
+    rates: dict[int, float]
+    noise_share: float
+    picks: list[int]
+    has_tables: bool = False
 
 
 class Sampled(Protocol):
@@ -47,7 +58,7 @@ class Match:
         self._squares = np.zeros((2, len(self._picks)))
         self._rates: dict[int, float] = {}
         # Of the mean gradient's square, at a usual coordinate.
-        self.noise_share = 0.0
+        self.noise_share, self._has_tables = 0.0, False
 
     def sample(self, gradient: Sampled, step: int) -> Floats:
         """Of the pod's mean gradient before clipping. It is empty on most steps."""
@@ -66,6 +77,7 @@ class Match:
         ):
             return
         exact = [(shares[pod], samples[pod].astype(np.float64)) for pod in pods]
+        self._has_tables = bool((samples[pods[0]][self._last :] == 0).mean() > TABLES_SHARE)
         mean = sum(share * sample for share, sample in exact)
         noise = sum(share * np.square(sample - mean) for share, sample in exact) / (len(pods) - 1)
         self._squares += GAIN * (np.stack([np.square(mean), noise]) - self._squares)
@@ -82,7 +94,7 @@ class Match:
 
     def ramped(self, pod: int, step: int) -> float:
         """How much longer this pod's step is to be."""
-        if step >= RAMP_STEPS or not (self._last and self.noise_share):
+        if step >= RAMP_STEPS or self._has_tables or not (self._last and self.noise_share):
             return self.rate(pod)
         last = _noise_share(self._squares[:, : self._last], len(self._rates))
         rate = self.rate(pod)
@@ -91,17 +103,16 @@ class Match:
 
     def state(self) -> bytes:
         """For a worker that joins."""
-        return msgspec.msgpack.encode(
-            (FORMAT, self._squares.tobytes(), self._rates, self.noise_share, self._picks.tolist())
-        )
+        learned = self._squares.tobytes(), self._rates, self.noise_share, self._picks.tolist()
+        return msgspec.msgpack.encode(_State(FORMAT, *learned, self._has_tables))
 
     def load(self, state: bytes) -> None:
-        layout = tuple[int, bytes, dict[int, float], float, list[int]]
-        version, squares, rates, noise_share, picks = msgspec.msgpack.decode(state, type=layout)
+        saved = msgspec.msgpack.decode(state, type=_State)
+        version, squares, rates, noise_share, picks, has_tables = msgspec.structs.astuple(saved)
         if version != FORMAT or len(squares) != self._squares.nbytes:
             raise ValueError("the matched rate's state is of another format or model")
         self._squares = np.frombuffer(squares).reshape(2, -1).copy()
-        self._rates, self.noise_share = rates, noise_share
+        self._rates, self.noise_share, self._has_tables = rates, noise_share, has_tables
         self._picks = np.array(picks, np.intp)
 
     def _draw_again(self, which: NDArray[np.bool_]) -> None:
