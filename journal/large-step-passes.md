@@ -117,3 +117,13 @@ A smaller rehearsal showed three things that no count had. Each worker read its 
 the extra micro-batches, and so a second buffer each. And the new generation allocated the optimizer's state again, beside the old.
 
 One case is left. If the other pod commits a step that the killed machine's pod did not, each of that pod's workers restores a whole state into its own memory.
+
+## The tenant was part of the problem
+
+With the native step, the same run took 5.49 s against a roofline of 1.18. A third, which ran out of time after its kill, sampled the machine three times a second. Each step had about 1.7 s with all cores busy, then 2.7 s in which
+they fell to half while the spine carried 1.0 to 1.8 of its 2 Gb/s, and then the update. So most workers waited for a few, and not for the link.
+
+The spine carried only about 1 Gb/s in the mean, though the tenants alone should have sent 1.4. They slept after each datagram. On busy cores one that was asked for 700 Mb/s sent 380 to 610, and took 0.27 to 0.35 of a core, which some worker then lacks.
+It now sleeps for a millisecond at least, sends 702 and takes 0.14. **The large run has not been repeated since,** so whether that made the stragglers is open. The other suspect is that all four of a pod's gateways are on its first machine.
+
+This benchmark's noise takes 4.0 bits a value at the rung of 2.7, by the loopback's counter. With those bytes the spine's roofline would be about 1.75 s, and the ratio 3.1.
