@@ -105,3 +105,54 @@ Live, with real etcd on one machine: `python -m benchmarks.ledger` and the argum
 | `failover`, 2 cores, 10 times: from killing the leader to the next one's first write | 0.59 s | 0.61 s |
 | the same, from pausing it | 0.77 s | 0.80 s |
 | `load --seconds 360`: a write of 512 bytes, with 400 writers each once a second | 5 ms | 10 ms (p99) |
+
+## A step's cost, before 0.5.0
+
+The method is `benchmarks/step.py`. With a long delay DDP is the slower: this is
+`resnet` between two machines with a round trip of 100 ms, in mean ms of three runs.
+
+| | DDP | one trip | two trips, as for a large payload |
+| --- | --- | --- | --- |
+| 32 bits | 445–491 | 246–279 | 274–294 |
+| 4 bits | | 152–170 | 176–204 |
+
+These are of six other models, on a quiet machine of 32 cores and with two trips. They have `alone ddp 32 0.5:split` as contenders:
+
+| | DDP | 32 bits over DDP | streaming over DDP | streaming over `alone` |
+| --- | --- | --- | --- | --- |
+| two pods of one | 35–52 ms | 1.00–1.10 | 0.98–1.01 | 1.12–1.26 |
+| `translator` on 24 workers | 119 ms | 0.76 | 0.75 | 1.45 |
+| 1,000 tensors | 86 ms | | 0.95 | 1.12 |
+
+A transformer of 110M parameters with 2,048 tokens a worker, on two pods of four machines with 4 cores each. UDP tenants fill 12.8 of the spine's
+16 Mb/s, which leaves 0.45 bits a value for each step's compute. Each ran once, for 4 to 9 steps, so ratios are good to about 0.05.
+[The journal](large-step.md) has the command and the parts.
+
+| | s a step | over `alone` |
+| --- | --- | --- |
+| `tolerance=0.02` | 19.0 | **1.25**, which misses the limit of 1.12 |
+| pinned at 0.35 bits | 17.2 | 1.06 |
+| the same under Lightning | 15.7 | 1.03 |
+
+With one worker at half speed, that job gets 0.61 of its workers' summed speed, and 0.69 with `resize_batches=True`; the floor is 0.85. A pod of three on one
+machine got, with that option, [0.60 to 0.98](slow-workers.md), by that machine's load.
+
+## A small step without huge pages
+
+A small step of live training at 32 bits, on loopback and with no controller, over stock DDP's. There are two pods of one worker with one thread, which take turns with DDP.
+Each cell has two runs. The first had three cores of an AMD EPYC with twice as much work as cores. The second had four cores of a quieter one, and
+[a slower optimizer's step](native-steps.md#the-kernel). A dash was not run. Equal code differs by up to 0.1.
+`python benchmarks/step.py ddp 32 --model ssm-audio --workers 2 --threads 1 --steps 80 --warm-up 10 --turn 5 --loop plain`:
+
+| | `ctc-speech` | `ssm-audio` | `point-clouds` | `next-item` | `vae-strokes` | `flow-policy` |
+| --- | --- | --- | --- | --- | --- | --- |
+| DDP's plain loop, ms | 51, 46 | 51, 46 | 49, 33 | 51, 50 | 49, 40 | 57, 47 |
+| `Job` | 1.02, 0.89 | **1.09**, 0.94 | 0.86, 0.78 | 0.97, 0.95 | **1.07, 1.07** | 1.04, **1.08** |
+| `Session` | **1.10, 1.10** | **1.10**, 1.03 | 0.88, 0.83 | 0.97, 0.88 | **1.13, 1.09** | **1.15, 1.19** |
+| Lightning | –, 0.93 | –, 1.02 | – | –, **1.12** | – | **1.15, 1.11** |
+| Hugging Face, with a callback on each step's end | **1.11, 1.15** | **1.21, 1.11** | 0.88, 0.88 | 1.00, 0.90 | **1.11, 1.10** | **1.09, 1.18** |
+| processor ms that streaming at 0.35 bits adds, on the first machine | **13.7** | **10.8** | **11.9** | **18.0** | **10.5** | **17.4** |
+
+**About half miss the limit of 1.05**, and all miss streaming's limit of 7 ms. A job has glibc keep its heap between steps, which DDP does not, and
+that is why some ratios are far below 1. `MALLOC_TRIM_THRESHOLD_=67108864 MALLOC_MMAP_THRESHOLD_=33554432` gives DDP the same. Streaming's cost is a worker's processor time
+outside loading and both passes, less the same for one process alone, over 120 steps. It has not been timed on a quiet machine since matrices began to cross as factors. The [journal](small-step.md) has the parts.

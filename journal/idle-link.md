@@ -35,7 +35,7 @@ Mean ms of 300 steps, with no profiler:
 | `vae-strokes` | 47.4 | 44.2 | 49.8 | 46.0 |
 
 **It shortens an owner's step by 3 to 8%, but DDP would gain as much.** So it pays for our overhead and does not remove it. The races give their rivals the same pages, and [the figures](../docs/figures.md#a-steps-cost) show both ratios.
-A kernel that is set to `always` gives both of them huge pages anyway.
+A kernel that is set to `always` gives both of them huge pages anyway. In those figures, most of the `Job`'s cells, its 1.15 among them, ran beside another benchmark of the lowest priority.
 
 It is done once, after 32 steps, to ranges of which seven eighths are resident and unshared. Peak memory rose by 2 MB at most. Copying 240 MB took 1.2 s here, probably as the host must supply each new page.
 On another thread that held training up for 0.2 to 0.35 s, which about a hundred steps repay. No value or address changes, so no result can.
