@@ -156,3 +156,48 @@ Each cell has two runs. The first had three cores of an AMD EPYC with twice as m
 **About half miss the limit of 1.05**, and all miss streaming's limit of 7 ms. A job has glibc keep its heap between steps, which DDP does not, and
 that is why some ratios are far below 1. `MALLOC_TRIM_THRESHOLD_=67108864 MALLOC_MMAP_THRESHOLD_=33554432` gives DDP the same. Streaming's cost is a worker's processor time
 outside loading and both passes, less the same for one process alone, over 120 steps. It has not been timed on a quiet machine since matrices began to cross as factors. The [journal](small-step.md) has the parts.
+
+## Predicted times
+
+These are of 0.2.0, before streaming.
+`python benchmarks/predictions.py` runs one job alone on a slow, steady link, asks `explain`, and pins the first or third
+setting shown. **The time left is seldom right to 15%.** Errors are shares of the measured time.
+
+| | predicted | within 15% | median error | worst |
+| --- | --- | --- | --- | --- |
+| simulated: 13 open recordings, asked at 25, 50 and 75% of the run | a round | 78 of 78 | 1% | 9% |
+| | the time left | 11 of 78 | 50% | 16 times too long |
+| live training (`--live`): `lstm-lm`, `student` and one run of `resnet`, asked at 25% of the budget | a round | 5 of 9 | 10% | 55% |
+| | the time left | 1 of 9 | 45% | 73% |
+
+## Savings
+
+Each range that `explain` gives, against a second run with that job in `observe` mode. No
+constant came from these cases. The width is the median range over the truth.
+
+| | | truth in range | below; above it | width |
+| --- | --- | --- | --- | --- |
+| simulated: 18 jobs with targets, in six generated fleets of models set aside | time saved | 18 of 18 | | 3.3 |
+| | the least time forecast in `observe` mode | 18 of 18 | | |
+| live training: four jobs of 200 steps with no target, each alone on a capped link | time saved | 4 of 4 | | 0.4 |
+| | the least time forecast in `observe` mode | 4 of 4 | | |
+
+**Advice comes with no figure.** Eight of ten advised options saved 44 to 77% of the time. The other two made `clicks`, a model of
+embedding tables, 40% slower. The live runs are one each, on a busy machine of 32 cores.
+
+```sh
+cotune generate scenarios/recordings/set-aside/*.csv --seed 1 --out fleet    # seeds 1 to 6
+python benchmarks/savings.py fleet/*.toml
+python benchmarks/savings.py --live conv-lm clicks muon-lm vit
+```
+
+## The simulator
+
+| what | figure | method |
+| --- | --- | --- |
+| a live round's time over the modelled one | 0.85–1.45 | `python benchmarks/costs.py --megabytes 40 250`: 4 workers on loopback, six settings, one run on three busy cores. [The counts](cost-model.md#with-native-steps-and-factors) were corrected on these sizes, and larger ones are not measured with them |
+| a simulated step over one of live training | 0.65–1.10; 0.92–0.95 where the link sets the pace | `cotune run`, then `python benchmarks/agreement.py SCENARIO DIR`: [two models at fixed settings](cost-model.md#against-live-runs), one run each |
+| simulated time to target over live training of forty jobs | 0.93–1.03 | `benchmarks/larkspur.py`, with and without `--simulate`: [three runs of the seen models](forty-jobs.md#the-simulator-beside-it), before the last changes to streaming and to the simulator |
+| a simulated step over one of live replay, with a round trip of 70 ms | 0.81–1.14 | [four jobs at fixed settings](round-trips.md) |
+| simulated time to target over live replay | 0.95 | the same, for `scenarios/live/spikes.toml` under `joint` |
+| one core's time for 30 minutes of 40 jobs | 24–31 s under `joint`; 2.5–3.3 s at a fixed setting | `python benchmarks/simulator_speed.py` |

@@ -132,7 +132,7 @@ patience. Beside two busy loops it then kept 32 bits for all 800 steps, in one r
 1.076, 1.087 and 1.093 over `informed`; `best-fixed` took 0.96, 1.00 and 0.96 of `joint`'s time, the better single knob 1.11, and `bandit` 2.2.
 
 The unseen fleets ran twice after that. The first gave 1.14, 1.07 and 1.15, and settled in up to 55 s. We then went back to the seen models, on which a prior for streamed batches
-turned out to cost 1 to 2%, and deleted it. [The figures](../docs/figures.md#the-tuner) are of the second run.
+turned out to cost 1 to 2%, and deleted it.
 
 ## Nine more guesses
 
@@ -151,3 +151,48 @@ Time, in percent, over 297 fleets of seen models. Each ran with random switches,
 | a move must gain 4%, not 1.5% | +0.1 | -0.1 | +1.7 |
 
 Only checks clearly cost time. They stay, as nothing else finds a rung that is many times slower than its prior.
+
+## Three rows that seemed to get worse
+
+The unseen `usual` suite, at three commits. Between the last two, the tuner changed for these jobs only in [some priorities](scarce-fleet.md) and in [when a trial is overdue](bugs/one-slow-step-ended-a-trial.md).
+
+| | 72b5225c | b338edd3 | f7296e6c |
+| --- | --- | --- | --- |
+| `joint` over `informed`; `best-fixed` over `joint` | 1.13; 0.94 | 1.14; 0.93 | 1.14; 0.93 |
+| the worst fleet; the worst job, over `best-fixed` | 1.16; 2.3 | 1.24; 2.5 | 1.15; 2.2 |
+| settling in the worst fleet, seconds | 0 | 55 | 9 |
+
+The means stood still, and between the last two columns one fleet gained 7% while two others lost as much. So we take both the rise and the fall for chance. Settling counts any move in the minute after a change, a check or a lesson too, and two
+of twelve jobs decide it. In about 190 fleets of seen models, a fifth of the runs took over 30 s.
+
+Nine more switches were tried on 185 fleets of seen models, as above. Time in percent; standard errors are 0.4 and 0.9. None was taken.
+
+| | usual | scarce | |
+| --- | --- | --- | --- |
+| open on trial at a rung that crosses in a quarter of an interval | -0.8 | -2.9 | It also put jobs on trial on an idle link, which the tests of no harm caught. Kept to slow links, it gave -0.3 on 84 other fleets |
+| streaming is expected to save 8% of the batches with no average | -0.9 | -1.5 | The recordings hold a held-out loss. Real jobs with no average mostly go by the training loss, which [shows no such gain](sending-what-fits.md) |
+| a fifth of a link's jobs may move together | -0.6 | -1.5 | On 87 other fleets, +0.4 |
+| a check keeps its job's batch | -0.2 | -2.0 | On those, -0.5. It would make checks dearer, and so rarer |
+| a link counts as slow from a quarter of an interval | +0.4 | -1.1 | |
+| no check in the first 400 batches | +0.4 | +1.2 | |
+| checks draw only on the time that is left | -0.1 | +0.8 | |
+| less inertia just after a move | +0.4 | -0.4 | |
+| a further charge for a batch | -0.1 | +0.2 | |
+
+## How much is the recordings' age
+
+After the figures above, the six unseen models were recorded again at five streamed settings, with factors and averaged weights: 1/4 to 1/32 bit, and 1/16 at twice the batch. That took about 25 core-minutes. Most runs predate a fix to the factors' last block, which moved the 13 that were repeated by at most 3%. The new runs replaced all the old
+streamed ones, the coded rungs stayed, and the jobs were marked as averaging. The runs were not added to the corpus, as they are so small a part of its grid.
+
+| old, then new | usual | scarce |
+| --- | --- | --- |
+| `joint`'s seconds, over all ten fleets | 141, 122 | 154, 131 |
+| `joint` over `informed` | 1.14, 1.07 | 1.04, 1.03 |
+| `best-fixed` over `joint` | 0.93, 0.94 | 1.03, 0.99 |
+| the worst fleet | 1.15, 1.19 | 1.13, 1.09 |
+| the worst job | 2.2, 2.2 | 1.4, 1.8 |
+
+So the old streamed runs explain half of the gap to `informed`, and none of that to `best-fixed`.
+
+With the old recordings, the worst job is `ssm-audio` with `min_bits=1`. Its run at 1 bit, of 0.4.0's coder, never reaches the target, and the job spends about 500 steps there before that counts as a stall. Recorded again with today's coder, that setting
+reaches the target in 328 steps, against 378 for exact sums. The other coded rungs were not recorded again, which would take several core-hours.
