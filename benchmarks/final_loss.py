@@ -85,7 +85,7 @@ def ends(run: Run) -> dict[str, object] | None:
         return None
     workload, began = find(run.model), time.process_time()
     job = EmulatedJob(workload, setting, run.seed, run.pods, average_weights=False)
-    job.spares = run.way == "streamed"
+    job.spares = run.way == "streamed" and not job.spine.whitened
     first = workload.held_out_loss(job.model)
     while job.steps < workload.budget:
         job.step()

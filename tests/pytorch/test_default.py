@@ -106,7 +106,7 @@ def test_a_job_with_no_option_sums_floats_in_far_fewer_bytes_to_the_same_bits(sl
     assert [(it.loss, it.grad_norm) for it in results] == [(it.loss, it.grad_norm) for it in plain]
 
 
-def bits_of_each_step():
+def bits_of_each_step(kind):
     """What the pod was asked to stream, and what it sent. Only rank 1 finds the link short."""
     strain = [1e-3, 1e3][int(os.environ["RANK"])]
     bit_rate.BitRate.observe = lambda rate, *_: setattr(rate, "strain", strain)
@@ -119,7 +119,8 @@ def bits_of_each_step():
         return pieces
 
     Stream.code, loader = noted, DataLoader(torch.randn(4000, 256), 8, shuffle=True)
-    job = Job(model, torch.optim.SGD(model.parameters(), 1), loader, max_steps=12, tolerance=0.02)
+    optimizer = getattr(torch.optim, kind)(model.parameters(), 1)
+    job = Job(model, optimizer, loader, max_steps=12, tolerance=0.02)
     for step in job.steps():
         for batch in step:
             step.backward((model(batch) - batch).square().sum(), count=batch.numel())
@@ -127,13 +128,16 @@ def bits_of_each_step():
     return steps[:-1]
 
 
-def test_all_pods_turn_to_factors_once_the_link_holds_one_up(slow_link, tmp_path):
+@pytest.mark.parametrize("kind", ["SGD", "Muon"])
+def test_all_pods_turn_to_factors_once_the_link_holds_one_up_unless_they_whiten(
+    kind, slow_link, tmp_path
+):
     launcher = Launcher(tmp_path, "cotune")
     launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "job.ticket"
     slow_link("ticket", "job", "--out", ticket)
-    for steps in launcher.run(bits_of_each_step):
+    for steps in launcher.run(bits_of_each_step, kind):
         first, *_, last = (sent / asked for asked, sent in steps)
-        assert first > 0.95 and 0.1 < last <= 0.5
+        assert first > 0.95 and (last > 0.95 if kind == "Muon" else 0.1 < last <= 0.5)
 
 
 def floors_in_bits():

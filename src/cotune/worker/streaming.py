@@ -178,7 +178,8 @@ class Streaming:
         floor = floor_bits(size, pods, configuration.grant, self._own_s)
         limits = setting.step_bits, self._elsewhere, self._least_bits, floor
         fits = not is_pinned and self._least_bits < inf
-        self._spares = self._rate.is_short and not (is_pinned or fits)
+        # A whitened update, such as Muon's, has full rank, so factors would spare it no bits.
+        self._spares = self._rate.is_short and not (is_pinned or fits or self._context.spec.whitens)
         sent_share = FACTORED_SHARE if self._spares else 1.0
         bits = None if is_pinned else self._rate.choose(*limits, sent_share)
         factors = self._spares or fits or setting.needs_factors(pods)

@@ -32,7 +32,7 @@ from cotune.torch.streaming.weights import PodWeights
 from cotune.torch.tensors.flat import copy_tensors
 from cotune.torch.tensors.hashes import Hashed
 from cotune.torch.tensors.memory import to_array
-from cotune.torch.update.optimizers import is_stock
+from cotune.torch.update.optimizers import is_stock, may_magnify_rounding
 from cotune.torch.update.tally import Tally
 from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker.core.ballots import NO_DIGEST
@@ -64,6 +64,7 @@ class Streamed:
         optimizer = learner.updater.schedule.optimizer
         self._moments, self._pods = moments.Moments(learner.gradients.parameters, optimizer), 0
         self._drops_told, self._is_sparse = 0, False
+        self._ramps = not may_magnify_rounding(optimizer)  # Muon only lost by it.
         saved = learner.state.pod_shards
         saved.pods, saved.unlanded = self._pods_apart, self._unlanded
         self._average = learner.state.average
@@ -478,8 +479,9 @@ class Streamed:
         summed = learner.gradients.shared or learner.gradients.total
         sample = self._match.sample(summed, skipped.step) / count
         self._readings = Readings(tally.sketch, sample)
-        # A longer step would overshoot a bound.
-        match = 1.0 if self._will_unite else self._match.ramped(self._pod, skipped.step)
+        pod = self._pod
+        match = self._match.ramped(pod, skipped.step) if self._ramps else self._match.rate(pod)
+        match = 1.0 if self._will_unite else match  # A longer step would overshoot a bound.
         is_whole = not learner.gradients.shared
         with learner.updater.sparing():
             learner.optimizer_part.begin_update(copies_state=is_whole)
