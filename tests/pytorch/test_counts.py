@@ -37,8 +37,9 @@ def test_tokens_of_long_batches_weigh_about_as_much_as_in_a_sum():
     assert not any(pod.streamed._counters.counts.are_uneven for pod in job.pods)
 
 
-@pytest.mark.parametrize("last", [(16, 1), (16, 0), (3, 3)])
-def test_from_the_second_epoch_on_a_short_last_step_weighs_its_samples_as_a_sum_does(last):
+def last_steps_weights(last, epochs):
+    """How much each pod's part of the epochs' last steps has weighed, given their counts."""
+
     def loss_of(model, batch):
         place, count = batch
         return -count * model[0][place], count
@@ -48,9 +49,18 @@ def test_from_the_second_epoch_on_a_short_last_step_weighs_its_samples_as_a_sum_
         batches = [(2, 16)] * 2 + [(rank, last[rank])] * bool(last[rank])
         return Script(model, torch.optim.SGD(model.parameters(), 1), batches, loss_of, sharded=True)
 
-    weights = trained(emulated(script), 15)[0].tolist()
+    return trained(emulated(script), 3 * epochs)[0].tolist()[:2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pod divides by its own count")
+def test_the_first_epochs_short_last_step_weighs_its_samples_as_a_sum_does():
+    assert last_steps_weights((16, 1), 1) == pytest.approx([16 / 17, 1 / 17], abs=0.1)
+
+
+@pytest.mark.parametrize("last", [(16, 1), (16, 0), (3, 3)])
+def test_from_the_second_epoch_on_a_short_last_step_weighs_its_samples_as_a_sum_does(last):
     wanted = [0.5 * bool(count) + 4 * count / sum(last) for count in last]
-    assert weights[:2] == pytest.approx(wanted, abs=0.1)
+    assert last_steps_weights(last, 5) == pytest.approx(wanted, abs=0.1)
 
 
 @pytest.mark.parametrize(

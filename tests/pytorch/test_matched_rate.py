@@ -90,3 +90,27 @@ def test_streaming_moves_the_weights_as_far_as_a_sum(make_optimizer):
 def test_a_rate_that_the_optimizers_step_writes_is_kept(setting, schedule):
     trained(job := noisy(partial(Wrapper, schedule=schedule), setting), 12)
     assert job.optimizer.param_groups[0]["lr"] == pytest.approx(0.01 * 0.9**12)
+
+
+def moved_by_adam(gradients_of):
+    """The weights after 200 steps, streamed and summed."""
+
+    def script(rank):
+        model, random = torch.nn.ParameterList([torch.zeros(4096)]), torch.Generator()
+        batches = [*gradients_of(torch.randn(200, 4096, generator=random.manual_seed(rank)))]
+        optimizer = Adam(model.parameters(), 0.01, (0.9, 0.98))
+        return Script(model, optimizer, batches, lambda it, row: (it[0] @ row, 1), sharded=True)
+
+    return (trained(emulated(script, it), 200)[0] for it in (STREAMED, SUMMED))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one match serves all weights")
+def test_weights_whose_gradient_has_no_noise_take_the_owners_steps():
+    streamed, summed = moved_by_adam(lambda noise: noise * (torch.arange(4096) >= 256) - 0.1)
+    assert streamed[:256].mean().item() == pytest.approx(summed[:256].mean().item(), rel=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each pod has its own second moment")
+def test_skewed_noise_drives_streamed_weights_no_further_than_summed_ones():
+    streamed, summed = moved_by_adam(lambda noise: noise**4 - 3)
+    assert 0 < streamed.mean() < 1.2 * summed.mean()
