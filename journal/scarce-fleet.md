@@ -21,6 +21,9 @@ stopped at 150 s, which cut off five to nine of them, so each time is a lower bo
 twice as much as the fixed 0.125. Live replay showed a second fault that only tuned jobs have: [one slow step could end a trial](bugs/one-slow-step-ended-a-trial.md). That was fixed before these runs, and by their
 histories it would have struck in none of them.
 
+After the fix, four real jobs on a spine of 4 Mb/s came down to about 1/128 bit under a load of 95%, and waited for about 13% of their own time. That was one run on three busy cores, and the comparison above was not repeated.
+They began under that load, and their first steps lost about 10 s each. So to begin at fewer bits may gain more than the simulator shows below.
+
 Priorities gained nothing either. At seed 1 they raised the heavy jobs' waits from 33 to 43%, and lowered no other model's by more than a point. So jobs that send what fits now keep equal ones.
 
 ## Each change by itself

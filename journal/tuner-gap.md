@@ -181,7 +181,7 @@ Nine more switches were tried on 185 fleets of seen models, as above. Time in pe
 
 ## How much is the recordings' age
 
-After the figures above, the six unseen models were recorded again at five streamed settings, with factors and averaged weights: 1/4 to 1/32 bit, and 1/16 at twice the batch. That took about 25 core-minutes. Most runs predate a fix to the factors' last block, which moved the 13 that were repeated by at most 3%. The new runs replaced all the old
+After the figures above, the six unseen models were recorded again at five streamed settings, with factors and averaged weights: 1/4 to 1/32 bit, and 1/16 at twice the batch. That took about 25 core-minutes. Most runs predate a fix to the factors' last block, which moved the 13 that were repeated by about 3% at most. The new runs replaced all the old
 streamed ones, the coded rungs stayed, and the jobs were marked as averaging. The runs were not added to the corpus, as they are so small a part of its grid.
 
 | old, then new | usual | scarce |
