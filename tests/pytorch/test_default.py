@@ -149,8 +149,8 @@ def floors_in_bits():
 
     bit_rate.BitRate.choose = noted
     torch.manual_seed(0)
-    model, loader = nn.Linear(512, 512), DataLoader(torch.randn(400, 512), 8, shuffle=True)
-    job = Job(model, torch.optim.AdamW(model.parameters()), loader, held_out_target=0.0)
+    model, loader = nn.Linear(256, 256), DataLoader(torch.randn(400, 256), 8, shuffle=True)
+    job = Job(model, torch.optim.SGD(model.parameters(), 0.01), loader, held_out_target=0.0)
     for step in job.steps():
         for batch in step:
             step.backward(model(batch).square().sum(), count=batch.numel())
