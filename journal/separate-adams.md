@@ -1,0 +1,57 @@
+# The harm of the pods' separate Adams
+
+## The problem
+
+`ctc-speech` ended 1.8% above exact training on two pods and 3.2% on four, and [no number of bits cured that](streamed-factors.md#the-harm-to-ctc-speech-is-not-the-coders). One of its runs takes a minute and varies by 1%, so earlier trials could not tell causes apart.
+
+## Method
+
+All figures are real training, in percent above exact training's held-out loss at the same seeds. A **bare loop** averages the pods' weights exactly at every step. The **product** is its own step with the pods emulated.
+
+No seen model showed the harm for that cause, so we wrote a toy of the same kind, which trains in 5 s. It has three separable convolutions of width 96 with BatchNorm, a CTC loss, 6% of wrong labels, a batch of 16, 400 steps, and that model's optimizer and schedule.
+`ctc-speech` itself was not run until the design had been chosen, but it is the toy's close cousin.
+
+## Two causes
+
+| the toy in a bare loop on eight pods; 16 seeds, ± 0.3 | |
+| --- | --- |
+| each pod's own second moment, with one match | 3.0 |
+| pooled every 64 steps | 2.7 |
+| pooled, this step's gradients included, which no pod can have | 1.3 |
+| the true match for each tensor | 2.0 |
+| both of those | 0.8 |
+| a memory of 200 steps, for 50 | 1.9 |
+| the root of the match, throughout | 3.6 |
+| the match comes in over 100 steps; over 200 | 1.7; 2.0 |
+| over 100, with that memory; with rows and columns pooled every fourth step | 0.8; 1.2 |
+
+- **Early on, the last layers see little noise.** Over the first 30 steps the last BatchNorm needed a match of 1.2, and got the model's 2.4. We found this by a mistake: a trial that made all of the first 60 steps too long ended at 5.0.
+- **A pod's own second moment damps its rare large gradients** more than the job's would, so skewed noise drives the weights further. This stays.
+
+## What was built
+
+A quarter of the match's 256 values now come from the model's last four tensors. A job starts from their match, and reaches the rest's at step 100.
+
+| the product | before | a ramp from 1 | that, with the longer memory | a ramp from the last layers' match |
+| --- | --- | --- | --- | --- |
+| the toy on four pods; 12 seeds, ± 0.3 | 1.5 | 0.7 | 0.7 | 0.7 |
+| `ctc-speech` on two pods; on four; 6 seeds, ± 0.4 | 1.8; 3.2, with blocks | | | 0.3; 0.6, with factors |
+
+CONTROL
+
+A ramp from 1 moved a job of 100 steps, all of whose gradients were noisy, a fifth less than a sum did. So the ramp goes by what is measured. Live, on two pods, four jobs of `ctc-speech` ended at 0.5 to 2.7, where six had ended at 0.1 to 3.0. So single jobs still pass 2%.
+
+**The ramp harmed two kinds, which now go without it.** `deliveries` has tables, and ended at 2.2 ± 0.5 on four pods with it and 0.6 without. A model counts as such if an eighth of a pod's sampled values are zero.
+`muon-lm` lost 0.4 to 0.8 by it at one seed, so Muon and unknown optimizers get none. On `translator`, `lstm-words`, `two-towers` and `student`, the ramp from 1 changed the loss by -0.3 to 0.6, at one seed.
+
+## Which moments are worth pooling
+
+In the bare loop on four pods `translator` ended at 5.8. With the job's true second moment for its tied table alone that was -0.6; for all its other matrices, 5.6. A shorter step made it worse. That table is also a softmax, so no row of its gradient is idle.
+`next-item` has such a table too, which is probably why [pooling only the tables with idle rows](streamed-factors.md#what-failed) failed.
+
+So a tensor is now judged by how even its gradient is, over the root of its second moment. On twelve models the tables had 0.01 to 0.26, and nearly all other matrices 0.32 to 0.67. Those above a third are no longer pooled, and their bits go to the coder.
+That changed `translator` by 0.4 and `two-towers` and `student` by 0.0, at one seed, and the toy by 0.0 at ten.
+
+## Not built
+
+A match for each tensor would also serve a tensor that never has noise. It needs samples of every tensor, and a rate for each, which no stock optimizer takes.
