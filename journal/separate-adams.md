@@ -8,7 +8,7 @@
 
 All figures are real training, in percent above exact training's held-out loss at the same seeds. A **bare loop** averages the pods' weights exactly at every step. The **product** is its own step with the pods emulated.
 
-No seen model showed the harm for that cause, so we wrote a toy of the same kind, which trains in 5 s. It has three separable convolutions of width 96 with BatchNorm, a CTC loss, 6% of wrong labels, a batch of 16, 400 steps, and that model's optimizer and schedule.
+None of seven seen models clearly showed the harm for that cause, so we wrote a toy of the same kind, which trains in 5 s. It has three separable convolutions of width 96 with BatchNorm, a CTC loss, 6% of wrong labels, a batch of 16, 400 steps, and that model's optimizer and schedule.
 `ctc-speech` itself was not run until the design had been chosen, but it is the toy's close cousin.
 
 ## Two causes
@@ -37,7 +37,7 @@ A quarter of the match's 256 values now come from the model's last four tensors.
 | the toy on four pods; 12 seeds, ± 0.3 | 1.5 | 0.7 | 0.7 | 0.7 |
 | `ctc-speech` on two pods; on four; 6 seeds, ± 0.4 | 1.8; 3.2, with blocks | | | 0.3; 0.6, with factors |
 
-CONTROL
+With today's code but no ramp, the same six seeds of `ctc-speech` ended at 3.2 ± 0.4 on four pods. So the gain is the ramp's alone.
 
 A ramp from 1 moved a job of 100 steps, all of whose gradients were noisy, a fifth less than a sum did. So the ramp goes by what is measured. Live, on two pods, four jobs of `ctc-speech` ended at 0.5 to 2.7, where six had ended at 0.1 to 3.0. So single jobs still pass 2%.
 
@@ -55,3 +55,8 @@ That changed `translator` by 0.4 and `two-towers` and `student` by 0.0, at one s
 ## Not built
 
 A match for each tensor would also serve a tensor that never has noise. It needs samples of every tensor, and a rate for each, which no stock optimizer takes.
+
+## Still at its limit
+
+A model of two tables alone ended 2.3% above DDP in live training at four seeds (4.8, -1.2, 5.5 and 0.3), where 2.2 is allowed. It had 1.6 before this work, and 3.5 with the ramp.
+Emulated at six seeds, it ends at -0.2 with this work and at 0.4 without. A seed varies by about 3, so we cannot say that anything changed for it.

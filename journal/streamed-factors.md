@@ -66,6 +66,27 @@ Live training of the headline fleet on 32 virtual cores, one run each, in ms a s
 A stride of the pieces would save part of the 2 to 6 ms of coding, and neither that wait nor the rest of our work in a step. Only steps that hear no vote would. Their loss, end and data position would differ by pod, and recovery would have to
 bridge several steps. That was not built. [Outer momentum](averaged-weights.md) was not tried again.
 
+## Only while the link is short
+
+One burst of congestion used to turn factors on for a whole generation. Live, the fleet then took 28.4 and 28.5 s, and 27.9 when it was pinned to blocks: tuned jobs waited 2 to 5 ms less in a step, and worked 1 to 7 more.
+Now factors serve only while blocks would not fit. These are the fleet's seconds in a fluid simulation of its spine, with the product's choice of bits and the measured costs:
+
+| the spine's rate, times | 0.5 | 0.8 | 1 | 1.5 |
+| --- | --- | --- | --- | --- |
+| always blocks | 33.9 | 29.3 | 28.2 | 26.9 |
+| always factors | 30.8 | 28.9 | 28.4 | 28.1 |
+| factors from the first long wait on | 31.3 | 29.1 | 28.4 | 27.2 |
+| only while the link is short | 30.8 | 28.6 | 27.8 | 27.2 |
+| and for 16 steps more, as built | 30.8 | 28.7 | 27.9 | 27.3 |
+
+Without those steps, a link that nearly suffices changed the coder every eight steps. On a toy, two changes in 28 steps did the same harm as factors throughout, 0.4 ± 0.2%.
+**Live, the gain is within the host's drift:** 29.2 and 28.3 s, on a host that was 8% slower at exchanging nothing.
+
+What is left of a step of 56 ms is about 38 of compute, 13 of the update, coding and messages, and 6 of waiting, mostly for the slower pod. With no limit on the link the simulation takes 26.3 s, so the link is only 6% of the time.
+A new profile found one part to trim: pooling `next-item`'s rows took 2.5 ms, half of it in a running sum, which is now pairwise. Each further group of factors takes 0.45 ms for a million values, and we estimate its multiplications alone at 0.3.
+
+Muon's updates have full rank. At one seed `muon-lm` ended 2.7% above exact training with factors at half of its bits, and 1.4 with blocks. So it spares no bits, and nor does an unknown optimizer.
+
 ## The harm to `ctc-speech` is not the coder's
 
 On four pods it ended 3.0 to 4.4% above exact training at four seeds **when the pods averaged their weights exactly at every step,** with no pooling of second moments. So no number of bits cures it: the cause is that each pod runs Adam by itself.
@@ -82,4 +103,4 @@ A bare loop with four Adams, in percent above one. A run varies by about 1, so f
 | its own, with ten times the memory | 3.3, 3.0 |
 | its own, after 100 summed steps | 0.8, 2.6 |
 
-Only the second row cures it, and that needs the gradients to cross before the update. Fresh statistics for BatchNorm changed nothing.
+Only the second row cures it, and that needs the gradients to cross before the update. Fresh statistics for BatchNorm changed nothing. [Later work](separate-adams.md) found a second cause.

@@ -17,6 +17,6 @@ So a restart costs about 0.05%, and the mean would mend that. But it takes Adam'
 
 A checkpoint now [holds every pod's optimizer](../pod-state.md).
 
-Most of `ctc-speech`'s harm comes from [separate optimizers](../streamed-factors.md#the-harm-to-ctc-speech-is-not-the-coders), and not from few bits.
+Most of `ctc-speech`'s harm comes from [separate optimizers](../streamed-factors.md#the-harm-to-ctc-speech-is-not-the-coders), and not from few bits. [A ramp of the match](../separate-adams.md) has since removed most of that in the mean.
 
 Tests: `test_a_restart_keeps_what_every_pods_momentum_holds` and the one after it.
