@@ -101,13 +101,6 @@ def test_a_second_launch_waits_for_ranks_with_state_to_finish_their_last_step():
     assert explore(4701543, PINNED_LATER, has_rank_state=True).breaches == []
 
 
-def test_a_store_that_outlasts_the_grace_may_leave_the_step_in_a_stash_but_not_lose_it(monkeypatch):
-    assert explore(4410075, PINNED_LATER, grows=True).breaches == []
-    monkeypatch.setattr("rigs.explorer.world.Worker._has_on_disk", lambda *_: False)
-    breaches = explore(4410075, PINNED_LATER, grows=True).breaches
-    assert "lost work: rank 2 was let go with step 11 not saved" in breaches
-
-
 def test_a_refused_launch_ends_no_old_worker_that_finds_its_lead_late():
     assert explore(4705392, PINNED_LATER).breaches == []
 

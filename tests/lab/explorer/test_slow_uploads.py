@@ -5,6 +5,7 @@ from itertools import product
 import pytest
 
 from cotune.history.events import CheckpointAcknowledged, Regrouped
+from rigs.explorer.cluster import Store
 from rigs.explorer.schedule import judge
 from tests.lab.explorer.test_stories import calm, entered, finish, kill_all, no_trials  # noqa: F401
 
@@ -53,3 +54,24 @@ def test_only_faults_that_cost_the_job_its_state_bring_its_snapshots_closer(rank
     world.run(deadline=300)
     saves = len(world.of(CheckpointAcknowledged))
     assert saves > 4 if len(ranks) == 4 else saves == 1
+
+
+@pytest.mark.parametrize("stashes", [True, False])
+def test_a_store_that_outlasts_the_grace_excuses_a_stash_but_no_lost_step(monkeypatch, stashes):
+    world, reach = calm(steps=60, checkpoint_every=600), Store._reach
+
+    def one_long_delay():
+        del world.network.delay
+        return 3.0
+
+    async def reach_late(store, put_began=None):
+        if put_began and put_began < 10:
+            world.network.delay = one_long_delay
+        await reach(store, put_began)
+
+    monkeypatch.setattr(Store, "_reach", reach_late)
+    if not stashes:
+        monkeypatch.setattr("rigs.explorer.world.Worker._has_on_disk", lambda *_: False)
+    world.at(3, lambda: world.ranks[2].pre_empt())
+    assert world.run()
+    assert ["rank 2 was let go" in each for each in judge(world)] == [True] * (not stashes)
