@@ -13,5 +13,6 @@ We then tried to bring the last about in the simulator: a tuned job of four work
 five seeds each, it took 1.39 to 1.53 of its calm time, and never missed. The simulator replays losses, so it cannot show what a restart does to a real optimizer. The failed run's history was not kept.
 
 Two more live tries, on four overloaded cores, made too few steps to give a curve. So it is neither explained nor shown to be gone.
+The benchmark now also prints both jobs' steps and the longest standstill, so another miss will show whether the job stood still or only needed more steps.
 
 No test shows it. One marked as expected to fail would pass every time, and tell nothing.
