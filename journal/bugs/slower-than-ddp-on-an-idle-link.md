@@ -17,10 +17,14 @@ against 0.92. The two differ in four ways, whose shares have not been measured:
 
 What is left in `step.py` is mostly the cipher, which DDP lacks: 4 to 5 ms for the 5 MB of `vae-strokes`, on a processor without AVX-512.
 
-A later run gave 0.97 to 1.35, with `flow-policy` the worst. Two remedies have come since, and this benchmark has not run with them:
+A later run gave 0.97 to 1.35, with `flow-policy` the worst. Two remedies came next:
 
 - A trace showed that a round trip of 1 ms, which a busy receiver causes, cut the next round's window. A fast sender now keeps its window unless the queue met its target, or a quarter of the buffer.
   A step's writes fell from 12.2 to 5.3, in one run each on a busy machine. Senders under 30 MB/s are as before, and faster ones were not tried beside tenants.
 - [The optimizer's step](../native-steps.md) takes 0.3 to 4.5 ms less.
+
+With [huge pages](../idle-link.md) too, 19 of `step.py`'s 24 cases are within the limit. Yet this benchmark, on three busy cores, gave 1.14 for `flow-policy`, 1.051 for `vae-strokes`, 1.14 for `ssm-audio`, 1.16 for `ctc-speech`,
+1.30 for `next-item` and 1.33 for `point-clouds`. In turns under a controller, where DDP suffers the cluster too, the last took 46 ms as it had there, and DDP 56 where it had taken 34. So much of that gap is on DDP's side: its page faults, or the cluster.
+These runs last only 10 to 20 s, so they may not repay the move into huge pages. A run on a quiet machine, with the cluster on cores of its own, is still owed.
 
 The promise stands as it is, and the benchmark exits with 1. `tests/test_idle_link.py` is expected to fail, though not strictly, as only a clock shows it.
