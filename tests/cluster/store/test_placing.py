@@ -133,26 +133,6 @@ async def test_only_an_ample_grant_is_passed_over_and_only_on_one_machine(
         assert grant.spent // MB == paid and len(files_of(cluster, shard)) > 1
 
 
-@pytest.mark.parametrize(("in_background", "at_once"), [(True, 1), (False, 3)])
-@synchronous
-async def test_uploads_beside_steps_go_one_at_a_time(tmp_path, monkeypatch, in_background, at_once):
-    async def held_write(path, described, *rest):
-        begun.add(described.key)
-        await going_on.wait()
-        await write(path, described, *rest)
-
-    write, begun, going_on = direct.write, set(), asyncio.Event()
-    monkeypatch.setattr(direct, "write", held_write)
-    async with healed(tmp_path) as (cluster, _):
-        store = store_of(cluster, in_background=in_background)
-        puts = asyncio.gather(*(store.put(1, step, b"weights") for step in range(3)))
-        await until(lambda: len(begun) >= at_once)
-        await asyncio.sleep(0.2)
-        assert len(begun) == at_once
-        going_on.set()
-        assert {shard.key for shard in await puts} == begun
-
-
 @synchronous
 async def test_a_node_sends_only_what_is_paid_for_and_little_is_paid_ahead(tmp_path, monkeypatch):
     async def watched(wire, data, pacer=None):

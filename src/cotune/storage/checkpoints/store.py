@@ -68,8 +68,7 @@ class Store:
     """Tries every endpoint, again and again, until patience runs out or waiting is no cure.
 
     Give it the job's `pacer` if the store may be across the spine from `pod`. With `stays_in_pod`
-    it uploads only inside that. `in_background` it sends store nodes one shard at a time, which
-    leaves the machine to the steps.
+    it uploads only inside that.
     """
 
     def __init__(
@@ -80,7 +79,6 @@ class Store:
         patience: float = PATIENCE_S,
         pod: int = ELSEWHERE,
         stays_in_pod: bool = False,
-        in_background: bool = False,
     ) -> None:
         self._folder = access.prefix + FOLDER
         self._patience = patience
@@ -88,9 +86,7 @@ class Store:
         self._grant = SmallGrant(None if is_near else pacer)
         self._backend: Backend
         if access.credentials:
-            self._backend = Nodes(
-                access, access.credentials, pacer, dscp, pod, stays_in_pod, in_background
-            )
+            self._backend = Nodes(access, access.credentials, pacer, dscp, pod, stays_in_pod)
         else:
             self._backend = S3(access, pacer, dscp)
 

@@ -84,16 +84,14 @@ def upload_weight(plan: Plan, near_pods: Collection[int] | None, is_carried: boo
     return max(1, len(plan.pods) - (has_one_near and not is_carried))
 
 
-def open_store(
-    placement: Placement, pacer: Pacer | None, uploads: bool = False, in_background: bool = False
-) -> Store:
+def open_store(placement: Placement, pacer: Pacer | None, uploads: bool = False) -> Store:
     """Where a pod's own store nodes fail it, the others pace a download, and a grant an upload."""
     ticket, is_near = placement.ticket, not placement.is_far_from_store
     if ticket.store is None:
         raise CotuneError(f"job {ticket.job} has a checkpoint, but its ticket names no store")
     pacer = None if is_near and not (uploads and ticket.store.credentials) else pacer
     where = placement.pod, is_near and not pacer
-    return Store(ticket.store, pacer, ticket.dscp, placement.patience, *where, in_background)
+    return Store(ticket.store, pacer, ticket.dscp, placement.patience, *where)
 
 
 class Uploader:
@@ -186,8 +184,9 @@ class Uploader:
         """Each sends only a few at once, and neither use may wait for the other."""
         if use not in self._stores:
             is_paced = self._has_grant or self._placement.is_far_from_store
-            pacer = self._allowance if is_paced else None
-            self._stores[use] = open_store(self._placement, pacer, True, not self.is_last)
+            self._stores[use] = open_store(
+                self._placement, self._allowance if is_paced else None, True
+            )
         return self._stores[use]
 
     def report(self, uploaded: Uploaded) -> None:

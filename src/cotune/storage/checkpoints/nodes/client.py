@@ -127,14 +127,13 @@ class Nodes:
         dscp: int,
         pod: int,
         stays_in_pod: bool,
-        in_background: bool = False,
     ) -> None:
         self._access, self._bucket = access, access.bucket
         self._pacer, self.pod, self.stays_in_pod = pacer, pod, stays_in_pod
         self._caller = Caller(access.identity, credentials, dscp)
         self._known = _knowledge_of(access.endpoints, credentials.authority)
         self.grant = SmallGrant(None if pod != ELSEWHERE and pod in access.pods else pacer)
-        self.sending = asyncio.Semaphore(1 if in_background else _UPLOADS_AT_ONCE)
+        self.sending = asyncio.Semaphore(_UPLOADS_AT_ONCE)
 
     async def put(self, upload: Upload) -> None:
         await _Placing(self, await self._round(), upload, self._object(upload)).run()
