@@ -111,6 +111,53 @@ Their saves took 7.5, 6.9 and 6.4 s, against 5.2 to 5.4 before. The old build wa
 In the timeline's run, two snapshots held the job for 0.48 and 0.44 s, of which 0.27 s went on the check of the weights and its wait for the script. The steps after them were 1.3 and 0.8 s longer than usual, or 0.59 and 0.36 s a GB.
 So the stall is not the first use of the buffer, as we had thought. About half of it comes after the copy, while the upload runs beside the step.
 
+## One thread from the disk to the socket
+
+We timed 72b5225c and b338edd3 in turns, with a tracer on, and read the disk's counters. The host was at times busy, and plain writes took 2.1 to 11 s, so only seconds are given.
+
+| three runs | save, s | restore, s | a restore's reads, GB | its disk was busy, s | the cores' wait for the host, s |
+| --- | --- | --- | --- | --- | --- |
+| 72b5225c | 5.4, 6.6, 6.5 | 5.2, 7.0, 5.9 | 9.0 | 2.3 to 2.6 | 0, 22, 15 |
+| b338edd3 | 7.8, 7.1, 6.6 | 5.1, 4.7, 5.0 | 4.5 | 1.3 to 1.5 | 64, 76, 1 |
+
+The old build also saved in 6.5 s, so the host explains much of what had looked like a regression. The new one was never faster, though, so a smaller one is likely.
+Shared reads worked, and the disk was idle for more than half of the downloads. A node spent 18 ms on each piece of 4 MB: 5 to read and hash it, 4.6 to seal it, 3.4 to send it, and 5 between threads.
+The whole restore used about five of 32 cores. That kernel is booted to pack tasks on to few cores, which may be why hand-overs cost so much; we did not prove it.
+
+| on b338edd3, one run each | restore, s | save, s |
+| --- | --- | --- |
+| not kept: reading one piece ahead, on another thread | 4.6 | |
+| not kept: 400 shared pieces for 48 | 5.2 | |
+| not kept: reading ahead and writing behind; 12 downloads at once; uploads not held to the last round's rate | 5.1, and it read 7.5 GB | 5.4 |
+| the same with 6 downloads and 400 pieces, and the worker sends both copies | 4.5 | 4.8, and it read nothing |
+
+Three changes were kept:
+
+- The disk's thread now also seals and sends, or receives and opens, for 50 ms at a time. It leaves the rest to the event loop when the network or the credit falls behind. A transfer that yields to tenants stays on the loop.
+- A worker treats nodes on its own machine as it does those of its pod, if its grant is 4 GB/s or more. It sends both copies, unpaced. **This helps only a cluster on one machine,** such as the benchmark's.
+- A snapshot and an opening each hash the weights once less. One hash took 0.09 s.
+
+They were timed only together, on a host that made the cores wait 0.4 s for each second that they ran. A save took 6.3 s, or 2.9 plain writes. Two restores took 3.3 and 4.4 s, or 1.5 and 2.0.
+Two more runs were planned, and did not fit in the time. The disk alone needs 2.6 s for a save and 1.4 s for a restore, to which the roll call and loading add about 1 s.
+
+The syncs are as they were. To check that, three nodes each had ext4 on a loop device. We killed them all during uploads, copied the images without the dirty pages, and started from the copies.
+After twelve such cuts, all 112 acknowledged objects had two whole copies. With `fsync` disabled, none of 3 had. A burst of 40 jobs of 0.1 GB, on four nodes and three busy cores, saved in 4.9 to 7.7 s.
+
+## The stall
+
+A rank copies 2.25 GB, so the aim allows 0.68 s. Checking the weights holds the job for 0.06 to 0.12 s, and copying into a new buffer for 0.4 to 0.5 s, or about half that into a used one.
+That leaves a tenth of a step for the upload, which takes 26 processor seconds on the same machine.
+
+We tried uploading a periodic snapshot one shard at a time (1502fd79). On the busy host, three snapshots stalled the job for 2.5, 3.1 and 3.6 s, and later steps were slow too. Four at a time was not run beside it.
+A signal just after a snapshot was due took 15.0 s to be saved, and another took 6.0 s. We infer that the first went on with the slow upload of the same step, which we had wrongly thought rare. It was reverted.
+
+Copying beside the next backward pass would hide the hold. It was not built: a script may write to the moments then, nothing hashes those, and the checkpoint would be torn.
+
+## A streaming job of 0.4.0
+
+Under 0.4.0, two jobs of four workers streamed at 0.35 bits in two pods. One was killed after a periodic checkpoint, and one got SIGTERM. We started copies of that cluster under both releases, with the old tickets and no stashes.
+Both resumed from the same steps, with the same checksums of the weights and moments on every rank. Their training losses ended within 0.5% of each other.
+
 ## A collapse under overload
 
 Forty replayed jobs of eight workers, on four full cores, had 17 checkpoints acknowledged and then none for 12 minutes. The nodes logged that the others had fallen silent.
@@ -128,7 +175,7 @@ A silent peer is still missed after 3 s, but its poll waits for 20 s. The forty 
 
 ## What is left
 
-- A restore and the stall both miss their floors.
+- The stall misses its floor. The save and the restore have yet to be timed three times on a quiet host.
 - Callers still dial about 17 times for each put to a starved store, though most of those calls now cost the node little.
 - Threads in a worker's uploads alone may keep the shorter stall at less cost. That has not been timed.
 - Weights still arrive in new memory and are then copied, for 0.15 s. Moments stay where they arrive.
