@@ -201,3 +201,70 @@ python benchmarks/savings.py --live conv-lm clicks muon-lm vit
 | a simulated step over one of live replay, with a round trip of 70 ms | 0.81–1.14 | [four jobs at fixed settings](round-trips.md) |
 | simulated time to target over live replay | 0.95 | the same, for `scenarios/live/spikes.toml` under `joint` |
 | one core's time for 30 minutes of 40 jobs | 24–31 s under `joint`; 2.5–3.3 s at a fixed setting | `python benchmarks/simulator_speed.py` |
+
+## Single jobs beside the peers, in 0.3.0
+
+[The method](../docs/figures.md#outside-peers) is unchanged. The floors are that release's.
+
+With `--models unseen --seeds 21`, one run each, and each job on a spine of its own. A machine of 8 cores ran two jobs at once, or one
+of four pods. Most of `point-clouds`' runs, and `vae-strokes`' scarce race, shared a machine of 32. Each figure is the other's time over
+cotune's, as a geometric mean and a range over the models. The best peer is always `diloco`. Figures in bold miss their floor.
+
+| | `tolerance=0.02` | `tolerance=1` | floor |
+| --- | --- | --- | --- |
+| `ddp`, mid-curve | 2.4 (1.3 to 5.9) | 2.7 (1.6 to 6.2) | 2.2 |
+| the best peer, mid-curve | **0.50** (0.32 to 0.78) | 0.56 (0.35 to 0.81) | 0.9 |
+| annealed | 0.66 (0.53 to 0.97) | **0.64** (0.48 to 0.94) | 0.95 |
+| on an eighth of the spine | 0.19 (0.10 to 0.37) | **0.44** (0.12 to 1.19) | 1.05 |
+| on four pods | 0.30 (0.25 to 0.47) | **0.59** (0.37 to 1.10) | 1.05 |
+
+The annealed races are judged with the tolerance. On an eighth of the spine the worst are the two models with BatchNorm, at 0.12 and 0.20.
+In those runs their buffers crossed whole at every step, which added 0.34 and 0.20 bits for each weight. They now [take a byte a value](../docs/streaming.md#limits).
+
+The owner's schedule as it is, at three seeds:
+`--races own-share --seeds 21 22 23 --contenders joint --at-once 2`. Ranges are over the 18 runs.
+
+| | time over compute | final loss over DDP's |
+| --- | --- | --- |
+| cotune; the floor is 1.6 | **2.1** (1.6 to 2.9) | 0.995 to 1.020 |
+| DDP, on an idle link | 1.4 (1.1 to 1.9) | 1 |
+
+### Bytes at an equal slowdown
+
+`python benchmarks/equal_slowdown.py train unseen`, then `score`, is real training with two pods emulated, at three seeds. It counts
+what streaming sends at a pinned rate, and turns its final loss into the batches needed for the annealed goal, by the sweep's slope.
+Of DiLoCo's trials that need no more batches, it takes the one that sends least. The figure is that trial's bytes over cotune's.
+
+| bits | `ssm-audio` | `flow-policy` | `ctc-speech` | `point-clouds` | `vae-strokes` | `next-item` | mean |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.35, the usual | 0.35 | 1.2 | 0.67 | † | 0.80 | † | **0.69** of four |
+| 0.15 | 0.79 | 1.4 | 1.5 | † | 1.8 | † | **1.3** of four |
+| 0.06 | 1.8 | 3.1 | 1.8 | 3.1 | 4.1 | 2.5 | **2.6** |
+| 0.025 | 3.6 | 3.0 | 3.2 | 2.7 | 8.1 | 4.8 | **3.9** |
+
+† No trial of DiLoCo needs so few batches.
+
+**The floor of 4 is missed,** and these are rough. DiLoCo's rate and optimizer are swept, and most of its trials have one seed. It was swept
+for time, so a longer period may have gone untried. Batches are credited down to 417 of 500 at most, which binds `ssm-audio` and
+`vae-strokes`. Votes and buffers are not counted.
+
+## Streaming's coder, in 0.3.0
+
+Milliseconds for one core of a quiet AMD EPYC without AVX-512 to code all of a model, and to land two pods' pieces. A pod's workers share
+the coding. `python benchmarks/codec_speed.py --streaming 0.3 1.5 110 375`, once:
+
+| million values | 0.5 bits on time | 0.06 on time and 0.2 late | plain passes over the same memory |
+| --- | --- | --- | --- |
+| 0.3 | 0.26 + 0.23 | 0.26 + 0.14 | 0.08 + 0.05 |
+| 1.5 | 1.1 + 0.9 | 0.9 + 0.3 | 0.6 + 0.3 |
+| 110 | 143 + 74 | 65 + 16 | 53 + 50 |
+| 375 | 499 + 257 | 237 + 69 | 190 + 160 |
+
+## No harm on a slow link, in 0.3.0
+
+`python benchmarks/no_harm.py MODELS --set-aside --seed 21 --tolerance 0.02` is live training of the six unseen models, on two pods of one worker,
+beside stock `DistributedDataParallel`. The slow link is a `fleet_cap` at which a gradient in fp32 takes eight of DDP's steps to cross,
+and DDP is given the least time in which its bytes could. Each figure is one run, beside other jobs, on a virtual machine whose
+speed drifts by a fifth between runs.
+
+On the slow link the final loss was 0.998 to 1.016 of DDP's, and the time to target 0.12 to 0.20. On an idle one the loss was 0.997 to 1.002.

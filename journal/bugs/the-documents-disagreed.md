@@ -1,6 +1,6 @@
 # The documents disagreed
 
-Ids: K48. State: partly fixed.
+Ids: K48. State: fixed.
 
 A model that listed the promises found 20 places where two documents said different things.
 
@@ -10,4 +10,4 @@ progress, and `torch.distributed` groups. The runbook, the tuner's page, `--help
 Some fixes had also weakened the words of docs/promises.md. Those of 0.3.0 are back. Stuck gateways do keep them: in virtual time they slowed 0.6 to 1.8 s after they noticed, and 2 ms after
 the lead's connection closed (`tests/lab/explorer/test_holding_back.py`). [A stash with no leader](a-stash-is-seen-only-on-its-machine.md) and [a cut beside a silent launch](two-launches-pass-a-ceiling-that-is-cut.md) did not, and have files of their own.
 
-Still to do: most figures of `docs/figures.md` predate the fixes. No test shows this.
+The figures that predated the fixes have been measured again, or moved to [earlier runs](../earlier-runs.md).
