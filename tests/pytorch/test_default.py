@@ -65,13 +65,19 @@ def slow_link(tmp_path):
         cotune("down")
 
 
-def test_every_step_is_in_the_cautious_form_and_explain_tells_its_real_bits(slow_link, tmp_path):
+@pytest.mark.parametrize(
+    ("pin", "later"), [(None, 4), ((SAFE_BITS, 1), SAFE_BITS)], ids=["tuned", "pinned"]
+)
+def test_every_step_is_in_the_cautious_form_and_explain_tells_its_real_bits(
+    pin, later, slow_link, tmp_path
+):
+    """The tuner may move to 4 bits within a few steps, so only a pin tests a whole run at 2.7."""
     launcher = Launcher(tmp_path, "cotune")
     launcher.environment["COTUNE_TICKET"] = ticket = tmp_path / "job.ticket"
     slow_link("ticket", "job", "--out", ticket)
-    (results, gauges), _ = launcher.run(train, {"max_steps": 30, "min_bits": SAFE_BITS})
-    assert {each.setting for each in results} <= {Setting(bits, 1) for bits in (4, SAFE_BITS)}
-    assert Setting(SAFE_BITS, 1) in {each.setting for each in results}
+    (results, gauges), _ = launcher.run(train, {"max_steps": 30, "min_bits": SAFE_BITS, "pin": pin})
+    assert {each.setting for each in results} <= {Setting(bits, 1) for bits in (later, SAFE_BITS)}
+    assert results[0].setting == Setting(SAFE_BITS, 1)
     assert results[-1].loss < results[0].loss / 2
     assert 1 < gauges["cotune/sent_bits"] < 6
     assert "Coded sums took" in slow_link("explain", "job")
