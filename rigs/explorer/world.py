@@ -155,16 +155,19 @@ class Worker:
         # The store takes no step without every rank, and one may be away with its stash.
         may_stash |= self._world.has_rank_state and self._world.faults != {"pre_empt_all"}
         may_stash |= applied == self._inherited or is_taken_up
-        may_stash |= bool(applied and self._can_catch_up(applied[1]))
+        may_stash |= bool(applied and self._can_catch_up(*applied))
         is_calm = applied and not self._world.may_not_save(applied)
         if applied and is_calm and applied[1] > self._world.saved_step:
             self.unsaved = 0 if may_stash and self._has_on_disk(applied[1]) else applied[1]
 
-    def _can_catch_up(self, step: int) -> bool:
+    def _can_catch_up(self, generation: int, step: int) -> bool:
         """A fault kept it from landing the next step with other pods, and its stash has that."""
         was_hindered = self._world.hindered_at >= self._signalled_at
-        updates = (it.state.position[1] for it in self._disk if it.index == it.state.shards)
-        return was_hindered and step + 1 in self._world.streamed_by and step in updates
+        updates = (it.state.position for it in self._disk if it.index == it.state.shards)
+        # An earlier generation's update or landing is of a path that the job has left.
+        has_update = any(its >= generation and after == step for its, after in updates)
+        landed_in = self._world.streamed_in[step + 1] if step + 1 in self._world.streamed_by else -1
+        return was_hindered and has_update and landed_in >= generation
 
     def _has_on_disk(self, step: int, since: int = 0) -> bool:
         shards = (label for label in self._disk if label.index < label.state.shards)
