@@ -57,6 +57,8 @@ Clocks began between a day behind and three days ahead.
 
 Every kept checkpoint read back right, and no ledger entry was lost. The run does not answer for stashes, as the judge excuses any unacknowledged step whose holders all lost power.
 
+The way in which a store node writes and syncs an upload was rewritten after that run. **Does the answer still hold for the final code?** The same machines and cuts serve, with seed 6202.
+
 ## Fuzzing
 
 A throwaway script damaged sound inputs, both byte by byte and field by field, for 120 s each with seed 6301. A case failed if it raised anything but the decoder's own error, took 5 s, or added 200 MB. None did either of the last two.
