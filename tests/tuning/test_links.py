@@ -143,6 +143,20 @@ def test_the_bits_that_a_job_really_sends_carry_over_only_to_like_rungs(seen, ex
     assert dict(zip(grid.bits, predicted, strict=True)) == pytest.approx(expected)
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/packing-can-leave-a-job-at-32-bits.md")
+def test_16_bits_look_cheaper_than_32_once_they_are_no_longer_packed():
+    timing, half, whole = Timing(), Setting(16, 1), Setting(32, 1)
+    observe(timing, whole, 3)
+    # The pods' own payloads take 2 bits a value, and their merged one 12.
+    sent, signals = (Transfer(0, spec().gradient_bytes * 7 // 32, 1.0),), Signals(1.0, sent_bits=2)
+    for _ in range(5):
+        timing.observe(Measurement("job", 1, 1, 1, half, 2.0, 1.0, 0.0, sent, signals), spec())
+    observe(timing, half, 1)
+    grid = Grid([half, whole])
+    predicted = dict(zip(grid.bits, timing.predict(grid, spec()).sent_bytes, strict=True))
+    assert predicted[16] < predicted[32]
+
+
 def test_a_brief_slow_timing_of_another_accumulation_is_forgotten():
     timing = Timing()
     observe(timing, Setting(32, 4), 2, micro_batch_s=3.0)

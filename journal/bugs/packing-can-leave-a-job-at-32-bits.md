@@ -1,0 +1,13 @@
+# Packing can leave a job at 32 bits
+
+Ids: none. State: open.
+
+A model found it in [the last outside check](../last-outside-check-of-0.5.md). A job on three pods packed five steps, and its link then became quick. The tuner moved it to 32 bits, and kept it there for 195 steps.
+Once the link was slow again, those took 1.2 to 3.4 s each, where packed ones take 0.35 to 0.65.
+
+`Timing` learns a rung's bytes on the wire as a multiple of the bits that its coders report. Those are the bits of the pods' own payloads. With three pods or more a merged payload crosses too, and it packs far worse, so the
+multiple was about 3.7. When packing stops, that multiplies 16 bits, and at 32 it is never measured again.
+
+The likely fix is to forget the multiple whenever packing begins or ends, and to count merged payloads in the bits. `pin=(16, 1)` avoids it.
+
+Test, expected to fail: `test_16_bits_look_cheaper_than_32_once_they_are_no_longer_packed`.
