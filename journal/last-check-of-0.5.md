@@ -15,6 +15,8 @@ All are live training for 300 s. A run passes if it has no breach, and if every 
 | 6101 | `e99230b4`, with the audit of `62de16cb` | 12 cores | 208 | 12,136; 7,284 | passed |
 | 6201 | `ee64c1d0` | ten machines | 193, and five power cuts | 12,396; 6,938 | passed |
 | 6103 | `69526d5b`, with [coarser settlings](settling.md#a-coarser-grid) | 3 cores | 207 | 2,740; 1,847 | passed. This seed was chosen just before its run |
+| 6102 | `2046ac41`, the final code | 10 cores | 234 | 10,279; 5,082 | **failed,** with 4 breaches: (5) and (6) |
+| 6202 | the same | ten machines | 204, and five power cuts | 11,606; 5,370 | **failed,** with 3 breaches: (7) and (8) |
 
 ### Where the audit was wrong
 
@@ -27,6 +29,17 @@ All are live training for 300 s. A run passes if it has no breach, and if every 
    The operator also no longer waits 90 s for a fork that failed on a full disk.
 4. **The new check missed a case.** An average begins as the latest weights, and a settling just then moves only those.
 
+### The breaches on the final code
+
+Every check caught its spoiled record in both runs. Neither the product nor the judge was changed afterwards, and neither run was repeated. Nobody else has checked these readings.
+
+5. **The product is wrong.** [A spare process took a holder's rank](bugs/a-spare-took-a-holders-rank.md), so `thin` gave up 239 steps and then stood still. That gave three breaches.
+6. **The judge is wrong.** It found the mean of `hasty`'s pods off by 0.67 after a step. But it had paired that step with the next one of another run, 52 s later, as a late landing leaves both with the same agreed weights.
+   The step's real successor began from the rightly settled mean.
+7. **The judge is probably wrong.** Two launches of `twice` began 4 s apart, around a cut, and the later one was told that another had taken its place. The judge allows that error only to the earlier. No step was lost.
+8. **A limit was passed, though no work went missing.** In the second step at 1 bit, one rank of `wide` had a share of 0.29 in the sum, where the least is 0.3. Its neighbour had 0.31, and both had 1.1 a step before. The bold form holds values back,
+   and over those 19 steps the weights stayed within 1.03 steps of exact sums.
+
 ### What it now covers
 
 | new | how it is judged |
@@ -37,6 +50,7 @@ All are live training for 300 s. A run passes if it has no breach, and if every 
 | skewed clocks | the record's times come from each machine's steady clock |
 
 It still does not cover a streaming job with a sharded update, an optimizer with state, FSDP2, or a job of over four workers.
+A second reviewer found three more gaps. The final average is checked only for agreement, an average that vanishes on all ranks passes, and a job that stays `forking` counts as ended.
 
 ## The question for several machines
 
@@ -57,7 +71,7 @@ Clocks began between a day behind and three days ahead.
 
 Every kept checkpoint read back right, and no ledger entry was lost. The run does not answer for stashes, as the judge excuses any unacknowledged step whose holders all lost power.
 
-The way in which a store node writes and syncs an upload was rewritten after that run. **Does the answer still hold for the final code?** The same machines and cuts serve, with seed 6202.
+The way in which a store node writes and syncs an upload was rewritten after that run. **Does the answer still hold for the final code?** The same machines and cuts serve, with seed 6202. It does: all 113 exports were right, and no ledger entry was lost.
 
 ## Fuzzing
 
@@ -80,6 +94,8 @@ A throwaway script damaged sound inputs, both byte by byte and field by field, f
 
 Those finds are fixed, each with a test. The first guess at Garage's was wrong: that a damaged record could outvote two sound ones. That was a bug too, but the fuzzer still failed after its fix.
 
+On the final code, the two coders, settlings, store requests and files, Garage's databases, stashes and configuration files were fuzzed again, with nothing new.
+
 Two things were left. A message that nests a thousand deep raises `RecursionError`, and a download with an infinite floor `OverflowError`. At a store node or the leader, either ends only its sender's connection.
 Such nesting in a stash's header or a sparse sum is not caught either, but no damage to a disk or a link is likely to make it.
 
@@ -93,3 +109,9 @@ With that mended, all 20 fired in a real Prometheus, `CotuneJobWaiting` among th
 | `benchmarks/switches.py` | commit | result |
 | --- | --- | --- |
 | 8 workers, 40 switches and 2 failovers | `ee64c1d0` | no mixed round, wrong sum or hang in 352 steps |
+| 256 workers, 1,000 switches and 10 failovers, on 10 cores | `2046ac41` | none in 3,753 steps |
+
+## The explorer
+
+Of the 1,000 schedules from seed 4900000, on `2046ac41`, one fails the judge. In 4900392 a worker left with step 1 only in its stash, just after its job had given that step up. The next launch resumed from that stash,
+so no step was lost. Whether the worker should have saved it in the store was not settled.
