@@ -268,3 +268,27 @@ and DDP is given the least time in which its bytes could. Each figure is one run
 speed drifts by a fifth between runs.
 
 On the slow link the final loss was 0.998 to 1.016 of DDP's, and the time to target 0.12 to 0.20. On an idle one the loss was 0.997 to 1.002.
+
+## The headline fleet on early builds of 0.5.0
+
+These had the [unseen models](../docs/corpus.md#unseen-models) at seed 43, on a machine of 32 AMD EPYC cores. Semicolons part two sittings, whose spines had 735 and 664 Mb/s.
+The first came before the last changes to streaming. Figures in bold miss their floor.
+
+| | seconds | over compute | floor | worst loss over DDP's |
+| --- | --- | --- | --- | --- |
+| exchanging nothing | 19.7; 21.3 | 1 | | |
+| DDP with its bf16 hook, extrapolated from 6% of its steps, in an earlier sitting | 524, 528, 515 | 25 | | |
+| the [cautious coder](../docs/codecs.md) within its safe bound, in an earlier sitting | 108.5 | 5.1 | 5.5, once it is the default | 1.003 |
+| `tolerance=0.02`, which streams | 28.5, 28.4; 29.2, 28.3 | **1.44**; 1.35 | 1.4 | **1.024, 1.030**; 1.015, **1.027** |
+| swept DiLoCo | 21.7; not run | 1.10 | | 1.021 |
+
+- **The host was not steady, so these ratios are rough.** Over the quickest run of its sitting that exchanged nothing, the coder took **5.9** times as long.
+  Streaming's lower ratio comes from the slower run that exchanged nothing, and not from a shorter time.
+- **With no option these jobs send 16 bits,** as DDP's hook does, so the default misses its floor. In 0.3.0 that took 22 times the compute or more.
+- The coder's row was measured with `CAUTIOUS_BY_DEFAULT` set in `core/harm.py`.
+- Streaming in 0.4.0 took 1.93 to 2.07 times the compute, at seed 31.
+- **DiLoCo is faster.** Its time over streaming's was **0.76**, for a floor of 0.8.
+- The six models guided the design of [factors](../docs/streaming.md#factors).
+- **With `--four-pods`,** half of the jobs split their batch over four pods, and 36 workers share the cores. In one run streaming took 36.1 s, with a worst loss of 1.015. That is **1.93** times the 18.7 s of
+  exchanging nothing. DiLoCo took 1.34 times its compute, with 1.027, in one run at seed 41.
+- The streamed jobs' mean loss on two pods was 1.005 of DDP's. Every loss over 1.015 there was [`ctc-speech`'s](../docs/figures.md#no-harm).

@@ -49,6 +49,9 @@ The floor for the default needs about 3.5 bits, which no lossless code of these 
 
 The profile is flat: the products take 12%, Zstandard 12%, the native kernels 11%, and finding the factors 26%.
 
+With this change alone, the [headline fleet](../docs/figures.md#the-headline-fleet) with no option takes under half of the time that plain 16 bits do. An outside tester found no bit changed, but
+[one way](bugs/packing-can-leave-a-job-at-32-bits.md) in which the varying size misleads the tuner.
+
 ## Not tried
 
 Both pods hold the earlier steps' gradients, so they could predict each value from the covariances of rows and columns, and send no factors. That needs state that survives

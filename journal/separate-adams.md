@@ -60,3 +60,4 @@ A match for each tensor would also serve a tensor that never has noise. It needs
 
 A model of two tables alone ended 2.3% above DDP in live training at four seeds (4.8, -1.2, 5.5 and 0.3), where 2.2 is allowed. It had 1.6 before this work, and 3.5 with the ramp.
 Emulated at six seeds, it ends at -0.2 with this work and at 0.4 without. A seed varies by about 3, so we cannot say that anything changed for it.
+But a second live run of those four seeds gave 3.0 on the final code, and 1.6 again on `965b4a78`. That suggests a regression between them, which is not traced.
