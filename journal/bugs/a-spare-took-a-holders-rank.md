@@ -12,3 +12,5 @@ The other two were still waiting 13 s later, when the job read `waiting-for-copy
 In simulation, a pod's only worker was paused or cut off for 6 to 20 s. With a spare, the job went back in all eight cases, and with none it lost no step. The standstill was not reproduced.
 
 By reading, `Gathering.attend` leaves a rank with whichever process answers a ping, whatever each holds. It should prefer one whose state the job needs. The bug was found after the code had been frozen.
+
+Expected to fail: `test_a_pod_that_is_cut_off_beside_a_spare_process_costs_no_step`.

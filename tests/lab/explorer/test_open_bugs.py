@@ -44,3 +44,14 @@ def test_a_worker_whose_link_is_down_for_most_of_each_second_is_set_aside():
     finish(world)
     if not world.of(Regrouped):
         pytest.fail("it slowed its job throughout")
+
+
+@fails("a spare that holds nothing takes the silent worker's rank")
+def test_a_pod_that_is_cut_off_beside_a_spare_process_costs_no_step(monkeypatch):
+    world = unsaved(monkeypatch)
+    world.pods = [0, 0, 1]
+    world.at(2, world.start, 2)
+    cut_off(world, 2, 5, 9)
+    finish(world)
+    if given_up(world):
+        pytest.fail("the job went back")
