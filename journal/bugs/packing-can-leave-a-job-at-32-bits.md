@@ -8,6 +8,9 @@ Once the link was slow again, those took 1.2 to 3.4 s each, where packed ones ta
 `Timing` learns a rung's bytes on the wire as a multiple of the bits that its coders report. Those are the bits of the pods' own payloads. With three pods or more a merged payload crosses too, and it packs far worse, so the
 multiple was about 3.7. When packing stops, that multiplies 16 bits, and at 32 it is never measured again.
 
-The likely fix is to forget the multiple whenever packing begins or ends, and to count merged payloads in the bits. `pin=(16, 1)` avoids it.
+That cause rests on one record, and on the test below. There is a second, which has no test: in two of three further runs, one with packing off, the same job never left 32 bits. Its bytes were under way for only 0.3 s
+of a 1.6 s wait, so the tuner probably took the rest as fixed. Jobs on two pods always moved.
+
+The likely fix for the first is to forget the multiple whenever packing begins or ends, and to count merged payloads in the bits. `pin=(16, 1)` avoids it.
 
 Test, expected to fail: `test_16_bits_look_cheaper_than_32_once_they_are_no_longer_packed`.
