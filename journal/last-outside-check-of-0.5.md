@@ -97,7 +97,7 @@ Each pair ran once, on busy cores, so those times are rough. These four tests ha
 - **A forked worker [can die as it loads a large state](bugs/a-forked-worker-can-die-as-it-loads.md).** A small script failed in 3 of 60 forks, and in none of 120 whose child first called `torch.set_num_threads`.
 - **In a job's first streamed epoch, a short last step weighs samples by pod.** Of 17 samples, one had half of the step's weight. By the code, so it is in every epoch whose counts differ from those of the epoch before.
 
-Two smaller things are not in the manual. By the code, while one of eight streaming workers is away, samples weigh 1.17 in its pod and 0.875 in the other. And if the gradient of rank 0's pod is not finite, a streamed step changes no buffer, though it is applied.
+Two smaller things remain. Pods keep their usual shares, so by the code, while one of eight streaming workers is away, samples weigh 1.17 in its pod and 0.875 in the other. And if the gradient of rank 0's pod is not finite, a streamed step changes no buffer, though it is applied. The manual does not say that.
 
 ## Found and fixed
 
