@@ -115,3 +115,23 @@ With that mended, all 20 fired in a real Prometheus, `CotuneJobWaiting` among th
 
 Of the 1,000 schedules from seed 4900000, on `2046ac41`, one fails the judge. In 4900392 a worker left with step 1 only in its stash, just after its job had given that step up. The next launch resumed from that stash,
 so no step was lost. Whether the worker should have saved it in the store was not settled.
+
+## Scripts of earlier finds
+
+All 175 scripts that outside testers have written, which are not in this repository, ran on the final source. As written, 164 pass.
+
+| the other eleven | why |
+| --- | --- |
+| three look for Garage's files or process, and one for a table cell that the report has changed | an updated copy of each passes |
+| five need an upgrade step or a new option, or meet a documented refusal | likewise |
+| one passes an optimizer that Accelerate has prepared | it is refused before its first step, and needs `cotune.accelerate` |
+| one expects a setting of under 16 bits by default, under AdamW and Muon | the cautious coder is not the default |
+
+With `tolerance=0.02`, eleven of the twelve scripts on streaming pass. [The model of two tables](separate-adams.md#still-at-its-limit) does not.
+
+## Installing it
+
+`./cotune-demo` ran in a fresh clone, and kept every promise, though it claimed no saving. The forty-job fleet ran from a wheel, outside the checkout. The first such wheel lacked the bounded coder's
+kernels, as the sdist had missed a header; a test now checks for that. The first whole version could not be timed beside this one, as it lacks the `cotune.lab` that the benchmarks need.
+
+The explorer's test that a broken build lets two sides go on stopped finding a schedule among its first 1,000, with three workers. Later seeds still found three, so it now uses six workers, where seed 28 does.
