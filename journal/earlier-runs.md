@@ -292,3 +292,16 @@ The first came before the last changes to streaming. Figures in bold miss their 
 - **With `--four-pods`,** half of the jobs split their batch over four pods, and 36 workers share the cores. In one run streaming took 36.1 s, with a worst loss of 1.015. That is **1.93** times the 18.7 s of
   exchanging nothing. DiLoCo took 1.34 times its compute, with 1.027, in one run at seed 41.
 - The streamed jobs' mean loss on two pods was 1.005 of DDP's. Every loss over 1.015 there was [`ctc-speech`'s](../docs/figures.md#no-harm).
+
+## The forty-job fleet on an early build of 0.5.0
+
+Single runs of the unseen models at seed 100, before [the changes for a scarce spine](scarce-fleet.md).
+
+| | seconds | over compute | floor | the worst job over compute | worker-hours | largest move |
+| --- | --- | --- | --- | --- | --- | --- |
+| compute alone, timed for 30 s and extended to DDP's batches | 123.3 | 1 | | 1 | 3.54 | |
+| usual, with the leader killed twice: `joint` | 101.2 | 0.82 | 1.3 | 1.26 | 3.04 | 0.10 |
+| the same: `fixed:0.125:1:split` | 103.7 | 0.84 | | 1.28 | 3.12 | 0 |
+| scarce: `joint` | 138.7 | 1.12 | 1.8 | 1.77 | 4.22 | 0.08 |
+| scarce: `precision-only` | 133.2 | 1.08 | | 1.70 | 4.00 | 0.05 |
+| scarce: `fixed:0.125:1:split` | 132.1 | 1.07 | | 1.65 | 3.91 | 0 |

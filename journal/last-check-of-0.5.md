@@ -118,16 +118,17 @@ so no step was lost. Whether the worker should have saved it in the store was no
 
 ## Scripts of earlier finds
 
-All 175 scripts that outside testers have written, which are not in this repository, ran on the final source. As written, 164 pass.
+All 175 scripts that outside testers have written, which are not in this repository, ran on the final source. As written, 163 pass.
 
-| the other eleven | why |
+| the other twelve | why |
 | --- | --- |
 | three look for Garage's files or process, and one for a table cell that the report has changed | an updated copy of each passes |
 | five need an upgrade step or a new option, or meet a documented refusal | likewise |
 | one passes an optimizer that Accelerate has prepared | it is refused before its first step, and needs `cotune.accelerate` |
+| one on streaming, run with no option, did not end in its 120 s | by arithmetic, its 32 bits need 176 s |
 | one expects a setting of under 16 bits by default, under AdamW and Muon | the cautious coder is not the default |
 
-With `tolerance=0.02`, eleven of the twelve scripts on streaming pass. [The model of two tables](separate-adams.md#still-at-its-limit) does not.
+With `tolerance=0.02`, eleven of the twelve scripts on streaming pass, though those with unshuffled data then sum. [The model of two tables](separate-adams.md#still-at-its-limit) does not.
 
 ## Installing it
 
