@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import accelerate
@@ -13,10 +14,12 @@ from cotune.accelerate.loop import Loop
 from cotune.torch.adapter import (
     DEFAULTS,
     TrainerAdapter,
+    differing_by_rank,
     is_asked_for,
     refuse,
     require_same_workers,
     seal_own_groups,
+    take_from_rank_0,
 )
 
 
@@ -38,11 +41,22 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
         """From the first training batch on, if there is a ticket."""
         return self._loop.job if self._loop else None
 
+    @property
+    def is_catching_up(self) -> bool:
+        """A relaunch is running code that an earlier launch has run, with other weights."""
+        return bool(self._loop and self._loop.catch_up)
+
     def prepare_model(
         self, model: Any, device_placement: bool | None = None, evaluation_mode: bool = False
     ) -> Any:
         """A model that is prepared to evaluate is not wrapped in DDP."""
-        return super().prepare_model(model, device_placement, evaluation_mode or bool(self._loop))
+        model = super().prepare_model(model, device_placement, evaluation_mode or bool(self._loop))
+        is_trained = not evaluation_mode and any(it.requires_grad for it in model.parameters())
+        if self._loop and is_trained and self.num_processes > 1:  # As wrapping would.
+            shares_buffers = getattr(self.ddp_handler, "broadcast_buffers", True) is not False
+            own = {} if shares_buffers else dict(model.named_buffers())
+            take_from_rank_0(it for name, it in differing_by_rank(model).items() if name not in own)
+        return model
 
     def prepare_data_loader(self, *args: Any, **kwargs: Any) -> Any:
         loader = super().prepare_data_loader(*args, **kwargs)
@@ -85,9 +99,26 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
     def save_state(self, *args: Any, **kwargs: Any) -> Any:
         if self._loop:
             self._loop.end_update()
-            if self._loop.is_catching_up:  # An earlier launch has saved this, with its own weights.
+            if self._loop.mutes_save():
                 return None
+            if self._loop.has_resumed and self.project_configuration.automatic_checkpoint_naming:
+                self._count_earlier_saves()
         return super().save_state(*args, **kwargs)
+
+    def _count_earlier_saves(self) -> None:
+        """Stock would begin at 0, delete the oldest folders, and then refuse to overwrite one."""
+        folders = Path(self.project_dir, "checkpoints").glob("checkpoint_*")
+        numbers = (it.name.removeprefix("checkpoint_") for it in folders)
+        most = max([self.save_iteration, *(int(it) + 1 for it in numbers if it.isdigit())])
+        self.project_configuration.iteration = int(self.gather(torch.tensor([most])).max())
+
+    def save(self, *args: Any, **kwargs: Any) -> None:
+        if not (self._loop and self._loop.mutes_save()):
+            super().save(*args, **kwargs)
+
+    def save_model(self, *args: Any, **kwargs: Any) -> None:
+        if not (self._loop and self._loop.mutes_save()):
+            super().save_model(*args, **kwargs)
 
     def load_state(self, *args: Any, **kwargs: Any) -> None:
         refuse("load_state", self._loop, "a launch with the same ticket resumes by itself")
@@ -99,5 +130,7 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
         super().end_training()
 
     def _do_sync(self) -> None:
-        if not self._loop:  # The job says where a step ends.
+        if self._loop:  # The job says where a step ends.
+            self._loop.accumulates = True
+        else:
             super()._do_sync()

@@ -1,10 +1,11 @@
 """Accelerate's batches from a plain loader, which a job can deal, skip in and resume."""
 
+from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from copy import copy
 from functools import partial
-from itertools import chain, cycle, islice, tee
+from itertools import chain, cycle, islice, repeat, tee
 from typing import Any
 
 from accelerate import PartialState
@@ -14,7 +15,7 @@ from accelerate.data_loader import (
     DataLoaderShard,
     SeedableRandomSampler,
 )
-from accelerate.utils import concatenate, find_batch_size
+from accelerate.utils import concatenate, find_batch_size, synchronize_rng_states
 from torch.utils.data import BatchSampler, DataLoader, IterableDataset, RandomSampler, Sampler
 
 from cotune.torch.adapter import TrainerAdapter
@@ -55,6 +56,26 @@ def unprepare(prepared: Any) -> tuple[Iterable[Any], bool]:
         batches = _Rounds(shard)
     options = {name: getattr(loader, name) for name in _KEPT}
     return DataLoader(loader.dataset, batch_sampler=batches, **options), shard.num_processes == 1
+
+
+def share_generators(prepared: Any) -> None:
+    """As the stock loader does whenever it opens, so that all ranks split rank 0's order."""
+    if kinds := getattr(prepared, "rng_types", None):
+        synchronize_rng_states(kinds, prepared.synchronized_generator)
+
+
+def note_place(prepared: Any, batches: int) -> None:
+    """For `save_state`, with `use_stateful_dataloader`: so many of the epoch have been given."""
+    if not (state := vars(prepared).get("dl_state_dict")):
+        return
+    state["_iterator_finished"] = prepared.end_of_dataloader
+    if isinstance(prepared, DataLoaderDispatcher):
+        batches *= prepared.state.num_processes
+    # torchdata skips so many from the state in which Accelerate found the loader.
+    counts = "_steps_since_snapshot", "_sampler_iter_yielded", "_num_yielded"
+    state.update(dict.fromkeys(state.keys() & counts, batches))
+    if "samples_yielded" in (inner := state.get("_sampler_iter_state") or {}):
+        inner["samples_yielded"] = batches * prepared.batch_sampler.batch_size
 
 
 def shuffles(prepared: Any) -> bool:
@@ -99,6 +120,7 @@ def as_dispatched(prepared: Any, items: Iterator[Any]) -> Iterator[Any]:
         with suppress(TypeError, RuntimeError):
             sizes = list(map(_size, hand))
             size, rest = divmod(sum(sizes), workers)
+            prepared.remainder = sum(sizes)  # `gather_for_metrics` reads the last round's.
             if sizes != [size] * workers:
                 ahead = list(islice(items, int(rest > 0)))
                 fills = bool(rest and not ahead and not prepared._drop_last)
@@ -145,6 +167,11 @@ class _Rounds(Sampler[list[int]]):
             inner.set_epoch(epoch)  # type: ignore[union-attr]
 
 
+def _once(items: Iterator[int]) -> Iterator[int]:
+    """A sampler that is its own iterator may begin again if it is read past its end."""
+    yield from map(next, repeat(items))
+
+
 class _Evened(Sampler[int]):
     """Cut short, or filled from its own start, so that each worker has as many whole batches."""
 
@@ -156,7 +183,12 @@ class _Evened(Sampler[int]):
         return size - size % self._multiple if self._drops else size + -size % self._multiple
 
     def __iter__(self) -> Iterator[int]:
-        return islice(cycle(self.sampler), len(self))
+        return self._evened(iter(self.sampler), len(self))
+
+    def _evened(self, samples: Iterator[int], length: int) -> Iterator[int]:
+        yield from islice(cycle(rest := _once(samples)), length)
+        # A sampler may move on, or draw, after its last row. One that has no end is not followed.
+        deque(islice(rest, self._multiple), maxlen=0)
 
     def set_epoch(self, epoch: int) -> None:
         if hasattr(self.sampler, "set_epoch"):

@@ -6,34 +6,66 @@ without training. journal/session.md has the other options.
 
 import logging
 import math
+import os
 import sys
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from itertools import islice
+from pathlib import Path
 from typing import Any
 
 from torch import Tensor, nn
 from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
 
-from cotune.accelerate.data import follow_accelerate, shuffles, unprepare
-from cotune.core.errors import CotuneError
+from cotune.accelerate.catching_up import CatchUp, Place
+from cotune.accelerate.data import (
+    follow_accelerate,
+    note_place,
+    share_generators,
+    shuffles,
+    unprepare,
+)
+from cotune.core.errors import CotuneError, InputError
 from cotune.torch import Step
 from cotune.torch.adapter import TrainerAdapter, refuse
-from cotune.torch.checkpoint.parts import ModelPart, PassingBuffers
-from cotune.torch.holding import copied
+from cotune.torch.generators import helpers_of
+from cotune.torch.holding import Copies, copied
 from cotune.torch.tools import at_exit
 from cotune.torch.update.rates import Rates
-from cotune.torch.update.several import GroupOptions
 
 _BUDGETS = {"epochs", "max_steps", "max_samples"}
 _SAY_END = "say where the loop ends, as in Accelerator(cotune={'epochs': 3}) or {'max_steps': 900}"
+_NO_BACKWARD = (
+    "call accelerator.backward for each training batch; to read that loader for any "
+    "other purpose, do so under torch.no_grad()"
+)
 
 _log = logging.getLogger(__name__)
 
 
 class _Job(TrainerAdapter):
+    """It does not hear what the script says of the past."""
+
     script_steps = True
+    catch_up: CatchUp | None = None
+
+    def __init__(self, place: Place, *parts: Any, **options: Any) -> None:
+        place.job = self
+        super().__init__(*parts, own={"place": place}, **options)
+
+    def stop(self, *, reached_target: bool = False) -> None:
+        if not self.catch_up:
+            super().stop(reached_target=reached_target)
+
+    def report(self, held_out_loss: float) -> None:
+        if not self.catch_up:
+            super().report(held_out_loss)
+
+    def export(self, folder: str | Path) -> None:
+        if not self.catch_up:
+            super().export(folder)
 
     def make_rates(self, *parts: Any) -> Rates:
         return Rates(*parts)
@@ -46,7 +78,7 @@ class Loop:
         for name in "max_accumulation", "max_global_batch", "extra_training":
             refuse(f"{name} with no budget", options.get(name) and not self._knows_end, _SAY_END)
         self.loader: Any = None
-        self.job: TrainerAdapter | None = None
+        self.job: _Job | None = None
         self._running, self._update = ExitStack(), ExitStack()
         self._step: Step[Any] | None = None
         # How often the script has begun to read the loader.
@@ -55,38 +87,138 @@ class Loop:
         self._weight: int | None = None
         self._unstepped: list[Optimizer] = []
         self._deferred: list[Callable[[], None]] = []
-        # While it catches up: all that the loop may change, each with its state in the checkpoint.
-        self._restored: list[tuple[Any, Any]] | None = None
+        self._place = Place()
+        # The script has used `accumulate`; and this launch began from a checkpoint.
+        self.accumulates = self.has_resumed = False
+        # It holds a copy while the script is away from the loader, and then tells what has changed.
+        self._away, self._changed = ExitStack(), Copies()
+        # The last epoch whose closing code changed the job's state; and the job's progress then.
+        self._changed_in = -1
+        self._progress: object = None
+        self._replays = False
 
     @property
-    def is_catching_up(self) -> bool:
-        return self._restored is not None
+    def catch_up(self) -> CatchUp | None:
+        return self.job.catch_up if self.job else None
+
+    def mutes_save(self) -> bool:
+        """If so, an earlier launch has made this one, with the weights of that time."""
+        if self.catch_up:
+            self.catch_up.has_muted_a_save = True
+        return bool(self.catch_up)
 
     def epoch(self, as_stock: Callable[[], Iterator[Any]]) -> Iterator[Any]:
         job, epoch, self._passes = self.job or self._start(), self._passes, self._passes + 1
-        self._end_batch()
-        if self._restored is not None:
-            done = None if epoch < job.progress.epoch else job.batches_done
-            yield from () if self._knows_end or done == 0 else self._replay(as_stock(), done)
-            if done is None:
+        with self._ending_at_errors():
+            try:
+                yield from self._pass(job, epoch, as_stock)
+            except GeneratorExit:
+                if self._passes == epoch + 1 and job.is_running and not self._unstepped:
+                    self._leave_early(job, epoch)
+                raise
+            finally:
+                while self.loader in self.loader.gradient_state.dataloader_references:
+                    self.loader.end()
+
+    def _pass(self, job: _Job, epoch: int, as_stock: Callable[[], Iterator[Any]]) -> Iterator[Any]:
+        if past := job.catch_up:
+            if epoch > past.epoch:
+                raise past.refuse_end("an epoch")
+            yield from self._replay(past, as_stock, past.batches if epoch == past.epoch else None)
+            if epoch < past.epoch:
                 return
-            self._stop_catching_up()
-        if job.progress.epoch < epoch:  # The script has left the last one by a `break`.
-            job.end_epoch()
-        try:
+            self._arrive(job)
+        elif job.is_running:
+            self._come_back(job, epoch)
+        # A script that is given no batch again cannot repeat its `break`.
+        if not (past and past.was_left and not self._replays):
+            self.loader.begin()
             while job.is_running and job.progress.epoch <= epoch:
                 if step := job.next_step():
+                    self._refuse_lost_changes(job)
                     yield from self._batches(job, step)
                 else:
                     self._running.close()
-            if job.progress.finished:
-                self.finish()
+        if job.progress.finished:
+            self.finish()
+        else:
+            self._leave(job)
+
+    def _leave(self, job: _Job) -> None:
+        """What the script now does is in no checkpoint until a further step is done."""
+        job.drop_copy()
+        job.buffers.catch_up()
+        job.accept_weights()
+        self._changed = self._away.enter_context(job.holding.over_opening(untrained=True))
+        self._away.enter_context(job.drawing_on())
+
+    def _leave_early(self, job: _Job, epoch: int) -> None:
+        """By a `break`, or by an error."""
+        if past := job.catch_up:
+            if epoch != past.epoch or not (past.is_at_place or self.loader.end_of_dataloader):
+                return
+            self._arrive(job)
+        if self._open_step:
+            job.buffers.undo()
+        if job.progress.position and not job.progress.finished:
+            self._place.say("left")
+        self._leave(job)
+
+    def _come_back(self, job: _Job, epoch: int) -> None:
+        job.refuse_changes()
+        self.end_update()
+        share_generators(self.loader)
+        self._away.close()
+        changed, self._changed = self._changed, Copies()
+        if changed.weights or changed.states.keys() - {"data"}:
+            self._changed_in = epoch - 1
+        if step := self._open_step:
+            self._drop(job, step)
+        if job.progress.epoch < epoch and not job.progress.finished:  # It was left by a `break`.
+            if not self._place.word:  # The script has kept its iterator, so there is no copy.
+                self._place.say("closed")
+            job.end_epoch()
+        if job.progress.finished:
+            self.finish()
+
+    def _drop(self, job: _Job, step: Step[Any]) -> None:
+        """Stock would carry its gradient into the next epoch, which no step of a job spans."""
+        if self._weight and not job.progress.position:
+            raise CotuneError(_NO_BACKWARD)
+        why = "its batches do not fill the accumulation, and no step spans two epochs"
+        refuse("a break before an epoch's first update", not job.progress.position, why)
+        self._weight, step.micro_batches = None, 0
+        job.buffers.begin()  # The empty round must not undo what the script has since written.
+        step.forget()
+        self._place.say("closed")
+        job.holding.release()
+        step.commit()
+
+    @property
+    def _open_step(self) -> Step[Any] | None:
+        return self._step if self._step and not self._step.committed else None
+
+    def _refuse_lost_changes(self, job: _Job) -> None:
+        """The script cannot go back with the job. A relaunch runs that code again."""
+        if job.progress is not self._progress and self._place.epoch <= self._changed_in:
+            raise CotuneError(
+                f"the job has gone back to step {job.global_step}, and so lost what the script "
+                f"changed after epoch {self._changed_in}: launch it again"
+            )
+        self._progress = job.progress
+
+    @contextmanager
+    def _ending_at_errors(self) -> Iterator[None]:
+        try:
+            yield
         except Exception:
+            if self.catch_up:
+                self.catch_up.close()
             self._running.__exit__(*sys.exc_info())
             raise
 
     def backward(self, loss: Tensor) -> None:
-        if self.is_catching_up:
+        if self.catch_up:
             return
         if not (self.job and self._step and (weight := self._weight)):
             raise CotuneError(
@@ -107,13 +239,16 @@ class Loop:
             self._unstepped.remove(optimizer)
             if not self._unstepped:
                 self.end_update()
+        elif self._open_step and self._accelerator.gradient_accumulation_steps > 1:
+            why = "stock would step for each batch. Put the step in `accelerator.accumulate(model)`"
+            refuse("gradient_accumulation_steps with no accumulate", not self.accumulates, why)
 
     def step_scheduler(self, stock: Callable[..., None], *args: Any, **kwargs: Any) -> None:
         """After a larger batch it moves on by several steps, and after an aborted one by none."""
         if self._unstepped:  # Another optimizer's rates are still scaled for this update.
             return self._deferred.append(partial(self.step_scheduler, stock, *args, **kwargs))
         step = self._step if self._accelerator.step_scheduler_with_optimizer else None
-        for _ in range(step.schedule_steps if step and step.committed else not self.is_catching_up):
+        for _ in range(step.schedule_steps if step and step.committed else not self.catch_up):
             stock(*args, **kwargs)
 
     def end_update(self) -> None:
@@ -132,49 +267,74 @@ class Loop:
 
     def finish(self) -> None:
         """Saves the job, and ends it on all ranks."""
-        self._stop_catching_up()
-        with self._running:
-            if self.job and self.job.is_running:
-                self.end_update()
-                if self._step and not self._step.committed:
-                    self.job.end_now()
-                self.job.next_step(ends=lambda: True)
+        if not ((job := self.job) and job.is_running):
+            return
+        with self._ending_at_errors():
+            if past := job.catch_up:
+                is_harmless = job.progress.finished and not past.has_muted_a_save
+                if not (is_harmless or past.is_over(self._passes)):
+                    raise past.refuse_end("its training")
+                self._arrive(job)
+            self.end_update()
+            if self._place.word == "left" and job.progress.epoch + 1 != job.goal.epochs:
+                self._place.say("")  # That `break` ended the training, and a longer one goes on.
+            with job.holding.to_the_end():
+                if self._open_step:
+                    job.end_now()
+                job.boundary.is_done = False  # The copy that `step_done` has made stays.
+                job.next_step(ends=lambda: True)
+        self._running.close()
+        self._away = ExitStack()
+        job.holding.release()
 
-    def _start(self) -> TrainerAdapter:
+    def _start(self) -> _Job:
         accelerator, options = self._accelerator, self._options
+        share_generators(self.loader)
         models, (loader, sharded) = accelerator._models, unprepare(self.loader)
         schedulers = (each.scheduler for each in accelerator._schedulers)
         saved = enumerate((*schedulers, *accelerator._custom_objects))
         shared = {f"object {number}": each for number, each in saved} | options.get("shared", {})
+        objects = *shared.values(), *options.get("state", {}).values()
+        first = [(it, copied(it.state_dict())) for it in objects if hasattr(it, "state_dict")]
         self.job = job = _Job(
+            self._place,
             models[0] if len(models) == 1 else nn.ModuleList(models),
             [each.optimizer for each in accelerator._optimizers],
             loader,
             accumulation=accelerator.gradient_accumulation_steps,
             sharded=sharded,
-            own={},
             **{"iid_data": shuffles(self.loader), **options, "shared": shared},
         )
         follow_accelerate(job, accelerator, self.loader, loader, "broadcast_buffers")
+        job.fix(gradient_accumulation_steps=lambda: accelerator.gradient_accumulation_steps)
+        is_uneven = (job.data.per_epoch or 1) % accelerator.gradient_accumulation_steps
+        spans = is_uneven and not accelerator.gradient_state.sync_with_dataloader
+        refuse("sync_with_dataloader=False", spans, "no step of a job spans two epochs")
         with ExitStack() as joined:
             joined.enter_context(job.running())
             job.join()
             self._running.enter_context(job.begin_training(hooks_lag=lambda: True))
             self._running.enter_context(joined.pop_all())
         at_exit(self._finish_at_exit)
-        if job.progress.step:
-            parts = (
-                ModelPart(job.model),
-                PassingBuffers(job.model, job.buffers),
-                GroupOptions(job.rates.optimizer),
-            )
-            objects = *parts, *shared.values(), *options.get("state", {}).values()
-            stateful = (each for each in objects if hasattr(each, "state_dict"))
-            self._restored = [(each, copied(each.state_dict())) for each in stateful]
-            if not self._knows_end and job.rank == 0:
+        self._progress, self.has_resumed = job.progress, bool(job.progress.step)
+        if self.has_resumed:
+            job.catch_up = CatchUp(self._place, first)
+            self._replays = not self._knows_end or self._has_unsaved_scheduler(objects)
+            if self._replays and job.rank == 0:
                 words = "the loop repeats its forward passes up to step %d. To skip that, %s"
-                _log.warning(words, job.progress.own_steps, _SAY_END)
+                remedy = "prepare a new job's scheduler" if self._knows_end else _SAY_END
+                _log.warning(words, job.progress.own_steps, remedy)
         return job
+
+    def _has_unsaved_scheduler(self, saved: Collection[object]) -> bool:
+        """Its count is then one of the loop's own variables. Any scheduler leaves `initial_lr`."""
+        held = (it for each in saved for it in helpers_of(each, "saved").values())
+        known = [it.optimizer.param_groups for it in held if isinstance(it, LRScheduler)]
+        return any(
+            "initial_lr" in each.param_groups[0]
+            and all(each.param_groups is not it for it in known)
+            for each in self._accelerator._optimizers
+        )
 
     def _batches(self, job: TrainerAdapter, step: Step[Any]) -> Iterator[Any]:
         own, self._step = self._accelerator.gradient_accumulation_steps, step
@@ -183,34 +343,41 @@ class Loop:
         weight = len(step.peek(own)) if step.is_own else int(min(own, left))
         for batch in step:
             self._weight, self._accelerator.sync_gradients = weight, not step.has_more
+            self.loader.end_of_dataloader = not (step.has_more or job.data.more)
+            note_place(self.loader, job.batches_done + step.taken - len(step.loaded))
             yield batch
-            self._end_batch()
+            if self._weight:
+                raise CotuneError(_NO_BACKWARD)
+            self.end_update()
+            job.refuse_changes()
         if not step.committed:  # This worker had no batch.
             raise CotuneError("all workers must have as many batches: leave even_batches on")
         self._step = None
 
-    def _end_batch(self) -> None:
-        if self._weight:
-            raise CotuneError(
-                "call accelerator.backward for each training batch; to read that loader for any "
-                "other purpose, do so under torch.no_grad()"
-            )
-        self.end_update()
-
-    def _replay(self, batches: Iterator[Any], most: int | None) -> Iterator[Any]:
+    def _replay(
+        self, past: CatchUp, as_stock: Callable[[], Iterator[Any]], most: int | None
+    ) -> Iterator[Any]:
         own = self._accelerator.gradient_accumulation_steps
-        for number, batch in enumerate(islice(batches, most), 1):
-            self._accelerator.sync_gradients = number % own == 0 or self.loader.end_of_dataloader
+        past.given, past.has_muted_a_save = 0, False
+        for batch in islice(as_stock(), most if self._replays else 0):
+            past.given += 1
+            is_last = self.loader.end_of_dataloader
+            self._accelerator.sync_gradients = past.given % own == 0 or is_last
             yield batch
-        if most:
-            self.loader.end()
 
-    def _stop_catching_up(self) -> None:
-        restored, self._restored = self._restored, None
-        for each, state in restored or ():
-            each.load_state_dict(state)
+    def _arrive(self, job: _Job) -> None:
+        past, job.catch_up = job.catch_up, None
+        assert past
+        past.arrive()
 
     def _finish_at_exit(self) -> None:
         """After an error, or in the middle of a batch, the job saves only what it can trust."""
         if not (hasattr(sys, "last_value") or self._weight or self._unstepped):
-            self.finish()
+            try:
+                self.finish()
+            except InputError as error:  # Python would only print it, and exit with 0.
+                _log.error("%s", error)
+                sys.stdout.flush()
+                os._exit(1)
+        elif self.job and self._step:  # The error may have cut the script's work for it short.
+            self.job.holding.release()

@@ -176,18 +176,11 @@ class TrainerAdapter(Job[Any]):
 
     def _share_weights(self) -> None:
         """As DDP does, before any hook can copy them. The job would only at its first step."""
-        tensors = list(chain(self.model.parameters(), self.model.buffers()))
-        digests = [tuple(map(digest, tensors))] * self.workers
-        dist.all_gather_object(digests, digests[0])
-        if len(set(digests)) == 1:
+        if not (differing := differing_by_rank(self.model)):
             return
-        buffers = dict(self.model.named_buffers())
-        for place, name in enumerate(buffers, len(tensors) - len(buffers)):
-            if len({each[place] for each in digests}) > 1:
-                self._refuse_own_buffers(name)
-        for tensor in tensors:
-            dist.broadcast(whole := tensor.detach().contiguous(), 0)
-            tensor.detach().copy_(whole)
+        for name in sorted(differing.keys() & dict(self.model.named_buffers())):
+            self._refuse_own_buffers(name)
+        take_from_rank_0(differing.values())
         super().join()  # It notes the weights that it would save.
 
     @property
@@ -208,6 +201,10 @@ class TrainerAdapter(Job[Any]):
     def end_epoch(self) -> None:
         """Drops the rest of the epoch. Call it between steps, on every rank."""
         self.drop_copy()
+        # The last step of a whole epoch carries these. Stock Accelerate broadcasts them too.
+        if self.has_group and all(generators := [self.data.offer()]):
+            dist.broadcast_object_list(generators)
+            self.data.adopt(*generators)
         self.progress.pass_data(0, epoch_ends=True)
         self.progress.finished |= self.goal.met(self.progress)
 
@@ -275,6 +272,21 @@ class _BookedAs(torch.autograd.Function):
     @staticmethod
     def backward(_: Any, *gradients: Tensor) -> tuple[Tensor, None]:
         return gradients[0], None
+
+
+def differing_by_rank(model: torch.nn.Module) -> dict[str, Tensor]:
+    """Of its parameters and buffers. Call it on all ranks."""
+    tensors = dict(chain(model.named_parameters(), model.named_buffers()))
+    digests = [tuple(map(digest, tensors.values()))] * dist.get_world_size()
+    dist.all_gather_object(digests, digests[0])
+    by_tensor = zip(tensors.items(), zip(*digests, strict=True), strict=True)
+    return dict(named for named, by_rank in by_tensor if len(set(by_rank)) > 1)
+
+
+def take_from_rank_0(tensors: Iterable[Tensor]) -> None:
+    for tensor in tensors:
+        dist.broadcast(whole := tensor.detach().contiguous(), 0)
+        tensor.detach().copy_(whole)
 
 
 def has_own_hook(owners: Iterable[object], hook: str, library: str) -> bool:

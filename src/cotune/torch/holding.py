@@ -7,8 +7,9 @@ step, which a relaunch does again.
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from copy import copy, deepcopy
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
+from itertools import starmap
 from operator import attrgetter
 from typing import Any
 
@@ -23,6 +24,7 @@ from cotune.torch.learner import Learner
 from cotune.torch.tensors import memory
 from cotune.torch.tensors.hashes import Hashed
 from cotune.torch.tensors.memory import address, are_equal
+from cotune.torch.tools import swapped
 from cotune.torch.update.optimizers import is_stock, tensors_in
 from cotune.torch.update.several import Options, swap_options
 
@@ -33,7 +35,7 @@ _SPARE_BYTES = 256 << 20
 
 @dataclass(frozen=True)
 class Copies:
-    # By part, or a function that gives it. The model's is without its parameters, which the job's
+    # By part, or a function that gives it. The model's only names its parameters, which the job's
     # hash must see.
     states: dict[str, Any] = field(default_factory=dict)
     weights: dict[Tensor, Tensor] = field(default_factory=dict)
@@ -53,14 +55,14 @@ class Holding:
     """What it holds lapses when the job takes a step, or loads a checkpoint."""
 
     def __init__(self, learner: Learner[Any], model: nn.Module) -> None:
-        self._learner, self._model = learner, model
+        self._learner, self._weights = learner, list(model.parameters())
         self._optimizer = learner.updater.schedule.optimizer
         self._parts: dict[str, Stateful] = {}
         self._progress, self._step = learner.state.progress, -1
         # For a save, and for an abort of the step under way.
         self._held = self._undo = Copies()
         # An epoch or a step has begun since the last commit.
-        self._has_begun = False
+        self._has_begun = self._is_final = False
         self.untrained = _Untrained(learner.gradients.frozen, learner.gradients.parameters)
         self._trained = _InStepWrites(self._mark_weights)
         self._optimizer_state = _InStepWrites(partial(_mark, self._count_writes))
@@ -83,14 +85,18 @@ class Holding:
         return _Held(self, name, part)
 
     @contextmanager
-    def over_opening(self) -> Iterator[None]:
-        """Of an epoch. What changes in here is held until the epoch's first step is committed."""
-        now, before = self._copy(without=self.frozen), self._holds()
+    def over_opening(self, untrained: bool = False) -> Iterator[Copies]:
+        """Of an epoch. What changes in here is held until the epoch's first step is committed.
+
+        It gives those copies, which it fills as it ends.
+        """
+        now, before, changed = self._copy(self.frozen, untrained), self._holds(), Copies()
         self._held, self._has_begun = before.before(now), True
-        yield
-        states = {name: it for name, it in now.states.items() if not is_same(it, self._now(name))}
-        weights = {it: old for it, old in now.weights.items() if not are_equal(it, old)}
-        self._held = before.before(Copies(states, weights, now.options))
+        yield changed
+        states, weights = now.states.items(), now.weights.items()
+        changed.states.update({name: it for name, it in states if not is_same(it, self._now(name))})
+        changed.weights.update({it: old for it, old in weights if not are_equal(it, old)})
+        self._held = before.before(replace(changed, options=now.options))
 
     @contextmanager
     def over_evaluation(self, in_step: bool, averages: bool = False) -> Iterator[None]:
@@ -118,6 +124,32 @@ class Holding:
 
     def hold_everything(self) -> None:
         self.hold(self._copy(without=(), untrained=True))
+
+    def put_back(self, only: Collection[str] | None = None) -> None:
+        """The weights, and all parts or `only` some. The data goes back as it is next read."""
+        held = self._holds()
+        for weight, old in held.weights.items():
+            if not are_equal(weight, old):
+                weight.data.copy_(old)
+        for name in only or held.states:
+            if name != "data" and not is_same(held.states[name], self._now(name)):
+                self._parts[name].load_state_dict(self.state_of(name))
+        self._learner.updater.schedule.note_position()
+
+    @contextmanager
+    def to_the_end(self) -> Iterator[None]:
+        """The job ends in here, as the copies have it. They outlast its last, empty round."""
+        self._holds()
+        with swapped(self, _is_final=True), self.earlier_weights():
+            yield
+
+    @property
+    def has_other_model(self) -> bool:
+        """Than its copy: the script has merged an adapter, say, or cast the weights."""
+        if not (held := self._holds().states.get("model")):
+            return False
+        is_renamed = held["rest"].keys() != self._now("model")["rest"].keys()
+        return is_renamed or not all(starmap(_is_alike, self._held.weights.items()))
 
     @property
     def has_copy(self) -> bool:
@@ -183,23 +215,30 @@ class Holding:
         self._holds()
         if self._has_begun:
             self._look()
-        later = _copies(self._held.weights)
-        for weight, old in self._held.weights.items():
-            weight.data.copy_(old)
+        held = self._held.weights
+        recast = {it: it.data for it, old in held.items() if not _is_alike(it, old)}
+        for weight in recast:
+            weight.data = held[weight].clone()
+        later = _copies(it for it, old in held.items() if not are_equal(it, old))
+        for weight in later:
+            weight.data.copy_(held[weight])
         yield
         for weight, old in self._holds().weights.items():
-            new = later[weight]
+            new = later.get(weight)
             if not are_equal(weight, old):  # A streaming job may have moved them meanwhile.
-                new += weight.data - old
+                new = None if new is None else new + (weight.data - old)
                 old.data = weight.detach().clone()
-            weight.data.copy_(new)
+            if weight in recast:
+                weight.data = recast[weight]
+            elif new is not None:
+                weight.data.copy_(new)
 
     def state_of(self, name: str) -> Mapping[str, Any]:
         part, held = self._parts[name], self._holds().states.get(name)
         held = held() if callable(held) else held
         if name == "model" and held:
-            state: Any = copy(part.state_dict())
-            state.update({key: value for key, value in held.items() if key in state})
+            state: Any = copy(held["rest"])
+            state.update({key: self._weights[at].detach() for key, at in held["weights"].items()})
             return state  # type: ignore[no-any-return]
         if name == "optimizer" and held is None and self._held.options:
             present = swap_options(self._optimizer, self._held.options)
@@ -220,7 +259,8 @@ class Holding:
         self._holds()
         moved = self.untrained.look()
         if moved is None and self._has_begun:
-            self._lost = "frozen parameters"
+            is_held = all(it in self._held.weights for it in self.untrained.weights)
+            self._lost = self._lost if is_held and not self._undo.options else "frozen parameters"
         elif moved and self._has_begun:
             first = Copies(weights=moved)
             self._held, self._undo = self._held.before(first), self._undo.before(first)
@@ -268,12 +308,16 @@ class Holding:
         state = self._parts[name].state_dict()
         if name != "model":
             return state
-        weights = {address(each) for each in self._model.parameters()}
-        return {key: it for key, it in state.items() if _address(it) not in weights}
+        places = {_view(each): place for place, each in enumerate(self._weights)}
+        views = {key: view for key, it in state.items() if (view := _view(it))}
+        weights = {key: places[view] for key, view in views.items() if view in places}
+        rest: Any = copy(state)
+        rest.update(dict.fromkeys(weights))
+        return {"weights": weights, "rest": rest}
 
     def _holds(self) -> Copies:
         progress = self._learner.state.progress
-        if progress is not self._progress or progress.step != self._step:
+        if progress is not self._progress or (progress.step != self._step and not self._is_final):
             self._progress, self._step = progress, progress.step
             self.release()
         return self._held
@@ -392,7 +436,11 @@ def is_same(one: object, other: object) -> bool:
     return fingerprint({"it": one}, "held")[0] == fingerprint({"it": other}, "held")[0]
 
 
-def _address(value: object) -> int | None:
+def _is_alike(one: Tensor, other: Tensor) -> bool:
+    return (one.dtype, one.shape, one.device) == (other.dtype, other.shape, other.device)
+
+
+def _view(value: object) -> tuple[object, ...] | None:
     if isinstance(value, Tensor) and value.layout == torch.strided and value.numel():
-        return address(value)
+        return (at, value.dtype, value.shape, value.stride()) if (at := address(value)) else None
     return None

@@ -11,7 +11,7 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 from transformers.optimization import GreedyLR
 from transformers.trainer_utils import has_length
 
-from cotune.accelerate.data import follow_accelerate, shuffles, unprepare
+from cotune.accelerate.data import follow_accelerate, share_generators, shuffles, unprepare
 from cotune.core.errors import InputError
 from cotune.torch import Step, StepResult
 from cotune.torch.adapter import TrainerAdapter, has_own_hook, refuse
@@ -54,6 +54,8 @@ class Loop:
             shared["scheduler"], scheduler = scheduler, None
         self._evaluations = Evaluations(args.process_index)
         loader, sharded = unprepare(prepared)
+        if sharded:  # Or else the job deals from one order.
+            share_generators(prepared)
         self._optimizer, self._streams = trainer.optimizer.optimizer, False
         self.job = TrainerAdapter(
             trainer.model,

@@ -313,10 +313,10 @@ class Reader:
             self.resume_processes(epoch, mark, layout)
             self._tell_again(epoch, states, draws.told, mark.generators | own)
             draws.epoch = epoch
-            if self.stateful and mark.cursors:
+            if self.stateful and any(map(self.stateful.holds_place, mark.cursors.values())):
                 number = max(number for number in mark.cursors if number <= done)
                 self.stateful.start, draws.digest = (number, mark.cursors[number]), None
-            elif epoch and self._lasting.hide_order:
+            elif epoch and self._lasting.hide_order and not self.stateful:
                 draws.digest = None
             with suppress(OtherOrder):
                 tape = Tape(self.order(draws, epoch, True, refit), self._generators)

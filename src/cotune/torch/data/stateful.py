@@ -6,7 +6,7 @@ from typing import Any, TypeAlias
 
 import msgspec
 from msgspec.structs import replace
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, IterableDataset
 
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint import snapshots
@@ -35,7 +35,7 @@ class StatefulParts:
         # Of those that give an order, before any reading.
         self.unread: PartStates = {}
         for path, part in parts.items():
-            if type(part).__module__.startswith("torchdata.") and isinstance(part, DataLoader):
+            if _is_torchdatas(part):
                 continue  # Asking would open it, and a replay does as well.
             try:
                 state, self.parts[path] = _pack(path, part), part
@@ -117,6 +117,21 @@ class StatefulLoader:
             for number, it in self._cursors.items()
         }
 
+    def holds_place(self, cursor: Cursor) -> bool:
+        """If not, its epoch is read again.
+
+        torchdata miscounts what it skips of a stream that has no state, and the state of one of
+        Hugging Face's leaves out a shuffle's buffer.
+        """
+        loader = self._loader
+        if not (_is_torchdatas(loader) and isinstance(loader.dataset, IterableDataset)):
+            return True
+        if hasattr(loader.dataset, "state_dict"):
+            return anatomy.has_state(loader.dataset)
+        state = cursor.unpacked()
+        by_process = state.get("_snapshot", {}).get("_worker_snapshots", {"": state}).values()
+        return any((it.get("fetcher_state") or {}).get("dataset_iter_state") for it in by_process)
+
     def keep_last(self, cursors: int) -> None:
         self._cursors = dict([*self._cursors.items()][-cursors:])
 
@@ -173,6 +188,11 @@ class StatefulLoader:
         if self._batches is None:
             self._batches = iter(self._loader)
         return next(self._batches, _END)
+
+
+def _is_torchdatas(loader: object) -> bool:
+    home = getattr(getattr(type(loader), "state_dict", None), "__module__", None) or ""
+    return home.startswith("torchdata.") and isinstance(loader, DataLoader)
 
 
 def _pack(path: str, part: Any) -> bytes:

@@ -1,0 +1,107 @@
+"""A relaunch runs the script's loop up to its checkpoint, as that lacks the loop's own variables.
+
+All state is loaded at the place in the script where it was saved, and nothing earlier counts.
+"""
+
+from collections.abc import Iterable
+from contextlib import ExitStack
+from typing import Any, Literal
+
+from cotune.accelerate.own_saves import refusing_saves
+from cotune.core.errors import InputError
+from cotune.torch.adapter import TrainerAdapter
+
+_SKIP = (
+    "Skip the epochs that are past: add `if accelerator.is_catching_up: continue` just after the "
+    "loop over batches, and before any evaluation or save inside it"
+)
+
+Word = Literal["", "left", "closed"]
+
+
+class Place:
+    """Where in the script a checkpoint is, beyond what its progress says.
+
+    One at an epoch's end is from before the code that closes the epoch, unless it is "closed".
+    One in mid-epoch is from inside the loop over batches, unless the script has "left" that.
+    """
+
+    job: TrainerAdapter
+
+    def __init__(self) -> None:
+        self._word: Word = ""
+        self._said_at = 0.0
+
+    @property
+    def word(self) -> Word:
+        """It lapses with the next batch."""
+        return self._word if self._word and self._said_at == self.job.progress.batches_seen else ""
+
+    def say(self, word: Word) -> None:
+        self._word, self._said_at = word, self.job.progress.batches_seen
+
+    @property
+    def epoch(self) -> int:
+        """The first whose closing code the job's state has not seen."""
+        progress = self.job.progress
+        is_owed = progress.epoch and not progress.position and self.word != "closed"
+        return progress.epoch - bool(is_owed)
+
+    def state_dict(self) -> dict[str, Word]:
+        return {"word": self.word}
+
+    def load_state_dict(self, saved: Any, /) -> None:
+        """Up to 0.5.0, only a job that had spent its budget was saved before that code."""
+        is_spent = self.job.goal.met(self.job.progress)
+        self.say(saved["word"] if saved else "" if is_spent else "closed")
+
+
+class CatchUp:
+    """From the job's restore until the script comes to the checkpoint's place."""
+
+    def __init__(self, place: Place, first_states: Iterable[tuple[Any, Any]]) -> None:
+        """The script's objects go back to their `first_states`, to count as its variables do."""
+        self._job = job = place.job
+        self.epoch, self.was_left = place.epoch, place.word == "left"
+        # Of that epoch: the batches before the checkpoint, or None for all; and those given again.
+        self.batches = job.batches_done if self.epoch == job.progress.epoch else None
+        self.given = 0
+        # Since the loader was last read.
+        self.has_muted_a_save = False
+        job.holding.hold_everything()
+        for each, state in first_states:
+            each.load_state_dict(state)
+        job.holding.put_back(only=["model"])  # It may be one of them.
+        self._guard = ExitStack()
+        self._guard.enter_context(refusing_saves(self._refuse_save))
+
+    @property
+    def is_at_place(self) -> bool:
+        """If the script leaves the checkpoint's epoch now."""
+        return self.was_left or self.given == (self.batches or self._job.data.per_epoch)
+
+    def is_over(self, passes: int) -> bool:
+        """If the script ends now, having begun to read its loader so often."""
+        if self.batches == 0:
+            return passes == self.epoch
+        return passes == self.epoch + 1 and self.is_at_place
+
+    def arrive(self) -> None:
+        self.close()
+        self._job.holding.put_back()
+        self._job.holding.release()
+
+    def close(self) -> None:
+        self._guard.close()
+
+    def refuse_end(self, of_what: str) -> InputError:
+        return InputError(
+            f"the script ended {of_what} before it had caught up with the checkpoint of step "
+            f"{self._job.global_step}, as an early stop may on unchanging weights. {_SKIP}"
+        )
+
+    def _refuse_save(self, file: object) -> InputError:
+        return InputError(
+            f"the script would write {file} while it catches up, where the model holds the later "
+            f"weights of step {self._job.global_step}. {_SKIP}"
+        )

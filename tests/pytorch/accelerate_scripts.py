@@ -1,0 +1,172 @@
+"""A script for Accelerate with many habits, each of which runs well on the stock library."""
+
+import os
+import pickle
+import signal
+import time
+from copy import deepcopy
+from pathlib import Path
+
+import accelerate
+import torch
+from accelerate.utils import DataLoaderConfiguration, GradientAccumulationPlugin
+from safetensors.torch import save_file
+from torch.nn.functional import cross_entropy
+from torch.nn.utils import parametrizations, parametrize
+from torch.optim.lr_scheduler import ExponentialLR, LambdaLR
+from torch.utils.data import BatchSampler, DataLoader, RandomSampler, Sampler, TensorDataset
+
+from tests.pytorch.toys import classifier, points, weights
+
+ROWS = 44
+# Stock DDP can deadlock if it is freed after its process group.
+NEVER_FREED = []
+
+
+def make_accelerator(options, **arguments):
+    """With None for options, it is the stock one."""
+    os.environ |= {"LOCAL_RANK": os.environ["RANK"], "LOCAL_WORLD_SIZE": os.environ["WORLD_SIZE"]}
+    if options is None:
+        return accelerate.Accelerator(cpu=True, **arguments)
+    from cotune.accelerate import Accelerator
+
+    return Accelerator(cpu=True, cotune={"pin": (32, 2), **options}, **arguments)
+
+
+class Counter:
+    def __init__(self):
+        self.steps, self.best = 0, float("inf")
+
+    def state_dict(self):
+        return dict(vars(self))
+
+    def load_state_dict(self, state):
+        vars(self).update(state)
+
+
+class Windows(Sampler):
+    """It moves on after its last row, which fills a batch on each worker."""
+
+    start = 0
+
+    def __len__(self):
+        return 16
+
+    def __iter__(self):
+        yield from range(self.start, self.start + 16)
+        self.start += 8
+
+
+def make_loader(habits):
+    data = TensorDataset(*points(ROWS).dataset.tensors, torch.arange(ROWS))
+    if "windows" in habits:
+        return DataLoader(data, 4, sampler=Windows())
+    if "samples batches" in habits:
+        return DataLoader(data, None, sampler=BatchSampler(RandomSampler(data), 4, False))
+    return DataLoader(data, 4, shuffle="stateful loader" not in habits)
+
+
+def dump(state, path):
+    Path(path).write_bytes(pickle.dumps(state))
+
+
+OWN_SAVES = {"torch.save": torch.save, "save_file": save_file, "pickle": dump}
+
+
+def preempt(waits=False):
+    os.kill(os.getpid(), signal.SIGTERM)
+    time.sleep(600 * waits)
+
+
+def script(options, habits, folder, epochs=4, stop=None):
+    """An epoch has three steps on two workers. `stop` is a step, or an epoch's "evaluation N"."""
+    plugin = GradientAccumulationPlugin(num_steps=2)
+    config = DataLoaderConfiguration(use_stateful_dataloader="stateful loader" in habits)
+    accelerator = make_accelerator(
+        options, gradient_accumulation_plugin=plugin, dataloader_config=config
+    )
+    model = classifier(accelerator.process_index * ("seeds by rank" in habits), dropout=0.1)
+    model.insert(0, torch.nn.BatchNorm1d(8, affine=False))
+    parametrizations.weight_norm(model[1])
+    optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.9)
+    wrapped, optimizer, loader = accelerator.prepare(model, optimizer, make_loader(habits))
+    NEVER_FREED.append(wrapped)
+    found = {"first": weights(model), "rows": {}, "gathered": {}, "caught up": False}
+    counter = Counter()
+    record = Counter() if "unsaved best" in habits else counter
+    if "unsaved scheduler" in habits:
+        by_step, by_epoch = LambdaLR(optimizer, lambda step: 1 - step / 20), None
+    else:
+        by_step, by_epoch = None, ExponentialLR(optimizer, 0.7)
+    accelerator.register_for_checkpointing(counter, *filter(None, [by_epoch]))
+    if "loads" in habits:
+        accelerator.load_state(folder / "state")
+    for epoch in range(epochs):
+        wrapped.train()
+        for number, (inputs, labels, rows) in enumerate(loader, 1):
+            with accelerator.accumulate(wrapped):
+                accelerator.backward(cross_entropy(wrapped(inputs), labels))
+                optimizer.step()
+                optimizer.zero_grad()
+            found["rows"].setdefault(epoch, []).extend(rows.tolist())
+            gathered = accelerator.gather_for_metrics(rows).tolist()
+            found["gathered"].setdefault(epoch, []).extend(gathered)
+            if accelerator.sync_gradients:
+                counter.steps += 1
+                if by_step:
+                    by_step.step()
+                if counter.steps == 2 and "stateful loader" in habits:
+                    accelerator.save_state(folder / "state")
+                if counter.steps == stop:
+                    preempt()
+            if f"breaks at {number}" in habits or f"ends at {counter.steps}" in habits:
+                break
+        if f"ends at {counter.steps}" in habits:
+            break
+        is_past = getattr(accelerator, "is_catching_up", False)
+        found["caught up"] |= is_past
+        if "skips" in habits and is_past:
+            continue
+        if by_epoch:
+            by_epoch.step()
+        if "resets" in habits:
+            optimizer.state.clear()
+            model[4].bias.data.mul_(0.5)
+        if "ramps" in habits:
+            accelerator.gradient_accumulation_steps = 3
+        wrapped.eval()
+        with torch.no_grad():
+            loss = sum(float(cross_entropy(model(x), y)) for x, y in points(ROWS))
+        if stop == f"evaluation {epoch}":
+            preempt(waits=True)
+        accelerator.save_model(wrapped, folder / f"epoch {epoch}")
+        if accelerator.is_main_process:
+            for name in OWN_SAVES.keys() & habits:
+                OWN_SAVES[name](model.state_dict(), folder / f"own {epoch}")
+        if loss < record.best:
+            record.best = loss
+            accelerator.save(model.state_dict(), folder / "best.safetensors", True)
+        elif "is impatient" in habits:
+            break
+    accelerator.save_state(folder / "final")
+    found["weights"] = weights(model)
+    if "merges" in habits:
+        parametrize.remove_parametrizations(model[1], "weight")
+    if "averages" in habits and accelerator.is_main_process:
+        model.load_state_dict({name: it // 2 for name, it in deepcopy(model.state_dict()).items()})
+    if "casts" in habits:
+        model.bfloat16()
+    accelerator.end_training()
+    return found | {"delivered": weights(model), "steps": counter.steps}
+
+
+def without_accumulate(options, plugin):
+    accumulation = GradientAccumulationPlugin(num_steps=2, **plugin)
+    accelerator = make_accelerator(options, gradient_accumulation_plugin=accumulation)
+    model = classifier()
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    model, optimizer, loader = accelerator.prepare(model, optimizer, points(40))
+    for inputs, labels in loader:
+        accelerator.backward(cross_entropy(model(inputs), labels))
+        optimizer.step()
+    accelerator.end_training()
