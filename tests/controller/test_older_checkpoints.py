@@ -1,5 +1,7 @@
 """What is left to fork of a run that went bad, with the real collector."""
 
+from math import inf
+
 import pytest
 
 from cotune.controller.core import retention
@@ -81,12 +83,27 @@ async def test_older_checkpoints_make_room_for_new_ones(make, ends):
 
 @with_store
 async def test_so_they_do_in_a_store_that_tells_only_the_job_that_it_is_full(make):
-    runner, saved = await trained(world := make(), "job", 8)
+    runner, saved = await trained(world := make(), "job")
     _, others = await trained(world, "other", 8)
-    runner.do(runner.lead.ask_for_room(world.now))
-    await world.rest()
+    for left in range(len(await forkable(world, "job", saved)) - 1, 1, -1):
+        for _ in range(4):  # Each of its workers says so.
+            runner.do(runner.lead.ask_for_room(world.now))
+            world.settle()
+        await world.rest()
+        assert len(await forkable(world, "job", saved)) == max(left, 3)
+        runner.step(5)
     assert await forkable(world, "job", saved) == [each.step for each in saved[-3:]]
     assert len(await forkable(world, "other", others)) > 3
+
+
+@with_store
+async def test_a_workers_word_takes_none_from_a_store_that_says_how_much_room_it_has(make):
+    runner, saved = await trained(world := make(), "job", 8)
+    before = await forkable(world, "job", saved)
+    await run_short_of_room(world, inf)
+    runner.do(runner.lead.ask_for_room(world.now))
+    await world.rest()
+    assert await forkable(world, "job", saved) == before and len(before) > 3
 
 
 @pytest.mark.parametrize("made_room", [False, True])

@@ -22,6 +22,7 @@ from cotune.cluster.status import (
     supervised_reports,
     with_running_stores,
 )
+from cotune.cluster.store.membership import saved_members
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.messages import JOB
 from cotune.core.tickets import Ticket
@@ -109,7 +110,8 @@ def check_job_name(job: str) -> None:
 
 async def require_stopped(cluster: Cluster, lost: Collection[Node] = ()) -> None:
     """A node that still had the old secret would honour old tickets, so silence is not enough."""
-    cluster, reports = await as_it_runs(cluster)
+    saved = saved_members(map(cluster.disk, cluster.supervised))
+    cluster, reports = await as_it_runs(cluster.with_stores(saved))
     running = [
         str(node)
         for node in cluster.nodes

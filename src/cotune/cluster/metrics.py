@@ -2,15 +2,15 @@
 
 import asyncio
 from collections.abc import Iterator
-from math import inf
 
 from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from cotune.cluster.calls import NodeReport, Unreachable
 from cotune.cluster.model import Cluster, Node
-from cotune.cluster.status import supervised_reports
-from cotune.cluster.store.repair import COPIES
+from cotune.cluster.room import Room
+from cotune.cluster.status import as_it_runs
+from cotune.storage.checkpoints.nodes.directory import State
 
 _POLL_S = 10.0
 _STORE_GAUGES = {
@@ -24,7 +24,7 @@ _STORE_GAUGES = {
 
 class NodeMetrics(Collector):
     def __init__(self, cluster: Cluster) -> None:
-        self._cluster = cluster
+        self._cluster, self._room = cluster, Room()
         self._reports: dict[Node, NodeReport | Unreachable] = {}
 
     async def run(self) -> None:
@@ -33,13 +33,14 @@ class NodeMetrics(Collector):
             await asyncio.sleep(_POLL_S)
 
     async def refresh(self) -> None:
-        self._reports = await supervised_reports(self._cluster)
+        cluster, self._reports = await as_it_runs(self._cluster)
+        active = (each for each in cluster.store_members if each.state == State.ACTIVE)
+        reports = {each: self._reports.get(Node("store", each.number)) for each in active}
+        self._room.note({each: getattr(its, "spare_bytes", None) for each, its in reports.items()})
 
-    def spare_store_bytes(self) -> float:
-        """What uploads may still take, with their third copies. Infinite unless two have said."""
-        reports = (each for each in self._reports.values() if isinstance(each, NodeReport))
-        spare = sorted(each.spare_bytes for each in reports if each.spare_bytes is not None)
-        return min(sum(spare) / COPIES, sum(spare[:-1])) if len(spare) > 1 else inf
+    def spare_store_bytes(self) -> float | None:
+        """None of the user's own S3 service, which does not say."""
+        return None if self._cluster.file.checkpoints.s3 else self._room.spare_bytes
 
     def collect(self) -> Iterator[Metric]:
         serving = GaugeMetricFamily("cotune_node_serving", "1 while it serves", labels=["node"])

@@ -8,7 +8,6 @@ import contextlib
 import hmac
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterable
-from math import inf
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
@@ -55,8 +54,8 @@ class Stores(NamedTuple):
     access: Callable[[str], StoreAccess]
     # A job can write to its own bucket, so a record counts only with a seal made from this.
     key: bytes
-    # What uploads may still take, if the store says.
-    spare_bytes: Callable[[], float] = lambda: inf
+    # The most that uploads may still take. None of a store that does not say.
+    spare_bytes: Callable[[], float | None] = lambda: None
 
     def sealed(self, job: str, record: JobRecord) -> bytes:
         content = records.deflate(records.encode(record))
@@ -93,6 +92,15 @@ class _Look(NamedTuple):
     def has(self, record: JobRecord) -> bool:
         return _rank(record) in map(_rank, self.filed.values())
 
+    def earlier_than(self, record: JobRecord) -> list[str]:
+        """The keys of the records that it outdates."""
+        editions = self.contents.records.items()
+        keys = [key for edition, its in editions if edition < record.edition for key in its]
+        for key, other in self.filed.items():
+            if other.edition >= record.edition and _rank(other) < _rank(record):
+                keys += key, key + SYNCED
+        return keys
+
 
 class Collector:
     """The controller asks again to empty a job, but may never to trim one."""
@@ -106,7 +114,7 @@ class Collector:
         self._crossing: dict[str, Collect] = {}
         self._missed_since: dict[str, float] = {}
         self._busy: set[str] = set()
-        self._work = asyncio.Event()
+        self._work, self._rereading = asyncio.Event(), asyncio.Lock()
 
     def add(self, collect: Collect) -> None:
         self._due[collect.job] = collect
@@ -160,7 +168,7 @@ class Collector:
     async def file(self, job: str, record: JobRecord) -> None:
         """Return once the store has this record, or a later one."""
         async with self._turn(job):
-            await self._trim(job, record)
+            await self._trim(job, record, insists=True)
 
     @contextlib.asynccontextmanager
     async def _turn(self, job: str, patience: float | None = None) -> AsyncIterator[None]:
@@ -206,8 +214,7 @@ class Collector:
             if record is not None and not record.is_blank:
                 self._failed[job] = collect
             self._filed(job)
-            self._tell.failed(job)
-            _log.warning("collection_failed", job=job, why=str(error))
+            self._note_failure(job, error)
 
     async def _empty(self, job: str) -> None:
         look = await self._look(job, None)
@@ -219,7 +226,7 @@ class Collector:
         self._due.pop(job, None)
         self._tell.emptied(job)
 
-    async def _trim(self, job: str, record: JobRecord) -> None:
+    async def _trim(self, job: str, record: JobRecord, insists: bool = False) -> None:
         store, look = self._store(job), await self._look(job, record)
         contents, findings = look.contents, await self._survey(job, record, look)
         self._tell.surveyed(job, findings)
@@ -227,18 +234,41 @@ class Collector:
         is_in_doubt = not findings.holds(record) and (contents.snapshots or record.era != self._era)
         if findings.record or record.is_blank or is_in_doubt:
             return self._filed(job)
-        doomed = _superseded(record, contents)
+        doomed, outdated = _superseded(record, contents), look.earlier_than(record)
         try:
-            if not look.has(record):
+            # A listed record may lie in one pod alone. Only a put proves that it is safe.
+            if insists or outdated or not look.has(record):
                 await store.put_record(record.edition, self._stores.sealed(job, record))
             self._filed(job)
-            for edition, keys in contents.records.items():
-                doomed += keys if edition < record.edition else ()
-            for key, other in look.filed.items():
-                if other.edition >= record.edition and _rank(other) < _rank(record):
-                    doomed += key, key + SYNCED
+            doomed += outdated
         finally:  # A full store needs this most.
-            await store.delete(dict.fromkeys(doomed))
+            await self._delete(job, record, Contents(dict.fromkeys(doomed)))
+
+    async def _delete(self, job: str, record: JobRecord, doomed: Contents) -> None:
+        """Earlier snapshots go only once the newest checkpoint is shown to be whole."""
+        store, newest = self._store(job), record.checkpoints[-1:]
+        earlier = {
+            key
+            for position, keys in doomed.snapshots.items()
+            if newest and position < newest[0].position
+            for key in keys
+        }
+        if hashed(earlier):
+            # An ended job's only checkpoint has no other to stand in for it, so it is read.
+            rereads = record.has_ended and len(record.checkpoints) == 1
+            try:
+                async with self._rereading if rereads else contextlib.nullcontext():
+                    await store.require_whole(newest[0], rereads)
+            except StoreError as error:
+                doomed = Contents(key for key in doomed.keys if key not in earlier)
+                if not isinstance(error, StoreRefused):
+                    self._failed[job] = Collect(job, record)
+                self._note_failure(job, error)
+        await store.delete(doomed.keys)
+
+    def _note_failure(self, job: str, error: StoreError) -> None:
+        self._tell.failed(job)
+        _log.warning("collection_failed", job=job, why=str(error))
 
     def _filed(self, job: str) -> None:
         if job not in self._due:

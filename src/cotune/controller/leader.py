@@ -187,9 +187,9 @@ class Leader:
             self._fail()
 
     async def _watch_room(self) -> None:
-        while self._stores:
+        while self._stores and (spare_bytes := self._stores.spare_bytes()) is not None:
+            self._step(partial(self.controller.store_has_room, now(), spare_bytes))
             await asyncio.sleep(_ROOM_CHECK_S)
-            self._step(partial(self.controller.store_has_room, now(), self._stores.spare_bytes()))
 
     async def _survey(self, job: str) -> Findings | None:
         if self._collector is None:

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from cotune.controller.core import records
 from cotune.controller.core.findings import Findings
 from cotune.controller.core.work import Cancel
 from cotune.core.entries import Manifest, Shard
@@ -106,3 +107,19 @@ def test_it_is_acknowledged_though_a_relaunch_died_before_its_first_report(world
     world.find("done")
     assert world.record.checkpoints[-1].position == world.listed.position
     assert not check(world.history).violations
+
+
+@pytest.mark.parametrize("went_on", [False, True])
+def test_after_a_restore_it_is_acknowledged_unless_the_job_may_have_gone_on(world, went_on):
+    world.ledger[records.ERA] = b"restored"
+    world.elect()
+    world.now += 130
+    world.tick()
+    world.settle()
+    later = (replace(world.listed, generation=2, step=world.listed.step + 5),) * went_on
+    findings = Findings(strays=later, era="restored", crossings={world.listed.position: "done"})
+    world.do(world.controller.surveyed(world.now, world.first.name, findings))
+    world.settle()
+    newest = world.acknowledged if went_on else world.listed
+    assert world.record.checkpoints[-1].position == newest.position
+    assert world.record.may_be_behind("restored")

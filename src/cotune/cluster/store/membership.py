@@ -14,6 +14,8 @@ from cotune.cluster.checked import decode_checked, encode_checked
 from cotune.cluster.files import write_private
 from cotune.storage.checkpoints.nodes.directory import Member, merged
 
+FILE_NAME = "members.json"
+
 
 class _File(Struct):
     format: int = 1
@@ -22,12 +24,21 @@ class _File(Struct):
     configured: tuple[Member, ...] = ()
 
 
+def _read(path: Path) -> _File:
+    with contextlib.suppress(FileNotFoundError):
+        return decode_checked(path.read_bytes(), _File, needs_hash=True) or _File()
+    return _File()
+
+
+def saved_members(disks: Iterable[Path]) -> tuple[Member, ...]:
+    """What these nodes' disks know of the store, also while the nodes are stopped."""
+    return merged(*(_read(disk / FILE_NAME).members for disk in disks))
+
+
 class Membership:
     def __init__(self, path: Path, configured: tuple[Member, ...], number: int) -> None:
         self._path, self._configured, self._number = path, configured, number
-        self._saved = _File()
-        with contextlib.suppress(FileNotFoundError):
-            self._saved = decode_checked(path.read_bytes(), _File, needs_hash=True) or self._saved
+        self._saved = _read(path)
         self.members = self._saved.members
         versions = {each.number: each.version + 1 for each in self.members}
         edited = set(configured).difference(self._saved.configured)

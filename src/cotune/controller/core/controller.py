@@ -91,6 +91,8 @@ class Controller:
         self._unsaved: dict[Job, None] = {}
         # Jobs that must make room in the store, and how many older checkpoints each keeps.
         self._older_allowed: dict[str, int] = {}
+        # Otherwise only an upload that the store refuses shows it to be full.
+        self._is_room_measured = False
         self._launching: set[Job] = set()
         self._searches_skipped, self._rushed_until = -1, -inf
         self._batch = Batch()
@@ -154,8 +156,8 @@ class Controller:
         if job.pinned and not was_in_touch and (correction := self.tuner.correction(now, job)):
             job.propose(correction)
             owes = True
-        if report.needs_room and older_of(job.latest.checkpoints):
-            self._older_allowed[job.name], owes = 0, True
+        if report.needs_room and not self._is_room_measured and job.gives_room(now):
+            self._older_allowed[job.name], owes = len(older_of(job.latest.checkpoints)) - 1, True
         refusal = report.request and self._hear_request(job, report.request)
         self.links.count(job)
         if refusal and report.request:  # Another launch of the job may be training.
@@ -225,7 +227,8 @@ class Controller:
         return [*retries, *self._write(now)]
 
     def store_has_room(self, now: float, spare_bytes: float) -> list[Work]:
-        """Uploads may take this much more. If that is little, older checkpoints give way."""
+        """Uploads may take at most this much. If that is little, older checkpoints give way."""
+        self._is_room_measured = True
         jobs = [job for job in self.jobs.values() if not (keeps_all_checkpoints(job) or job.behind)]
         kept = {job.name: job.latest.checkpoints for job in jobs}
         allowed = older_allowed(kept, [job.name for job in jobs if job.live], spare_bytes)

@@ -16,6 +16,7 @@ from cotune.controller.core.records import JobRecord, success_in
 from cotune.controller.core.saved_trace import SavedTrace
 from cotune.controller.core.spoilage import Spoilage
 from cotune.controller.core.testimony import Testimony
+from cotune.controller.core.thinning import older_of
 from cotune.controller.core.trace import Trace
 from cotune.core.accounts import Account
 from cotune.core.configuration import Configuration, Grant, Position, Reason, Setting
@@ -35,6 +36,8 @@ from cotune.tuning.policy import Decision, JobView
 
 # Until then, a lead that only seemed to have exited may still come back and go on.
 FORSAKEN_AFTER_S = 600.0
+# For so long, refusals may be of uploads that began before a checkpoint's room was free.
+_FREEING_S = 2.0
 CANCELLED = Reason("cancelled", "an operator cancelled the job")
 
 
@@ -114,7 +117,7 @@ class Job:
         # A record is due even if no entry is.
         self.must_save = False
 
-        self._trial_began_at = now
+        self._trial_began_at, self._gave_room_at = now, -inf
 
     @property
     def trace(self) -> Trace:
@@ -222,7 +225,11 @@ class Job:
     def crossed(self) -> Manifest | None:
         """The unacknowledged snapshot, if it is due to be acknowledged."""
         record = self.latest
-        if not (record.entry and record.unacknowledged) or record.may_be_behind(self.findings.era):
+        if not (record.entry and record.unacknowledged):
+            return None
+        # After a restore, only a job that sends nothing, and has left nothing later, gets an entry.
+        may_have_gone_on = self.holds_share or self.findings.lost(record)
+        if record.may_be_behind(self.findings.era) and may_have_gone_on:
             return None
         # Only a generation's own entry tells its lead what to start from.
         is_unheard = record.entry.kind == "generation" and not (self.in_touch or self.lapsed)
@@ -382,6 +389,13 @@ class Job:
             if is_ours or manifest.position == self.latest.upload:
                 self.manifest = manifest
         return bool(self.must_save or self.finishing or self._missed_entry or self.manifest)
+
+    def gives_room(self, now: float) -> bool:
+        """Whether one more older checkpoint goes, as the store has refused an upload."""
+        if now < self._gave_room_at + _FREEING_S or not older_of(self.latest.checkpoints):
+            return False
+        self._gave_room_at = now
+        return True
 
     def requested(self, request: GenerationRequest) -> None:
         self._ask(request)

@@ -21,7 +21,10 @@ class Stamps:
         """`record` is to follow the job's latest. If it `is_found`, another ledger wrote it."""
         before, entry = job.latest, record.entry
         if entry and entry is not before.entry:
-            is_proof = entry.kind in ("generation", "checkpoint") and not is_found
+            # That a snapshot has crossed the spine says nothing of what its job did next.
+            listed, newest = before.unacknowledged, entry.checkpoint
+            has_crossed = listed and newest and listed.position == newest.position
+            is_proof = entry.kind in ("generation", "checkpoint") and not (is_found or has_crossed)
             era = self.era if is_proof else record.era
             record = replace(record, entry=replace(entry, life=record.life), era=era)
             if not is_found:

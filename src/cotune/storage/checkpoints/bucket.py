@@ -21,6 +21,7 @@ from functools import partial
 from http import HTTPStatus
 from typing import Any
 from urllib.parse import quote, urlencode
+from xml.etree import ElementTree
 
 import aiohttp
 import yarl
@@ -172,11 +173,11 @@ class Bucket:
     async def names(self, prefix: str) -> list[str]:
         keys, query = [], {"list-type": "2", "prefix": prefix}
         while True:
-            page = await self.ask("GET", "", query)
-            keys += xml_fields("Key", page)
-            if not any(tokens := xml_fields("NextContinuationToken", page)):
+            more, token = _listed(await self.ask("GET", "", query))
+            keys += more
+            if not token:
                 return keys
-            query["continuation-token"] = tokens[0]
+            query["continuation-token"] = token
 
     async def delete(self, keys: tuple[str, ...]) -> None:
         for first in range(0, len(keys), _KEYS_AT_ONCE):
@@ -327,11 +328,23 @@ def _arrived(sock: socket.socket | None) -> int:
     return 0
 
 
+def _listed(page: str) -> tuple[list[str], str | None]:
+    """Its keys, and the next page's token. S3 may break off a listing after its status of 200."""
+    with contextlib.suppress(ElementTree.ParseError):
+        root = ElementTree.fromstring(page.strip())
+        token = root.findtext("{*}NextContinuationToken")
+        has_more = root.findtext("{*}IsTruncated", "").lower() == "true"
+        if root.tag.rpartition("}")[2] == "ListBucketResult" and (token or not has_more):
+            return [key.text or "" for key in root.iterfind("{*}Contents/{*}Key")], token
+    raise Failure("its listing is not whole")
+
+
 def _failure(response: aiohttp.ClientResponse, text: str) -> Failure:
     status, code = response.status, "".join(xml_fields("Code", text))
     message = "".join(xml_fields("Message", text))
     full = _FULL_CODE.search(code) or _FULL_MESSAGE.search(message)
-    if full or status == HTTPStatus.INSUFFICIENT_STORAGE:
+    is_throttled = status == HTTPStatus.TOO_MANY_REQUESTS  # That quota is of requests.
+    if (full and not is_throttled) or status == HTTPStatus.INSUFFICIENT_STORAGE:
         return Full("the store's disk is full")
     passing = status >= 500 or status in _PASSING_STATUSES or code in _PASSING_CODES
     why = message.partition(": [")[0][:200] or code or response.reason

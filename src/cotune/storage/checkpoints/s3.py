@@ -171,9 +171,9 @@ async def _try(
 
 def _verdict(failures: dict[str, Failure]) -> Failure:
     kinds, why = set(map(type, failures.values())), summary(failures)
-    if kinds == {Corrupt} or Full in kinds:
-        return (Full if Full in kinds else Corrupt)(why)
-    return next((kind for kind in (Missing, Final) if most_are(kind, failures)), Failure)(why)
+    if kinds == {Corrupt}:
+        return Corrupt(why)
+    return next((it for it in (Full, Missing, Final) if most_are(it, failures)), Failure)(why)
 
 
 async def _upload(bucket: Bucket, key: str, data: Blob) -> bool:

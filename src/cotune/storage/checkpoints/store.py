@@ -119,6 +119,13 @@ class Store:
         attempt = partial(self._backend.standing, manifest.shards)
         return await self._patiently("list checkpoints", attempt)
 
+    async def require_whole(self, manifest: Manifest, rereads: bool) -> None:
+        """Raise if every copy of a shard is known to be damaged; with `rereads`, if it is so."""
+        if isinstance(self._backend, Nodes) and not (await self.standing(manifest))[0]:
+            raise StoreError(f"no store node that answers has all of step {manifest.step} whole")
+        for shard in manifest.shards if rereads else ():
+            await self.get_into(shard, np.empty(shard.size, np.uint8).data)
+
     async def mirror(self, generation: int, step: int, data: Blob, is_urgent: bool) -> None:
         """Try once to give this pod's nodes what another pod puts, so that it need not cross."""
         upload = await self._named(f"{generation}/{step}", data)
@@ -208,7 +215,9 @@ class Store:
         """Try once to delete an upload that failed. Collection is the backstop."""
         with contextlib.suppress(StoreError):
             contents = await self.contents(patient=False, partly=True)
-            await self.delete(contents.snapshots.get(failed, ()), patient=False)
+            # Others may have saved that step since. Up to a record's step, the leader deletes.
+            if all(step < failed[1] for step, _ in contents.records):
+                await self.delete(contents.snapshots.get(failed, ()), patient=False)
 
     async def copy_from(self, source: "Store", manifest: Manifest, generation: int) -> Manifest:
         """Copy another job's checkpoint into this job's bucket, one shard at a time.

@@ -1,0 +1,60 @@
+"""The room by which older checkpoints give way is never less than full knowledge would give."""
+
+import asyncio
+from math import inf
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from cotune.cluster import status
+from cotune.cluster.calls import NodeReport, Unreachable
+from cotune.cluster.metrics import NodeMetrics
+from rigs.cluster import Rig
+
+LAYOUTS = (0, 0, 0), (0, 0, 1), (0, 0, 1, 1), (0, 0, 0, 1, 1)
+
+
+@pytest.fixture(scope="module")
+def room(tmp_path_factory):
+    """After these polls, each of which has every node's spare bytes, or None if it is silent."""
+    made = {it: Rig(tmp_path_factory.mktemp("room"), "store", pods=it).cluster for it in LAYOUTS}
+
+    def after(pods, *polls):
+        async def gather(_, nodes, *__):
+            said = (poll[node.number] if node.kind == "store" else None for node in nodes)
+            silent = Unreachable("silent")
+            return [
+                silent if n is None else NodeReport(state="serving", spare_bytes=n) for n in said
+            ]
+
+        metrics = NodeMetrics(made[pods])
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(status, "gather_reports", gather)
+            for poll in polls:  # noqa: B007
+                asyncio.run(metrics.refresh())
+        return metrics.spare_store_bytes()
+
+    return after
+
+
+@given(st.sampled_from(LAYOUTS), st.data())
+def test_silence_never_lowers_it(room, pods, data):
+    spare = [data.draw(st.integers(0, 1000)) for _ in pods]
+    heard = [data.draw(st.sampled_from([each, None])) for each in spare]
+    assert room(pods, heard) >= room(pods, spare) < inf
+
+
+def test_two_full_nodes_of_three_leave_none_whatever_the_third_has(room):
+    assert room((0, 0, 0), [0, 0, None]) == 0
+
+
+def test_copies_that_stood_in_for_a_node_that_is_just_back_do_not_lower_it(room):
+    polls = [90] * 4, [60, 60, 60, None], [60, 60, 60, 90]
+    assert room((0, 0, 1, 1), *polls) >= room((0, 0, 1, 1), polls[0])
+    assert room((0, 0, 1, 1), *polls, *[polls[-1]] * 10) == 90
+
+
+def test_a_full_pod_leaves_none_if_each_checkpoint_needs_it(room):
+    assert room((0, 0, 1, 1), [900, 900, 0, 0]) == 0
+    assert room((0, 0, 1), [900, 900, 0]) == 600

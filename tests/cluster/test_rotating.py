@@ -1,0 +1,24 @@
+"""`rotate` asks every node, also those that this host's file lacks."""
+
+from dataclasses import replace
+
+import pytest
+
+from cotune.cluster.admin import require_stopped
+from cotune.core.errors import CotuneError
+from rigs.cluster import Rig
+from tests.cluster.store.helping import in_process, synchronous, until
+
+
+@synchronous
+async def test_a_store_node_that_was_added_elsewhere_must_stop_too(tmp_path):
+    cluster = Rig(tmp_path, "store", 4).cluster
+    stale = replace(
+        cluster, file=cluster.file.model_copy(update={"stores": cluster.file.stores[:3]})
+    )
+    async with in_process(cluster, [3]):
+        async with in_process(stale) as first:
+            await until(lambda: all(len(it._describe().stores) == 4 for it in first.values()))
+        with pytest.raises(CotuneError, match="store:3 still run"):
+            await require_stopped(stale)
+    await require_stopped(stale)
