@@ -89,8 +89,8 @@ class _Look(NamedTuple):
     filed: dict[str, JobRecord]
     findings: Findings
 
-    def has(self, record: JobRecord) -> bool:
-        return _rank(record) in map(_rank, self.filed.values())
+    def copy_of(self, record: JobRecord) -> JobRecord | None:
+        return next((each for each in self.filed.values() if _rank(each) == _rank(record)), None)
 
     def earlier_than(self, record: JobRecord) -> list[str]:
         """The keys of the records that it outdates."""
@@ -149,7 +149,7 @@ class Collector:
                 failed.append(turn)
                 await asyncio.sleep(_REVIEW_RETRY_S)
                 continue
-            is_filed = look.findings.record or look.has(record)
+            is_filed = look.findings.record or look.copy_of(record)
             is_worth = record.checkpoints or record.cancelled or record.life
             is_owed = (is_worth and not is_filed) or record.unacknowledged
             if is_owed and job not in self._due | self._failed | self._crossing:
@@ -237,8 +237,8 @@ class Collector:
         doomed, outdated = _superseded(record, contents), look.earlier_than(record)
         try:
             # A listed record may lie in one pod alone. Only a put proves that it is safe.
-            if insists or outdated or not look.has(record):
-                await store.put_record(record.edition, self._stores.sealed(job, record))
+            if (listed := look.copy_of(record)) is None or insists or outdated:
+                await store.put_record(record.edition, self._stores.sealed(job, listed or record))
             self._filed(job)
             doomed += outdated
         finally:  # A full store needs this most.
