@@ -138,8 +138,7 @@ class SessionStep(Generic[Batch]):
                     break
                 yield (has_gradients := True)
         self.result = result or replace(learner.skipped_step(self.setting, ()), outcome="aborted")
-        if result and learner.state.progress.own_steps > own_steps:
-            self._schedule_steps = learner.updater.schedule.steps_due
+        self._schedule_steps = learner.state.progress.own_steps - own_steps if result else 0
         self._on_commit(self.result)
         if not has_gradients:
             yield False
