@@ -154,15 +154,9 @@ class Note(Message, frozen=True):
     content: bytes
 
 
-class Halted(Message, frozen=True):
-    """None on the sender's side of the tree votes again. These are the least of their steps."""
-
-    voted: int
-    applied: int
-
-
-_OfRounds = Ready | Objection | Committed | Aborted | InPod | Cut
-TreeMessage = _OfRounds | Worry | LinksDown | OwnPart | Note | Halted
+TreeMessage = (
+    Ready | Objection | Committed | Aborted | InPod | Cut | Worry | LinksDown | OwnPart | Note
+)
 
 
 # At a worker's door.
