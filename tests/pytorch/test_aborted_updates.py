@@ -16,10 +16,9 @@ from cotune.core.errors import InputError
 from cotune.lab.workloads.emulation import EmulatedJob
 from cotune.storage.checkpoints.wholeness import whole_shards
 from cotune.torch.checkpoint.snapshots import read_folder
-from cotune.worker.core.quotas import Quotas
-from cotune.worker.trainer import Arrivals, Assignment, Commit
+from cotune.worker.trainer import Arrivals, Commit
 from tests.lab.workloads.test_emulation import WORKLOAD
-from tests.pytorch.emulating import SUMMED, InlineTrainer, Script, emulated, trained
+from tests.pytorch.emulating import SUMMED, Script, emulated, trained
 
 SAMPLES, BATCH, STEPS = 64, 8, 4
 # Each step's last pieces are still in flight when it ends.
@@ -190,39 +189,10 @@ def test_a_stored_snapshot_is_whole_only_with_every_pods_shard():
     assert (found("43210"), found("4310")) == ("01234", None)
 
 
-def reopen(job, quotas=()):
-    """A new generation goes on from the last step."""
-    trainers = [InlineTrainer(pod) for pod in job.pods]
-    offer = asyncio.run(trainers[0].offer_start())
-    for trainer in trainers:
-        trainer.assign(Assignment((0, 1), quotas))
-        asyncio.run(trainer.adopt_start(offer))
-    job._late = []
-
-
-@pytest.mark.parametrize("updated", [[0], [1], [0, 1]])
-@pytest.mark.parametrize("quotas", [(2, 2), (2, 0), (0, 2), (3, 1)])
-def test_a_redone_step_keeps_no_update_of_samples_that_are_now_dealt_otherwise(updated, quotas):
-    job = tallying(ON_TIME)
-    for _ in range(STEPS):
-        job.step()
-    reopen(job, quotas)
-    for rank, pod in enumerate(job.pods):
-        abort(pod, Setting(8, sum(quotas) // 2, landing="on-time"), rank in updated)
-    reopen(job)
-    trained(job, SAMPLES // BATCH - STEPS)
-    assert job.model[0].tolist() == pytest.approx([1] * SAMPLES, abs=0.2)
-
-
-def test_a_redone_step_with_all_ranks_has_no_quotas_and_so_keeps_its_extra_micro_batches():
-    assert Quotas(4, range(4), True, (0, 0, 1, 1)).of_redone(8) == ()
-    assert Quotas(4, range(3), True, (0, 0, 1, 1)).of_redone(8) == (2, 2, 4, 0)
-
-
-def test_a_step_counts_once_if_it_is_redone_after_a_settling_that_was_cut_short():
+def test_a_settling_that_is_cut_short_leaves_the_update_in_place():
     job = aborted(updated=[0])
     job.pods[0].streamed.send_rest(job.pods[0].sending(8))
-    reopen(job)
+    job._late = []
     trained(job, 1)
     assert counts(job.pods[0]) == once(range((STEPS + 1) * BATCH))
 

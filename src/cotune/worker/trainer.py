@@ -198,10 +198,9 @@ class Streams(Protocol):
     """
 
     async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
-        """Update the pod's weights from its sum, and code them.
+        """Update the pod's weights from its sum, unless a step that was aborted has, and code them.
 
-        The contribution is the pod's, and the same on all its workers. If the step is aborted, and
-        no pod has landed it, `adopt_start` takes the update back.
+        The contribution is the pod's, and the same on all its workers.
         """
 
     async def land(self, arrivals: Arrivals) -> Applied: ...

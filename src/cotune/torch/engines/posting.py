@@ -394,7 +394,6 @@ class PostingTrainer:
         return await self._call(self._learner.offer_start)
 
     async def adopt_start(self, offer: bytes) -> int:
-        await self._call(self.streamed.take_update_back)
         await self._call(lambda: self._learner.adopt_start(offer))
         await self._call(lambda: self.note_order(anew=True))
         updater, digest = self._learner.updater, self._learner.state.digest

@@ -76,7 +76,7 @@ class Streamed:
         self.drop_step()
         self._weights, self._is_apart, self._counters = None, False, _Counters()
         self._match = Match(*(each.numel() for each in self._learner.gradients.parameters))
-        # Of the step under way. It outlasts an abort, as another pod may have landed that step.
+        # Of the step under way. It outlasts an abort, so that the pod does not take a step twice.
         self._update: Update | None = None
         # Of the step before, and of the step under way.
         self._last_readings = self._readings = Readings()
@@ -107,16 +107,18 @@ class Streamed:
         self._is_alone, self._is_apart = len(sending.ranks) == 1, True
         gradients.take_pods_for_total()
         (weights := self._started()).share(self._sharding.group)
-        assert not self._update, "an aborted step's update must first be taken back"
-        update = yield from self._step_optimizer(commit, tally, setting, len(sending.ranks))
-        self._update = update
+        is_redone, step = self._update is not None, self._step + 1
+        self._update = update = self._update or (
+            yield from self._step_optimizer(commit, tally, setting, len(sending.ranks))
+        )
         weights.keep_writes()
         self._stream.use(weights.shards(weights.own))
         if not update.applied:
             offer.buffers = {}
-        elif learner.leads:
+        has_gradient = update.applied and not is_redone
+        if has_gradient and learner.leads:
             self._is_sparse = learner.statistics.is_sparse(gradients.total)
-        pieces = self._code(sending, gradients.total if update.applied else None, self._step + 1)
+        pieces = self._code(sending, gradients.total if has_gradient else None, step)
         return self._news(update, tally, offer), pieces
 
     def land(self, arrivals: Arrivals, setting: Setting) -> tuple[StepResult, Applied]:
@@ -171,15 +173,10 @@ class Streamed:
         self._sharding.is_pending, self._was_void = False, True
         self._stream.recall()
         weights.show_agreed()
-        self.take_update_back()
+        weights.take_update_back()
+        self._forget_update()
         result, signals = self._learner.redo_with_broadcast(skipped)
         return result, self._applied(signals)
-
-    def take_update_back(self) -> None:
-        """Once no pod can land the aborted step, whose samples may now go to other pods."""
-        if self._update:
-            self._started().take_update_back()
-            self._forget_update()
 
     def _applied(self, signals: Signals) -> Applied:
         learner = self._learner
