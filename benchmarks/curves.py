@@ -21,6 +21,8 @@ from itertools import product
 from pathlib import Path
 
 os.environ["OMP_NUM_THREADS"] = "1"
+# The same kernels on every x86 processor, as a coarse rung magnifies a last bit to 5e-4.
+os.environ.update(ATEN_CPU_CAPABILITY="avx2", ONEDNN_MAX_CPU_ISA="AVX2", MKL_CBWR="COMPATIBLE")
 sys.path.append(str(Path(__file__).parents[1]))
 
 import torch
