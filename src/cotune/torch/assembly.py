@@ -25,9 +25,10 @@ from cotune.torch.learner import Learner
 from cotune.torch.limits import Limits
 from cotune.torch.options import Options
 from cotune.torch.source import Batch, Data, Identity, Opened, OwnData, Sizes, Worker
-from cotune.torch.streaming.weights import have_extremes, share_memory
+from cotune.torch.streaming.weights import have_extremes
 from cotune.torch.tensors.buffers import Buffers
 from cotune.torch.tensors.gradients import Gradients
+from cotune.torch.tensors.memory import share_memory
 from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.optimizers import is_stock, may_magnify_rounding, safe_bound
 from cotune.torch.update.several import GroupOptions, members

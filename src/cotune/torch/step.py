@@ -48,16 +48,12 @@ class SessionStep(Generic[Batch]):
         self.gradients, self.buffers = learner.gradients, learner.buffers
 
     def __iter__(self) -> Iterator[Batch]:
-        gradients = self.gradients
         while self.has_more:
             batch = self.next_batch()
-            with self._engine.backward_pass(self.is_last):
+            with self.gradients.scripts_micro_batch(), self._engine.backward_pass(self.is_last):
                 yield batch
             if self._awaits_loss:
                 raise CotuneError("call step.record(loss) for each micro-batch")
-            gradients.refuse_repeats()
-        if not self.committed:
-            gradients.forbid_use()
 
     def next_batch(self) -> Batch:
         """Call it only if the step `has_more`. Iterating also lets the backward pass be sent."""
@@ -87,6 +83,7 @@ class SessionStep(Generic[Batch]):
             raise CotuneError(f"count must not be negative, but is {count}")
         self._awaits_loss, loss = False, loss.item() if isinstance(loss, Tensor) else loss
         if count == 0 and not 0 < abs(loss) < math.inf:
+            self.gradients.is_padding = True
             return False
         self._count += count
         self._loss += loss
@@ -136,12 +133,14 @@ class SessionStep(Generic[Batch]):
                 except StopIteration as end:
                     result = end.value
                     break
-                yield (has_gradients := True)
+                with self.gradients.forbidding_unsummed(has_gradients := True):
+                    yield True
         self.result = result or replace(learner.skipped_step(self.setting, ()), outcome="aborted")
         self._schedule_steps = learner.state.progress.own_steps - own_steps if result else 0
         self._on_commit(self.result)
         if not has_gradients:
-            yield False
+            with self.gradients.forbidding_unsummed(has_gradients):
+                yield False
 
     @property
     def schedule_steps(self) -> int:

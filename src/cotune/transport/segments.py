@@ -56,6 +56,8 @@ class _Mapping(NamedTuple):
 _mappings: dict[int, _Mapping] = {}
 # The sizes of the windows that show a segment.
 _shown: dict[int, int] = {}
+# Of those, the ones that write to it too, with the array that each stands for.
+_aliases: dict[int, NDArray[Any]] = {}
 
 
 class Segment:
@@ -125,6 +127,12 @@ class Window:
         source = segment.handle.descriptor, offset
         _map(self._address, self._size, _READ_WRITE, _PRIVATE | _MAP_FIXED, *source)
         _shown[self._address] = self._size
+
+    def alias(self, array: NDArray[Any]) -> None:
+        """Until `keep` or a fork, it is another address for that array, which begins a segment."""
+        if self._address not in _aliases:
+            _map_again(array, self._address, self._size, mmap.MAP_SHARED)
+            _shown[self._address], _aliases[self._address] = self._size, array
 
     def prefault(self) -> None:
         """For one that is about to be read whole."""
@@ -218,6 +226,12 @@ def _map(
     return _checked(_libc.mmap(address, size, access, flags, descriptor, offset))
 
 
+def _map_again(array: NDArray[Any], address: int, size: int, flags: int) -> None:
+    place = locate(array)
+    assert place
+    _map(address, size, _READ_WRITE, flags | _MAP_FIXED, place[0].descriptor, place[1])
+
+
 def _reserve(size: int) -> int:
     """Addresses that begin at a huge page."""
     start = _map(None, size + _HUGE_PAGE, 0, _PRIVATE | mmap.MAP_ANONYMOUS, -1)
@@ -238,11 +252,14 @@ def _unmap(address: int, size: int) -> None:
     if mapping := _mappings.pop(address, None):
         os.close(mapping.handle.descriptor)
     _shown.pop(address, None)
+    _aliases.pop(address, None)
     _libc.munmap(address, size)
 
 
 def _keep(address: int) -> None:
     size = _shown.pop(address, 0)
+    if (array := _aliases.pop(address, None)) is not None:
+        _map_again(array, address, size, _PRIVATE)
     if size and _libc.madvise(address, size, _MADV_POPULATE_WRITE):  # Before Linux 5.14.
         pages = np.ctypeslib.as_array((ctypes.c_ubyte * size).from_address(address))
         pages[:: mmap.PAGESIZE] |= 0

@@ -64,17 +64,14 @@ class SharedGradient:
                 return self.scaled.values, self._shown
         alone = self._alone.values if self._scaled else spare
         self._scale(factor, _spans(layout_of(tuple(self._packing.shapes)).tiles), alone)
-        if not self._scaled and alone is not self.scaled.values:
-            self.scaled = Copy(self._packing, alone)
         return alone, alone
 
     def changed(self) -> dict[int, Tensor | None]:
         """By parameter, each `.grad` that may not be its part of `scaled`."""
         gradients = [each.grad for each in self._packing.parameters]
-        lent = self._shown if self._scaled else self.scaled.values
-        if self._scaled and not self._window.is_unwritten:
+        if not (self._scaled and self._window.is_unwritten):
             return dict(enumerate(gradients))
-        at = array("q", (lent.ctypes.data + 4 * self._packing.starts).tobytes())
+        at = array("q", (self._shown.ctypes.data + 4 * self._packing.starts).tobytes())
         if flat_places(gradients) == at:
             return {}
         return {n: it for n, it in enumerate(gradients) if flat_places([it]) != at[n : n + 1]}

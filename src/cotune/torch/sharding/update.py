@@ -12,11 +12,12 @@ from cotune.torch.sharding.elementwise import is_elementwise
 from cotune.torch.sharding.gradient import SharedGradient
 from cotune.torch.sharding.group import MachineGroup
 from cotune.torch.sharding.optimizer import Grouping, ShardedOptimizer
+from cotune.torch.sharding.written import Written
 from cotune.torch.tensors.flat import Copy
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.hashes import Spread
 from cotune.torch.tensors.mapped import Mapped
-from cotune.torch.tensors.memory import PLAIN_TYPES
+from cotune.torch.tensors.memory import PLAIN_TYPES, share_memory
 from cotune.torch.update.lookahead import Lookahead
 from cotune.worker.machine import Machine
 
@@ -87,7 +88,8 @@ class Sharding:
     def can_step(self) -> bool:
         """Whether the model and the optimizer allow that."""
         is_fit = self._can_share() and is_elementwise(self._optimizer)
-        return is_fit and self._gradients.packing.addresses() is not None
+        packing = self._gradients.packing
+        return is_fit and packing.addresses() is not None and not share_memory(packing.parameters)
 
     def _share_weights(self, group: MachineGroup, digest: int) -> None:
         """Now, or the first step would need each worker's own beside all that they share."""
@@ -151,16 +153,21 @@ class Sharding:
         if weights not in self._weights:  # The job has begun to stream.
             self._weights = []
         sharded = self._planned(self.group, bool(ahead))
-        has_stepped = bool(
-            sharded and sharded.step(self._gradient, self.mapped.unwritten(), weights, ahead)
-        )
-        self.is_pending = self.group.agree("step", has_stepped)
+        shown, gradient = self.mapped.unwritten(), self._gradient
+        written = Written.of(sharded, shown, gradient) if sharded else ()
+        notes = self.group.gather("plan", bytes(written))
+        if not (sharded and notes and all(notes)):
+            return False
+        given = Written(*map(any, zip(*notes, strict=True))).digest(self._optimizer)
+        has_stepped = bool(given) and sharded.step(gradient, shown, weights, ahead)
+        notes = self.group.gather("step", given * has_stepped)
+        self.is_pending = has_stepped and {*(notes or ())} == {given}
         return self.is_pending
 
     def decline(self) -> None:
         """In place of a step, for which the others may be waiting. All then step by themselves."""
         if self.group and self._gradient:
-            self.group.agree("step", False)
+            self.group.gather("plan")
 
     def commit(self) -> None:
         if self._sharded and self.is_pending:

@@ -10,7 +10,6 @@ The workers of a machine can `share` them. Each change is then a phase that fill
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
-from itertools import pairwise
 
 import numpy as np
 import torch
@@ -24,7 +23,6 @@ from cotune.torch.sharding.group import MachineGroup
 from cotune.torch.tensors import hashes
 from cotune.torch.tensors.flat import Copy, copy_tensors
 from cotune.torch.tensors.mapped import Mapped
-from cotune.torch.tensors.memory import address
 
 # A mask of this size did no harm at a decay of 0.1. Ten times it raised the loss by 0.8%.
 _LARGEST = 1e4
@@ -343,12 +341,6 @@ def _follow(held: Tensor, old: Tensor, new: Tensor, stretch: float) -> None:
         new.copy_(held)
     else:
         torch.lerp(old, held, stretch, out=new)
-
-
-def share_memory(parameters: Sequence[Tensor]) -> bool:
-    """Such parameters would come untied in the pod's own weights."""
-    spans = sorted((address(each), each.nbytes) for each in parameters if each.numel())
-    return any(start + size > following for (start, size), (following, _) in pairwise(spans))
 
 
 def have_extremes(parameters: Sequence[Tensor]) -> bool:

@@ -1,11 +1,10 @@
 """Gathers a model's gradients into one flat fp32 array, as the backward pass produces them."""
 
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from itertools import chain, compress, count
-from math import prod, sqrt
+from math import isfinite, prod, sqrt
 from operator import not_
 from typing import Protocol
 
@@ -26,18 +25,13 @@ from cotune.core.errors import CotuneError, InputError
 from cotune.core.gradients import Floats, Shapes, Values
 from cotune.torch.tensors.bf16_buffers import Bf16Buffers
 from cotune.torch.tensors.flat import Packing
-from cotune.torch.tensors.memory import (
-    address,
-    holders,
-    is_flat,
-    keep_freed_memory,
-    local,
-    move_storage,
-    shaped_like,
-)
+from cotune.torch.tensors.lending import Lender
+from cotune.torch.tensors.memory import is_flat, keep_freed_memory, local, shaped_like
 from cotune.torch.tensors.scaling import UNMEASURED, Views, scale_into
-from cotune.torch.tensors.tripwire import Tripwire
+from cotune.torch.tensors.tripwire import TWO_GRADIENTS, NotYet, Tripwires, Unsummed
+from cotune.transport.segments import locate
 
+_NO_PASS = -1
 _OTHER_PARAMETERS = (
     "the trained parameters changed; make a new Job, with a new ticket, after "
     "(un)freezing, or hold a parameter group still with a rate of 0"
@@ -70,6 +64,8 @@ class Gradients:
 
     # The workers of a pod among which the script has sharded each gradient.
     pod_shards = 1
+    # The script makes the backward passes and the updates by itself.
+    is_scripts = False
 
     def __init__(self, model: nn.Module, optimizer: Optimizer) -> None:
         self._optimizer = optimizer
@@ -94,9 +90,8 @@ class Gradients:
         views = (Views(flat, sizes, self._views) for flat in flats)
         self._local_views, self._summed_views, self._half_views = views
         self._overlaps_itself = 2 * sizes > sizes.cumsum()
-        # By the address of a total: a tensor over it, and the views of that which become `.grad`.
-        self._lent: dict[int, tuple[Tensor, list[Tensor]]] = {}
-        self._lends = True
+        # Once a script has kept one `.grad` it gets copies, or each would keep a whole gradient.
+        self._lender, self._lends = Lender(self._give_up_lent), True
         # Where this step's micro-batches are added.
         self._own_views = self._local_views
         # Where the exchange writes its sum.
@@ -112,7 +107,11 @@ class Gradients:
         # Of the backward pass under way: the gradients that wait to be taken, and those that were.
         self._waiting: list[Tensor] = []
         self._arrived: set[int] = set()
-        self._final, self._tripwire = 0, Tripwire(self.parameters)
+        self._final, self._pass_id = 0, _NO_PASS
+        self._not_yet, self._not_summed = Tripwires(NotYet), Tripwires(Unsummed)
+        # The script's gradients that may not be finite wait until it has said if they are padding.
+        self._doubted: dict[int, Tensor] = {}
+        self.is_padding = False
         # Re-entrant checkpointing can deliver one parameter's gradient in several parts.
         self._arrives_whole: bool | None = None
 
@@ -126,8 +125,10 @@ class Gradients:
             hook_at[chunk.tensors - 1] = self._on_gradient
         note = partial(list.append, self._waiting)
         with ExitStack() as hooks:
+            hooks.callback(self._not_yet.clear)
             for index, parameter in enumerate(self.parameters):
                 hook = hook_at.get(index, note)
+                hook = partial(self._in_scripts_pass, hook) if self.is_scripts else hook
                 hooks.enter_context(parameter.register_post_accumulate_grad_hook(hook))  # type: ignore[no-untyped-call]
             self._is_collected = True
             yield
@@ -150,9 +151,11 @@ class Gradients:
         self._by_tiles = by_tiles
         if self._trained_now() != self._trained:
             raise CotuneError(_OTHER_PARAMETERS)
-        for parameter in self.parameters:
+        self._not_yet.clear()
+        self._doubted.clear()
+        for parameter in self.parameters + self.frozen * self.is_scripts:
             parameter.grad = None
-        self._leave_kept_gradients()
+        self._lends &= not self._lender.recall()
         # The activations are about to need it. Releasing `local` too made a step 4% longer.
         if not (halved and self.is_halved and self._own_views is self._summed_views):
             self._total_memory.release()
@@ -193,25 +196,34 @@ class Gradients:
         if self._arrives_whole is None:
             self._arrives_whole = True
 
-    def refuse_repeats(self) -> None:
-        """A script might take back one of two passes by `zero_grad`, which the job cannot see."""
-        if self._arrives_whole is False:
-            raise CotuneError(
-                "a parameter got two gradients in one micro-batch: add the losses and call "
-                "backward() once, use torch.autograd.grad for any other pass, and checkpoint "
-                "with use_reentrant=False"
-            )
+    @contextmanager
+    def scripts_micro_batch(self) -> Iterator[None]:
+        """Around a `backward_pass` that the script makes, or whose gradients it assigns."""
+        self._not_yet.clear(expects_all=True)
+        self.is_padding = False
+        yield
+        self._end_micro_batch()
+        self._not_yet.set(compress(self.parameters, self.used.tolist()))
 
-    def forbid_use(self) -> None:
-        """Until `end`, as a clip or a step would otherwise find no gradient, and do nothing."""
-        self._tripwire.set()
+    @contextmanager
+    def forbidding_unsummed(self, has_gradients: bool) -> Iterator[None]:
+        """Around the script's update, where each `.grad` must be the mean over all workers."""
+        if self.is_scripts:
+            self._not_summed.set(each for each in self.frozen if each.grad is not None)
+        if not has_gradients:
+            self._not_summed.clear()
+        try:
+            yield
+        finally:
+            self._not_summed.clear()
 
     def end(self, unscale: float = 1.0) -> None:
         """Complete this worker's sum, from whatever no hook has taken."""
-        self._tripwire.clear()
         if self._in_backward:
             raise CotuneError("end the step after the loop over its micro-batches, not inside")
         self._refuse_strays()
+        if self.is_scripts:
+            self._end_micro_batch()
         if any(each.grad is not None for each in self._unsummed()):
             raise CotuneError(_OTHER_PARAMETERS)
         self._in_step = False
@@ -236,11 +248,12 @@ class Gradients:
         return self._local_survey
 
     def share(self, shared: SharedSum | None) -> None:
+        self.shared = None
+        self._lender.recall()  # Weights may cross in this memory before the next step.
         if shared and self.local is not self.bf16.whole:
             self.alternate()
         self.shared, self.total, self._lendable = shared, self.summed, self.summed
         self.bf16.sum_into(shared.in_bf16 if shared else None)
-        self._lent.clear()
 
     def halves_sum(self, is_rounded: bool) -> bool:
         """Whether a summed step is halved. It `is_rounded` under any codec but fp32."""
@@ -300,20 +313,8 @@ class Gradients:
         pairs = zip(self.parameters, self._views_to_lend(), strict=True)
         for parameter, view in compress(pairs, used_anywhere.tolist()):
             alike = all_alike or (parameter.dtype == view.dtype and is_flat(parameter))
-            # Another object, as `model.to` and `grad.data = ...` give that one other memory.
+            # No view to autograd, which `zero_grad` could not detach.
             parameter.grad = view.data if alike and self._lends else shaped_like(parameter, view)
-
-    def take_back(self) -> None:
-        """An optimizer may keep a gradient uncopied, as a plain loop never writes to it again."""
-        start = self._lendable.ctypes.data
-        lent = range(start, start + self.total.nbytes)
-        states = self._optimizer.state.values()
-        with suppress(AttributeError, TypeError, RuntimeError):  # Unless all are dense tensors.
-            held = chain.from_iterable(map(dict.values, states))
-            if not any(map(lent.__contains__, map(address, held))):
-                return
-        for state in states:
-            _copy_lent(state, lent)
 
     @torch.no_grad()
     def offer_weights(self) -> None:
@@ -324,6 +325,28 @@ class Gradients:
     def adopt_weights(self) -> None:
         for parameter, view in zip(self.parameters, self._summed_views.tensors, strict=True):
             local(parameter).copy_(view)
+
+    def _in_scripts_pass(self, hook: Callable[[Tensor], None], parameter: Tensor) -> None:
+        if (present := torch._C._current_graph_task_id()) not in (self._pass_id, _NO_PASS):
+            self._pass_id = present
+            torch.autograd.Variable._execution_engine.queue_callback(self._after_scripts_pass)
+        hook(parameter)
+
+    def _after_scripts_pass(self) -> None:
+        if self._in_backward:
+            self._take_waiting()
+            self._not_yet.set(map(self.parameters.__getitem__, self._arrived))
+
+    def _end_micro_batch(self) -> None:
+        # A script might take back one of two passes by `zero_grad`, which the job cannot do.
+        if self._arrives_whole is False:
+            raise CotuneError(TWO_GRADIENTS)
+        self._not_yet.clear(expects_all=True)
+        self._take(range(len(self.parameters)))
+        doubted, self._doubted = self._doubted, {}
+        if not self.is_padding:
+            self._add(doubted)
+        self.is_padding = False
 
     def _on_tile(self, parameter: Tensor) -> None:
         if self._by_tiles or not self._in_backward:
@@ -365,7 +388,7 @@ class Gradients:
                     )
             self._arrived.add(index)
         self._take(indices)
-        if self._ready is not None and self._final in self._arrived:
+        if self._ready is not None and self._final in self._arrived and not self._doubted:
             first = self._final
             while self._final in self._arrived:
                 self._final += 1
@@ -387,14 +410,23 @@ class Gradients:
         self._squares[final] = scale_into(bf16, sources, past_cache=self._is_large)
 
     def _take(self, indices: Iterable[int]) -> None:
-        first: dict[int, Tensor] = {}
-        further: dict[int, Tensor] = {}
+        sound: dict[int, Tensor] = {}
+        # FSDP2 has mixed the pod's micro-batches already.
+        may_drop = self.is_scripts and self.pod_shards == 1
         for index in indices:
             parameter = self.parameters[index]
             if (gradient := parameter.grad) is None:
                 continue
             parameter.grad = None
             gradient = local(gradient.detach() if gradient.requires_grad else gradient)
+            is_doubted = may_drop and not isfinite(gradient.sum())
+            (self._doubted if is_doubted else sound)[index] = gradient
+        self._add(sound)
+
+    def _add(self, gradients: dict[int, Tensor]) -> None:
+        first: dict[int, Tensor] = {}
+        further: dict[int, Tensor] = {}
+        for index, gradient in gradients.items():
             (further if self.used[index] else first)[index] = gradient
             self.used[index] = 1
         for taken in filter(None, (first, further)):
@@ -404,17 +436,9 @@ class Gradients:
     def _shapes(self) -> Shapes:
         return tuple(tuple(local(each).shape) for each in self.parameters)
 
-    def _leave_kept_gradients(self) -> None:
-        """A `.grad` that the script has kept must not change. It gets copies from then on."""
-        lent = self._lent.get(self._lendable.ctypes.data)
-        if not lent or holders(lent[0]) <= 1 + len(lent[1]):
-            return
-        if self.shared and self._lendable is not self.local:
+    def _give_up_lent(self) -> None:
+        if self.shared:
             self.shared.give_up_lent()
-        else:
-            move_storage(lent[0])
-        self._lent.clear()
-        self._lends = False
 
     def _unsummed(self) -> list[Tensor]:
         """The optimizer would step these by this worker's gradient alone."""
@@ -429,23 +453,11 @@ class Gradients:
         return {id(p) for group in groups for p in group["params"] if p.requires_grad}
 
     def _views_to_lend(self) -> list[Tensor]:
-        """They have a storage of their own, as handing one to another process moves it."""
-        address = self._lendable.ctypes.data
-        if address not in self._lent or self._lent[address][0].data_ptr() != address:
-            flat = torch.from_numpy(self._lendable)
-            self._lent[address] = flat, self._views(flat)
-        return self._lent[address][1]
+        is_exchanged = self._lendable is self.local or self._lendable is self.summed
+        if is_exchanged and not locate(self._lendable):  # It could be neither left nor aliased.
+            self.total = self._lendable = self._lendable.copy()
+        return self._views(self._lender.lend(self._lendable))
 
     def _views(self, flat: Tensor) -> list[Tensor]:
         parts = torch.split(flat, list(map(prod, self.shapes)))
         return [part.view(shape) for part, shape in zip(parts, self.shapes, strict=True)]
-
-
-def _copy_lent(held: object, lent: range) -> None:
-    if not isinstance(held, dict | list | deque):
-        return
-    for key, value in list(held.items() if isinstance(held, dict) else enumerate(held)):
-        if not isinstance(value, Tensor):
-            _copy_lent(value, lent)
-        elif value.layout == torch.strided and address(value) in lent:
-            held[key] = value.clone()

@@ -8,6 +8,7 @@ import ctypes
 from collections.abc import Sequence
 from typing import Any
 
+import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
@@ -116,13 +117,16 @@ def holders(tensor: Tensor) -> int:
     return int(torch._C._storage_Use_Count(held._cdata)) - 1
 
 
-def move_storage(tensor: Tensor) -> None:
-    """Into new memory, with its values and all its views."""
-    held: Any = storage(tensor)
-    if hasattr(held, "_swap_data_ptr_"):
-        held._swap_data_ptr_(held.clone())
-    else:  # An older PyTorch has no other way.
-        held.share_memory_()
+def are_apart(starts: NDArray[np.int64], sizes: NDArray[np.int64]) -> bool:
+    """Whether no two of these runs of bytes overlap."""
+    starts, stops = np.sort(starts[sizes > 0]), np.sort((starts + sizes)[sizes > 0])
+    return bool((stops[:-1] <= starts[1:]).all())
+
+
+def share_memory(tensors: Sequence[Tensor]) -> bool:
+    """A step in place moves such tensors once for each, which no step into copies does."""
+    runs = [(address(each), local(each).nbytes) for each in tensors]
+    return not are_apart(*np.array(runs, np.int64).reshape(-1, 2).T)
 
 
 def keep_freed_memory() -> None:

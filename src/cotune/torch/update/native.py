@@ -20,7 +20,7 @@ from torch.optim import Optimizer
 
 from cotune.torch.sharding.elementwise import is_elementwise, state_names
 from cotune.torch.tensors.flat import Ints, copy_spares
-from cotune.torch.tensors.memory import to_bytes
+from cotune.torch.tensors.memory import are_apart, to_bytes
 from cotune.torch.tensors.rows import describe
 
 Group: TypeAlias = Mapping[str, Any]
@@ -180,7 +180,7 @@ def _plan(
     places, counts, widths, _ = full.T
     due = np.where([1, 1, 0, 1, 1], counts[:, :1], 1)
     fit = (counts == due) & (widths == 4)
-    if not (fit[:, are_held].all() and _are_apart(places, 4 * counts)):
+    if not (fit[:, are_held].all() and places[counts > 0].all() and are_apart(places, 4 * counts)):
         return None
     table = np.frombuffer(copies, np.int64).reshape(-1, 3)
     targets = {(source, size): target for target, source, size in table.tolist()}
@@ -191,11 +191,6 @@ def _plan(
     groups = np.repeat(np.arange(len(sizes)), sizes)
     runs = runs_of(counts[:, 0], groups, places[:, 0], places[:, 2], own, own, kept)
     return runs, table[~np.isin(table[:, 0], kept)]
-
-
-def _are_apart(starts: Ints, sizes: Ints) -> bool:
-    starts, stops = np.sort(starts[sizes > 0]), np.sort((starts + sizes)[sizes > 0])
-    return bool(starts.all() and (stops[:-1] <= starts[1:]).all())
 
 
 def _packed(optimizer: Optimizer) -> bytes:

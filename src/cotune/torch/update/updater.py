@@ -156,8 +156,6 @@ class Updater:
             else:
                 yield from self._step(skipped.setting, skipped.step, step_sharded)
             self.after_update()
-        if self.script_steps or not is_elementwise(self.schedule.optimizer):
-            self.gradients.take_back()
         return replace(
             skipped,
             outcome="applied",
