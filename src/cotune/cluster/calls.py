@@ -78,11 +78,13 @@ class NodeReport(Struct, frozen=True, kw_only=True):
     addresses: tuple[Address, ...] = ()
     # The other store nodes that it does not reach.
     out_of_touch: tuple[int, ...] = ()
+    # A store node whose disk takes no write, and which the others therefore count as absent.
+    is_broken: bool = False
 
     @property
     def can_be_excused(self) -> bool:
         """A replica with no room cannot restart the ledger, however fresh its copy is."""
-        return bool(self.ledger and self.ledger.is_cramped)
+        return self.is_broken or bool(self.ledger and self.ledger.is_cramped)
 
 
 class Unreachable(Struct, frozen=True):

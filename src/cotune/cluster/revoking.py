@@ -8,8 +8,10 @@ import asyncio
 import contextlib
 import os
 import random
+import time
 from collections import Counter
 from collections.abc import Iterable
+from math import inf
 from pathlib import Path
 
 import msgspec
@@ -21,12 +23,15 @@ from cotune.cluster.model import Cluster, Node
 from cotune.cluster.status import with_running_stores
 from cotune.cluster.tasks import race
 from cotune.core.errors import CotuneError
+from cotune.core.messages import JOB
 from cotune.storage.checkpoints import Store, StoreError
 from cotune.storage.checkpoints.contents import hashed
 from cotune.transport.revocations import Revocations
 
 _FIRST_TRADE_S, _TRADE_S = 0.2, 3.0
 _SAVING_S = 10.0
+# `revoke` waits twice as long for a silent node, so none returns while that node's news is fresh.
+_FRESH_S = _SAVING_S / 2
 _STORES_ASKED = 3
 # For several hundred names of the greatest length.
 _RESERVE_BYTES = 256 << 10
@@ -78,6 +83,38 @@ class Register(Revocations):
         self._saved = self.jobs
         # Otherwise every replica may have lost its disk, and their majority proves nothing.
         self.is_informed = self._file.informed and node.kind == "controller"
+        # When the last trade began, and the last that a majority answered.
+        self._tried_at = self._certain_at = -inf
+        # The trade that callers wait for, with the time at which it began.
+        self._asking: tuple[float, asyncio.Task[None]] | None = None
+
+    async def confirm(self, identity: str, needs_majority: bool = True) -> None:
+        """A cut-off pod must still take a signal's save, so what only adds needs no majority."""
+        self.check(identity)
+        since = time.monotonic() - (0 if needs_majority else _FRESH_S)
+        if not identity.startswith(JOB) or self._tried_at > since:
+            return
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(None if needs_majority else REPORT_TIMEOUT_S):
+                await self._catch_up(since)
+        self.check(identity)
+        if needs_majority and self._certain_at < max(since, time.monotonic() - _SAVING_S):
+            raise ConnectionError("it reaches too few nodes to know that the ticket is not revoked")
+
+    async def _catch_up(self, since: float) -> None:
+        """Callers share a trade, but one that began before they came may have missed something."""
+        came, began = time.monotonic(), -inf
+        while self._certain_at < since and began < came:
+            if not self._asking or self._asking[1].done():
+                self._asking = time.monotonic(), asyncio.create_task(self._ask())
+            began, asking = self._asking
+            await asyncio.shield(asking)
+
+    async def _ask(self) -> None:
+        began = time.monotonic()
+        await self._trade_once(REPORT_TIMEOUT_S, is_routine=True)
+        if self._certain_at < began:
+            await self._trade_once(_TRADE_S, is_routine=False)
 
     def save(self, jobs: frozenset[str]) -> None:
         self.add(jobs)
@@ -99,19 +136,26 @@ class Register(Revocations):
         await race(self._trade_with_nodes(), *([self._trade_with_s3()] if has_own_s3 else []))
 
     async def _trade_with_nodes(self) -> None:
-        cluster, kind = self._cluster, self._node.kind
         while True:
-            cluster = cluster if self.current else await with_running_stores(cluster)
-            answers = await _trade(cluster, self.jobs, REPORT_TIMEOUT_S, is_routine=self.current)
-            short = _short_kinds(cluster, {self._node, *answers})
-            stores_answer = bool(cluster.nodes_of("store")) and "store" not in short
-            is_told = stores_answer or any(report.knows_revoked for report in answers.values())
-            self._learn(_union(answers), is_told and kind == "controller")
-            self.current |= kind not in short and (self.is_informed or kind == "store")
-            # A pod that is lost may take most store nodes with it.
-            informed = {node for node, report in answers.items() if report.knows_revoked}
-            self.current |= kind == "store" and "controller" not in _short_kinds(cluster, informed)
+            await self._trade_once(REPORT_TIMEOUT_S, is_routine=self.current)
             await asyncio.sleep(_TRADE_S if self.current else _FIRST_TRADE_S)
+
+    async def _trade_once(self, timeout: float, is_routine: bool) -> None:
+        if not is_routine:
+            self._cluster = await with_running_stores(self._cluster)
+        cluster, kind, began = self._cluster, self._node.kind, time.monotonic()
+        answers = await _trade(cluster, self.jobs, timeout, is_routine)
+        self._tried_at = max(began, self._tried_at)
+        short = _short_kinds(cluster, {self._node, *answers})
+        stores_answer = bool(cluster.nodes_of("store")) and "store" not in short
+        is_told = stores_answer or any(report.knows_revoked for report in answers.values())
+        self._learn(_union(answers), is_told and kind == "controller")
+        # A pod that is lost may take most store nodes with it.
+        informed = {node for node, report in answers.items() if report.knows_revoked}
+        replicas_answer = "controller" not in _short_kinds(cluster, informed)
+        is_certain = kind not in short and (self.is_informed or kind == "store")
+        if is_certain or (kind == "store" and replicas_answer):
+            self.current, self._certain_at = True, max(began, self._certain_at)
 
     async def _trade_with_s3(self) -> None:
         there: frozenset[str] | None = None

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import os
 import shutil
 from collections.abc import Callable
@@ -17,7 +18,7 @@ from cotune.cluster.model import Cluster, Node
 from cotune.cluster.schema import FEWEST_STORES, StoreTable
 from cotune.cluster.status import as_it_runs
 from cotune.core.errors import CotuneError, InputError
-from cotune.storage.checkpoints.nodes.directory import State
+from cotune.storage.checkpoints.nodes.directory import Directory, State
 from cotune.transport.hosts import is_local, is_loopback
 
 _POLL_S = 0.5
@@ -42,8 +43,19 @@ async def add_store(
     if not any(each.address == table.address and not each.removed for each in tables):
         tables = (*tables, table)
     number = max(n for n, each in enumerate(tables) if each.address == table.address)
+    _check_pods(cluster, tables, number)
     _write_stores(cluster, tables)
     return find_cluster(cluster.folder), Node("store", number)
+
+
+def _check_pods(cluster: Cluster, tables: tuple[StoreTable, ...], number: int) -> None:
+    file = cluster.file.model_copy(update={"stores": tables})
+    members = dataclasses.replace(cluster, file=file).store_members
+    if members[number] not in Directory(members).counted:
+        raise InputError(
+            f"give --pod: the store spans pods, and no pod's `hosts` lists {tables[number].host},"
+            " so nobody could tell which copies are in two"
+        )
 
 
 async def drain(cluster: Cluster, name: str, is_lost: bool, say: Callable[[str], None]) -> None:
@@ -78,11 +90,14 @@ async def drain(cluster: Cluster, name: str, is_lost: bool, say: Callable[[str],
 def _unfinished(
     node: Node, staying: list[Node], reports: list[NodeReport | Unreachable], is_lost: bool
 ) -> str:
-    own, *others = reports
+    own, *others = (
+        Unreachable(it.detail) if isinstance(it, NodeReport) and it.is_broken else it
+        for it in reports
+    )
     if isinstance(own, NodeReport) and own.objects:
         return f"{node} has {own.objects} objects left."
     if isinstance(own, Unreachable) and not is_lost:
-        return f"Waiting for {node}, which does not answer. If it is lost for good, give --lost."
+        return f"Waiting for {node}, which does not serve. If it is lost for good, give --lost."
     for other, report in zip(staying, others, strict=True):
         # Only what a lost node held is unknown, and so only then must all be asked.
         if isinstance(report, Unreachable) and isinstance(own, Unreachable):

@@ -28,3 +28,7 @@ class Revocations:
             raise Revoked(f"an operator has revoked the ticket of job {job!r}")
         if not self.current:
             raise ConnectionError("it has yet to learn which tickets are revoked")
+
+    async def confirm(self, identity: str, needs_majority: bool = True) -> None:
+        """As `check`, before a change. A listener that may have missed a revocation asks first."""
+        self.check(identity)

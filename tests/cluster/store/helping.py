@@ -3,11 +3,14 @@ import contextlib
 import functools
 import os
 
+import aiohttp
+
 from cotune.cluster.calls import answer_calls
 from cotune.cluster.model import Node
 from cotune.cluster.store.node import StoreNode
 from cotune.storage.checkpoints import Store
 from cotune.storage.checkpoints.hedging import finish
+from cotune.transport.certificates import context
 from cotune.transport.revocations import Revocations
 from rigs.cluster import Rig, eventually
 
@@ -30,6 +33,14 @@ def store_of(cluster, job="job", **options):
     return Store(cluster.ticket(job).store, **options)
 
 
+async def s3(cluster, method, key, data=None, **options):
+    """The status and body that the first node's S3 port answers with."""
+    access = cluster.ticket("job").store
+    url, tls = f"{access.endpoints[0]}/{access.bucket}/{key}", context(access.credentials, False)
+    async with aiohttp.request(method, url, data=data, ssl=tls, **options) as answer:
+        return answer.status, await answer.read()
+
+
 def files_of(cluster, shard):
     """By node, its file of a shard."""
     pattern = f"data/job-*/{shard.key.replace('/', '+')}~*{shard.digest}"
@@ -45,13 +56,14 @@ def flip_a_bit(path):
 
 
 @contextlib.asynccontextmanager
-async def in_process(cluster, numbers=None):
+async def in_process(cluster, numbers=None, registers=None):
     """Nodes on this loop, whose parts a test can slow down or watch."""
     nodes, tasks = {}, []
     with contextlib.ExitStack() as servers:
         try:
             for number in numbers or range(len(cluster.file.stores)):
-                nodes[number] = node = StoreNode(cluster, number, Revocations())
+                register = registers[number] if registers else Revocations()
+                nodes[number] = node = StoreNode(cluster, number, register)
                 server = await answer_calls(cluster, Node("store", number), node.answer, node.take)
                 servers.callback(server.close)
                 tasks.append(asyncio.create_task(node.run()))

@@ -94,7 +94,7 @@ async def write(
     await on_disk(path.touch, 0o600)
     with _opened(path, os.O_WRONLY) as file, _pieces.lend() as buffer:
         if described.size:
-            await on_disk(os.posix_fallocate, file, 0, _in_pages(described.size))
+            await on_disk(_reserve, file, _in_pages(described.size))
         while written < described.size:
             with turn.on_the_network():
                 while free := room():
@@ -191,6 +191,15 @@ def _opened(path: Path, mode: int) -> Iterator[int]:
         yield file
     finally:
         os.close(file)
+
+
+def _reserve(file: int, size: int) -> None:
+    """Not every file system can, and the writes will show any fault other than lack of room."""
+    try:
+        os.posix_fallocate(file, 0, size)
+    except OSError as error:
+        if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
+            raise
 
 
 def _in_pages(size: int) -> int:

@@ -3,8 +3,10 @@
 data/BUCKET/KEY~STAMP~SIZE~DIGEST   an object, with `+` for each `/` of its key
 data/incoming/                      uploads under way, which a start clears
 deleted                             the IDs of deleted objects, so that none comes back
+probe, data/incoming/probe          written now and then, to learn whether the disk works
 """
 
+import asyncio
 import contextlib
 import errno
 import os
@@ -23,6 +25,7 @@ import structlog
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.store import direct
 from cotune.cluster.store.direct import on_disk
+from cotune.cluster.store.health import Health
 from cotune.cluster.store.turns import Turn
 from cotune.core.disk import sync
 from cotune.storage.checkpoints.failures import Corrupt, Failure, Full, Missing
@@ -34,6 +37,10 @@ _TOMBSTONE = struct.Struct(f"<{KEY_ID_BYTES + STAMP_BYTES}sq")
 _MOST_KEPT_BYTES, _KEPT_PART = 128 << 20, 20
 _CHANGES_KEPT = 100_000
 _LONGEST_LISTING_S = 60.0
+# These say nothing of a copy. File systems report damage in many ways, such as EUCLEAN.
+_PASSING = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EAGAIN, errno.EINTR, errno.ETIMEDOUT
+_OF_THE_NETWORK = None, errno.EHOSTUNREACH, errno.ENETUNREACH, errno.ENETDOWN, errno.ENOTCONN
+_OF_THE_SETUP = errno.EACCES, errno.EPERM, errno.EINVAL, errno.ENOTCONN
 
 _log = structlog.get_logger()
 
@@ -44,12 +51,16 @@ class Disk:
     def __init__(self, root: Path) -> None:
         self.root, self.data = root, root / "data"
         self._incoming, self._tombstones = self.data / "incoming", root / "deleted"
+        self.health = Health(self._incoming, root)
         self.held: dict[bytes, Object] = {}
         self.held_bytes = 0
         # Kept until the object is safe elsewhere, as a damaged copy is better than none.
         self.damaged: dict[bytes, Object] = {}
         # Each with the Unix time of its deletion.
         self.deleted: dict[bytes, int] = {}
+        # Of those, the ones that a power cut would forget, and what is saving each.
+        self._unsaved: dict[bytes, asyncio.Task[str]] = {}
+        self._logging = asyncio.Lock()
         self.arriving: Counter[bytes] = Counter()
         # Those that it is about to give up, for which it must not vouch.
         self.leaving: set[bytes] = set()
@@ -66,11 +77,11 @@ class Disk:
         with contextlib.suppress(FileNotFoundError):
             log = self._tombstones.read_bytes()
             # A power cut may have torn the last.
-            os.truncate(self._tombstones, whole := len(log) - len(log) % _TOMBSTONE.size)
+            whole = len(log) - len(log) % _TOMBSTONE.size
             self.deleted = dict(_TOMBSTONE.iter_unpack(log[:whole]))
         for path, described in self._files():
             if described.id in self.deleted:
-                path.unlink()
+                _unlink(path)
             elif path.name.endswith(_DAMAGED) or path.stat().st_size != described.size:
                 with contextlib.suppress(OSError):
                     path.replace(self._path(described, _DAMAGED))
@@ -85,13 +96,22 @@ class Disk:
 
     @property
     def free_bytes(self) -> int:
-        return min(shutil.disk_usage(folder).free for folder in (self.root, self.data))
+        return min(_room(folder)[0] for folder in (self.root, self.data))
 
     @property
     def spare_bytes(self) -> int:
         """What uploads may still take. The objects may lie on a file system of their own."""
-        usage = shutil.disk_usage(self.data)
-        return usage.free - min(_MOST_KEPT_BYTES, usage.total // _KEPT_PART)
+        free, total = _room(self.data)
+        return free - min(_MOST_KEPT_BYTES, total // _KEPT_PART)
+
+    @property
+    def knows_its_room(self) -> bool:
+        """A failing disk is no full one, for which older checkpoints would give way."""
+        return not self.health.breakdown and bool(_room(self.data)[1])
+
+    @property
+    def is_full(self) -> bool:
+        return self.health.is_full(self.spare_bytes)
 
     def in_bucket(self, bucket: str, prefix: str = "") -> list[Object]:
         objects = self._buckets.get(bucket, {}).values()
@@ -127,9 +147,16 @@ class Disk:
         self.arriving[described.id] += 1
         draft = self.new_draft()
         try:
-            with _as_failure():
-                await on_disk(make_folder, self._incoming)
-                yield draft
+            await on_disk(make_folder, self._incoming)
+            yield draft
+        except OSError as error:
+            if isinstance(error, ConnectionError | TimeoutError) or error.errno in _OF_THE_NETWORK:
+                raise
+            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                self.health.note_failed("its disk is full")
+                raise Full("its disk is full") from None
+            self.health.note_failed(why := f"it cannot write to its disk: {error.strerror}")
+            raise Failure(why) from None
         finally:
             self.arriving -= Counter([described.id])
             await self.remove_files(draft)
@@ -156,6 +183,7 @@ class Disk:
             sync(path.parent)
 
         await on_disk(rename)
+        self.health.note_written()
         if described.id in self.deleted:
             await self.remove_files(path)
         self.check_wanted(described)
@@ -184,7 +212,7 @@ class Disk:
                 async for piece in pieces:
                     yield piece
         except (Corrupt, OSError) as error:
-            if isinstance(error, OSError) and error.errno not in (errno.ENOENT, errno.EIO):
+            if isinstance(error, OSError) and error.errno in (*_PASSING, *_OF_THE_SETUP):
                 raise Failure(f"it cannot read its copy: {error.strerror}") from None
             why = "is corrupt" if described.id in self.held else "has just gone"
             self._condemn(described, str(error))
@@ -222,30 +250,57 @@ class Disk:
         await self.remove_files(self._path(described, _DAMAGED))
 
     async def delete(self, tombstones: Mapping[bytes, int]) -> None:
-        """The files go first, as that makes room for the rest."""
-        if not (new := {its: at for its, at in tombstones.items() if its not in self.deleted}):
-            return
+        """They are gone at once, and it returns when that would outlast a power cut.
+
+        A caller may give up waiting for a disk that hangs, and the work goes on.
+        """
+        new = {its: at for its, at in tombstones.items() if its not in self.deleted}
         self.deleted |= new
         doomed = [each for its in new if (each := self.held.get(its) or self.damaged.get(its))]
         for its in new:
             self._forget(its)
             self.damaged.pop(its, None)
+        failed = [its for its in tombstones if its in self._unsaved and self._unsaved[its].done()]
+        if due := [*new, *failed]:
+            self._unsaved |= dict.fromkeys(due, asyncio.create_task(self._bury(due, doomed)))
+        for burial in {self._unsaved[its] for its in tombstones if its in self._unsaved}:
+            if why := await asyncio.shield(burial):
+                raise Failure(why)
 
-        def bury() -> None:
-            _unlink(*(self._path(each, suffix) for each in doomed for suffix in ("", _DAMAGED)))
-            with contextlib.suppress(OSError), self._tombstones.open("ab", buffering=0) as log:
-                log.write(_packed(new))
-                os.fsync(log.fileno())
-                sync(self.root)
+    async def _bury(self, ids: list[bytes], doomed: list[Object]) -> str:
+        """The files go first, as that makes room for the rest. Says why it failed, if it did."""
+        await self.remove_files(*(self._path(it, end) for it in doomed for end in ("", _DAMAGED)))
+        try:
+            async with self._logging:
+                due = {its: self.deleted[its] for its in ids if its in self.deleted}
+                await on_disk(self._append, _packed(due))
+        except OSError as error:
+            return f"it cannot save the deletion: {error.strerror}"
+        for its in ids:
+            del self._unsaved[its]
+        return ""
 
-        await on_disk(bury)
+    def _append(self, tombstones: bytes) -> None:
+        with self._tombstones.open("ab") as log:
+            if torn := log.tell() % _TOMBSTONE.size:  # By a power cut, or a full disk.
+                log.truncate(log.tell() - torn)
+            log.write(tombstones)
+            log.flush()
+            os.fsync(log.fileno())
+        sync(self.root)
+
+    async def save_deletions(self) -> None:
+        """Those that have failed before."""
+        with contextlib.suppress(Failure):
+            await self.delete(dict.fromkeys(self._unsaved, int(time.time())))
 
     async def forget_deletions(self, before: float) -> None:
-        kept = {its: at for its, at in self.deleted.items() if at >= before}
-        if len(kept) < len(self.deleted) / 2:
-            self.deleted = kept
-            with contextlib.suppress(OSError):
-                await on_disk(write_private, self._tombstones, _packed(kept))
+        async with self._logging:
+            kept = {its: at for its, at in self.deleted.items() if at >= before}
+            if len(kept) < len(self.deleted) / 2:
+                self.deleted = kept
+                with contextlib.suppress(OSError):
+                    await on_disk(write_private, self._tombstones, _packed(kept))
 
     async def remove_files(self, *paths: Path) -> None:
         await on_disk(_unlink, *paths)
@@ -298,13 +353,10 @@ def _packed(tombstones: Mapping[bytes, int]) -> bytes:
     return b"".join(_TOMBSTONE.pack(*each) for each in tombstones.items())
 
 
-@contextlib.contextmanager
-def _as_failure() -> Iterator[None]:
+def _room(folder: Path) -> tuple[int, int]:
+    """Its free bytes, and all. A dead disk has none."""
     try:
-        yield
-    except (ConnectionError, TimeoutError):
-        raise
-    except OSError as error:
-        if error.errno in (errno.ENOSPC, errno.EDQUOT):
-            raise Full("its disk is full") from None
-        raise Failure(f"it cannot write to its disk: {error.strerror}") from None
+        usage = shutil.disk_usage(folder)
+    except OSError:
+        return 0, 0
+    return usage.free, usage.total

@@ -84,7 +84,8 @@ class Migration:
         """While a node is `unheard`, it may know of other uses of a block, so none is freed."""
         live, dead, nameless = await on_disk(recipes, list(catalogs))
         if not unheard:  # Or a node that missed a deletion would undo it, once this one is done.
-            await self._disk.delete(dict.fromkeys(dead, int(time.time())))
+            with contextlib.suppress(Failure):  # A full disk saves them once blocks are freed.
+                await self._disk.delete(dict.fromkeys(dead, int(time.time())))
         uses = Counter(name for recipe in live for name in recipe.blocks)
         unsafe, lacks_room = list[Recipe](), False
 

@@ -13,13 +13,13 @@ from cotune.cluster.store import peers
 from cotune.cluster.store.disk import Disk
 from cotune.cluster.store.membership import Membership
 from cotune.cluster.store.migration import GetBlock, GetCatalog, Migration
-from cotune.cluster.store.peers import FULL_BYTES, GetNews, Peers
+from cotune.cluster.store.peers import GetNews, Peers
 from cotune.cluster.store.repair import Repair
 from cotune.cluster.store.s3_port import S3Port
 from cotune.cluster.store.transfers import Activity, Transfers
 from cotune.cluster.tasks import race
 from cotune.core.messages import JOB, KEEPER
-from cotune.storage.checkpoints.contents import RECORDS
+from cotune.storage.checkpoints.contents import RECORDS, why_no_job_may_put
 from cotune.storage.checkpoints.failures import Failure, Final, Missing
 from cotune.storage.checkpoints.hedging import finish
 from cotune.storage.checkpoints.nodes import messages
@@ -37,6 +37,7 @@ from cotune.storage.checkpoints.nodes.messages import (
     Put,
 )
 from cotune.storage.checkpoints.nodes.wire import Wire
+from cotune.transport import Revoked
 from cotune.transport.revocations import Revocations
 from cotune.transport.tls import Session
 
@@ -48,7 +49,8 @@ _COPY_SILENCE_S = 7.0
 # A node that is short of processor time would else spend it all on its queue's heartbeats.
 _PAUSE_PER_LATENESS, _LONGEST_PAUSE_S = 10, 5.0
 
-_OfJobs = Put | Copy | Get | List | Delete
+_OfTheDisk = Put | Copy | Get | Delete
+_OfJobs = _OfTheDisk | List
 _OfPeers = GetNews | GetCatalog | GetBlock
 
 _log = structlog.get_logger()
@@ -106,11 +108,15 @@ class StoreNode:
     async def _attend(self, session: Session) -> None:
         wire = Wire(session, _MAX_REQUEST_BYTES)
 
-        async def beat(activity: Activity) -> None:
+        async def beat(activity: Activity, needs_disk: bool) -> None:
             pause_s = messages.HEARTBEAT_S
             while True:
                 due = time.monotonic() + pause_s
                 await asyncio.sleep(pause_s)
+                if needs_disk and self._disk.health.is_hung:
+                    # Said here, as the work cannot even be cancelled until its thread is back.
+                    wire.send_if_free(Failed.of(failure := Failure(self._disk.health.breakdown)))
+                    raise failure
                 wire.send_if_free(activity.heartbeat)
                 late_s = time.monotonic() - due
                 pause_s = min(messages.HEARTBEAT_S + _PAUSE_PER_LATENESS * late_s, _LONGEST_PAUSE_S)
@@ -122,7 +128,8 @@ class StoreNode:
                     request = await wire.receive(GetDirectory | _OfJobs | _OfPeers)
                     wire.silence_s, activity = _UPLOAD_SILENCE_S, Activity()
                     work = self._serve(wire, session.identity, request, activity)
-                    await wire.send(await beside(work, beat(activity)))
+                    beating = beat(activity, isinstance(request, _OfTheDisk))
+                    await wire.send(await beside(work, beating))
             except AtTarget as error:
                 await wire.send(Failed.of(error.failure, at_target=True))
             except Failure as failure:
@@ -137,6 +144,7 @@ class StoreNode:
         activity: Activity,
     ) -> object:
         self._check(caller, request)
+        await self._check_ticket(caller, request)
         transfers, migration = self._transfers, self._migration
         match request:
             case GetNews():
@@ -148,10 +156,13 @@ class StoreNode:
             case GetDirectory():
                 return Listing(self._peers.directory)
             case List(bucket=bucket, prefix=prefix, only_held=True):
-                return Listing(self._peers.directory, self._disk.in_bucket(bucket, prefix))
+                held = [] if self._disk.health.breakdown else self._disk.in_bucket(bucket, prefix)
+                return Listing(self._peers.directory, held)
             case List(bucket=bucket, prefix=prefix):
+                listed = self._disk.listed(bucket, prefix)
                 doubts = self._peers.is_healed, migration.is_under_way
-                return Listing(self._peers.directory, self._disk.listed(bucket, prefix), *doubts)
+                deleted = frozenset(its for its in request.suspects if its in self._disk.deleted)
+                return Listing(self._peers.directory, listed, *doubts, deleted)
             case Put(object=described):
                 is_record = f"/{RECORDS}/" in described.key and described.size <= _MAX_RECORD_BYTES
                 await transfers.put(wire, request, activity, is_record and caller == KEEPER)
@@ -172,6 +183,9 @@ class StoreNode:
             own = self._cluster.store_name(caller.partition(":")[2])
             if isinstance(request, _OfPeers) or _buckets_in(request) - {own}:
                 raise Final("a ticket opens only its own job's bucket")
+            it = request.object if isinstance(request, Put) else None
+            if it and (why := why_no_job_may_put(it.key, it.digest)):
+                raise Final(why)
         if not isinstance(request, GetDirectory) and request.node != self._number:
             raise Failure(f"store:{self._number} answers at its address")
         if isinstance(request, Copy) and request.target not in self._peers.all:
@@ -179,6 +193,17 @@ class StoreNode:
         # Alone, it may have missed a deletion or a revocation. A removed node still shows the way.
         if not (isinstance(request, _OfPeers) or self._peers.in_touch):
             raise Failure("it reaches no other store node")
+        # A disk that has turned read-only may still have the only copy within reach.
+        health = self._disk.health
+        if health.breakdown and isinstance(request, _OfTheDisk if health.is_hung else Put):
+            raise Failure(health.breakdown)
+
+    async def _check_ticket(self, caller: str, request: object) -> None:
+        try:
+            if isinstance(request, Put | Delete):
+                await self._revocations.confirm(caller, isinstance(request, Delete))
+        except ConnectionError as error:
+            raise (Final if isinstance(error, Revoked) else Failure)(str(error)) from None
 
     def _describe(self) -> NodeReport:
         disk, peers = self._disk, self._peers
@@ -190,17 +215,19 @@ class StoreNode:
             peers.has_caught_up and self._migration.has_caught_up and self._revocations.current
         )
         state, detail = self._condition(lost, names)
+        offers_room = self._membership.own.state == State.ACTIVE and disk.knows_its_room
         return NodeReport(
             state=state,
             detail=detail,
             needs=tuple(sorted(needs)),
-            healed=is_healed,
+            healed=is_healed and not disk.health.breakdown,
+            is_broken=bool(disk.health.breakdown),
             missing_blocks=len(lost),
             lacking=peers.review.lacking,
             objects=len(disk.held) + len(disk.arriving) + bool(self._migration.detail),
             queued=self._transfers.turns.queued,
             free_bytes=disk.free_bytes,
-            spare_bytes=disk.spare_bytes if self._membership.own.state == State.ACTIVE else None,
+            spare_bytes=disk.spare_bytes if offers_room else None,
             stores=self._membership.members,
             whole_without=peers.review.without if peers.review.is_whole else frozenset(),
             out_of_touch=tuple(sorted(peers.absent - peers.directory.overridden)),
@@ -208,13 +235,15 @@ class StoreNode:
 
     def _condition(self, lost: list[messages.Object], needs: str) -> tuple[NodeState, str]:
         disk, peers, own = self._disk, self._peers, self._membership.own
+        if disk.health.trouble and own.state != State.REMOVED:
+            return "failing", disk.health.trouble
         if own.state != State.ACTIVE:
             is_gone = own.state == State.REMOVED
             return (
                 "serving",
                 "removed" if is_gone else f"draining: {len(disk.held)} objects are left",
             )
-        if disk.spare_bytes < FULL_BYTES:
+        if disk.is_full:
             return (
                 "failing",
                 f"its disk is full: {disk.free_bytes >> 20} MiB are free at {disk.data}",

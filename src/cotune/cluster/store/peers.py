@@ -1,6 +1,7 @@
 """What a store node knows of the others. It asks each, twice a second, what has changed there."""
 
 import asyncio
+import contextlib
 import secrets
 import time
 from collections import Counter
@@ -11,6 +12,7 @@ import structlog
 from msgspec import Struct
 
 from cotune.cluster.store.disk import Disk
+from cotune.cluster.store.health import FULL_BYTES
 from cotune.cluster.store.membership import Membership
 from cotune.storage.checkpoints.failures import Failure
 from cotune.storage.checkpoints.hedging import Progress
@@ -21,8 +23,6 @@ from cotune.storage.checkpoints.nodes.messages import KEY_ID_BYTES, Request
 POLL_S = 0.5
 # A peer that says nothing for this long is out of touch.
 SILENCE_S = 3.0
-# With less to spare, a disk counts as full.
-FULL_BYTES = 8_000_000
 
 _MOST_POLLS_A_SECOND = 50
 
@@ -50,6 +50,13 @@ class Standing(Struct, frozen=True):
     overridden: frozenset[int] = frozenset()
     covered: frozenset[int] = frozenset()
     review: Review = Review()
+    # It has lately found no room for an upload, or failed to write one.
+    is_full: bool = False
+    fails_writes: bool = False
+
+    @property
+    def is_unfit(self) -> bool:
+        return self.is_full or self.fails_writes or self.spare_bytes < FULL_BYTES
 
 
 class GetNews(Request):
@@ -130,9 +137,17 @@ class Peers:
 
     @property
     def standing(self) -> Standing:
-        room = self._disk.spare_bytes, self._disk.held_bytes
-        excused = self._overridden, self._covered
-        return Standing(*room, self.is_healed, frozenset(self.in_touch), *excused, self.review)
+        return Standing(
+            spare_bytes=self._disk.spare_bytes,
+            held_bytes=self._disk.held_bytes,
+            is_healed=self.is_healed,
+            in_touch=frozenset(self.in_touch),
+            overridden=self._overridden,
+            covered=self._covered,
+            review=self.review,
+            is_full=self._disk.is_full,
+            fails_writes=bool(self._disk.health.trouble),
+        )
 
     @property
     def standings(self) -> dict[int, Standing]:
@@ -142,15 +157,17 @@ class Peers:
 
     @property
     def directory(self) -> Directory:
-        full = {number for number, its in self.standings.items() if its.spare_bytes < FULL_BYTES}
-        excused = self._overridden, self._covered
-        return Directory(self.membership.members, self.absent | full, *excused, self._buffer_s)
+        standings, excused = self.standings, (self._overridden, self._covered)
+        unfit = self.absent.union(number for number, its in standings.items() if its.is_unfit)
+        spare = {number: its.spare_bytes for number, its in standings.items()}
+        return Directory(self.membership.members, unfit, *excused, self._buffer_s, spare)
 
     def holders(self, its: bytes) -> list[Member]:
         """Of an object, among this node and those that it reaches, unless they are leaving."""
         numbers = [n for n, peer in self.all.items() if peer.is_in_touch and its in peer.held]
         members = [self.membership[number] for number in numbers]
-        members += [self.membership.own] if its in self._disk.held else []
+        if its in self._disk.held and not self._disk.health.breakdown:
+            members.append(self.membership.own)
         return [each for each in members if each.state == State.ACTIVE]
 
     def override(self, numbers: Iterable[int]) -> None:
@@ -158,7 +175,8 @@ class Peers:
 
     def news(self, asked: GetNews) -> News:
         self.membership.learn(asked.members)
-        disk = self._disk
+        if why := (disk := self._disk).health.breakdown:
+            raise Failure(why)
         changed = disk.changed_since(asked.changes) if asked.boot == self._boot else None
         ids = disk.held.keys() | disk.deleted.keys() if changed is None else changed
         return News(
@@ -192,7 +210,9 @@ class Peers:
             except Failure as failure:
                 _miss(member, peer, str(failure))
             else:
-                await self._disk.delete(news.deleted)
+                with contextlib.suppress(Failure, TimeoutError):  # Its own disk may be failing.
+                    async with asyncio.timeout(SILENCE_S):
+                        await self._disk.delete(news.deleted)
                 self.membership.learn(news.members)
                 peer.hear(news)
                 peer.is_in_touch = True

@@ -9,18 +9,21 @@ import asyncio
 import contextlib
 import random
 import time
+from bisect import bisect_left
 from collections.abc import Awaitable, Callable, Iterator
-from functools import cache, partial
+from functools import partial
 from math import inf
 from typing import Literal, NamedTuple
 
 import structlog
 
 from cotune.cluster.store.disk import Disk
-from cotune.cluster.store.peers import FULL_BYTES, POLL_S, Peers, Review, Standing
+from cotune.cluster.store.health import FULL_BYTES
+from cotune.cluster.store.peers import POLL_S, Peers, Review, Standing
 from cotune.cluster.store.transfers import Activity, Transfers
 from cotune.cluster.tasks import race
 from cotune.storage.checkpoints.failures import Failure
+from cotune.storage.checkpoints.nodes.calls import beside
 from cotune.storage.checkpoints.nodes.directory import Directory, Member, State
 from cotune.storage.checkpoints.nodes.messages import Object, Priority, Put
 
@@ -37,6 +40,8 @@ _COPIES_AT_ONCE = 4
 _AVOIDED_S, _TIDY_S = 10.0, 5.0
 # Reviews, and reading every file again, take at most these parts of the time.
 _REVIEWING_PART, _SCRUBBING_PART = 20, 100
+# A copy may stand still this long, and as long again as its target could need to reread it.
+_STALLED_S, _SLOWEST_READ = 60.0, 1e6
 _TOMBSTONES_KEPT_S = 86_400
 
 _log = structlog.get_logger()
@@ -48,18 +53,33 @@ class Need(NamedTuple):
     nodes: list[Member]
 
 
-def need_of(holders: list[Member], directory: Directory, standings: dict[int, Standing]) -> Need:
+def rule_for(holders: list[Member], directory: Directory) -> Directory:
+    """What is safe by the strict rule must stay so, however its holders fare just now."""
+    return directory.strict if directory.strict.safe_pair(holders) else directory
+
+
+def need_of(
+    holders: list[Member], size: int, directory: Directory, standings: dict[int, Standing]
+) -> Need:
     """`holders` are active and in touch, as are all that have a standing."""
-    others = [each for each in directory.active if each.number in standings and each not in holders]
+    able = {n for n, its in standings.items() if its.spare_bytes >= size and not its.fails_writes}
+    others = [each for each in directory.active if each.number in able and each not in holders]
+    directory = rule_for(holders, directory.for_size(size))
 
     def has_room(node: Member, share: float) -> bool:
         standing = standings[node.number]
         return standing.spare_bytes >= max(FULL_BYTES, share * standing.held_bytes)
 
+    fit = [each for each in others if has_room(each, 0)]
+    for rule in directory.strict, directory:
+        if not rule.safe_pair(holders):
+            curing = [each for each in fit if rule.safe_pair([each, *holders])]
+            if set(holders).isdisjoint(rule.counted):
+                curing = [each for each in fit if each in rule.counted]
+            if curing:
+                return Need("second copy", curing)
     if not directory.safe_pair(holders):
-        fit = [each for each in others if has_room(each, 0)]
-        curing = [each for each in fit if directory.safe_pair([each, *holders])]
-        return Need("second copy", curing or (fit if len(holders) < 2 else []))
+        return Need("second copy", fit if len(holders) < 2 else [])
     if len(holders) < COPIES:
         roomy = [each for each in others if has_room(each, _ROOMY)]
         near = [each for each in roomy if not all(each.is_far_from(it.pod) for it in holders)]
@@ -84,7 +104,7 @@ class Repair:
 
     async def run(self) -> None:
         copying = (self._work() for _ in range(_COPIES_AT_ONCE))
-        await race(self._review(), self._scrub(), self._tidy(), *copying)
+        await race(self._review(), self._scrub(), self._tidy(), self._disk.health.run(), *copying)
 
     async def _review(self) -> None:
         while True:
@@ -110,7 +130,7 @@ class Repair:
         lacking, is_whole, curable_since = 0, True, inf
         for described, holders, need in self._needs(list(self._disk.held.values())):
             if is_urgent := need.kind == "second copy":
-                if any(self._fits(described, each) for each in need.nodes):
+                if need.nodes:
                     curable_since = min(curable_since, self._arrived_at(described))
                 else:
                     is_whole = False
@@ -131,10 +151,13 @@ class Repair:
 
     def _needs(self, objects: list[Object]) -> Iterator[tuple[Object, list[Member], Need]]:
         directory, standings = self._peers.directory, self._peers.standings
-        need = cache(lambda *holders: need_of(list(holders), directory, standings))
+        # Of its size, all that matters is how many nodes lack the room.
+        rooms, needs = sorted(directory.spare_bytes.values()), dict[object, Need]()
         for described in objects:
             holders = self._peers.holders(described.id)
-            yield described, holders, need(*holders)
+            if (case := (bisect_left(rooms, described.size), *holders)) not in needs:
+                needs[case] = need_of(holders, described.size, directory, standings)
+            yield described, holders, needs[case]
 
     def _move(
         self, described: Object, holders: list[Member], need: Need
@@ -149,13 +172,13 @@ class Repair:
         if need.kind == "one fewer":
             is_chosen = own == max(need.nodes, key=lambda each: each.rank(key))
             return partial(self._give_up, described) if is_chosen else None
-        now, fitting = time.monotonic(), (it for it in need.nodes if self._fits(described, it))
+        now, is_urgent = time.monotonic(), need.kind == "second copy"
         target = min(
-            fitting,
+            (it for it in need.nodes if is_urgent or self._would_keep(described, it)),
             key=lambda it: (self._avoided.get(it.number, -inf) > now, it.rank(key)),
             default=None,
         )
-        if not target or need.kind == "second copy":
+        if not target or is_urgent:
             return partial(self._copy, described, target, Priority.UPLOAD) if target else None
         is_another_nearer = target.is_far_from(own.pod) and not all(
             target.is_far_from(each.pod) for each in holders
@@ -171,9 +194,11 @@ class Repair:
             return False
         return self._transfers.turns.is_quiet or self._arrived_at(described) < long_ago
 
-    def _fits(self, described: Object, node: Member) -> bool:
-        peer = self._peers.all.get(node.number)
-        return bool(peer and described.size <= peer.standing.spare_bytes)
+    def _would_keep(self, described: Object, node: Member) -> bool:
+        """A third copy that left it cramped would be given up, and made again, for ever."""
+        standing, size = self._peers.all[node.number].standing, described.size
+        least = max(FULL_BYTES, _CRAMPED * (standing.held_bytes + size))
+        return standing.spare_bytes - size >= least
 
     def _arrived_at(self, described: Object) -> float:
         return self._disk.arrived_at.get(described.id, -inf)
@@ -199,8 +224,10 @@ class Repair:
                 self._working.remove(its)
 
     async def _copy(self, described: Object, target: Member, priority: Priority) -> None:
+        request, activity = Put(target.number, described, priority), Activity()
         try:
-            await self._transfers.copy(Put(target.number, described, priority), target, Activity())
+            copying = self._transfers.copy(request, target, activity)
+            await beside(copying, _fail_if_stalled(activity, described.size))
         except Failure as failure:
             if self._avoided.get(target.number, -inf) < time.monotonic():
                 _log.warning("copy_failed", key=described.key, to=str(target), why=str(failure))
@@ -208,8 +235,10 @@ class Repair:
             raise
 
     async def _give_up(self, described: Object) -> None:
-        others = set(self._peers.holders(its := described.id)) - {self._peers.membership.own}
-        if its in self._disk.arriving or not (pair := self._peers.directory.safe_pair(others)):
+        holders = self._peers.holders(its := described.id)
+        rule = rule_for(holders, self._peers.directory.for_size(described.size))
+        pair = rule.safe_pair(set(holders) - {self._peers.membership.own})
+        if its in self._disk.arriving or not pair:
             return
         self._disk.leaving.add(its)
         try:
@@ -235,7 +264,17 @@ class Repair:
         while True:
             began = time.monotonic()
             await self._disk.check_names()
+            await self._disk.save_deletions()
             await self._transfers.drop_unused_mirrors()
             if self._peers.is_healed and not self._peers.absent:
                 await self._disk.forget_deletions(time.time() - _TOMBSTONES_KEPT_S)
             await asyncio.sleep(max(_TIDY_S, _SCRUBBING_PART * (time.monotonic() - began)))
+
+
+async def _fail_if_stalled(activity: Activity, size: int) -> None:
+    """A target's heartbeats go on while one of its writes hangs."""
+    moved, patience_s = -1, _STALLED_S + size / _SLOWEST_READ
+    while (beat := activity.heartbeat).is_queued or beat.moved > moved:
+        moved = beat.moved
+        await asyncio.sleep(patience_s)
+    raise Failure(f"the copy has stood still for {patience_s:.0f} s")

@@ -130,6 +130,9 @@ class Transfers:
 
         with self.turns.enter(Priority.RESTORE, request.bucket, stop - start) as turn:
             activity.turn = turn
+            is_first_part = request.digest and not start and stop < described.size
+            if is_first_part and not await self._disk.verify(described, turn):
+                raise Elsewhere("its copy is corrupt")
             await wire.send(Go(stop - start))
             pieces = self._disk.read(described, turn, start, stop, may_share=True, offer=offer)
             await beside(send(pieces), listen())
@@ -202,6 +205,7 @@ class Transfers:
     def _check_room(self, described: Object, is_record: bool) -> None:
         """A leader's records may use the room that is kept."""
         if described.size > max(0, self._disk.spare_bytes) and not is_record:
+            self._disk.health.note_no_room(described.size)
             raise Full("its disk is full")
 
     async def _find_same_bytes(self, described: Object, draft: Path, turn: Turn) -> bool:

@@ -17,6 +17,8 @@ _LINGER_S = 0.15
 _SMALL_BYTES = 256 << 10
 # A job's shards keep the place of its first, so jobs finish one after another, and not all last.
 _GAP_S, _LONGEST_PRECEDENCE_S = 2.0, 120.0
+# A queue that has not moved for so long is no reason to wait for this node.
+_STALLED_S = 3.0
 
 
 class Turns:
@@ -27,6 +29,8 @@ class Turns:
         self._jobs: dict[str, tuple[float, int, float]] = {}
         # When a signal's save or a restore last had the disk.
         self.hurried_at = -inf
+        # When a transfer that has the disk last began a piece.
+        self.moved_at = -inf
 
     @property
     def queued(self) -> int:
@@ -91,7 +95,11 @@ class Turn:
 
     def __init__(self, turns: Turns, place: tuple[Priority, float, int], is_exempt: bool) -> None:
         self._turns, self._place, self._is_exempt = turns, place, is_exempt
-        self._has_slot = self.is_queued = False
+        self._has_slot = self._is_waiting = False
+
+    @property
+    def is_queued(self) -> bool:
+        return self._is_waiting and self._turns.moved_at > time.monotonic() - _STALLED_S
 
     async def take(self) -> None:
         """Before each piece, so that an urgent transfer waits for no more than one."""
@@ -105,9 +113,11 @@ class Turn:
         if self._turns.is_outranked(priority):
             self.give_up()
         if not (self._has_slot or self._is_exempt):
-            self.is_queued = True
+            self._is_waiting = True
             await self._turns.acquire(self._place)
-            self._has_slot, self.is_queued = True, False
+            self._has_slot, self._is_waiting = True, False
+        if self._has_slot:
+            self._turns.moved_at = time.monotonic()
 
     def give_up(self) -> None:
         if self._has_slot:

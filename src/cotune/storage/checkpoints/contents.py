@@ -49,6 +49,15 @@ def hashed(keys: Iterable[str]) -> dict[str, str]:
     return {key: re.split("[/-]", key)[-1] for key in own}
 
 
+def why_no_job_may_put(key: str, digest: str) -> str:
+    """Empty if one may. A key that is no checkpoint's is the owner's to use."""
+    if not (name := _NAME.search(key)):
+        return ""
+    if name[1]:
+        return "only the leader files a job's records"
+    return "" if hashed([key]).get(key) == digest else "a shard's name must end in its bytes' hash"
+
+
 def tagged(key: str) -> str:
     """A name for the same bytes that has never been used."""
     folder, _, name = key.rpartition("/")

@@ -45,7 +45,7 @@ _STRAGGLERS_S = 0.5
 _UPLOADS_AT_ONCE = 4
 # A signal's shard that has been crossing this long gets a second copy where it is.
 _CROSSING_PATIENCE_S = 2.0
-_OBJECTS_AT_ONCE = 2000
+_OBJECTS_AT_ONCE, _IDS_AT_ONCE = 2000, 30_000
 
 T = TypeVar("T")
 
@@ -183,33 +183,50 @@ class Nodes:
             raise tries.failure()
         directory, held = tries.directory, holders(answers)
         staying = ([it for it in directory.active if it.number in its] for its in held)
-        return all(held), all(map(directory.safe_pair, staying))
+        rules = (directory.for_size(each.size) for each in shards)
+        return all(held), all(map(Directory.safe_pair, rules, staying))
 
-    async def replace(self, upload: Upload) -> None:
-        """For a key that does not hold its hash, and so may have had other bytes."""
-        earlier, _ = await self._objects(upload.key)
-        await self.put(upload)
-        await self._delete([each for each in earlier if each.key == upload.key])
+    async def current(self, prefix: str) -> list[Object]:
+        """All that are acknowledged, and none that a node only lists as it missed a deletion."""
+        listed, _ = await self._objects(prefix)
+        ids, seen, gone = [each.id for each in listed], set[Object](), set[Object]()
+        for start in range(0, len(ids) or 1, _IDS_AT_ONCE):
+            seen, doubt = await self._objects(prefix, ids[start : start + _IDS_AT_ONCE])
+            if doubt:
+                raise Failure(doubt)
+            gone |= listed - seen
+        return list(seen - gone)
 
-    async def delete(self, keys: Collection[str]) -> None:
+    async def delete(self, keys: Collection[str], is_always_confirmed: bool = False) -> None:
+        """If it `is_always_confirmed`, one pod cannot say that a key is gone already."""
         doomed, (listed, doubt) = set(keys), await self._objects("")
         objects = [each for each in listed if each.key in doomed]
-        await self._delete(objects)
+        if objects or is_always_confirmed:
+            await self.delete_objects(objects)
         unseen = doomed.difference(each.key for each in objects)
-        if doubt and not all(key.endswith(SYNCED) for key in unseen):  # Only S3 has such keys.
+        # Only S3 has keys that end so.
+        if doubt and (is_always_confirmed or not all(key.endswith(SYNCED) for key in unseen)):
             raise Failure(doubt)
 
-    async def _delete(self, objects: list[Object]) -> None:
-        for start in range(0, len(objects), _OBJECTS_AT_ONCE):
+    async def delete_objects(self, objects: list[Object]) -> None:
+        """The nodes tell each other, so it is enough that a deletion is as safe as an object."""
+        tries = await self._round()
+
+        def is_safe(done: dict[int, Done]) -> bool:
+            directory = tries.directory.without(tries.failures)
+            return bool(directory.safe_pair(it for it in directory.present if it.number in done))
+
+        for start in range(0, len(objects) or 1, _OBJECTS_AT_ONCE):
             request = partial(messages.Delete, objects=objects[start : start + _OBJECTS_AT_ONCE])
-            # The nodes tell each other, so it is enough that one lost disk cannot undo it.
-            tries = await self._round()
-            if len(await self._ask_all(tries, request, Done, lambda done: len(done) > 1)) < 2:
+            if not is_safe(await self._ask_all(tries, request, Done, is_safe)):
                 raise tries.failure()
 
-    async def _objects(self, prefix: str) -> tuple[set[Object], str]:
+    async def _objects(
+        self, prefix: str, suspects: Collection[bytes] = ()
+    ) -> tuple[set[Object], str]:
         """Also says why some may be missing, if any may."""
-        tries, request = await self._round(), partial(messages.List, bucket=self._bucket)
+        tries = await self._round()
+        request = partial(messages.List, bucket=self._bucket, suspects=list(suspects))
 
         def shows_all(answers: dict[int, Listing]) -> bool:
             unhealed = [number for number, each in answers.items() if not each.is_healed]
@@ -225,11 +242,13 @@ class Nodes:
         if members != tries.directory.members:
             self._known.directory = replace(tries.directory, members=members)
             self._known.fresh_until = time.monotonic() + _DIRECTORY_FRESH_S
-            return await self._objects(prefix)
+            return await self._objects(prefix, suspects)
         doubt = "" if shows_all(answers) else str(tries.failure())
         if any(each.is_migrating for each in answers.values()):
             doubt = "the store is still moving the checkpoints of an earlier release"
-        return {each for answer in answers.values() for each in answer.objects}, doubt
+        listed = {each for answer in answers.values() for each in answer.objects}
+        deleted = {its for answer in answers.values() for its in answer.deleted}
+        return {each for each in listed if not deleted or each.id not in deleted}, doubt
 
     async def send(
         self, node: Member, request: messages.Put, data: Blob, progress: Progress
@@ -358,31 +377,45 @@ class _Placing:
     def __init__(self, nodes: Nodes, tries: _Round, upload: Upload, described: Object) -> None:
         self._nodes, self._tries, self._directory = nodes, tries, tries.directory
         self._upload, self._object = upload, described
-        active = self._directory.active
-        self._near = list(filter(nodes.is_near, active))
-        self._reachable = self._near if nodes.stays_in_pod else active
         self._holders: list[Member] = []
         self._sources: Counter[Member] = Counter()
         self._copying = Progress()
 
     async def run(self) -> None:
-        size, both_near = self._object.size, self._directory.safe_pair(self._near)
+        while not await self._place():
+            # One pod may do, now that the only node outside it has failed.
+            lenient, nodes = self._directory.without(self._tries.failures), self._directory.active
+            left = [it for it in nodes if it in self._holders or it not in self._tries.failures]
+            if self._directory.safe_pair(left) or not lenient.safe_pair(left):
+                raise self._failure()
+            self._directory = lenient
+        lenient = self._directory.without(self._tries.failures)
+        self._upload.is_crossing = not lenient.safe_pair(self._holders)
+        assert self._upload.may_be_left_crossing or not self._upload.is_crossing
+
+    async def _place(self) -> bool:
+        self._near = list(filter(self._nodes.is_near, self._directory.counted))
+        self._reachable = self._near if self._nodes.stays_in_pod else self._directory.counted
         try:
-            async with self._nodes.sending, self._nodes.grant.turn():
-                sends = [quickest(self._offer_send, size) for _ in range(2 if both_near else 1)]
-                tasks = list(map(asyncio.create_task, sends))
-                try:
-                    await asyncio.wait(tasks)
-                finally:
-                    await finish(*tasks)
-            for task in tasks:
-                task.result()
+            if not self._holders:
+                await self._send_first()
             if not self._directory.safe_pair(self._holders):
                 await self._copy_apart()
         except Exhausted:
-            raise self._failure() from None
-        self._upload.is_crossing = not self._directory.safe_pair(self._holders)
-        assert self._upload.may_be_left_crossing or not self._upload.is_crossing
+            return False
+        return True
+
+    async def _send_first(self) -> None:
+        size, both_near = self._object.size, self._directory.safe_pair(self._near)
+        async with self._nodes.sending, self._nodes.grant.turn():
+            sends = [quickest(self._offer_send, size) for _ in range(2 if both_near else 1)]
+            tasks = list(map(asyncio.create_task, sends))
+            try:
+                await asyncio.wait(tasks)
+            finally:
+                await finish(*tasks)
+        for task in tasks:
+            task.result()
 
     async def _copy_apart(self) -> None:
         crossing = asyncio.create_task(quickest(self._offer_copy, self._object.size))

@@ -61,13 +61,29 @@ class Directory(Struct, frozen=True, dict=True):
     """As one node sees the store."""
 
     members: tuple[Member, ...]
-    # Those that take no upload just now, as they are silent or full.
+    # Those that take no upload just now, as they are silent, full or failing.
     unfit: frozenset[int] = frozenset()
     # Absent ones that the operator has given up, and those whose objects are all copied again.
     overridden: frozenset[int] = frozenset()
     covered: frozenset[int] = frozenset()
     # The queue that a sender over the spine may aim for.
     buffer_s: float = 0.01
+    # What each that is in touch has room for.
+    spare_bytes: dict[int, int] = {}
+
+    def without(self, failed: Iterable[Member]) -> "Directory":
+        """For a request that these have failed. A pod's only node may then be done without."""
+        return replace(self, unfit=self.unfit.union(each.number for each in failed))
+
+    def for_size(self, size: int) -> "Directory":
+        spare = self.spare_bytes
+        short = [each for each in self.active if spare.get(each.number, size) < size]
+        return self.without(short) if short else self
+
+    @cached_property
+    def strict(self) -> "Directory":
+        """By membership alone, so that no node's passing trouble makes its copy needless."""
+        return replace(self, unfit=frozenset())
 
     @cached_property
     def present(self) -> list[Member]:
@@ -88,18 +104,34 @@ class Directory(Struct, frozen=True, dict=True):
         return len({each.address.host for each in self.active}) > 1
 
     @cached_property
+    def counted(self) -> list[Member]:
+        """Those whose copies count. One of unknown pod may be in the same as any other."""
+        return self._of_known_pod if self._spans_known_pods else self.active
+
+    @cached_property
+    def _of_known_pod(self) -> list[Member]:
+        return [each for each in self.active if each.pod != ELSEWHERE]
+
+    @cached_property
     def _always_spans_pods(self) -> bool:
-        """Even without any one node, whose loss must not stop all checkpoints."""
-        largest = max(Counter(each.pod for each in self.active).values(), default=0)
-        return len(self.active) - largest > 1
+        return _always_span_pods(self.active)
 
     @cached_property
     def _spans_pods(self) -> bool:
-        pods = {each.pod for each in self.active if each.number not in self.unfit}
-        return self._always_spans_pods or len(pods) > 1
+        return self._span_pods(self.active)
+
+    @cached_property
+    def _spans_known_pods(self) -> bool:
+        return self._span_pods(self._of_known_pod)
+
+    def _span_pods(self, nodes: list[Member]) -> bool:
+        pods = {each.pod for each in nodes if each.number not in self.unfit}
+        return _always_span_pods(nodes) or len(pods) > 1
 
     def are_apart(self, one: Member, other: Member) -> bool:
         """Whether copies on these two are enough."""
+        if self._spans_known_pods and ELSEWHERE in (one.pod, other.pod):
+            return False
         return self._differ(one, other, self._spans_pods)
 
     def are_two_machines(self, one: Member, other: Member) -> bool:
@@ -121,3 +153,9 @@ class Directory(Struct, frozen=True, dict=True):
         doubtful = absent + [each for each in self.awaited if each.number in unhealed]
         hidden = (self._differ(a, b, self._always_spans_pods) for a in absent for b in doubtful)
         return len(answered) > 1 and not any(hidden)
+
+
+def _always_span_pods(nodes: list[Member]) -> bool:
+    """Even without any one node, whose loss must not stop all checkpoints."""
+    largest = max(Counter(each.pod for each in nodes).values(), default=0)
+    return len(nodes) - largest > 1

@@ -82,7 +82,7 @@ class Get(Request):
     key: str
     start: Size
     stop: Size
-    # If empty, any will do.
+    # If empty, any will do. Otherwise even the first part comes only from a copy that is whole.
     digest: str
     crosses_spine: bool
     # If the caller's grant pays, and so the node sends only against `Credit`: that grant's floor.
@@ -94,6 +94,8 @@ class List(Request):
     prefix: str
     # Without those that are damaged, or have moved on.
     only_held: bool = False
+    # The IDs of objects that others have listed, and that it may know to be deleted.
+    suspects: list[bytes] = []
 
 
 class Delete(Request):
@@ -126,6 +128,8 @@ class Listing(Struct, tag=True):
     is_healed: bool = False
     # It has yet to move some objects from the format of an earlier release.
     is_migrating: bool = False
+    # Of the suspects.
+    deleted: frozenset[bytes] = frozenset()
 
 
 class Deleted(Failure):
