@@ -42,6 +42,8 @@ class State(msgspec.Struct):
     # micro-batches that the job had in it.
     own: int | None = None
     updated: int = 0
+    # `own` and `moments` before that update.
+    before: tuple[int | None, int] = None, 0
     pod: int = 0
     # Those that took the last streamed step, and whether they have yet to settle since.
     pods: tuple[int, ...] = ()

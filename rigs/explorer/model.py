@@ -142,6 +142,7 @@ class StreamingModel(Model):
         self.twice: list[int] = []
         # Those that were redone with another batch than its pod had updated with.
         self.rebatched: list[int] = []
+        self._aborted_batch = 0
         self._updated_for, self._may_land, self.needs_one_model = 0, False, False
         # Why it took another pod's whole state, though it held one that the job went on from.
         self.taken_whole: list[str] = []
@@ -161,11 +162,11 @@ class StreamingModel(Model):
         batch = sum(
             self.assignment.quota(rank, self._accumulation) for rank in self.assignment.participants
         )
-        self.rebatched += [self._step] * (state.updated not in (0, batch))
-        if not state.updated:
-            self.twice += [self._step] * (self._updated_for == self._step)
-            state.moments = _mixed(state.moments, self.configuration.version, self.result)
-            state.own = _mixed(self._own_weights, state.moments)
+        self.rebatched += [self._step] * (self._aborted_batch not in (0, batch))
+        self.twice += [self._step] * (self._updated_for == self._step)
+        state.before, self._aborted_batch = (state.own, state.moments), 0
+        state.moments = _mixed(state.moments, self.configuration.version, self.result)
+        state.own = _mixed(self._own_weights, state.moments)
         state.updated, state.pod, self._updated_for = batch, sending.pod, self._step
         self._may_land, self._bits = True, (sending.on_time_bits, sending.late_bits)
         self._world.shares[self._step].append(self.assignment.landing_shares())
@@ -214,8 +215,22 @@ class StreamingModel(Model):
         )
         if arrivals.shares not in present:
             self.wrong.append(step + 1)
-        self.state.own, self.state.updated, self._updated_for = self.state.weights, 0, 0
+        self.state = replace(self._committed, own=self.state.weights)
+        self._updated_for = self._aborted_batch = 0
         return self.state.weights
+
+    async def adopt_start(self, offer: bytes) -> int:
+        if self.state.updated:
+            self._aborted_batch, self._updated_for = self.state.updated, 0
+            self.state = self._committed
+        return await super().adopt_start(offer)
+
+    @property
+    def _committed(self) -> State:
+        """Without the update of a step that has not landed."""
+        state = self.state
+        own, moments = state.before if state.updated else (state.own, state.moments)
+        return replace(state, own=own, moments=moments, updated=0, before=(None, 0))
 
     async def apply(self, commit: Commit) -> Applied:
         self._world.streamed_by.pop(self._step, None)
@@ -223,7 +238,7 @@ class StreamingModel(Model):
         return await super().apply(commit)
 
     def keep_optimizer(self, is_so: bool) -> None:
-        """It cannot take an aborted update's `moments` back, so takes the other pod's."""
+        """It takes the other pod's `moments` all the same."""
         self._keeps_optimizer = is_so
 
     def stay_apart(self, is_so: bool) -> None:
@@ -242,11 +257,11 @@ class StreamingModel(Model):
     async def agreed_digests(self) -> set[int]:
         return {self.state.weights}
 
-    async def lend(self, shard: int, apart: bool, with_update: bool = True) -> list[bytes]:
+    async def lend(self, shard: int, apart: bool) -> list[bytes]:
         if not apart:
             return [await self.snapshot(shard)]
         await asyncio.sleep(self._world.network.delay())
-        return [_packed(shard, replace(self.state, updated=self.state.updated * with_update))]
+        return [_packed(shard, self._committed)]
 
     async def snapshot(self, shard: int) -> bytes:
         return _packed(shard, replace(await self._settled(), pods=()))
@@ -261,7 +276,7 @@ class StreamingModel(Model):
         await asyncio.sleep(self._world.network.delay())
         if self.state.unsettled:
             self.dropped.append(f"a distance, in a snapshot of step {self.state.step}")
-        return replace(self.state, own=None, updated=0)
+        return replace(self._committed, own=None)
 
     async def resume(self) -> int:
         self._flying, self._may_land = "", False
@@ -276,7 +291,7 @@ class StreamingModel(Model):
             return shared[index]
 
         digest, state = await super().restore(fetch and fetch_shared, len(shared)), self.state
-        self._flying, self._updated_for, self._may_land = "", 0, False
+        self._flying, self._updated_for, self._may_land, self._aborted_batch = "", 0, False, 0
         if of_pods:
             self._take_own_moments({each.pod: each.moments for each in (state, *of_pods)})
         if state.own is not None and before.own is not None and state.pod != before.pod:

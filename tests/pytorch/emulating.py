@@ -8,6 +8,7 @@ import torch
 from cotune.core.configuration import Setting
 from cotune.lab.workloads import emulation
 from cotune.torch import Job
+from cotune.torch.engines.posting import PostingTrainer
 
 STREAMED, SUMMED = Setting(4, 1, landing="split"), Setting(32, 1)
 
@@ -26,6 +27,20 @@ class Script:
 
     def note(self, result):
         pass
+
+
+class InlineTrainer(PostingTrainer):
+    """The step loop's trainer for an emulated pod. It serves each call at once."""
+
+    def __init__(self, pod):
+        with patch("cotune.torch.engines.posting.Streamed", lambda *_: pod.streamed):
+            super().__init__(pod.learner, pod.learner.rank)
+        self.is_set_up, self._turn = True, pod.turn
+
+    async def _call(self, work, *_, **__):
+        self._learner.assignment = self._assignment
+        with self._turn():
+            return work()
 
 
 def emulated(make_script, setting=STREAMED, pods=2):

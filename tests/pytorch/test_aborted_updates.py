@@ -16,9 +16,10 @@ from cotune.core.errors import InputError
 from cotune.lab.workloads.emulation import EmulatedJob
 from cotune.storage.checkpoints.wholeness import whole_shards
 from cotune.torch.checkpoint.snapshots import read_folder
-from cotune.worker.trainer import Arrivals, Commit
+from cotune.worker.core.quotas import Quotas
+from cotune.worker.trainer import Arrivals, Assignment, Commit
 from tests.lab.workloads.test_emulation import WORKLOAD
-from tests.pytorch.emulating import SUMMED, Script, emulated, trained
+from tests.pytorch.emulating import SUMMED, InlineTrainer, Script, emulated, trained
 
 SAMPLES, BATCH, STEPS = 64, 8, 4
 # Each step's last pieces are still in flight when it ends.
@@ -99,8 +100,8 @@ def settle(pods, shares):
     assert len({pod.streamed.settle(Arrivals(rests, shares)) for pod in pods}) == 1
 
 
-def lend(giver, taker, with_update=True):
-    shared = b"".join(giver.learner.state.lend([0], 1, giver.streamed.state(with_update))[0])
+def lend(giver, taker):
+    shared = b"".join(giver.learner.state.lend([0], 1, giver.streamed.state())[0])
     take_up(taker, [shared, giver.learner.state.pack()[1]])
 
 
@@ -150,10 +151,10 @@ def test_settling_takes_an_aborted_update_out_of_the_momentum(is_lent):
         job.step()
     pod, before = job.pods[0], momentum_of(job.pods[0])
     abort(pod, LATE, is_updated=True)
-    updated = momentum_of(pod)
+    assert momentum_of(pod) != before
     if is_lent:  # To a worker that joins the pod.
         lend(pod, pod := tallying(LATE, momentum=0.5).pods[0])
-    assert momentum_of(pod) == updated != before
+        assert momentum_of(pod) == before
     settle([pod, job.pods[1]], {0: 0.5, 1: 0.5})
     assert momentum_of(pod) == before
 
@@ -189,10 +190,53 @@ def test_a_stored_snapshot_is_whole_only_with_every_pods_shard():
     assert (found("43210"), found("4310")) == ("01234", None)
 
 
-def test_a_settling_that_is_cut_short_leaves_the_update_in_place():
+def reopen(job, quotas=()):
+    """A new generation goes on from the last step."""
+    trainers = [InlineTrainer(pod) for pod in job.pods]
+    offer = asyncio.run(trainers[0].offer_start())
+    for trainer in trainers:
+        trainer.assign(Assignment((0, 1), quotas))
+        asyncio.run(trainer.adopt_start(offer))
+    job._late = []
+
+
+@pytest.mark.parametrize("updated", [[0], [1], [0, 1]])
+@pytest.mark.parametrize("quotas", [(2, 2), (2, 0), (0, 2), (3, 1)])
+def test_a_redone_step_keeps_no_update_of_samples_that_are_now_dealt_otherwise(updated, quotas):
+    job = tallying(ON_TIME)
+    for _ in range(STEPS):
+        job.step()
+    reopen(job, quotas)
+    for rank, pod in enumerate(job.pods):
+        abort(pod, Setting(8, sum(quotas) // 2, landing="on-time"), rank in updated)
+    reopen(job)
+    trained(job, SAMPLES // BATCH - STEPS)
+    assert job.model[0].tolist() == pytest.approx([1] * SAMPLES, abs=0.2)
+
+
+def test_a_pods_workers_lend_the_same_shards_whether_or_not_they_have_taken_an_update_back():
+    job = tallying(LATE, momentum=0.5)
+    for _ in range(STEPS):
+        job.step()
+    abort(pod := job.pods[0], LATE, is_updated=True)
+
+    def lent():
+        return b"".join(pod.learner.state.lend([0], 1, pod.streamed.state())[0])
+
+    before = lent()
+    pod.streamed.take_update_back()
+    assert lent() == before
+
+
+def test_a_redone_step_with_all_ranks_has_no_quotas_and_so_keeps_its_extra_micro_batches():
+    assert Quotas(4, range(4), True, (0, 0, 1, 1)).of_redone(8) == ()
+    assert Quotas(4, range(3), True, (0, 0, 1, 1)).of_redone(8) == (2, 2, 4, 0)
+
+
+def test_a_step_counts_once_if_it_is_redone_after_a_settling_that_was_cut_short():
     job = aborted(updated=[0])
     job.pods[0].streamed.send_rest(job.pods[0].sending(8))
-    job._late = []
+    reopen(job)
     trained(job, 1)
     assert counts(job.pods[0]) == once(range((STEPS + 1) * BATCH))
 
@@ -225,7 +269,7 @@ def test_an_export_that_lacks_a_pod_is_refused_until_its_owner_gives_up_all(tmp_
 def test_pods_that_stash_with_no_settling_lose_nothing(updated, setting):
     job = tallying(setting)
     for giver, taker in zip(aborted(updated).pods, job.pods, strict=True):
-        lend(giver, taker, with_update=False)
+        lend(giver, taker)
     assert not any(pod.streamed._update for pod in job.pods)
     trained(job, SAMPLES // BATCH - STEPS)
     assert counts(job.pods[0]) == once(range(SAMPLES))

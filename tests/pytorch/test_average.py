@@ -24,7 +24,7 @@ from cotune.torch.sharding import update
 from cotune.torch.sharding.group import MachineGroup
 from tests.pytorch.emulating import STREAMED, SUMMED, Script, emulated, trained
 from tests.pytorch.killing import KILLED_AT, kill, on_cluster
-from tests.pytorch.test_aborted_updates import abort, checkpoint, lend, take_up
+from tests.pytorch.test_aborted_updates import abort, checkpoint, lend, reopen, take_up
 from tests.pytorch.test_losses import once
 from tests.pytorch.test_pod_weights import loss_of
 from tests.pytorch.test_sharded_updates import assert_no_step_was_lost, on_one_machine
@@ -174,6 +174,7 @@ def test_a_worker_that_joins_takes_both_sets(is_updated):
             abort(pod, ON_TIME, is_updated)
         if is_replaced:
             lend(job.pods[0], job.pods[0])
+        reopen(job)
         path(job, 3)
         return [weights(pod.script.model) for pod in job.pods]
 

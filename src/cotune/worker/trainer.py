@@ -198,9 +198,10 @@ class Streams(Protocol):
     """
 
     async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
-        """Update the pod's weights from its sum, unless a step that was aborted has, and code them.
+        """Update the pod's weights from its sum, and code them.
 
-        The contribution is the pod's, and the same on all its workers.
+        The contribution is the pod's, and the same on all its workers. If the step is aborted, and
+        no pod has landed it, `adopt_start` takes the update back.
         """
 
     async def land(self, arrivals: Arrivals) -> Applied: ...
@@ -214,11 +215,11 @@ class Streams(Protocol):
         Any update of an aborted step is taken back, and that step is done anew.
         """
 
-    async def lend(self, shard: int, apart: bool, with_update: bool = True) -> Sequence[Blob]:
+    async def lend(self, shard: int, apart: bool) -> Sequence[Blob]:
         """A shard in parts, which last only until the state changes.
 
         While pods are `apart`, it has all that a worker needs to stream on in this one's place.
-        Unless `with_update`, it lacks that of an aborted step, which can then have another batch.
+        It lacks the update of an aborted step.
         """
 
     def keep_optimizer(self, is_so: bool) -> None:

@@ -178,7 +178,7 @@ class ReplayTrainer:
         ballast = np.random.default_rng([self._digest, shard]).bytes(max(room, 8))
         return msgspec.msgpack.encode(msgspec.structs.replace(bare, ballast=ballast))
 
-    async def lend(self, shard: int, apart: bool, with_update: bool = True) -> list[bytes]:
+    async def lend(self, shard: int, apart: bool) -> list[bytes]:
         return [await self.snapshot(shard)]
 
     async def resume(self) -> int:

@@ -66,12 +66,8 @@ class OptimizerPart:
         return was_updated
 
     def uncommitted(self) -> Mapping[str, Any] | None:
-        """The state with such an update, for another worker's `take_uncommitted`."""
+        """The state with such an update, for a stash."""
         return self._present() if self._before else None
-
-    def take_uncommitted(self, state: Any) -> None:
-        self.begin_update()
-        self._load(state)
 
     def load_state_dict(self, saved: Any) -> None:
         self._before, self._backup = None, Backup()  # The optimizer may now hold those tensors.

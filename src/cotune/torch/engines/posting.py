@@ -239,9 +239,9 @@ class PostingTrainer:
     def keep_stashed(self, shards: Sequence[bytes], update: bytes) -> None:
         self._stashed = shards, update
 
-    async def lend(self, shard: int, apart: bool, with_update: bool = True) -> Sequence[Blob]:
+    async def lend(self, shard: int, apart: bool) -> Sequence[Blob]:
         lend = self._if_whole(shard, self._learner.state.lend)
-        stream = partial(self.streamed.state, with_update) if apart else lambda: None
+        stream = self.streamed.state if apart else lambda: None
         return await self._call(
             lambda: lend([shard], self._shared_shards, stream())[shard], packs=True
         )
@@ -394,6 +394,7 @@ class PostingTrainer:
         return await self._call(self._learner.offer_start)
 
     async def adopt_start(self, offer: bytes) -> int:
+        await self._call(self.streamed.take_update_back)
         await self._call(lambda: self._learner.adopt_start(offer))
         await self._call(lambda: self.note_order(anew=True))
         updater, digest = self._learner.updater, self._learner.state.digest

@@ -74,7 +74,7 @@ class SlicedTrainer(PostingTrainer):
         before = 0 if self._sharded.shards_model else applied.digest_before
         return replace(applied, digest=self._told(applied.digest), digest_before=before)
 
-    async def lend(self, shard: int, apart: bool, with_update: bool = True) -> Sequence[Blob]:
+    async def lend(self, shard: int, apart: bool) -> Sequence[Blob]:
         return [await self.snapshot(shard)] if shard else await super().lend(0, apart)
 
     async def restore(self, fetch: Fetch | None, shards: int) -> int:

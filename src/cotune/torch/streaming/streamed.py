@@ -76,7 +76,7 @@ class Streamed:
         self.drop_step()
         self._weights, self._is_apart, self._counters = None, False, _Counters()
         self._match = Match(*(each.numel() for each in self._learner.gradients.parameters))
-        # Of the step under way. It outlasts an abort, so that the pod does not take a step twice.
+        # Of the step under way. It outlasts an abort, as another pod may have landed that step.
         self._update: Update | None = None
         # Of the step before, and of the step under way.
         self._last_readings = self._readings = Readings()
@@ -107,18 +107,16 @@ class Streamed:
         self._is_alone, self._is_apart = len(sending.ranks) == 1, True
         gradients.take_pods_for_total()
         (weights := self._started()).share(self._sharding.group)
-        is_redone, step = self._update is not None, self._step + 1
-        self._update = update = self._update or (
-            yield from self._step_optimizer(commit, tally, setting, len(sending.ranks))
-        )
+        assert not self._update, "an aborted step's update must first be taken back"
+        update = yield from self._step_optimizer(commit, tally, setting, len(sending.ranks))
+        self._update = update
         weights.keep_writes()
         self._stream.use(weights.shards(weights.own))
         if not update.applied:
             offer.buffers = {}
-        has_gradient = update.applied and not is_redone
-        if has_gradient and learner.leads:
+        elif learner.leads:
             self._is_sparse = learner.statistics.is_sparse(gradients.total)
-        pieces = self._code(sending, gradients.total if has_gradient else None, step)
+        pieces = self._code(sending, gradients.total if update.applied else None, self._step + 1)
         return self._news(update, tally, offer), pieces
 
     def land(self, arrivals: Arrivals, setting: Setting) -> tuple[StepResult, Applied]:
@@ -173,10 +171,15 @@ class Streamed:
         self._sharding.is_pending, self._was_void = False, True
         self._stream.recall()
         weights.show_agreed()
-        weights.take_update_back()
-        self._forget_update()
+        self.take_update_back()
         result, signals = self._learner.redo_with_broadcast(skipped)
         return result, self._applied(signals)
+
+    def take_update_back(self) -> None:
+        """Once no pod can land the aborted step, whose samples may now go to other pods."""
+        if self._update:
+            self._started().take_update_back()
+            self._forget_update()
 
     def _applied(self, signals: Signals) -> Applied:
         learner = self._learner
@@ -255,25 +258,24 @@ class Streamed:
             if not self._is_apart:  # Summed steps may follow, with no restore between.
                 self._weights = None
 
-    def state(self, with_update: bool = True) -> dict[str, Any] | None:
-        """Beside the agreed weights, all that a worker needs to stream on in this one's place."""
+    def state(self) -> dict[str, Any] | None:
+        """Beside the agreed weights, all that a worker needs to stream on in this one's place.
+
+        It lacks an aborted step's update, which only some of the pod may have taken back yet.
+        """
         if not self._weights:
             return None
         self._take_writes()
-        takes_back = self._weights.is_updated and not with_update
         return {
             "pod": self._pod,
-            "weights": self._weights.hidden(with_update),
-            "is_updated": self._weights.is_updated and with_update,
+            "weights": self._weights.hidden(),
             "will_unite": self._will_unite,
             "was_void": self._was_void,
             "has_dropped": self._has_dropped,
-            "bounded": None if takes_back else self._bounded,
+            "bounded": None if self._weights.is_updated else self._bounded,
             "match": self._match.state(),
             "step_sizes": self._step_sizes.state(),
             "books": msgspec.msgpack.encode(self._counters),
-            "update": tuple(self._update) if self._update and with_update else None,
-            "optimizer": self._learner.optimizer_part.uncommitted() if with_update else None,
         }
 
     def load(self, state: Mapping[str, Any] | None, apart: bool = False) -> None:
@@ -287,7 +289,6 @@ class Streamed:
             weights.start_over(latest)
             self._average.drop("latest")
         self._counters = msgspec.msgpack.decode(state["books"], type=_Counters)
-        weights.is_updated = state["is_updated"]
         copy_tensors(weights.hidden(), state["weights"])
         self._match.load(state["match"])
         self._step_sizes.load(state["step_sizes"])
@@ -299,10 +300,7 @@ class Streamed:
             self._adopt_agreed()
             self._forget_update()
             return
-        self._bounded, self._update = state["bounded"], state["update"] and Update(*state["update"])
-        if state["optimizer"]:
-            self._learner.optimizer_part.take_uncommitted(state["optimizer"])
-            self._learner.updater.reset()
+        self._bounded = state["bounded"]
 
     def unlanded_update(self, sent: Sequence[Piece]) -> bytes:
         self._take_writes()

@@ -114,14 +114,12 @@ class PodWeights:
         (copy := Copy(self._packing)).read_parameters()
         return torch.from_numpy(copy.values)
 
-    def hidden(self, with_update: bool = True) -> list[Tensor]:
+    def hidden(self) -> list[Tensor]:
         """All that the model does not hold whole between steps."""
         self._check_model()
         pairs = zip(self._packing.parameters, self._shown.shaped, strict=True)
         rounded = [shown for parameter, shown in pairs if parameter.dtype != torch.float32]
-        if not with_update:
-            return [*self.committed.shaped, *rounded]
-        return [*self.own.shaped, *rounded, *(self._before.shaped if self.is_updated else ())]
+        return [*self.committed.shaped, *rounded]
 
     @property
     def committed(self) -> Copy:

@@ -97,7 +97,8 @@ class Quotas:
     def of_redone(self, micro_batches: int) -> tuple[int, ...]:
         """For a streamed step that keeps the batch with which it was begun."""
         chosen = self._whole(micro_batches, dict.fromkeys(self._participants, 1.0), streams=True)
-        return tuple(chosen.get(rank, 0) for rank in range(self._workers))
+        quotas = tuple(chosen.get(rank, 0) for rank in range(self._workers))
+        return quotas if len(set(quotas)) > 1 else ()
 
     def wants_timing(self, now: float) -> bool:
         due = len(self._participants) > 1 and now - self._asked_at >= TIMED_EVERY_S

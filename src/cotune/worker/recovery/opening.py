@@ -242,7 +242,7 @@ class Opening:
             own = await trainer.own_part()
             return trainer.bundle(position[1], {**backups, self._placement.rank: own})
         if of_pod and isinstance(trainer, Streams):
-            return b"".join(await trainer.lend(index, apart=True, with_update=False))
+            return b"".join(await trainer.lend(index, apart=True))
         return await trainer.snapshot(index)
 
     async def _lend(self, index: int, position: Position, apart: bool) -> Sequence[Blob]:
