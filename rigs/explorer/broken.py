@@ -541,7 +541,7 @@ BUILDS = [
     (lead_never_gives_way, "liveness", ("kill",)),
     (never_stashed, "lost work", ("pre_empt_with_no_store",)),
     (stash_not_offered, "lost work", ("pre_empt_with_no_store",)),
-    (stashes_of_pods_mixed, "liveness", ("pre_empt_with_no_store",)),
+    (stashes_of_pods_mixed, "liveness: rank", ("pre_empt_with_no_store",)),
     (stashed_needlessly, "lost work", ("pre_empt_all",)),
     (settled_by_the_ranks_present, "result", ("kill_under_torchrun",)),
     (naps_unnoticed, "stale step", ("pause",)),

@@ -51,16 +51,28 @@ class Model(Toy):
         self.on_waking: dict[float, Position] = {}
         self._began, self.has_joined = 0.0, False
         self.cannot_load = self._crashes = self.has_stepped = False
-        self.hangs_until = 0.0
+        self.hangs_until = self.evaluates_until = 0.0
+        # A signal interrupts an evaluation from then on.
+        self.interrupted_at = math.inf
 
     @property
     def is_in_step(self) -> bool:
-        """A step that is only long stands for an evaluation."""
+        """A step that is only long is not taken for a hang."""
         return self._world.loop.time() < self.hangs_until
 
     async def _hang(self) -> None:
         if self.is_in_step:
             await asyncio.sleep(self.hangs_until - self._world.loop.time())
+
+    async def _evaluate(self) -> None:
+        """A script answers no request from within an evaluation."""
+        clock = self._world.loop.time
+        while clock() < min(self.evaluates_until, self.interrupted_at):
+            await asyncio.sleep(0.25)
+
+    async def resume(self) -> int:
+        await self._evaluate()
+        return await super().resume()
 
     def crash(self) -> None:
         """The script raises in its next step."""
@@ -83,6 +95,9 @@ class Model(Toy):
             self.applied = generation, step - 1
         if configuration.undoes and self.state.tried and not configuration.risky:
             self.trials_kept.append((configuration.version, self.state.tried))
+        if self.has_stepped and self.rank in self._world.evaluations:
+            self.evaluates_until = clock() + self._world.evaluations.pop(self.rank)
+        await self._evaluate()
         began = self._began = clock()
         contribution = await super().accumulate(step, configuration, ready)
         return replace(contribution, compute_s=clock() - began)
@@ -117,6 +132,7 @@ class Model(Toy):
     async def restore(self, fetch: Fetch | None, shards: int) -> int:
         if self.cannot_load:
             raise ScriptError(MISSING_FILE)
+        await self._evaluate()
         return await super().restore(fetch, shards)
 
     def is_finite(self, step: int) -> bool:

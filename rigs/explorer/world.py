@@ -47,6 +47,7 @@ PATIENCE_S = 60.0
 CAPACITY = 1e8
 UNKNOWN_POD = 99
 _CALM_S = 1.0
+_INTERRUPTED_S = 3.0
 UNEXPLAINED_S = 40.0
 STORE = StoreAccess(endpoints=(), bucket="", region="", own_network=True)
 TICKET = Ticket(
@@ -105,6 +106,7 @@ class Worker:
         self._stays = stays
         if not self._notice.given:
             self._signalled_at = self._world.loop.time()
+            self.model.interrupted_at = self._signalled_at + _INTERRUPTED_S
         self.process.after(0, self._notice.give)
         if not stays:
             self._world.at(GRACE_S, self._run_out_of_grace, self._world.loop.time())
@@ -251,6 +253,8 @@ class World:
         self.long_steps: dict[tuple[int, int], float] = {}
         # By rank, how long its next micro-batch hangs.
         self.hangs: dict[int, float] = {}
+        # By rank, how long its script stays away before its next step.
+        self.evaluations: dict[int, float] = {}
         # When a fault last stood in the way of a checkpoint.
         self.hindered_at = -1.0
         # By step, the shares for which some pod has updated.

@@ -97,6 +97,7 @@ def following(pods, gateways=(0, 1)):
     """Returns the list of what this rank pays."""
     paid, rank = [], dist.get_rank()
     pacer = SimpleNamespace(share=1.0, quantum=64, book=lambda size: paid.append(size) or 0.0)
+    pacer.bucket = SimpleNamespace(rate=1e6)
     RateLimiter.current = RateLimiter()
     RateLimiter.current.follow(pods, pacer if rank in gateways else None)
     return paid

@@ -51,6 +51,10 @@ def test_a_script_that_has_just_left_a_commit_is_not_saved_before_it_counts_the_
     engine = mock.MagicMock(_script=Script(), _custody=Custody(), _preemption=held)
     engine._left_at, engine._may_lag = time.monotonic() - away_s, may_lag
     engine._with_copied_weights = lambda: Tuned._with_copied_weights(engine)
+    engine._notice.needs_step = lambda: True
+    Tuned._interrupt(engine)
+    assert not engine._save.called
+    engine._notice.needs_step = lambda: False
     Tuned._interrupt(engine)
     assert engine._save.called == is_overdue
 

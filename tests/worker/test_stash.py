@@ -1,6 +1,7 @@
 """The stash's files."""
 
 import asyncio
+import os
 from unittest import mock
 
 import pytest
@@ -136,3 +137,16 @@ def test_one_that_could_not_be_restored_is_not_offered(tmp_path, caplog):
     checks = mock.Mock(**{"check_loadable.side_effect": InputError("it is torn")})
     assert loaded(tmp_path, checks=checks).found is None
     assert "it is torn" in caplog.text
+
+
+def test_its_folders_are_synced_once_the_last_shard_has_its_name(tmp_path, monkeypatch):
+    named = {}
+
+    def fsync(descriptor):
+        named[os.fstat(descriptor).st_ino] = set(tmp_path.rglob("*.stash"))
+
+    monkeypatch.setattr(os, "fsync", fsync)
+    keep(tmp_path / "new", 5)
+    shards = set(tmp_path.rglob("*.stash"))
+    for folder in min(shards).parents[:3]:
+        assert named[folder.stat().st_ino] == shards

@@ -114,6 +114,15 @@ class Holding:
         yield
         self._held = before
 
+    @contextmanager
+    def set_aside(self) -> Iterator[None]:
+        """In here, the script's objects give their present state."""
+        before, self._held = self._holds(), Copies()
+        try:
+            yield
+        finally:
+            self._held = before
+
     def hold(self, copies: Copies) -> None:
         self._held = self._holds().before(copies)
 

@@ -12,11 +12,12 @@ from typing import ClassVar
 from cotune.core.configuration import Grant
 from cotune.core.errors import CotuneError
 from cotune.transport.pacer import Pacer
-from cotune.worker.core.send_rate import CONTROL_PER_RANK
+from cotune.worker.core.send_rate import CONTROL_PER_RANK, TRICKLE
 
 # Beside each message: gloo's preamble and both ends' notices of 48 bytes, each in a packet of its
 # own, and an acknowledgement of each.
 MESSAGE_BYTES = 3 * (48 + 2 * 66)
+_GRANT_AWAITED_S, _POLL_S = 120.0, 0.02
 
 
 def no_gateway(pod: int) -> CotuneError:
@@ -36,12 +37,17 @@ class RateLimiter:
     def __init__(self) -> None:
         self._pods: Sequence[int] = ()
         self._pacer: Pacer | None = None
+        self._error: BaseException | None = None
         self._allowance = Pacer(share=1.0, interval=1.0, buffer_s=0.0)
         self._allowance.obey(Grant(CONTROL_PER_RANK, CONTROL_PER_RANK))
 
     def follow(self, pods: Sequence[int], pacer: Pacer | None) -> None:
         """`pods` is by rank."""
         self._pods, self._pacer = pods, pacer
+
+    def end(self, error: BaseException | None) -> None:
+        """A launch that has failed gets no grant again, so a call that waits for one raises."""
+        self._error = error
 
     def crossing(self, rank: int, sends: Iterable[tuple[int, int, int]]) -> int:
         """Of these, each from a rank to a rank, the bytes that leave the pod of `rank`."""
@@ -70,12 +76,23 @@ class RateLimiter:
 
     def pieces(self, size: int) -> int:
         """In which this gateway alone could pay for that much; 0 unless it is one."""
-        return max(1, math.ceil(size / self._pacer.quantum)) if self._pacer else 0
+        # A gateway that holds back soon has a grant again, and tiny pieces would outlast that.
+        until = time.monotonic() + min(size / TRICKLE, _GRANT_AWAITED_S)
+        while (pacer := self._paying()) and pacer.bucket.rate <= TRICKLE * pacer.share:
+            if time.monotonic() >= until:
+                break
+            time.sleep(_POLL_S)
+        return max(1, math.ceil(size / pacer.quantum)) if pacer else 0
+
+    def _paying(self) -> Pacer | None:
+        if self._pacer and self._error:
+            raise self._error
+        return self._pacer
 
     def pay(self, size: float) -> None:
         """On a gateway, waits until that much may go. The grant may change meanwhile."""
         due = math.ceil(size)
-        while due > 0 and (pacer := self._pacer):
+        while due > 0 and (pacer := self._paying()):
             due -= (piece := min(due, pacer.quantum))
             _wait_for(pacer, piece)
 

@@ -18,6 +18,7 @@ from cotune.history.events import GrantHeard, RoundAborted
 from cotune.transport.mesh import SILENT_TICKS, TICK_S
 from cotune.worker.context import Context
 from cotune.worker.core.crossing import Parcel
+from cotune.worker.core.halting import Halting
 from cotune.worker.core.own_parts import OwnParts
 from cotune.worker.core.reach import Reach
 from cotune.worker.core.round import TALLY_TYPE, Decide, Obey, Send, Work
@@ -25,6 +26,7 @@ from cotune.worker.core.round_messages import (
     Aborted,
     Committed,
     Cut,
+    Halted,
     LinksDown,
     Note,
     OwnPart,
@@ -109,7 +111,9 @@ class Rounds:
         )
         self._loop = asyncio.get_running_loop()
         self.clock = self._loop.time
-        self._closed = self._holds_back = False
+        self._closed = self._holds_back = self._has_lapsed = False
+        # Set at any news of a halt, or of a link that is down.
+        self._news = asyncio.Event()
         # The share of each grant that is this launch's.
         self.ration = 1.0
         # Of the round under way. `_spec` is None between rounds, and in one that moves no data.
@@ -137,6 +141,7 @@ class Rounds:
         self.parcels = Parcels(self.exchange, plan, rank, self.stamp.step)
         self.machine = Machine(plan, rank, self._send)
         self._neighbours = children if parent is None else (parent, *children)
+        self.halting = Halting(self._neighbours, self.stamp.step)
         self._reach, self._unmade = Reach(plan, rank), plan.peers(rank)
         self._overdue = self._loop.call_later(SILENT_TICKS * TICK_S, self._on_overdue)
         self.exchange.join(start.configuration.generation, plan, start.addresses)
@@ -203,7 +208,8 @@ class Rounds:
         self.ready(self._tensors)
         if trip := self.trip:
             vote = vote_of(self.stamp, self._placement.rank, contribution, digest, NOTHING_SENT)
-            self._caster = self._tasks.start(trip.cast(vote, self._attempt, self._decide))
+            casting = trip.cast(vote, self._attempt, self._decide, self.may_vote)
+            self._caster = self._tasks.start(casting)
         self._start_voter()
         commit = await verdict
         assert commit
@@ -219,6 +225,23 @@ class Rounds:
 
     def cut(self, cut: Cut) -> None:
         self._perform(self._round.cut(cut))
+
+    async def may_vote(self) -> None:
+        """Call before a vote that a step needs. It never returns once this worker has halted."""
+        if not self.halting.vote(self.stamp.step):
+            await self._loop.create_future()
+
+    def halt(self) -> None:
+        self._spread(self.halting.halt())
+
+    def note_applied(self, step: int) -> None:
+        self._spread(self.halting.note_applied(step))
+
+    async def until(self, is_so: Callable[[], object]) -> None:
+        """For a condition on `halting` and `down`."""
+        while not is_so():
+            self._news.clear()
+            await self._news.wait()
 
     def close(self) -> None:
         self._closed = True
@@ -241,6 +264,8 @@ class Rounds:
                     self.machine.hear(peer, decoded)
                 case Worry():
                     self.worry()
+                case Halted():
+                    self._spread(self.halting.receive(peer, decoded))
                 case LinksDown():
                     self._spread(self._reach.receive(peer, decoded))
                 case _:
@@ -254,6 +279,7 @@ class Rounds:
     def on_break(self, peer: int) -> None:
         """A streamed step has no attempt for this to spoil, but the peer may be lost."""
         self._broken.add(peer)
+        self._news.set()
         self.machine.unlink(peer)
         self._perform([*self._reach.unlink([peer])])
         if self.parcels.in_use and not self._closed:
@@ -268,11 +294,13 @@ class Rounds:
 
     def _spread(self, news: list[Send]) -> None:
         self._perform([*news])
+        self._news.set()
         if news and self.outages:
             self._on_worry()
 
     def _on_overdue(self) -> None:
         self._broken |= self._unmade
+        self._news.set()
         self._perform([*self._reach.overdue()])
         if self._unmade:
             self.worry()
@@ -283,7 +311,7 @@ class Rounds:
         self.parcels.relink(peer)
         self.machine.relink(peer)
         self._perform([*self._reach.link(peer), *self._parts.relink(peer)])
-        self._perform(self._pair.relink(peer))
+        self._perform([*self._pair.relink(peer), *self.halting.relink(peer)])
 
     def on_trouble(self, stamp: Stamp, peer: int, why: str) -> None:
         phase = "exchanging" if self._voter else "ready" if self._ballot else "computing"
@@ -323,6 +351,8 @@ class Rounds:
             if self._is_head and not self.trip.vote:  # The generation has ended.
                 return
             contribution = Contribution(contribution.tally[:0], True, contribution.compute_s)
+        else:
+            await self.may_vote()
         self._voter = None
         self._foreign_stamps = report.foreign_stamps
         vote = vote_of(stamp, self._placement.rank, contribution, digest, report)
@@ -351,9 +381,15 @@ class Rounds:
 
     def hold_back(self, is_so: bool) -> None:
         """The round cannot end, and a new generation may be using the grant."""
+        is_so |= self._has_lapsed
         if is_so != self._holds_back:
             self._holds_back = is_so
             self.pace()
+
+    def give_up_grant(self) -> None:
+        """For good. The script's collectives keep this pacer until the next generation has one."""
+        self._has_lapsed = True
+        self.hold_back(True)
 
     def pace(self) -> None:
         self._pace(self._round.obeyed.grant)

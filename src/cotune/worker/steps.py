@@ -56,6 +56,8 @@ from cotune.worker.trainer import (
 )
 
 _SHARED_UPDATE_S = 5.0
+# Of a signal's grace. The rest is for the save or the stash.
+_HALTING_SHARE = 0.4
 
 
 class Generation:
@@ -76,7 +78,7 @@ class Generation:
         self._clock = asyncio.get_running_loop().time
         self._digest = self._pod_digest = 0
         self._stepping = self._apart = self._holds_state = False
-        self._applying, self._applied = asyncio.Lock(), asyncio.Event()
+        self._applying = asyncio.Lock()
         self._streaming: Streaming | None = None
         if isinstance(self._trainer, Streams):
             self._streaming = Streaming(context, self._trainer, self._rounds, self._applying)
@@ -98,6 +100,10 @@ class Generation:
         """What the trainer holds, unless that is being changed."""
         is_changing = self._applying.locked() or (self.training and not self._holds_state)
         return None if is_changing else self._holdings.live
+
+    @property
+    def takes_steps(self) -> bool:
+        return bool(self._stepping and self.training and not self.training.done())
 
     def hears(self, rank: int) -> bool:
         """Whether a chain of the exchange's live links leads to it."""
@@ -139,6 +145,7 @@ class Generation:
             start.pods, size, start.participants, start.machines, self._context.slices
         )
         self._lead, rank = lead, self._placement.rank
+        self._first_step = start.configuration.effective_step
         self._holdings.neighbours = (plan.vote_parent(rank), *plan.vote_children(rank))
         self._rounds.join(start, plan, lead.decide if lead else None)
         if self._streaming:
@@ -161,9 +168,7 @@ class Generation:
         """Stops training, but never in the middle of an update. None: no lead has called."""
         if not self.training:
             return
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self._context.winding_down_s):
-                await self._finish_step(committed)
+        await self._stop_together(committed)
         # An update that a machine's workers give up, each does again alone and in its own memory.
         self._rounds.machine.wind_down()
         with contextlib.suppress(TimeoutError):
@@ -175,25 +180,46 @@ class Generation:
             self.training.cancel()
         await asyncio.wait([self.training])
 
-    async def _finish_step(self, committed: Position | None) -> None:
-        live, rounds, generation = self._holdings.live, self._rounds, self._rounds.stamp.generation
-        if committed is None and self._context.has_rank_state:
-            is_due = self._stepping  # The others may apply the step under way.
-        elif rounds.configuration.setting.streams:
+    async def _stop_together(self, committed: Position | None) -> None:
+        rounds, context = self._rounds, self._context
+        rounds.halt()
+        if not (self._stepping or rounds.halting.voted >= self._first_step):
+            return
+        granted_until = self._clock() + context.winding_down_s
+        # One step of difference would send a job with `state` back, so it waits for slow ranks.
+        patient_until = self._clock() + _HALTING_SHARE * context.placement.grace
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout_at(granted_until):
+                await rounds.until(lambda: rounds.halting.is_over or rounds.down)
+                if self._may_have_committed(committed):
+                    await rounds.until(lambda: not rounds.halting.may_lag)
+                if rounds.parcels.in_use:
+                    await rounds.exchange.drained()
+        if context.has_rank_state and not rounds.halting.is_over:  # A link may come up again.
+            rounds.give_up_grant()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout_at(patient_until):
+                    await rounds.until(lambda: rounds.halting.is_over)
+
+    def _may_have_committed(self, committed: Position | None) -> bool:
+        """With a link down there is no agreement. Whether its last vote is worth waiting on."""
+        rounds, voted = self._rounds, self._rounds.halting.voted
+        if self._context.has_rank_state and (committed is None or rounds.stamp.step > voted):
+            return True
+        if rounds.configuration.setting.streams:
             # Every pod has taken the step, so another may have landed it.
-            is_due = rounds.parcels.has_all(rounds.stamp, Kind.BALLOT)
-        else:
-            committed = committed or ORIGIN
-            is_due = bool(live and live.position == (generation, committed[1] - 1) < committed)
-            # In one trip the lead decides on its own pod's vote, which a lost worker's may not be.
-            is_due &= not (rounds.trip and rounds.troubled)
-        if is_due:
-            self._applied.clear()
-            await self._applied.wait()
-        if rounds.parcels.in_use:
-            await rounds.exchange.drained()
+            return rounds.parcels.has_all(rounds.stamp, Kind.BALLOT)
+        # In one trip the lead decides on its own pod's vote, which a lost worker's may not be.
+        is_sure = not (rounds.trip and rounds.troubled)
+        return (committed or ORIGIN) >= (rounds.stamp.generation, voted + (not is_sure))
+
+    def give_up_grant(self) -> None:
+        if self.training:
+            self._rounds.give_up_grant()
 
     def close(self) -> None:
+        if self._placement.ticket.controllers and not self.finished:
+            self.give_up_grant()
         self._control_traffic.pay_with(None)
         self._rounds.close()
         if self._streaming:
@@ -209,6 +235,8 @@ class Generation:
             return await self._run_empty_round(start.configuration)
         self._stepping = True
         while not (self.finished or verdict.orders.last):
+            if self._rounds.halting.has_halted:
+                return
             verdict = await self._step(verdict.orders)
             await self._obey(replace(verdict, snapshot=verdict.snapshot or self.finished), shards)
         self._stepping = False
@@ -266,6 +294,7 @@ class Generation:
         verdict = step.verdict
         skipped = bool(verdict.non_finite_ranks or not verdict.result_finite)
         self._note(applied, verdict.stamp, configuration, skipped, step.foreign_stamps)
+        rounds.note_applied(verdict.stamp.step)
         self._holdings.forget_backups(before=configuration.generation)
         rounds.exchange.scale_residuals(applied.residual_share)
         if self._lead:
@@ -296,7 +325,6 @@ class Generation:
         else:
             was_written = applied.digest_before not in (0, self._digest)
         self._holdings.note_applied(position, applied, was_written and len(self._plan.ranks) > 1)
-        self._applied.set()
         self._digest, self._pod_digest = applied.digest, applied.pod_digest
         self.finished, self._apart = applied.finished, streams
         self._context.recorder.record(

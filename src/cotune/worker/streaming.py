@@ -99,6 +99,7 @@ class Streaming:
         holdings.unlanded = Unlanded(stamp, rounds.configuration, assignment)
         parts = [(Kind.LATE if it.late else Kind.ON_TIME, it.shard, it.payload) for it in pieces]
         parts += [(Kind.ON_TIME, shard, b"") for shard in self._shards if not sending.on_time_bits]
+        await rounds.may_vote()
         parts += self._ballot(stamp, digest, news, commit)
         posted = clock()
         rounds.parcels.post(stamp, sorted(parts, key=itemgetter(0)))

@@ -1,5 +1,7 @@
 """A summed step in one trip: a pod's ballot crosses the spine right behind its last payload."""
 
+from collections.abc import Awaitable, Callable
+
 from msgspec.structs import replace
 
 from cotune.codecs.interface import Payload
@@ -28,7 +30,13 @@ class Trip:
     async def receive(self, label: Label) -> Payload:
         return (await self._parcels.wait_for(self._stamp, label)).payload
 
-    async def cast(self, own: Ready, attempt: Attempt, decide: Decide | None) -> None:
+    async def cast(
+        self,
+        own: Ready,
+        attempt: Attempt,
+        decide: Decide | None,
+        may_vote: Callable[[], Awaitable[None]],
+    ) -> None:
         """On a head it returns once the ballots are counted.
 
         The vote waits for the payloads to leave, which costs no time. So it can tell how they
@@ -36,6 +44,7 @@ class Trip:
         """
         rank, pod = self._rank, self._plan.pod(self._rank)
         transfer = await attempt.departed()
+        await may_vote()
         votes = [replace(own, transfers=(transfer,) if transfer else ())]
         votes += [(await self._ballot_of(child)).vote for child in pod.children(rank, 0)]
         ballot, parent = Ballot(combine(votes)), pod.parent(rank, 0)

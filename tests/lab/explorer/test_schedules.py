@@ -22,7 +22,7 @@ def test_no_schedule_breaks_a_promise_or_hangs():
     outcomes = [explore(seed) for seed in range(150)]
     # In few does a worker ask twice to be saved, or a lead save for another group of its launch.
     outcomes.append(explore(27, ("split", "pre_empt"), workers=3))
-    outcomes.append(explore(62, ("pre_empt", "isolate"), workers=3))
+    outcomes += [explore(seed, ("pre_empt", "isolate"), workers=3) for seed in (62, 65)]
     assert [outcome[:2] for outcome in outcomes if outcome.breaches] == []
     seen = sum((outcome.seen for outcome in outcomes), Counter())
     assert all(
@@ -128,9 +128,11 @@ def test_a_seed_gives_the_same_run_again():
 def test_a_broken_build_is_caught(build, kind, faults):
     # Of three workers, one is alone on its side, and then very seldom asks to go on.
     workers = 6 if build is broken.both_sides_go_on else 3
+    # A build that an error gives away needs no early end, which a sound but slow job could miss.
+    deadline = 600 if kind == "liveness: rank" else 150
 
     def breaches(seed):
-        return explore(seed, faults, workers=workers, deadline=150).breaches
+        return explore(seed, faults, workers=workers, deadline=deadline).breaches
 
     with build():
         seed = next(

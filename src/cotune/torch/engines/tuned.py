@@ -98,7 +98,7 @@ class Tuned(Engine):
         self._notice = notice = Notice(self._release)
         self._loop = SharedLoop(
             lambda: run_worker(placement, spec, trainer, notice=notice),
-            lambda error: self._requests.put(Ended(error)),
+            self._on_end,
         )
         self._preemption = Preemption(
             grace_s,
@@ -111,6 +111,10 @@ class Tuned(Engine):
         sys.setswitchinterval(min(sys.getswitchinterval(), SWITCH_INTERVAL_S))
         self._loop.start()
         at_exit(self.close)  # Whatever holds on to `job.steps()` would put that off for too long.
+
+    def _on_end(self, error: BaseException | None) -> None:
+        self._trainer.limiter.end(error)
+        self._requests.put(Ended(error))
 
     def join(self) -> None:
         beginnings = self._trainer.note_start, self._learner.offer_start
@@ -400,6 +404,8 @@ class Tuned(Engine):
             with self._with_copied_weights():
                 self._say_unsaved(self._other_state() or self._doubt())
             self._let_go()
+        elif self._notice.needs_step():  # A script that was held here could never take it.
+            return
         elif self._preemption.is_overdue(self._left_at, self._may_lag):
             with self._with_copied_weights():
                 if self._save():

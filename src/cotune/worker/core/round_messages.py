@@ -154,9 +154,15 @@ class Note(Message, frozen=True):
     content: bytes
 
 
-TreeMessage = (
-    Ready | Objection | Committed | Aborted | InPod | Cut | Worry | LinksDown | OwnPart | Note
-)
+class Halted(Message, frozen=True):
+    """None on the sender's side of the tree votes again. These are the least of their steps."""
+
+    voted: int
+    applied: int
+
+
+_OfRounds = Ready | Objection | Committed | Aborted | InPod | Cut
+TreeMessage = _OfRounds | Worry | LinksDown | OwnPart | Note | Halted
 
 
 # At a worker's door.

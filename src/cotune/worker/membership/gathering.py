@@ -264,6 +264,8 @@ class Gathering:
     def _vouch(self, ask: bool) -> None:
         """The generation stands if all its group have answered since the lead itself last slept."""
         naps, participants = self._naps.count(self._clock()), self._roster.participants
+        if self._context.has_rank_state:  # All must take the last step, even after a roll call.
+            participants = participants or range(self._context.placement.workers)
         if unheard := [rank for rank in participants if self._vouched.get(rank, 0) < naps]:
             return self.post([(rank, Ping(naps)) for rank in unheard if ask])
         self.post(

@@ -96,7 +96,7 @@ class Member:
         self._has_trained = False
         # A lead's own failure, for which this worker ends once another lead has saved its steps.
         self._inherited: Stop | None = None
-        notice.on_change = self._on_notice
+        notice.on_change, notice.needs_step = self._on_notice, self._needs_step
 
     @contextlib.asynccontextmanager
     async def serving(self) -> AsyncIterator[None]:
@@ -285,6 +285,8 @@ class Member:
                 case Pong(nap, is_short):
                     self._lacks_ranks = is_short
                     if nap > self._naps_cleared:
+                        if self._generation and self._standing.state != "participating":
+                            self._generation.give_up_grant()
                         self._naps_cleared = nap
                         self._cleared.set()
                         self._spare_spine()
@@ -433,6 +435,10 @@ class Member:
         self._doubting.set()
         if self._call:  # A roll call goes unanswered while it is let go.
             self._called.set()
+
+    def _needs_step(self) -> bool:
+        generation = self._generation
+        return bool(self._notice.waits and generation and generation.takes_steps)
 
     @property
     def _is_leaving(self) -> bool:

@@ -23,7 +23,7 @@ from cotune.worker.membership.standby import outlived
 
 # How long a job that has failed waits for the ledger to record that.
 LAST_WORD_S = 2.0
-# How long a launch that is to end may take to save. Its workers then stash their step.
+# How long faults may keep a launch that is to end from saving. Its workers then stash their step.
 HANDOVER_S = 120.0
 # How long a job that has failed does without a leader, before they do so.
 FAILOVER_S = 10.0
@@ -60,6 +60,7 @@ class Shutdown:
         self._order: StandBy | None = None
         self._stood_by_after = 0
         self._recorded, self._led_at = asyncio.Event(), self._clock()
+        self._unhindered_at = self._clock()
 
     @property
     def save_can_wait(self) -> bool:
@@ -167,12 +168,18 @@ class Shutdown:
         else:
             self.release(None)
 
-    def is_past_saving(self, lacks_leader: bool) -> bool:
-        """Call at each tick. A worker that is being ended has its own limit, the grace."""
+    def is_past_saving(self, lacks_leader: bool, is_unhindered: bool) -> bool:
+        """Call at each tick. A worker that is being ended has its own limit, the grace.
+
+        A save for others waits for scripts and uploads for as long as no fault hinders it.
+        """
+        if is_unhindered and not (lacks_leader or self._launch.state == "failing"):
+            self._unhindered_at = self._clock()
         self._led_at = self._led_at if lacks_leader else self._clock()
         is_unled = self._clock() - self._led_at > FAILOVER_S and not self._roster.leaving
         is_hopeless = self._launch.state == "failing" and is_unled
-        return is_hopeless or self._clock() - self._launch.must_save_since > HANDOVER_S
+        since = max(self._launch.must_save_since, self._unhindered_at)
+        return is_hopeless or self._clock() - since > HANDOVER_S
 
     def release(self, saved_step: int | None, unused: int = 0) -> None:
         """The job is saved as of that step, or could not be."""

@@ -49,12 +49,13 @@ class Timekeeper:
             self._perform(self._lead.tick(now, not missing, self._watchdog.standstill()))
             missing = missing or self._watchdog.parted
             self._whole_at = self._whole_at if missing else now
+            is_unhindered = roster.running and not (missing or self._watchdog.hung)
             if now - self._closed_at > patience:
                 why = f"no controller acknowledged step {self._last_step} in {patience:g} s"
                 if self._lead.checkpoint_step >= self._last_step:
                     self._shutdown.end_job(Finished())
                 self._shutdown.end_unsaved(Stop(f"its end may not be saved: {why}"))
-            elif self._shutdown.is_past_saving(self._controller.lacks_leader):
+            elif self._shutdown.is_past_saving(self._controller.lacks_leader, is_unhindered):
                 self._shutdown.release(None)
             elif not self._roster.launch.is_closed and now - self._whole_at > patience:
                 why = f"ranks {missing} have been out of reach for {patience:g} s"

@@ -76,6 +76,10 @@ class Watchdog:
         links = self._progress.links_down(self._clock() - DEAD_LINK_S)
         return sorted({rank for link in links for rank in link}) if self._roster.running else []
 
+    @property
+    def hung(self) -> set[int]:
+        return self._progress.hung(self._clock(), self._roster.participants)
+
     def enter(self, rendezvous: Rendezvous) -> None:
         held = {rank: its.live.progress for rank, its in rendezvous.answers.items() if its.live}
         newest = max(held.values(), default=None)
@@ -129,8 +133,7 @@ class Watchdog:
             asked = islice((rank for rank in roster.participants if rank not in far_slower), others)
             self._gathering.ping((*far_slower, *asked))
         self._advance_survey(now)
-        hung = self._progress.hung(now, roster.participants)
-        if hung and self._is_enough(set(roster.participants) - hung):
+        if (hung := self.hung) and self._is_enough(set(roster.participants) - hung):
             _log.warning("ranks %s hang in their micro-batches, and are set aside", listed(hung))
             self._progress.forget()
             roster.blame(now, hung)

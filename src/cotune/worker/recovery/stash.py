@@ -21,6 +21,7 @@ import xxhash
 from msgspec import Struct
 
 from cotune.core.configuration import Position
+from cotune.core.disk import sync
 from cotune.core.errors import InputError
 from cotune.worker.core.digests import differing_stashes
 from cotune.worker.core.round_messages import Stashed
@@ -80,6 +81,7 @@ class Folder:
             os.fsync(file.fileno())
             with contextlib.suppress(FileNotFoundError):
                 partial.replace(final)
+                self._sync()
 
         final = self._file(label)
         partial = final.with_suffix(".partial")
@@ -119,6 +121,7 @@ class Folder:
                 with contextlib.suppress(OSError):  # Other workers of this machine do the same.
                     other._path.mkdir(0o700, exist_ok=True)
                     path.replace(other._path / path.name)
+                    other._sync()
             self._tidy()
 
         await asyncio.to_thread(move)
@@ -144,6 +147,13 @@ class Folder:
                 if time.time() - path.stat().st_mtime > _STALE_S:  # Its process was killed.
                     path.unlink()
         return False
+
+    def _sync(self) -> None:
+        """A name outlasts a power cut only once its folder is synced, and any folder may be new."""
+        sync(self._path)
+        for folder in self._path.absolute().parents:
+            with contextlib.suppress(OSError):  # One that is not ours may not be opened.
+                sync(folder)
 
     def _tidy(self) -> None:
         with contextlib.suppress(OSError):

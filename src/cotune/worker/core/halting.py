@@ -1,0 +1,69 @@
+"""How the workers of a generation agree on its last step, with no clock and no lead.
+
+A worker that halts casts no further vote. A step needs the votes of all, so the last that any can
+apply is the least of their last votes. They find that along the vote tree, and in the same way
+that all have applied it. Until then, each keeps its links open for the others.
+"""
+
+from collections.abc import Sequence
+
+from cotune.worker.core.round import Send
+from cotune.worker.core.round_messages import Halted
+
+
+class Halting:
+    """`step` is the one after which the generation began."""
+
+    def __init__(self, neighbours: Sequence[int], step: int) -> None:
+        self._neighbours = neighbours
+        self.voted = self.applied = step
+        self.has_halted = False
+        self._heard: dict[int, Halted] = {}
+        self._told: dict[int, Halted] = {}
+
+    @property
+    def may_lag(self) -> bool:
+        """Whether another worker may apply a step that this one has not."""
+        return self.applied < min([self.voted, *(its.voted for its in self._heard.values())])
+
+    @property
+    def is_over(self) -> bool:
+        everyone = self._side(without=None)
+        return bool(everyone and everyone.applied >= everyone.voted)
+
+    def vote(self, step: int) -> bool:
+        """Whether it may."""
+        self.voted = self.voted if self.has_halted else step
+        return step <= self.voted
+
+    def halt(self) -> list[Send]:
+        self.has_halted = True
+        return self._news()
+
+    def note_applied(self, step: int) -> list[Send]:
+        self.applied = step
+        return self._news()
+
+    def receive(self, peer: int, word: Halted) -> list[Send]:
+        self._heard[peer] = max(word, self._heard.get(peer, word), key=lambda it: it.applied)
+        return self._news()
+
+    def relink(self, peer: int) -> list[Send]:
+        self._told.pop(peer, None)
+        return self._news()
+
+    def _side(self, without: int | None) -> Halted | None:
+        """Of all workers but those behind one neighbour, once they have halted."""
+        others = [peer for peer in self._neighbours if peer != without]
+        if not (self.has_halted and self._heard.keys() >= {*others}):
+            return None
+        words = [Halted(self.voted, self.applied), *(self._heard[peer] for peer in others)]
+        return Halted(min(its.voted for its in words), min(its.applied for its in words))
+
+    def _news(self) -> list[Send]:
+        news = []
+        for peer in self._neighbours if self.has_halted else ():
+            if (word := self._side(without=peer)) and word != self._told.get(peer):
+                self._told[peer] = word
+                news.append(Send((peer,), word))
+        return news
