@@ -222,6 +222,7 @@ class Collector:
             look = await self._look(job, blank := JobRecord())
             return self._tell.surveyed(job, await self._survey(job, blank, look))
         await self._store(job).empty(look.contents)
+        await self._store(job).require_empty()
         # Nothing that was queued meanwhile may outlive the job.
         self._due.pop(job, None)
         self._tell.emptied(job)

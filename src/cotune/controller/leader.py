@@ -139,7 +139,10 @@ class Leader:
         if isinstance(request, Reserve) and self.controller.is_emptying(request.job):
             await self._survey(request.job)  # It takes its turn after a deletion that is under way.
             if self.controller.is_emptying(request.job):
-                raise StoreError(f"an old job named {request.job!r} is still being deleted")
+                raise StoreError(
+                    f"an old job named {request.job!r} is still being deleted; every store node"
+                    " must answer for that, or be overridden"
+                )
         if isinstance(request, Adopt):
             await self._await_lead(request.job)
         if isinstance(request, NeedsStore):

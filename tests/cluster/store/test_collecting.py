@@ -5,6 +5,7 @@ import os
 import pytest
 from msgspec.structs import replace
 
+from cotune.cluster.calls import Excuse
 from cotune.controller.collector import Collector, Listeners, Stores
 from cotune.controller.core.work import Collect
 from cotune.core.entries import Ending, Manifest
@@ -80,7 +81,6 @@ async def test_a_cancel_that_only_one_pod_holds_is_not_confirmed_at_a_second_try
                 await collector_of(cluster).file("job", replace(record, cancelled=True))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/a-deleted-jobs-snapshot-comes-back.md")
 @synchronous
 async def test_a_deleted_name_is_not_free_while_a_silent_node_may_hold_a_snapshot(tmp_path):
     cluster, emptied = Rig(tmp_path, "store").cluster, []
@@ -95,3 +95,33 @@ async def test_a_deleted_name_is_not_free_while_a_silent_node_may_hold_a_snapsho
             await all_healed(staying, back)
             await collector._collect(Collect("job", None))
     assert emptied == ["job"]
+
+
+@synchronous
+async def test_an_override_frees_it(tmp_path):
+    cluster, emptied = Rig(tmp_path, "store").cluster, []
+    async with in_process(cluster, [0, 1]) as staying:
+        for node in staying.values():
+            await node.answer(Excuse((2,)))
+        await all_healed(staying)
+        await saved(cluster, 1)
+        await collector_of(cluster, emptied=emptied.append)._collect(Collect("job", None))
+    assert emptied == ["job"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/a-deleted-jobs-snapshot-comes-back.md"
+)
+@synchronous
+async def test_overridden_nodes_bring_no_deleted_jobs_snapshot_back(tmp_path):
+    cluster, emptied = Rig(tmp_path, "store", 4).cluster, []
+    async with in_process(cluster, [2, 3]):
+        await saved(cluster, 1)
+    async with in_process(cluster, [0, 1]) as staying:
+        for node in staying.values():
+            await node.answer(Excuse((2, 3)))
+        await all_healed(staying)
+        await collector_of(cluster, emptied=emptied.append)._collect(Collect("job", None))
+        async with in_process(cluster, [2, 3]) as back:
+            await all_healed(staying, back)
+            assert not (emptied and (await store_of(cluster).contents()).keys)

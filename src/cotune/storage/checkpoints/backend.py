@@ -51,6 +51,9 @@ class Backend(Protocol):
     async def names(self, prefix: str) -> tuple[list[str], str]:
         """Also says why some may be missing, if any may."""
 
+    async def is_empty(self, prefix: str) -> bool:
+        """Even of objects that were never acknowledged."""
+
     async def delete(self, keys: Collection[str]) -> None: ...
 
 

@@ -100,6 +100,9 @@ class S3:
     async def names(self, prefix: str) -> tuple[list[str], str]:
         return await self._anywhere(lambda bucket: bucket.names(prefix)), ""
 
+    async def is_empty(self, prefix: str) -> bool:
+        return not (await self.names(prefix))[0]
+
     async def delete(self, keys: Collection[str]) -> None:
         """An unfinished upload goes with its marker."""
 

@@ -211,6 +211,15 @@ class Store:
     async def empty(self, seen: Contents | None = None) -> None:
         await self.delete((seen or await self.contents()).keys)
 
+    async def require_empty(self) -> None:
+        """A snapshot does not say whose it is, so it would pass for a later job's of this name."""
+
+        async def attempt() -> None:
+            if not await self._backend.is_empty(self._folder):
+                raise Failure("some of its objects are left")
+
+        await self._patiently("free a deleted job's name", attempt)
+
     async def discard(self, failed: Position) -> None:
         """Try once to delete an upload that failed. Collection is the backstop."""
         with contextlib.suppress(StoreError):

@@ -167,6 +167,24 @@ class Nodes:
         objects, doubt = await self._objects(prefix)
         return sorted({each.key for each in objects}), doubt
 
+    async def is_empty(self, prefix: str) -> bool:
+        tries = await self._round()
+        request = partial(messages.List, bucket=self._bucket, prefix=prefix)
+
+        def silent(answers: dict[int, Listing]) -> list[Member]:
+            told = _agreed([each.directory for each in answers.values()] or [tries.directory])
+            return [it for it in told.present if it.number not in {*answers, *told.overridden}]
+
+        def is_enough(answers: dict[int, Listing]) -> bool:
+            """Many names may wait for one node, and must not each wait out its silence."""
+            missed = frozenset[int]().union(*(each.directory.absent for each in answers.values()))
+            return all(each.number in missed for each in silent(answers))
+
+        answers = await self._ask_all(tries, request, Listing, is_enough)
+        if nodes := silent(answers):
+            raise Failure(f"{', '.join(map(str, nodes))} must answer, or be overridden")
+        return not any(each.objects or each.is_migrating for each in answers.values())
+
     async def standing(self, shards: Collection[Shard]) -> tuple[bool, bool]:
         tries, prefix = await self._round(), commonpath([each.key for each in shards])
         request = partial(messages.List, bucket=self._bucket, prefix=prefix, only_held=True)

@@ -85,6 +85,10 @@ class Directory(Struct, frozen=True, dict=True):
         """By membership alone, so that no node's passing trouble makes its copy needless."""
         return replace(self, unfit=frozenset())
 
+    @property
+    def absent(self) -> frozenset[int]:
+        return self.unfit.difference(self.spare_bytes)
+
     @cached_property
     def present(self) -> list[Member]:
         return [each for each in self.members if each.state != State.REMOVED]
