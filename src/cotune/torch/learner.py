@@ -154,6 +154,8 @@ class Learner(Generic[Batch]):
         self.buffers.catch_up()
         left_at, stream = self.state.progress.step, self.state.load(shards)
         progress = self.state.progress
+        if self._budget.counts_own_batches:
+            self.state.count_as_budget()
         max_steps = self._budget.in_batches_of(progress.schedule_batch)
         self.goal = replace(self.goal, max_steps=max_steps)
         if progress.step and not progress.scales_means:

@@ -112,6 +112,7 @@ class Session(Generic[Batch]):
         self.rates = self.make_rates(
             optimizer, options.lr_scaling, own_batch, bool(opened.batch_size)
         )
+        self.rates.find_schedulers({**script.objects, **(options.shared or {})})
         recipe = Recipe(self.rates, opened.identity, self.rank, self.workers, options.stage)
         self._learner = learner = make_learner(script, opened, recipe)
         self.data, self.gradients, self.buffers = opened.source, learner.gradients, learner.buffers

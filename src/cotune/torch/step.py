@@ -136,7 +136,8 @@ class SessionStep(Generic[Batch]):
                 with self.gradients.forbidding_unsummed(has_gradients := True):
                     yield True
         self.result = result or replace(learner.skipped_step(self.setting, ()), outcome="aborted")
-        self._schedule_steps = learner.state.progress.own_steps - own_steps if result else 0
+        if result and learner.state.progress.own_steps > own_steps:
+            self._schedule_steps = learner.updater.schedule.steps_due
         self._on_commit(self.result)
         if not has_gradients:
             with self.gradients.forbidding_unsummed(has_gradients):

@@ -1,7 +1,9 @@
 """What a script asks for that a checkpoint would overrule, so that no change to it goes unheard."""
 
 import zlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from functools import partial
+from types import FunctionType
 from typing import Any
 
 import msgspec
@@ -17,6 +19,7 @@ from cotune.torch.update.several import members
 # These say which parameters, and by what code; not what becomes of them.
 _NOT_RECIPE = {"params", "param_names", "foreach", "fused", "capturable", "differentiable"}
 _RATE = "lr's numbers"
+_SCRIPTS = "the scheduler named "
 
 Facts = dict[str, str]
 
@@ -26,7 +29,10 @@ class Recipe:
         self, schedule: Rates, data: Identity, rank: int, workers: int, stage: str | None = None
     ) -> None:
         self.schedule, self._data, self._place = schedule, data, (rank, workers)
-        self.workers, self._functions = workers, dict(schedule.functions)
+        self._schedulers = {_label(name): it for name, it in schedule.scripts.named.items()}
+        every = {"the scheduler": schedule.scheduler, **self._schedulers}.items()
+        self._functions = dict(pair for name, it in every for pair in _functions(name, it))
+        self.workers = workers
         # The job's stages so far, of which the last is this launch's. The first needs no name.
         self.stages = [stage] if stage else []
         # No state dict holds a function.
@@ -62,7 +68,9 @@ class Recipe:
         shapes = [(tuple(p.shape), p.requires_grad) for p in model.parameters()]
         rates = numbers_in(self.schedule.lr)
         size = self._data.size if self._data.is_whole else ""  # A part's size differs by rank.
-        facts = shapes, sorted(self._opening.items()), rates, self.schedule.own_batch, size
+        # Without the script's own schedulers, so that the evidence in a ledger stays valid.
+        known = sorted(each for each in self._opening.items() if not each[0].startswith(_SCRIPTS))
+        facts = shapes, known, rates, self.schedule.own_batch, size
         return xxhash.xxh3_64_hexdigest(as_text((*facts, max_grad_norm)).encode())
 
     def begins_stage(self, saved: Mapping[str, Any]) -> bool:
@@ -81,15 +89,22 @@ class Recipe:
         if was != now:
             raise InputError(f"{now} cannot keep the state of {was}: leave it out of `keep`")
 
-    def admit(self, saved: Mapping[str, Any], other_batch: bool) -> bool:
+    def admit(
+        self, saved: Mapping[str, Any], other_batch: bool, refittable: Iterable[str] = ()
+    ) -> bool:
         """Refuses another recipe. True if the script has fitted its schedule to another batch."""
-        opening, self.stages = self.vet(saved, other_batch), saved.get("stages", [])
+        opening, self.stages = self.vet(saved, other_batch, refittable), saved.get("stages", [])
         if opening is not None:
             self._opening = {name: opening.get(name, own) for name, own in self._opening.items()}
         return opening is None
 
-    def vet(self, saved: Mapping[str, Any], other_batch: bool) -> Facts | None:
-        """Only refuses. Returns the saved facts that still stand, unless it has been refitted."""
+    def vet(
+        self, saved: Mapping[str, Any], other_batch: bool, refittable: Iterable[str] = ()
+    ) -> Facts | None:
+        """Only refuses. Returns the saved facts that still stand, unless it has been refitted.
+
+        With another batch, the job's scheduler may differ, and the script's `refittable` ones.
+        """
         opening, latest = _facts_in(saved)
         if saved["place"][0] != self._place[0] and not other_batch:  # A function may name its rank.
             opening = {name: was for name, was in opening.items() if name not in self._numbers}
@@ -101,7 +116,8 @@ class Recipe:
         }
         if other_batch:
             changes |= self._changed_values(opening, latest)
-        refitted = [name for name in changes if other_batch and name.startswith("the scheduler's")]
+        free = "the scheduler's", *(f"{_label(name)}'s" for name in refittable)
+        refitted = [name for name in changes if other_batch and name.startswith(free)]
         refused = [change for name, change in changes.items() if name not in refitted]
         refused += self._changed_forms(saved, other_batch)
         refused += self._data.differences(saved)
@@ -143,7 +159,21 @@ class Recipe:
             facts |= _leaves(f"parameter group {number}", options)
         if scheduler:
             facts |= _leaves("the scheduler", scheduler.state_dict())
+        for name, each in self._schedulers.items():
+            facts |= {name: type(each).__name__, **dict(_leaves(name, each.state_dict()))}
         return facts | self._numbers
+
+
+def _label(name: str) -> str:
+    return f'{_SCRIPTS}"{name}"'
+
+
+def _functions(name: str, scheduler: object) -> Iterator[tuple[str, Any]]:
+    for number, inner in enumerate(getattr(scheduler, "_schedulers", ())):
+        yield from _functions(f"{name}'s part {number}", inner)
+    for number, function in enumerate(getattr(scheduler, "lr_lambdas", ())):
+        if isinstance(function, FunctionType | partial):
+            yield f"{name}'s function {number}", function
 
 
 def _facts_in(saved: Mapping[str, Any]) -> tuple[Facts, Facts]:

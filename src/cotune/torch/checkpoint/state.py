@@ -48,6 +48,8 @@ class Progress(msgspec.Struct):
     batches_seen: float = 0.0
     # The batch for which the schedule was written, as in `Schedule.own_batch`. 0: the present one.
     schedule_batch: int = 0
+    # The workers that it was written for, likewise.
+    schedule_workers: int = 0
     # A trainer's count goes on in the first launch's batches: `batches_seen` times this, plus that.
     first_scale: float = 1.0
     first_offset: float = 0.0
@@ -79,7 +81,7 @@ class Progress(msgspec.Struct):
     dropped_distances: int = 0
     # Up to 0.3.0 a loss scale was for a micro-batch's sum.
     scales_means: bool = False
-    # As in `Schedule.with_cuts`.
+    # As in `Course.with_cuts`.
     rate_cuts: tuple[float, ...] = ()
     # The accumulation that the last applied step's rate was set for; 0 before any.
     rate_batch: float = 0.0
@@ -99,6 +101,17 @@ class Progress(msgspec.Struct):
 
     def in_first_batches(self, batches: float) -> float:
         return round(batches * self.first_scale + self.first_offset, 4)
+
+    def recount(self, batch: int, is_in_samples: bool, workers: int) -> None:
+        """From now on the schedule counts such batches."""
+        counted = self.in_first_batches(self.batches_seen)
+        if self.schedule_batch not in (0, batch):
+            self.first_scale *= batch / self.schedule_batch
+            self.batches_seen *= self.schedule_batch / batch
+            if is_in_samples:  # An epoch's short last batch was counted as whole.
+                self.batches_seen = self.samples / batch
+            self.first_offset = counted - self.batches_seen * self.first_scale
+        self.schedule_batch, self.schedule_workers = batch, workers
 
     def pass_data(self, span: int, epoch_ends: bool) -> None:
         if epoch_ends:
@@ -232,7 +245,7 @@ class TrainingState:
         """From any thread: what `vet` needs, of a checkpoint that has yet to be made."""
         told = {"names": [*self._parts, *self.extra.objects], "shapes": self._shapes}
         rest = {"recipe": self._recipe.as_last_saved(), "batch": self.progress.schedule_batch}
-        return snapshots.pack(told | rest)
+        return snapshots.pack(told | rest | {"workers": self.progress.schedule_workers})
 
     def vet(self, recipe: bytes) -> None:
         """From any thread. Refuses only what `load` would."""
@@ -242,14 +255,42 @@ class TrainingState:
         self._require_parts([*told["names"], *(f"shared {name}" for name in told["names"])])
         if told["shapes"] != self._shapes:
             raise InputError("the checkpoint does not fit the model: its weights have other shapes")
-        self._recipe.vet(told["recipe"], self._is_other_batch(told["batch"]))
+        workers = told.get("workers") or told["recipe"]["place"][1]
+        other_batch = self._is_other_batch(told["batch"], workers)
+        self._recipe.vet(told["recipe"], other_batch, self._recipe.schedule.scripts.named)
 
     def _require_parts(self, saved: Iterable[str]) -> None:
         if missing := {*self._parts, *self.extra.objects}.difference(saved):
             raise InputError(f"the checkpoint has no {', '.join(sorted(missing))}")
 
-    def _is_other_batch(self, schedule_batch: int) -> bool:
-        return schedule_batch not in (0, self._recipe.schedule.own_batch)
+    def _is_other_batch(self, batch: int, workers: int) -> bool:
+        """Than the one that a step of the checkpoint's schedule stands for."""
+        schedule = self._recipe.schedule
+        is_other_pace = schedule.steps_by_worker and workers not in (0, self._recipe.workers)
+        return is_other_pace or batch not in (0, schedule.own_batch)
+
+    def _refittable(self, progress: Progress, saved: Mapping[str, Any]) -> Collection[str]:
+        """The script's schedulers that it may have written anew for another batch."""
+        schedule = self._recipe.schedule
+        if schedule.scheduler is not None:
+            return ()
+        states = {name: saved[f"shared {name}"] for name in schedule.scripts.named}
+        return schedule.scripts.counts(progress.own_steps, progress.epoch, states)
+
+    def _refit(self, progress: Progress) -> None:
+        schedule, workers = self._recipe.schedule, self._recipe.workers
+        counts = schedule.follow(steps := progress.own_steps, progress.epoch)
+        pace = workers / (progress.schedule_workers or workers) if schedule.steps_by_worker else 1
+        progress.recount(schedule.own_batch, schedule.batch_is_in_samples, workers)
+        counts = [round(count * pace * progress.own_steps / (steps or 1)) for count in counts]
+        progress.rate_cuts = schedule.course.replay(counts, progress.rate_cuts)
+
+    def count_as_budget(self) -> None:
+        """`max_steps` is in this launch's batches, and so is a rate that `own_steps` gives."""
+        schedule, progress = self._recipe.schedule, self.progress
+        has_own_count = schedule.lr or schedule.scripts.has_unknown
+        if not (has_own_count or schedule.follow(progress.own_steps, progress.epoch)):
+            progress.recount(schedule.own_batch, schedule.batch_is_in_samples, self._recipe.workers)
 
     def load(self, shards: Sequence[Blob]) -> Any:
         tree, own_parts = self.slices.unpack(shards)
@@ -264,7 +305,9 @@ class TrainingState:
             return self._begin_stage(tree, own_parts, recipe, unlanded)
         self._require_parts(tree["parts"])
         schedule = self._recipe.schedule
-        other_batch = self._is_other_batch(progress.schedule_batch)
+        if recipe and progress.schedule_batch:  # Up to 0.5.0 they were not noted.
+            progress.schedule_workers = progress.schedule_workers or recipe["place"][1]
+        other_batch = self._is_other_batch(progress.schedule_batch, progress.schedule_workers)
         extra, own_part = self.extra.choose(tree, own_parts)
         own, saved = own_part["own"], tree["parts"] | extra
         progress.stopping = progress.stopping or own_part.get("word", "")
@@ -278,7 +321,8 @@ class TrainingState:
         self._load("model", parts.pop("model"), saved)
         self.pod_shards.land(unlanded, tree.get("latest"))
         self.average.load(tree)
-        refitted = "recipe" in own and self._recipe.admit(own["recipe"], other_batch)
+        refittable = self._refittable(progress, saved)
+        refitted = "recipe" in own and self._recipe.admit(own["recipe"], other_batch, refittable)
         for name, part in parts.items():
             is_counting = self.awaits_script and progress.step == self.progress.step
             if not (is_counting and name in self.scripts_objects()):
@@ -289,14 +333,7 @@ class TrainingState:
             is_sized = schedule.batch_is_in_samples
             progress.samples = min(progress.samples_seen, in_batches if is_sized else 2**63)
         if refitted:
-            counted = progress.in_first_batches(progress.batches_seen)
-            progress.first_scale *= schedule.own_batch / progress.schedule_batch
-            progress.batches_seen *= progress.schedule_batch / schedule.own_batch
-            if schedule.batch_is_in_samples:  # An epoch's short last batch was counted as whole.
-                progress.batches_seen = progress.samples / schedule.own_batch
-            progress.first_offset = counted - progress.batches_seen * progress.first_scale
-            progress.schedule_batch = schedule.own_batch
-            progress.rate_cuts = schedule.replay(progress.batches_seen, progress.rate_cuts)
+            self._refit(progress)
         if recipe and (workers := recipe["place"][1]) != self._recipe.workers:
             own["data"] = self.resize_data(
                 own["data"], data_of_all(own_parts, progress.step, workers)

@@ -11,7 +11,9 @@ from torch.optim import SGD, Optimizer
 
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint.own_state import Stateful
+from cotune.torch.update.course import Course, Cuts, rated_groups
 from cotune.torch.update.optimizers import matched
+from cotune.torch.update.scripts_schedulers import ScriptsSchedulers
 from cotune.torch.update.several import members
 
 Rule = Literal["auto", "sqrt", "linear", "gain", "none"]
@@ -22,10 +24,11 @@ Scaling: TypeAlias = Rule | Callable[[float], float]
 class Rates:
     """Of a script that keeps its own schedule. A subclass may keep that for it."""
 
-    # What such a subclass saves; and the functions that no state holds, for the recipe.
+    # What such a subclass has been given.
     scheduler: Stateful | None = None
     lr: Callable[[int], float] | None = None
-    functions: Mapping[str, Any] = {}
+    # For each batch, the script's schedulers make a step for every worker, as under Accelerate.
+    steps_by_worker = False
 
     def __init__(
         self, optimizer: Optimizer, scaling: Scaling, own_batch: int, batch_is_in_samples: bool
@@ -41,10 +44,29 @@ class Rates:
         self.has_fallen = self.was_written_in_step = False
         # The script has asked how many of its own batches have passed.
         self.is_followed = False
+        # A scheduler's, for the last update.
+        self.steps_due = 0
         # Each group's rate in the last update; and as the job left it, with its value at the time.
         self._used: tuple[float, ...] = ()
         self._left: tuple[tuple[Any, float], ...] = ()
         self._peaks: tuple[float, ...] = ()
+        self.scripts, self.course = ScriptsSchedulers({}), Course(optimizer)
+
+    def find_schedulers(self, objects: Mapping[str, object]) -> None:
+        """Among those that the script has registered."""
+        self.scripts = ScriptsSchedulers(
+            {name: it for name, it in objects.items() if it is not self.scheduler}
+        )
+        if self.scheduler is None:
+            self.course = Course(self.optimizer, self.scripts.named.values())
+
+    def follow(self, steps: int, epochs: int) -> list[int]:
+        """Finds the schedulers that have moved with so many steps, and gives their counts."""
+        if self.scheduler is not None:
+            return [steps]
+        counts = self.scripts.counts(steps, epochs)
+        self.course.moving = [self.scripts.named[name] for name in counts]
+        return [*counts.values()]
 
     @property
     def decays(self) -> bool:
@@ -59,18 +81,14 @@ class Rates:
     def set_rates(self, samples_seen: int) -> None:
         """Before an update."""
 
-    def advance(self, before: float, after: float, may_overrun: bool = False) -> int:
-        """So many of the owner's own batches have now passed. Returns the scheduler's steps."""
-        return 0
+    def advance(self, steps: int, cuts: Cuts, may_overrun: bool) -> Cuts:
+        """So many of the owner's own batches have passed. Returns the cuts as those leave them."""
+        # Other workers pad an epoch otherwise.
+        self.steps_due = int(min(steps, self.course.steps_left)) if may_overrun else steps
+        return self._step(self.course.with_cuts(cuts)) if self.steps_due else cuts
 
-    def with_cuts(self, cuts: tuple[float, ...]) -> tuple[float, ...]:
-        return cuts
-
-    def lasting(self, cuts: tuple[float, ...], steps: int) -> tuple[float, ...]:
-        return cuts
-
-    def replay(self, batches: float, cuts: tuple[float, ...]) -> tuple[float, ...]:
-        return cuts
+    def _step(self, cuts: Cuts) -> Cuts:
+        return self.course.lasting(cuts, 0, self.steps_due)
 
     def note_position(self) -> None:
         """Call it once the schedule has been put elsewhere, as by a restore."""
@@ -85,8 +103,7 @@ class Rates:
 
     @property
     def _groups(self) -> list[dict[str, Any]]:
-        """An optimizer that chooses its own rate has None."""
-        return [group for group in self.optimizer.param_groups if group.get("lr") is not None]
+        return rated_groups(self.optimizer)
 
     def factor(self, ratio: float, noise_scale: float | None) -> float:
         """For a batch `ratio` times the owner's; `noise_scale` is in the owner's batches."""

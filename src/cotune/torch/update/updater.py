@@ -298,19 +298,20 @@ class Updater:
     def _advance_schedule(self, progress: Progress, tally: Tally, accumulation: float) -> None:
         """It counts in the batch that it was written for, whatever a resume has made of that."""
         progress.schedule_batch = progress.schedule_batch or self.schedule.own_batch
+        progress.schedule_workers = progress.schedule_workers or self.workers
         scale = self.schedule.own_batch / progress.schedule_batch
         batches = accumulation / self.own_accumulation * scale
         # After smaller batches, an epoch's rest may come as several short micro-batches.
         ends_ragged = not tally.more and round(progress.batches_seen, 4) % 1
         if (scale != 1 or ends_ragged) and self.schedule.batch_is_in_samples:
             batches = tally.samples * self.counted / progress.schedule_batch
-        before = progress.batches_seen
+        self.schedule.follow(before := progress.own_steps, progress.epoch)
         progress.batches_seen += batches
         if not tally.more:  # In a plain loop, an epoch's short last step is a step.
             progress.batches_seen = math.ceil(round(progress.batches_seen, 4))
-        cuts = self.schedule.with_cuts(progress.rate_cuts)
-        if steps := self.schedule.advance(before, progress.batches_seen, scale != 1):
-            progress.rate_cuts = self.schedule.lasting(cuts, steps)
+        was_resized = (scale, progress.first_scale, progress.first_offset) != (1, 1, 0)
+        steps = progress.own_steps - before
+        progress.rate_cuts = self.schedule.advance(steps, progress.rate_cuts, was_resized)
 
     def within(self, goal: "Goal", progress: Progress, setting: Setting) -> Setting:
         """Cuts the last step short, to end where the owner's own batches would."""

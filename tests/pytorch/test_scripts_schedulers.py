@@ -1,0 +1,129 @@
+"""A scheduler that the script steps keeps its course, just as one that a `Job` is given."""
+
+import pytest
+import torch
+from torch.optim import lr_scheduler as stock
+from torch.utils.data import DataLoader
+
+from cotune.core.errors import InputError
+from cotune.torch import Job, Resumable, Session
+from tests.pytorch.toys import Line
+
+EPOCHS, ROWS = 3, 120
+
+
+def warm_cosine(optimizer, steps):
+    warm = steps // 5
+    phases = [stock.LinearLR(optimizer, 0.1, 1, warm), stock.CosineAnnealingLR(optimizer, 4 * warm)]
+    return stock.SequentialLR(optimizer, phases, [warm])
+
+
+KINDS = {
+    "function": lambda it, steps: stock.LambdaLR(it, lambda step: max(0, 1 - step / steps)),
+    "cosine": lambda it, steps: stock.CosineAnnealingLR(it, steps, 0.01),
+    "one cycle": lambda it, steps: stock.OneCycleLR(it, 1, steps),
+    "sequence": warm_cosine,
+    "chain": lambda it, steps: stock.ChainedScheduler(
+        [stock.LinearLR(it, 0.1, 1, steps // 5), stock.StepLR(it, steps // 3, 0.5)]
+    ),
+    "fixed length": lambda it, _: stock.CosineAnnealingLR(it, 90),
+}
+
+
+def launch(kind, batch, client=Session, stop=None, folder=None, where="shared", **options):
+    """Each step's rate, by the samples before it. The script halves the rate after step 20."""
+    model, loader = Line(), DataLoader(torch.ones(options.pop("rows", ROWS)), batch)
+    optimizer, options = torch.optim.SGD(model.parameters(), 1), {"epochs": EPOCHS} | options
+    scheduler = KINDS[kind](optimizer, options["epochs"] * len(loader))
+    if client is Job:
+        job = Job(model, optimizer, loader, scheduler=scheduler, **options)
+    else:
+        job = Session(model, optimizer, Resumable(loader), **{where: {"it": scheduler}}, **options)
+
+    def after(step):
+        for _ in range(step.schedule_steps * (client is Session)):
+            scheduler.step()
+        if step.result.step == 20:
+            optimizer.param_groups[0]["lr"] *= 0.5
+
+    return run(job, optimizer, after, stop, folder)
+
+
+def run(job, optimizer, after, stop, folder, before=bool):
+    rates = {}
+    for step in job.steps():
+        samples = job.progress.samples
+        before()
+        for rows in step:
+            loss = job.model(rows)
+            if isinstance(job, Job):
+                step.backward(loss, count=1)
+            else:
+                loss.backward()
+                step.record(loss)
+        with step.update():
+            optimizer.step()
+        rates[samples] = step.result.lr
+        after(step)
+        if step.result.step == stop:
+            job.export(folder)
+            break
+    return rates
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(("first", "second"), [(4, 8), (4, 2), (4, 7), (4, 4)])
+def test_a_resized_session_has_a_jobs_rates(kind, first, second, tmp_path):
+    def resized(client, where="shared"):
+        folder = tmp_path / f"{client.__name__} {where}"
+        launch(kind, first, client, 25, folder, where)
+        return launch(kind, second, client, where=where, resume=folder)
+
+    assert resized(Session) == resized(Session, "state") == pytest.approx(resized(Job))
+
+
+@pytest.mark.parametrize("kind", ["function", "cosine", "sequence"])
+def test_another_schedule_is_refused(kind, tmp_path):
+    launch(kind, 4, stop=25, folder=tmp_path)
+    with pytest.raises(InputError, match='another recipe: the scheduler named "it"'):
+        launch(kind, 4, epochs=6, resume=tmp_path)
+
+
+def test_a_scheduler_that_counts_epochs_keeps_its_count(tmp_path):
+    def rates(batch, stop=None, gamma=0.5, **options):
+        model, loader = Line(), DataLoader(torch.ones(ROWS), batch)
+        optimizer = torch.optim.SGD(model.parameters(), 1)
+        warm = stock.LinearLR(optimizer, 0.1, 1, 2 * len(loader))
+        shared = {"warm": warm, "decay": (decay := stock.ExponentialLR(optimizer, gamma))}
+        job = Session(model, optimizer, Resumable(loader), epochs=3, shared=shared, **options)
+
+        def after(step):
+            for _ in range(step.schedule_steps):
+                warm.step()
+            if decay.last_epoch < job.progress.epoch:
+                decay.step()
+
+        return run(job, optimizer, after, stop, tmp_path)
+
+    rates(4, stop=40)
+    resumed, unbroken = rates(8, resume=tmp_path), rates(8)
+    assert resumed == pytest.approx({at: it for at, it in unbroken.items() if at >= 160})
+    with pytest.raises(InputError, match="gamma"):
+        rates(8, gamma=0.9, resume=tmp_path)
+
+
+@pytest.mark.parametrize("steps", [40, 80])
+def test_own_steps_counts_the_batches_that_max_steps_does(steps, tmp_path):
+    def rates(batch, steps, stop=None, **options):
+        model, data = Line(), Resumable(DataLoader(torch.ones(ROWS), batch))
+        optimizer = torch.optim.SGD(model.parameters(), 1)
+        job = Session(model, optimizer, data, max_steps=steps, **options)
+
+        def before():
+            optimizer.param_groups[0]["lr"] = 1 - job.own_steps / steps
+
+        return run(job, optimizer, bool, stop, tmp_path, before)
+
+    rates(4, 80, stop=20)
+    course = {samples: 1 - samples / 320 for samples in range(80, 320, 8)}
+    assert rates(8, steps, resume=tmp_path) == pytest.approx(course)
