@@ -1,6 +1,6 @@
 # A scheduler that the script stepped left its course
 
-Ids: session/3, session/10, session/11, connectors/13. State: fixed for a `Session`. A resize under Accelerate is still open.
+Ids: session/3, session/10, session/11, connectors/13. State: fixed.
 
 A model found these, testing from outside. After a relaunch on more workers, a session's schedule ran twice as fast, or `OneCycleLR` raised at its end.
 A relaunch with another schedule was silently overruled by the checkpoint.
@@ -11,12 +11,18 @@ Every registered `LRScheduler` is now in the recipe. Those whose count has moved
 for a `Job` (`update/course.py`). One that counts epochs keeps its count, and a change to it is refused. After a resize, `schedule_steps` stops at a
 `OneCycleLR`'s end. With no scheduler, `own_steps` counts the batches that `max_steps` does.
 
-These cases were read in the code, and are still open:
+Stock Accelerate steps a prepared scheduler once for each worker, and the connector scaled that again, so twice the workers ran it at twice the speed.
+It now steps once for each of the workers that it was written for. One that is only registered is stepped by the script once an update, which the job
+cannot pace. With another batch it is refitted if the script has changed its length, and refused if not.
 
-- A scheduler that Accelerate has prepared steps once for each worker. The core has `steps_by_worker` and `schedule_workers` for that, but the connector does not use them.
+That test found one more bug. A job on a cluster loaded an export a second time at its first step, and so undid the code that had closed the export's epoch.
+Under Accelerate each such launch raised. The export is now taken up as the job joins, as a checkpoint is.
+
+The job cannot see these two cases:
+
 - A plain function of `own_steps`, or a scheduler that is no `LRScheduler`, is not refitted if its length is `epochs * len(loader)` and the budget is `epochs`.
 - A checkpoint of 0.5.0 says nothing of these schedulers in its recipe, so the first relaunch from one is neither checked nor refitted.
 
 Cost: a relaunch that lengthens such a schedule is now refused, and needs a new `stage`. Checkpoints gain one number. The time was not measured.
 
-Tests: `tests/pytorch/test_scripts_schedulers.py`.
+Tests: `tests/pytorch/test_scripts_schedulers.py` and `test_accelerate_schedules.py`.

@@ -87,7 +87,7 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
     def prepare_scheduler(self, scheduler: Any) -> Any:
         scheduler = super().prepare_scheduler(scheduler)
         if self._loop and "step" not in vars(scheduler):
-            scheduler.step = partial(self._loop.step_scheduler, scheduler.step)
+            scheduler.step = partial(self._loop.step_scheduler, scheduler)
         return scheduler
 
     def backward(self, loss: Tensor, **kwargs: Any) -> None:

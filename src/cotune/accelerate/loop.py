@@ -51,8 +51,9 @@ class _Job(TrainerAdapter):
     script_steps = True
     catch_up: CatchUp | None = None
 
-    def __init__(self, place: Place, *parts: Any, **options: Any) -> None:
-        place.job = self
+    def __init__(self, place: Place, prepared: list[object], *parts: Any, **options: Any) -> None:
+        """Stock steps the `prepared` schedulers once for each worker."""
+        place.job, self._prepared = self, prepared
         super().__init__(*parts, own={"place": place}, **options)
 
     def stop(self, *, reached_target: bool = False) -> None:
@@ -68,7 +69,18 @@ class _Job(TrainerAdapter):
             super().export(folder)
 
     def make_rates(self, *parts: Any) -> Rates:
-        return Rates(*parts)
+        rates = Rates(*parts)
+        rates.by_worker = self._prepared
+        return rates
+
+    def refuse_unpaced_schedulers(self) -> None:
+        """The script steps the others once for each update, whatever that now stands for."""
+        self.rates.follow(self.progress)
+        refuse(
+            "another global batch with a scheduler that was not prepared",
+            self._batch_ratio != 1 and set(self.rates.course.moving).difference(self._prepared),
+            "fit its length to the new number of steps, or keep the batch",
+        )
 
 
 class Loop:
@@ -243,13 +255,20 @@ class Loop:
             why = "stock would step for each batch. Put the step in `accelerator.accumulate(model)`"
             refuse("gradient_accumulation_steps with no accumulate", not self.accumulates, why)
 
-    def step_scheduler(self, stock: Callable[..., None], *args: Any, **kwargs: Any) -> None:
+    def step_scheduler(self, prepared: Any, *args: Any, **kwargs: Any) -> None:
         """After a larger batch it moves on by several steps, and after an aborted one by none."""
         if self._unstepped:  # Another optimizer's rates are still scaled for this update.
-            return self._deferred.append(partial(self.step_scheduler, stock, *args, **kwargs))
+            return self._deferred.append(partial(self.step_scheduler, prepared, *args, **kwargs))
         step = self._step if self._accelerator.step_scheduler_with_optimizer else None
+        # Stock makes a step for each worker, but the schedule may have been written for others.
+        workers, inner = self.job and self.job.progress.schedule_workers, prepared.scheduler
         for _ in range(step.schedule_steps if step and step.committed else not self.catch_up):
-            stock(*args, **kwargs)
+            if not (workers and prepared.step_with_optimizer and self._accelerator.sync_gradients):
+                type(prepared).step(prepared, *args, **kwargs)
+                continue
+            for _ in range(workers):
+                if not hasattr(inner, "total_steps") or inner._step_count <= inner.total_steps:
+                    inner.step(*args, **kwargs)
 
     def end_update(self) -> None:
         if self._unstepped:
@@ -291,13 +310,14 @@ class Loop:
         accelerator, options = self._accelerator, self._options
         share_generators(self.loader)
         models, (loader, sharded) = accelerator._models, unprepare(self.loader)
-        schedulers = (each.scheduler for each in accelerator._schedulers)
+        schedulers = [each.scheduler for each in accelerator._schedulers]
         saved = enumerate((*schedulers, *accelerator._custom_objects))
         shared = {f"object {number}": each for number, each in saved} | options.get("shared", {})
         objects = *shared.values(), *options.get("state", {}).values()
         first = [(it, copied(it.state_dict())) for it in objects if hasattr(it, "state_dict")]
         self.job = job = _Job(
             self._place,
+            schedulers if accelerator.step_scheduler_with_optimizer else [],
             models[0] if len(models) == 1 else nn.ModuleList(models),
             [each.optimizer for each in accelerator._optimizers],
             loader,
@@ -313,6 +333,7 @@ class Loop:
         with ExitStack() as joined:
             joined.enter_context(job.running())
             job.join()
+            job.refuse_unpaced_schedulers()
             self._running.enter_context(job.begin_training(hooks_lag=lambda: True))
             self._running.enter_context(joined.pop_all())
         at_exit(self._finish_at_exit)

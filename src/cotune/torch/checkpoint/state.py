@@ -102,7 +102,7 @@ class Progress(msgspec.Struct):
     def in_first_batches(self, batches: float) -> float:
         return round(batches * self.first_scale + self.first_offset, 4)
 
-    def recount(self, batch: int, is_in_samples: bool, workers: int) -> None:
+    def recount(self, batch: int, is_in_samples: bool) -> None:
         """From now on the schedule counts such batches."""
         counted = self.in_first_batches(self.batches_seen)
         if self.schedule_batch not in (0, batch):
@@ -111,7 +111,7 @@ class Progress(msgspec.Struct):
             if is_in_samples:  # An epoch's short last batch was counted as whole.
                 self.batches_seen = self.samples / batch
             self.first_offset = counted - self.batches_seen * self.first_scale
-        self.schedule_batch, self.schedule_workers = batch, workers
+        self.schedule_batch = batch
 
     def pass_data(self, span: int, epoch_ends: bool) -> None:
         if epoch_ends:
@@ -266,7 +266,7 @@ class TrainingState:
     def _is_other_batch(self, batch: int, workers: int) -> bool:
         """Than the one that a step of the checkpoint's schedule stands for."""
         schedule = self._recipe.schedule
-        is_other_pace = schedule.steps_by_worker and workers not in (0, self._recipe.workers)
+        is_other_pace = bool(schedule.by_worker) and workers not in (0, self._recipe.workers)
         return is_other_pace or batch not in (0, schedule.own_batch)
 
     def _refittable(self, progress: Progress, saved: Mapping[str, Any]) -> Collection[str]:
@@ -275,22 +275,29 @@ class TrainingState:
         if schedule.scheduler is not None:
             return ()
         states = {name: saved[f"shared {name}"] for name in schedule.scripts.named}
-        return schedule.scripts.counts(progress.own_steps, progress.epoch, states)
+        return schedule.scripts.counts(progress, states)
 
     def _refit(self, progress: Progress) -> None:
         schedule, workers = self._recipe.schedule, self._recipe.workers
-        counts = schedule.follow(steps := progress.own_steps, progress.epoch)
-        pace = workers / (progress.schedule_workers or workers) if schedule.steps_by_worker else 1
-        progress.recount(schedule.own_batch, schedule.batch_is_in_samples, workers)
-        counts = [round(count * pace * progress.own_steps / (steps or 1)) for count in counts]
+        counts, steps, had = (
+            schedule.follow(progress),
+            progress.own_steps,
+            progress.schedule_workers,
+        )
+        progress.recount(schedule.own_batch, schedule.batch_is_in_samples)
+        for at, scheduler in enumerate(schedule.course.moving):
+            ratio = progress.own_steps / (steps or 1)
+            if scheduler in schedule.by_worker:
+                ratio, progress.schedule_workers = ratio * workers / (had or workers), workers
+            counts[at] = round(counts[at] * ratio)
         progress.rate_cuts = schedule.course.replay(counts, progress.rate_cuts)
 
     def count_as_budget(self) -> None:
         """`max_steps` is in this launch's batches, and so is a rate that `own_steps` gives."""
         schedule, progress = self._recipe.schedule, self.progress
         has_own_count = schedule.lr or schedule.scripts.has_unknown
-        if not (has_own_count or schedule.follow(progress.own_steps, progress.epoch)):
-            progress.recount(schedule.own_batch, schedule.batch_is_in_samples, self._recipe.workers)
+        if not (has_own_count or schedule.follow(progress)):
+            progress.recount(schedule.own_batch, schedule.batch_is_in_samples)
 
     def load(self, shards: Sequence[Blob]) -> Any:
         tree, own_parts = self.slices.unpack(shards)

@@ -117,7 +117,11 @@ class Tuned(Engine):
         self._requests.put(Ended(error))
 
     def join(self) -> None:
-        beginnings = self._trainer.note_start, self._learner.offer_start
+        beginnings: list[object] = [self._learner.offer_start]
+        if (
+            not self._learner.state.progress.step
+        ):  # An export is taken up whole, as a checkpoint is.
+            beginnings.append(self._trainer.note_start)
         while isinstance(request := self._next_request(), Call) and request.work not in beginnings:
             self._serve(request)
         if isinstance(request, Ended) and request.error is not None:

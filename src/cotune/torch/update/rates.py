@@ -1,7 +1,7 @@
 """The learning rates that the owner has set, times a factor for the batch size."""
 
 import math
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager, nullcontext
 from itertools import zip_longest
 from operator import lt
@@ -13,7 +13,7 @@ from cotune.core.errors import InputError
 from cotune.torch.checkpoint.own_state import Stateful
 from cotune.torch.update.course import Course, Cuts, rated_groups
 from cotune.torch.update.optimizers import matched
-from cotune.torch.update.scripts_schedulers import ScriptsSchedulers
+from cotune.torch.update.scripts_schedulers import Passed, ScriptsSchedulers
 from cotune.torch.update.several import members
 
 Rule = Literal["auto", "sqrt", "linear", "gain", "none"]
@@ -27,8 +27,8 @@ class Rates:
     # What such a subclass has been given.
     scheduler: Stateful | None = None
     lr: Callable[[int], float] | None = None
-    # For each batch, the script's schedulers make a step for every worker, as under Accelerate.
-    steps_by_worker = False
+    # Those of the script's that make a step for every worker, as Accelerate's prepared ones do.
+    by_worker: Collection[object] = ()
 
     def __init__(
         self, optimizer: Optimizer, scaling: Scaling, own_batch: int, batch_is_in_samples: bool
@@ -55,16 +55,16 @@ class Rates:
     def find_schedulers(self, objects: Mapping[str, object]) -> None:
         """Among those that the script has registered."""
         self.scripts = ScriptsSchedulers(
-            {name: it for name, it in objects.items() if it is not self.scheduler}
+            {name: it for name, it in objects.items() if it is not self.scheduler}, self.by_worker
         )
         if self.scheduler is None:
             self.course = Course(self.optimizer, self.scripts.named.values())
 
-    def follow(self, steps: int, epochs: int) -> list[int]:
-        """Finds the schedulers that have moved with so many steps, and gives their counts."""
+    def follow(self, passed: Passed) -> list[int]:
+        """Finds the schedulers that have moved with the batches, and gives their counts."""
         if self.scheduler is not None:
-            return [steps]
-        counts = self.scripts.counts(steps, epochs)
+            return [passed.own_steps]
+        counts = self.scripts.counts(passed)
         self.course.moving = [self.scripts.named[name] for name in counts]
         return [*counts.values()]
 

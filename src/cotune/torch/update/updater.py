@@ -305,7 +305,8 @@ class Updater:
         ends_ragged = not tally.more and round(progress.batches_seen, 4) % 1
         if (scale != 1 or ends_ragged) and self.schedule.batch_is_in_samples:
             batches = tally.samples * self.counted / progress.schedule_batch
-        self.schedule.follow(before := progress.own_steps, progress.epoch)
+        self.schedule.follow(progress)
+        before = progress.own_steps
         progress.batches_seen += batches
         if not tally.more:  # In a plain loop, an epoch's short last step is a step.
             progress.batches_seen = math.ceil(round(progress.batches_seen, 4))
