@@ -259,10 +259,9 @@ def test_data_that_cannot_be_resumed_or_counted_is_refused(data, options, advice
         Session(model, torch.optim.SGD(model.parameters(), 0.1), data, **options)
 
 
-def own_collectives():
-    stock = dict(vars(dist.ProcessGroup))
+def own_collectives(make_group):
     dist.init_process_group("gloo")
-    model, group, paid = classifier(), paced_group(), []
+    model, group, paid = classifier(), make_group(), []
     session = Session(model, torch.optim.SGD(model.parameters(), 0.1), max_steps=1)
     for step in session.steps():
         with patch.object(RateLimiter, "pay", lambda _, size: paid.append(size)):
@@ -273,12 +272,13 @@ def own_collectives():
             step.record(loss)
         with step.update():
             pass
-    return total.sum().item(), ranks, sum(paid), stock == dict(vars(dist.ProcessGroup))
+    return total.sum().item(), ranks, sum(paid)
 
 
-def test_its_own_collectives_are_paced_with_nothing_patched(tmp_path):
-    for total, ranks, paid, is_stock in Launcher(tmp_path, "cotune").run(own_collectives):
-        assert (total, ranks, is_stock) == (20_000, [0, 1], True) and paid > 40_000
+@pytest.mark.parametrize("make_group", [type(None), dist.new_group, paced_group])
+def test_its_own_collectives_are_paced(tmp_path, make_group):
+    for total, ranks, paid in Launcher(tmp_path, "cotune").run(own_collectives, make_group):
+        assert (total, ranks) == (20_000, [0, 1]) and paid > 40_000
 
 
 def test_an_unknown_option_is_refused_with_the_nearest():

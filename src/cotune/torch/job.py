@@ -13,7 +13,6 @@ from cotune.torch.data.batches import Batches
 from cotune.torch.data.contract import DataOrder
 from cotune.torch.data.resizing import Resizer, Trial
 from cotune.torch.data.resumable import Resumable
-from cotune.torch.groups import seal_groups
 from cotune.torch.session import Session
 from cotune.torch.source import Batch
 from cotune.torch.step import SessionStep, StepResult
@@ -106,8 +105,6 @@ class Job(Session[Batch]):
         data = Resumable(loader, sharded=sharded, data_order=data_order, data_id=data_id)
         data.resizes = resize_batches
         super().__init__(model, optimizer, data, **options)
-        if self.ticket and self.workers > 1:
-            seal_groups(self.ticket)
 
     def make_rates(self, *parts: Any) -> Rates:
         return Schedule(*parts, lr=self._lr, scheduler=self._scheduler)

@@ -36,6 +36,7 @@ from cotune.torch.engines.engine import Engine
 from cotune.torch.engines.plain import Alone, OnDDP
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.gauges import ScalarWriter
+from cotune.torch.groups import seal_groups
 from cotune.torch.holding import Holding
 from cotune.torch.hybrid.pod import ShardedPod
 from cotune.torch.launch import Launch
@@ -140,6 +141,8 @@ class Session(Generic[Batch]):
             self._defer_to_host()
         if export := options.resume or launch.path("COTUNE_RESUME"):
             learner.restore(snapshots.read_folder(Path(export)))
+        if ticket and crosses:
+            seal_groups(ticket)
 
     def _count_budget_in_steps(self, counts_samples: bool) -> None:
         """With extra training, the data passes sooner than the schedule."""
