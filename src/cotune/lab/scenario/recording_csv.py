@@ -50,7 +50,8 @@ class _Header(NamedTuple):
 
 
 def read_recording(path: Path) -> Recording:
-    lines = read_text(path, MAX_RECORDING_BYTES).split("\n")
+    # Each of several joined files may have begun with a byte-order mark.
+    lines = re.split("\n\ufeff?", read_text(path, MAX_RECORDING_BYTES))
     rows: dict[Setting, dict[float, tuple[int, Row]]] = defaultdict(dict)
     empty_lines = set()
     for line, named in _named_rows(path, lines):
@@ -115,7 +116,10 @@ def _named_rows(path: Path, lines: list[str]) -> Iterator[_Named]:
     headers = _headers(path, lines)
     ends = [*(header.line - 1 for header in headers[1:]), None]
     for header, end in zip(headers, ends, strict=True):
-        rows = _without_evaluations(list(_rows(path, lines[header.line : end], header)))
+        part = lines[header.line : end]
+        while end is not None and part and _is_title(part[-1], header.separator):
+            part.pop()
+        rows = _without_evaluations(list(_rows(path, part, header)))
         if rows or end is None:
             _check_names(path, header)
         _ungroup([named for _, named in rows])
@@ -160,6 +164,11 @@ def _headers(path: Path, lines: list[str]) -> list[_Header]:
     if not _required(nearest := max(map(as_header, titles), key=_required)):
         raise InputError(f"{path} has no header with the columns {', '.join(REQUIRED_COLUMNS)}")
     return [nearest]
+
+
+def _is_title(line: str, separator: str) -> bool:
+    """Of the next header. A damaged row still has some cell that is a number."""
+    return not any(_NUMBER.fullmatch(cell.strip(' "')) for cell in line.strip().split(separator))
 
 
 def _is_row(line: str) -> bool:
