@@ -143,7 +143,6 @@ def test_the_bits_that_a_job_really_sends_carry_over_only_to_like_rungs(seen, ex
     assert dict(zip(grid.bits, predicted, strict=True)) == pytest.approx(expected)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/packing-can-leave-a-job-at-32-bits.md")
 def test_16_bits_look_cheaper_than_32_once_they_are_no_longer_packed():
     timing, half, whole = Timing(), Setting(16, 1), Setting(32, 1)
     observe(timing, whole, 3)

@@ -94,6 +94,7 @@ class SearchPolicy:
         if setting is None:
             # Only a new job opens on trial: to undo that is to start again.
             bars = seat.barred() + RULED_OUT / 2 * seat.outlook.unproven * (cause != "first")
+            bars += 0.75 * RULED_OUT * belief.hazards.diverged_in_family()
             charges = self._opening(now, belief) + seat.outlook.reluctance + bars
             setting = seat.grid.settings[int(charges.argmin())]
             risky = seat.is_trial(setting)

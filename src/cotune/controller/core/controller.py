@@ -74,7 +74,7 @@ class Controller:
     ) -> None:
         self.fleet, self._has_store = fleet, has_store
         self.links = Links(fleet)
-        self.jobs = load_jobs(stored, now, fleet.control_interval, fleet.policy)
+        self.jobs = load_jobs(stored, now, fleet)
         self.links.recount(self.jobs.values())
         shared = FleetRecord()
         if records.FLEET in stored:
@@ -117,7 +117,7 @@ class Controller:
     def find(self, now: float, name: str) -> Job | None:
         """The job, which is brought back from the archive if it is there."""
         job = self.jobs.get(name)
-        if job is None and (job := self._retention.revive(name, now, self.fleet.control_interval)):
+        if job is None and (job := self._retention.revive(name, now, self.fleet)):
             self.jobs[name] = job
         return job
 
@@ -377,14 +377,13 @@ class Controller:
             self._batch.jobs.pop(old, None)
             self._fleet_commands += old.batched()
             self.tuner.release(now, old)
-        interval = self.fleet.control_interval
-        job = self.jobs[name] = Job(name, JobRecord(), now, interval, archived=bool(old))
+        job = self.jobs[name] = Job(name, JobRecord(), now, self.fleet, archived=bool(old))
         if old:
             self.links.recount(self.jobs.values())
         return job
 
     def _blank(self, now: float, name: str) -> Job:
-        return Job(name, JobRecord(), now, self.fleet.control_interval)
+        return Job(name, JobRecord(), now, self.fleet)
 
     def _add(self, now: float, name: str) -> Job:
         job = self.jobs[name] = self._blank(now, name)

@@ -21,7 +21,7 @@ from cotune.controller.core.trace import Trace
 from cotune.core.accounts import Account
 from cotune.core.configuration import Configuration, Grant, Position, Reason, Setting
 from cotune.core.entries import EXITED, Ending, JobOutcome, Manifest
-from cotune.core.jobs import JobSpec
+from cotune.core.jobs import FleetSpec, JobSpec
 from cotune.core.measurements import Measurement
 from cotune.core.messages import (
     LONGEST_WINDING_DOWN_S,
@@ -47,10 +47,11 @@ class Job:
         name: str,
         record: JobRecord,
         now: float,
-        control_interval: float,
+        fleet: FleetSpec,
         archived: bool = False,
     ) -> None:
-        self.name = name
+        self.name, self._max_weight = name, fleet.max_weight
+        control_interval = fleet.control_interval
         # Leads hear only of `saved`. `latest` is ahead of it while a write is in flight.
         self.saved = self.latest = record
         # The ledger holds it as one archived record, until it is next written.
@@ -60,7 +61,6 @@ class Job:
         self.observed = ORIGIN
         # The policy holds the job under `admitted`, or the job holds the policy's `memory`.
         self.admitted: JobSpec | None = None
-        self.admitted_weight = 1.0
         self.memory: bytes | None = None
         self.spoilage = Spoilage()
         self.counts_steps = False
@@ -273,6 +273,13 @@ class Job:
         is_unanswered = self._has_silent_door and now - self._evicting_since >= ANSWER_S
         return is_unanswered and self.lease.silence(now) >= self.lease.halved_after_s
 
+    def pin_for(self, spec: JobSpec | None) -> Setting | None:
+        """A pin binds only the launches whose options allow it."""
+        return self.pinned if spec and spec.allows(self.pinned) else None
+
+    def weight_for(self, spec: JobSpec | None) -> float:
+        return self.weight or min(spec.weight if spec else 1.0, self._max_weight)
+
     def view(self, frozen: bool) -> JobView:
         spec, newest, confirmed = self.latest.spec, self.newest, self.confirmed
         assert spec and newest
@@ -281,7 +288,7 @@ class Job:
             confirmed or newest,
             self.pending if confirmed else None,
             self.changeable and not frozen,
-            self.pinned,
+            self.pin_for(self.admitted or spec),
             self.step,
             self.checkpoint_step,
             self.spoilage.largest_accumulation(spec.default.accumulation),
@@ -499,8 +506,8 @@ class Job:
 
     # What the policy does.
 
-    def admit(self, spec: JobSpec, weight: float) -> None:
-        self.admitted, self.admitted_weight, self.memory = spec, weight, None
+    def admit(self, spec: JobSpec) -> None:
+        self.admitted, self.memory = spec, None
 
     def release(self, memory: bytes | None, observed: Position = ORIGIN) -> None:
         self.admitted, self.memory = None, memory
@@ -508,10 +515,17 @@ class Job:
 
     def propose(self, decision: Decision | None) -> None:
         self.decision = decision
+        self._heed(decision)
 
     def propose_opening(self, decision: Decision) -> Decision:
         self.opening = decision
+        self._heed(decision)
         return decision
+
+    def _heed(self, decision: Decision | None) -> None:
+        """A trial that is cut short goes back to what is proven, without asking the policy."""
+        if decision and self.proven in decision.failed:
+            self.proven = None
 
     # What is written. Each of these settles the debt that it returns.
 

@@ -22,6 +22,7 @@ from cotune.controller.core.job import Job
 from cotune.controller.core.records import Doom, FleetRecord, JobRecord
 from cotune.controller.core.work import Collect
 from cotune.core.accounts import Totals, fleet_totals
+from cotune.core.jobs import FleetSpec
 
 WHOLE_ENDED_JOBS = 50
 # Forgetting pauses at this many, until the store has caught up.
@@ -118,10 +119,10 @@ class Retention:
             dooms=tuple(filter(None, self.uncollected.values())),
         )
 
-    def revive(self, name: str, now: float, control_interval: float) -> Job | None:
+    def revive(self, name: str, now: float, fleet: FleetSpec) -> Job | None:
         if name not in self.archive:
             return None
-        job = Job(name, self._take(name), now, control_interval, archived=True)
+        job = Job(name, self._take(name), now, fleet, archived=True)
         if self._most_kept is None:  # No review comes to it, and it has no more to lose.
             self._holdings[name] = "newest"
         return job

@@ -44,8 +44,8 @@ def _forced(
     now: float, job: Job, spec: JobSpec, frozen: bool, failed: Collection[Setting]
 ) -> tuple[Setting, Reason] | None:
     """The setting that a job must have, whatever the policy wants."""
-    if job.pinned and spec.allows(job.pinned):
-        return job.pinned, Reason("pinned", f"an operator pinned the job at {job.pinned}")
+    if pinned := job.pin_for(spec):
+        return pinned, Reason("pinned", f"an operator pinned the job at {pinned}")
     if spec.mode != "full":
         return spec.default, Reason("mode", f"in mode {spec.mode} the job keeps its own setting")
     # A trial publishes no checkpoint, so it must not stay in place.

@@ -13,7 +13,7 @@ from cotune.controller.core.records import JobRecord, Memory, Value
 from cotune.controller.core.trace import Span, Trace
 from cotune.core.accounts import Account
 from cotune.core.entries import Entry, Manifest
-from cotune.core.jobs import JobSpec
+from cotune.core.jobs import FleetSpec, JobSpec
 
 
 def record_parts(job: Job) -> Iterator[tuple[str, object]]:
@@ -32,16 +32,12 @@ def record_parts(job: Job) -> Iterator[tuple[str, object]]:
         yield records.entry_key(job.name, entry.number), _abridged(entry)
 
 
-def load_jobs(
-    stored: Mapping[str, bytes], now: float, control_interval: float, policy: str
-) -> dict[str, Job]:
+def load_jobs(stored: Mapping[str, bytes], now: float, fleet: FleetSpec) -> dict[str, Job]:
     names = filter(None, map(records.job_of_record, stored))
-    return {name: _load(name, stored, now, control_interval, policy) for name in names}
+    return {name: _load(name, stored, now, fleet) for name in names}
 
 
-def _load(
-    name: str, stored: Mapping[str, bytes], now: float, control_interval: float, policy: str
-) -> Job:
+def _load(name: str, stored: Mapping[str, bytes], now: float, fleet: FleetSpec) -> Job:
     prefix = records.job_prefix(name)
 
     def read(part: str, kind: type[Value]) -> Value | None:
@@ -52,9 +48,9 @@ def _load(
     kept = read("checkpoints", tuple[Manifest, ...]) or ()
     entry = record.entry and replace(record.entry, checkpoint=kept[-1] if kept else None)
     record = replace(record, spec=read("spec", JobSpec), entry=entry, checkpoints=kept)
-    job = Job(name, replace(record, account=read("account", Account)), now, control_interval)
+    job = Job(name, replace(record, account=read("account", Account)), now, fleet)
     if memory := read("memory", Memory):
-        job.release(memory.learned if memory.policy == policy else None, memory.observed)
+        job.release(memory.learned if memory.policy == fleet.policy else None, memory.observed)
     job.saved_trace.load(read("trace", Trace) or Trace(), lambda part: read(part, list[Span]))
     return job
 

@@ -197,7 +197,7 @@ def job_status(job: Job, now: float) -> JobStatus:
         target_loss=spec.target_loss if spec else None,
         current=job.confirmed and in_own_steps(job.confirmed, odometer),
         pending=in_own_steps(job.pending, odometer) if job.pending and job.live else None,
-        pinned=job.pinned,
+        pinned=job.pin_for(spec),
         checkpoints=tuple(kept.values()),
         silent_s=now - job.progress.heard_at,
         own=spec.default if spec else None,
@@ -205,7 +205,7 @@ def job_status(job: Job, now: float) -> JobStatus:
         totals=replace(job.books.account.totals),
         dropped_distances=job.books.account.dropped_distances,
         standstill=job.standstill(now) or _held_start(job, now),
-        weight=job.admitted_weight,
+        weight=job.weight_for(spec),
     )
 
 

@@ -145,9 +145,8 @@ class Tuner:
             job.propose(replace(decision, grant=decision.grant.lowered(ceiling)))
 
     def _admit(self, now: float, job: Job, spec: JobSpec) -> None:
-        weight = job.weight or min(spec.weight, self._fleet.max_weight)
-        self.policy.admit(now, replace(spec, weight=weight), job.memory or None)
-        job.admit(spec, weight)
+        self.policy.admit(now, replace(spec, weight=job.weight_for(spec)), job.memory or None)
+        job.admit(spec)
 
 
 class _Views(Mapping[str, JobView]):

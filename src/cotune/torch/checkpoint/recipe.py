@@ -70,8 +70,8 @@ class Recipe:
         size = self._data.size if self._data.is_whole else ""  # A part's size differs by rank.
         # Without the script's own schedulers, so that the evidence in a ledger stays valid.
         known = sorted(each for each in self._opening.items() if not each[0].startswith(_SCRIPTS))
-        facts = shapes, known, rates, self.schedule.own_batch, size
-        return xxhash.xxh3_64_hexdigest(as_text((*facts, max_grad_norm)).encode())
+        facts = shapes, known, rates, self.schedule.own_batch, size, max_grad_norm
+        return xxhash.xxh3_64_hexdigest(as_text((*facts, *self.stages[-1:])).encode())
 
     def begins_stage(self, saved: Mapping[str, Any]) -> bool:
         """Whether the checkpoint is from before this launch's stage."""

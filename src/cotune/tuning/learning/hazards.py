@@ -9,7 +9,7 @@ import numpy as np
 from cotune.core.configuration import Configuration, Reason, Setting, fewest_fitting
 from cotune.core.harm import MILD_BITS
 from cotune.core.jobs import JobSpec, StartCause
-from cotune.tuning.arrays import Grid, Reals, knobs
+from cotune.tuning.arrays import Grid, Mask, Reals, knobs
 from cotune.tuning.learning.failures import Failure, FailureKind
 from cotune.tuning.learning.family import Family
 from cotune.tuning.learning.memory import FEWEST_ROUNDS, JobMemory
@@ -101,19 +101,14 @@ class Hazards:
         bars[[index[each] for each in suspects if each in index]] = 1.0
         if self.doubts_recipe:
             bars[[each != self._spec.default for each in self._grid.settings]] = 1.0
-        for failure in self.failures:
-            # Only the bits can be to blame, and fewer of their kind would be no better.
-            if failure.kind == "diverged" and self._differs_only_in_exchange(failure.setting):
-                alike = self._grid.streams == failure.setting.streams
-                bars[alike & (self._grid.bits <= failure.setting.bits)] = 1.0
-                if failure.setting.streams and self._spec.least_fitting_bits < math.inf:
-                    # Nor may its workers come down to them.
-                    dips = np.vectorize(fewest_fitting)(self._grid.bits) < failure.setting.bits
-                    bars[alike & dips] = 1.0
+        bars[self._as_bad_as(self.failures)] = 1.0
         for age, failure in enumerate(self.failures):
             if failure.kind != "interrupted" and failure.setting in index:
                 bars[index[failure.setting]] = 2 + age
         return bars
+
+    def diverged_in_family(self) -> Mask:
+        return self._as_bad_as(self._family.heritage.failures)
 
     def objections(self) -> Iterator[tuple[Setting, Reason]]:
         """Why each setting that is ruled out, or nearly so, is."""
@@ -126,6 +121,20 @@ class Hazards:
         for index in np.flatnonzero(self.ruled_out() + (chance > _SUSPECT)):
             setting = self._grid.settings[index]
             yield setting, direct.get(setting, Reason("suspect", f"{setting} {why}"))
+
+    def _as_bad_as(self, failures: list[Failure]) -> Mask:
+        """The settings at which those diverged, and the ones that can be no better."""
+        grid, found = self._grid, np.zeros(len(self._grid), bool)
+        for each in {it.setting for it in failures if it.kind == "diverged"} - {self._spec.default}:
+            found |= [it == each for it in grid.settings]
+            # Only the bits can be to blame, and fewer of their kind would be no better.
+            if self._differs_only_in_exchange(each):
+                alike = grid.streams == each.streams
+                found |= alike & (grid.bits <= each.bits)
+                if each.streams and self._spec.least_fitting_bits < math.inf:
+                    # Nor may its workers come down to them.
+                    found |= alike & (np.vectorize(fewest_fitting)(grid.bits) < each.bits)
+        return found
 
     def _is_recipes(self, failure: Failure) -> bool:
         """The script diverges so under DDP too. No other setting would cure that."""

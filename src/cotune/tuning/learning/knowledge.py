@@ -46,7 +46,8 @@ class Knowledge:
         family = Family()
         if name := self._family_name(spec):
             family = self._families.setdefault(name, family)
-        self.beliefs[spec.name] = Belief(spec, family, decode(memory, JobMemory) or JobMemory())
+        known = decode(memory, JobMemory) or JobMemory()
+        self.beliefs[spec.name] = Belief(spec, family, known.under(spec.recipe))
         return self.beliefs[spec.name]
 
     def retire(self, job: str) -> None:

@@ -4,6 +4,7 @@ import math
 from collections import deque
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from cotune.core.configuration import Setting
 from cotune.core.jobs import JobSpec
@@ -43,6 +44,13 @@ class JobMemory(Struct, array_like=True):
     accomplices: list[Setting] = []
     # How far the held-out loss that the script reports lies above the training loss.
     held_out_gap: Mean = field(default_factory=Mean)
+    # Under which all but the failures were measured. Empty in the memory of 0.5.0.
+    recipe: str = ""
+
+    def under(self, recipe: str) -> "JobMemory":
+        """Another recipe or stage has another loss curve, and its steps take another time."""
+        kept = self if self.recipe in ("", recipe) else JobMemory(failures=self.failures)
+        return replace(kept, recipe=recipe)
 
     def target(self, spec: JobSpec) -> float | None:
         """The training loss at which the job should reach its target."""

@@ -128,7 +128,10 @@ class Timing(Struct, array_like=True):
             late_s = busy_s + distance_s - work_s
             _warmly(trip, max(parts.spine_s - max(on_time_s, late_s), 0.0))
             return
-        if sent_bits := step.signals.sent_bits:
+        sent_bits = step.signals.sent_bits
+        if not setting.form and bool(sent_bits) != (setting.bits in self.sent_bits):
+            self.overhead.pop(setting.bits, None)  # A merged payload packs worse than a pod's own.
+        if sent_bits:
             _add(self.sent_bits, setting.bits, sent_bits)
         elif not setting.form:  # Its floats are no longer packed.
             self.sent_bits.pop(setting.bits, None)
