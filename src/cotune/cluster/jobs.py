@@ -105,7 +105,7 @@ async def adopt(cluster: Cluster, job: str, step: int | None) -> int | None:
     """Returns the step of the checkpoint that the job would now restart from."""
     asker = operator(cluster)
     with contextlib.suppress(InputError):
-        found = await _find(cluster, job, step)
+        found = await _find(cluster, job, step, adopts=True)
         # A job never goes back past a checkpoint, so it must not get one that cannot be read.
         for shard in () if found.acknowledged else found.shards:
             await Store(cluster.store_access(job)).get(shard)
@@ -196,8 +196,10 @@ async def _copying(cluster: Cluster, job: str, found: Located) -> AsyncIterator[
         ) from None
 
 
-async def _find(cluster: Cluster, job: str, step: int | None) -> Located:
-    return await _patiently(lambda: operator(cluster).ask(FindCheckpoint(job, step), Located))
+async def _find(cluster: Cluster, job: str, step: int | None, adopts: bool = False) -> Located:
+    return await _patiently(
+        lambda: operator(cluster).ask(FindCheckpoint(job, step, adopts), Located)
+    )
 
 
 async def _patiently(ask: Callable[[], Awaitable[T]]) -> T:

@@ -21,7 +21,7 @@ from cotune.controller.core.work import Collect
 from cotune.core.configuration import Position
 from cotune.core.entries import Manifest
 from cotune.core.tickets import StoreAccess, derive_key
-from cotune.storage.checkpoints import StoreError, StoreRefused
+from cotune.storage.checkpoints import NoCopy, StoreError, StoreRefused
 from cotune.storage.checkpoints.contents import (
     SYNCED,
     UPLOAD,
@@ -255,8 +255,8 @@ class Collector:
             for key in keys
         }
         if hashed(earlier):
-            # An ended job's only checkpoint has no other to stand in for it, so it is read.
-            rereads = record.has_ended and len(record.checkpoints) == 1
+            # A job's only checkpoint has no other to stand in for it, so it is read.
+            rereads = len(record.checkpoints) == 1
             try:
                 async with self._rereading if rereads else contextlib.nullcontext():
                     await store.require_whole(newest[0], rereads)
@@ -278,7 +278,7 @@ class Collector:
     async def _look(self, job: str, ours: JobRecord | None) -> _Look:
         """It writes nothing, so a full store can be emptied.
 
-        A power cut can leave a record that cannot be read. Only one beyond `ours` is an error.
+        A power cut can leave a record that cannot be read. It is an error if `ours` needs it.
         """
         store, filed, unread = self._store(job), dict[str, JobRecord](), (0, 0)
         contents = await store.contents(partly=True)
@@ -289,8 +289,11 @@ class Collector:
             except StoreError as error:
                 if ours and edition > ours.edition:
                     raise
-                # If every copy is unlike its name, it never was a record.
-                unread = unread if ours or isinstance(error, StoreRefused) else max(unread, edition)
+                if isinstance(error, NoCopy):  # Every copy is unlike its name.
+                    continue
+                if ours and ours.lacks_earlier:
+                    raise
+                unread = unread if ours else max(unread, edition)
             else:
                 filed |= {key: record} if record and record.edition == edition else {}
         keys = frozenset(key for each in contents.snapshots.values() for key in hashed(each))

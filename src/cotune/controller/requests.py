@@ -26,6 +26,7 @@ class FindCheckpoint(Struct, frozen=True, tag=True):
 
     job: str
     step: int | None = None
+    adopts: bool = False
 
 
 class InTouch(Struct, frozen=True, tag=True):

@@ -229,12 +229,17 @@ class Controller:
     def store_has_room(self, now: float, spare_bytes: float) -> list[Work]:
         """Uploads may take at most this much. If that is little, older checkpoints give way."""
         self._is_room_measured = True
-        jobs = [job for job in self.jobs.values() if not (keeps_all_checkpoints(job) or job.behind)]
+        jobs = [*filter(self._may_thin, self.jobs.values())]
         kept = {job.name: job.latest.checkpoints for job in jobs}
         allowed = older_allowed(kept, [job.name for job in jobs if job.live], spare_bytes)
         self._older_allowed |= allowed
         self._owing |= dict.fromkeys(self.jobs[name] for name in allowed)
         return self._write(now)
+
+    def _may_thin(self, job: Job) -> bool:
+        """A stop is not filed, so after a restore a job that is not heard from may have stopped."""
+        is_unknown = job.live and job.latest.era != self.era and not job.in_touch
+        return not (is_unknown or job.behind or keeps_all_checkpoints(job))
 
     def record(self, now: float, name: str) -> JobRecord:
         """As saved. Blank for a job that the ledger does not hold."""
@@ -272,9 +277,11 @@ class Controller:
     def is_emptying(self, name: str) -> bool:
         return name in self._retention.uncollected
 
-    def checkpoint(self, now: float, name: str, step: int | None, findings: Findings) -> Located:
+    def checkpoint(
+        self, now: float, name: str, step: int | None, findings: Findings, adopts: bool = False
+    ) -> Located:
         job = self._named(now, name, findings)
-        return findings.locate(name, findings.merged(job.with_account(job.saved)), step)
+        return findings.locate(name, findings.merged(job.with_account(job.saved)), step, adopts)
 
     def emptied(self, name: str) -> None:
         """A `Collect` with no record has been done."""
@@ -337,7 +344,7 @@ class Controller:
         if job is None:
             raise unknown_job(name, self.jobs)
         require_at_rest(job, job in self._owing)
-        if findings.outlives(job.latest.life, job.latest.edition):
+        if findings.outlives(records.Doom.of(name, job.latest)):
             raise InputError(
                 f"the store has a later record of job {name!r}, which the leader has yet to take"
                 " up; see `cotune status`, and try again"

@@ -10,7 +10,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
-from cotune.controller.core.records import JobRecord
+from cotune.controller.core.records import Doom, JobRecord
 from cotune.controller.core.thinning import older_of, thinned
 from cotune.core.configuration import FULL_BITS, Configuration, Grant, Position, Reason, Setting
 from cotune.core.entries import Ending, Entry, Manifest
@@ -57,13 +57,13 @@ class Findings(Struct, frozen=True):
             for shard in newest.shards
         )
 
-    def outlives(self, life: int, edition: tuple[int, int]) -> bool:
-        """Whether the store may have more under the name than that job had by that edition."""
+    def outlives(self, doom: Doom) -> bool:
+        """Whether the store may have more under the name than that job had."""
         theirs = self.record
-        is_other = (
-            theirs and self.holds(theirs) and (theirs.life != life or theirs.edition > edition)
-        )
-        return bool(is_other) or self.unread > edition
+        is_other = theirs and (theirs.life != doom.life or theirs.edition > doom.edition)
+        # A restore may have hidden a successor, whose editions begin again.
+        known = doom.edition if doom.era == self.era else (0, 0)
+        return bool(theirs and is_other and self.holds(theirs)) or self.unread > known
 
     def replaces(self, ours: JobRecord) -> bool:
         """Whether `ours` is of a job that has been deleted, and the store's of its successor."""
@@ -148,10 +148,12 @@ class Findings(Struct, frozen=True):
             " lost the record; run `cotune adopt` to go on from there"
         )
 
-    def locate(self, job: str, record: JobRecord, step: int | None) -> Located:
-        """The checkpoint of a step, or the newest."""
+    def locate(
+        self, job: str, record: JobRecord, step: int | None, adopts: bool = False
+    ) -> Located:
+        """The checkpoint of a step, or the newest. Whoever `adopts` takes a lone stray too."""
         record = self.labelled(record)
-        kept, lost = record.checkpoints, self.lost(record)
+        kept, lost = record.checkpoints, (self.later if adopts else self.lost)(record)
         if lost:
             kept = tuple(each for each in kept if each.position in self.positions)
         offered = (*kept, *lost) if step is None else (*self.strays, *kept)

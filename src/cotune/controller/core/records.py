@@ -57,6 +57,11 @@ class Doom(Struct, frozen=True, array_like=True):
     name: str
     life: int
     edition: tuple[int, int]
+    era: str = ""
+
+    @classmethod
+    def of(cls, name: str, record: "JobRecord") -> "Doom":
+        return cls(name, record.life, record.edition, record.era)
 
 
 class FleetRecord(Struct, frozen=True):

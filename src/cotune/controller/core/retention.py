@@ -81,7 +81,7 @@ class Retention:
             findings = replace(findings, record=None)
         # No job has that life.
         doom = self.uncollected.get(name) or Doom(name, -1, (0, 0))
-        return findings.outlives(doom.life, doom.edition)
+        return findings.outlives(doom)
 
     def surveyed(self, name: str, findings: Findings, ours: JobRecord | None) -> None:
         """`ours` is None for a job that may be in the archive."""
@@ -95,7 +95,7 @@ class Retention:
 
     def forget(self, name: str, record: JobRecord) -> None:
         """The next write takes it from the ledger. Only then are its objects deleted."""
-        self.uncollected[name] = Doom(name, record.life, record.edition)
+        self.uncollected[name] = Doom.of(name, record)
         self.forgotten.append(xxh3_64_intdigest(name.encode()))
         self._holdings.pop(name, None)
         self._unwritten.append(name)
