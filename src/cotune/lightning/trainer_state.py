@@ -158,6 +158,8 @@ class SavedTrainerState:
                 names = "lightning_module_state_dict", "optimizer_state"
                 plain = {name: partial(getattr(Strategy, name), strategy) for name in names}
                 stack.enter_context(swapped(strategy, **plain))
+            if any(map(_is_sharded, trainer.optimizers)):
+                stack.enter_context(swapped(strategy, optimizer_state=_common_state))
             for owner, state in self._noted:
                 stack.enter_context(swapped(owner, state_dict=partial(copy, state)))
             try:
@@ -261,7 +263,7 @@ class SavedTrainerState:
 
     def _held(self) -> dict[str, Tensor]:
         held = {f"model {k}": v for k, v in self._trainer.lightning_module.state_dict().items()}
-        for number, state in self._trainer.optimizers[0].state_dict()["state"].items():
+        for number, state in _common_state(self._trainer.optimizers[0])["state"].items():
             if isinstance(state, dict):
                 held |= {f"optimizer {number} {name}": value for name, value in state.items()}
         return {name: value for name, value in held.items() if isinstance(value, Tensor)}
@@ -279,6 +281,18 @@ class _Asker:
 
     def load_state_dict(self, saved: Any) -> None:
         """It holds nothing."""
+
+
+def _is_sharded(optimizer: object) -> bool:
+    """By Lightning's own test."""
+    return hasattr(optimizer, "consolidate_state_dict")
+
+
+def _common_state(optimizer: torch.optim.Optimizer) -> dict[str, Any]:
+    """The job saves a sharded one's moments. To gather them would need all ranks at once."""
+    if not _is_sharded(optimizer):
+        return optimizer.state_dict()
+    return torch.optim.Optimizer.state_dict(optimizer) | {"state": {}}
 
 
 def _mapped(value: Any, change: Callable[[Any], Any]) -> Any:

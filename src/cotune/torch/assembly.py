@@ -16,7 +16,7 @@ from cotune.torch.checkpoint.optimizer_part import OptimizerPart
 from cotune.torch.checkpoint.parts import ModelPart, PassingBuffers
 from cotune.torch.checkpoint.recipe import Recipe
 from cotune.torch.checkpoint.slices import Slices
-from cotune.torch.checkpoint.state import Stateful, TrainingState
+from cotune.torch.checkpoint.state import TRAINERS, Stateful, TrainingState
 from cotune.torch.generators import Generator
 from cotune.torch.hybrid.gradients import ShardGradients
 from cotune.torch.hybrid.pod import ShardedPod, own_part_of, refuse_sharded_state
@@ -30,7 +30,12 @@ from cotune.torch.tensors.buffers import Buffers
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.memory import share_memory
 from cotune.torch.update.loss_scale import LossScale
-from cotune.torch.update.optimizers import is_stock, may_magnify_rounding, safe_bound
+from cotune.torch.update.optimizers import (
+    is_stock,
+    may_magnify_rounding,
+    runs_unknown_code,
+    safe_bound,
+)
 from cotune.torch.update.several import GroupOptions, members
 from cotune.torch.update.updater import Updater
 from cotune.worker.core.outliers import OutlierCheck
@@ -83,15 +88,18 @@ def make_learner(script: Script, data: Opened[Batch], recipe: Recipe) -> Learner
     saved |= {"optimizer": optimizer_part, "scaler": loss_scale.scaler}
     saved["optimizer options"] = None if own is optimizer else GroupOptions(optimizer)
     saved |= {f"shared {name}": part for name, part in (options.shared or {}).items()}
+    parts = data.source.unsaved({name: part for name, part in saved.items() if part is not None})
+    foreign = [name for name in parts if name.startswith("shared ") and name != TRAINERS]
+    foreign += ["optimizer"] * runs_unknown_code(optimizer)
     state = TrainingState(
-        data.source.unsaved({name: part for name, part in saved.items() if part is not None}),
+        parts,
         data.source.unsaved(script.objects),
         list(model.parameters()),
         rank,
         recipe,
         PassingBuffers(model, buffers),
         options.keep,
-        Slices(gradients.parameters, pod.place, pod.size) if pod else None,
+        Slices(gradients.parameters, pod.place, pod.size, foreign) if pod else None,
     )
     return Learner(
         rank=rank,

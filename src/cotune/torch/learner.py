@@ -109,7 +109,7 @@ class Learner(Generic[Batch]):
         self.assignment = Assignment(tuple(range(self.workers)))
         optimizer = self.updater.schedule.optimizer
         self.replica = OptimizerReplica(
-            optimizer, self.state.optimizer_state, 1 if self.state.slices.count else self.workers
+            optimizer, self.state.optimizer_state, self.workers, self.state.slices.place
         )
         self.state.own[OWN_NAME] = self.replica
         weights = *self.gradients.parameters, *self.gradients.frozen

@@ -12,7 +12,7 @@ from xxhash import xxh3_64_intdigest
 from cotune.core.errors import InputError, Unsound
 from cotune.core.gradients import Floats
 from cotune.torch.checkpoint import snapshots
-from cotune.torch.tensors.memory import digest
+from cotune.torch.tensors.memory import digest, local
 from cotune.torch.update.optimizers import runs_unknown_code
 from cotune.torch.update.tally import REPLICA_VOTE, digits_agree, spread
 
@@ -28,8 +28,14 @@ class OptimizerReplica:
     """PyTorch's own code makes equal state of equal gradients, so only other code is checked."""
 
     def __init__(
-        self, optimizer: Optimizer, read: Callable[[], tuple[int, object]], workers: int
+        self,
+        optimizer: Optimizer,
+        read: Callable[[], tuple[int, object]],
+        workers: int,
+        place: int = 0,
     ) -> None:
+        """If pods are sharded, only workers at the same `place` in them hold the same state."""
+        self._place = place
         self._optimizer, self._read, self._workers = optimizer, read, workers
         self._has_updated = self._has_voted = False
         # That of this rank, while each pod has its own state.
@@ -44,15 +50,17 @@ class OptimizerReplica:
         before = self._collectives() if is_first and self._is_checked else None
         yield
         if before is not None and before != self._collectives():
-            digests = [self._digest()[1]] * self._workers
+            digests = [(self._place, self._digest()[1])] * self._workers
             dist.all_gather_object(digests, digests[0])
-            self._require(len(set(digests)) == 1)
+            self._require(len(set(digests)) == len(dict(digests)))
 
     def vote(self, steps: int) -> Floats:
         """For the tally, after so many steps of this generation: 0, 1, 2, 4 and so on."""
         if steps.bit_count() > 1 or not self._is_checked:
             return np.zeros(REPLICA_VOTE, np.float32)
         self._has_voted = True
+        if self._place:  # A tally has room for one. Each save compares the others.
+            return np.zeros(REPLICA_VOTE, np.float32)
         return np.append(spread(self._digest()[1]), np.float32(1))
 
     def check_votes(self, summed: Floats) -> None:
@@ -63,7 +71,7 @@ class OptimizerReplica:
         if self.abstains or not self._is_checked:
             return {}
         step, own = self._digest()
-        return {"step": step, "pod": self.pod, "digest": own}
+        return {"step": step, "pod": self.pod, "place": self._place, "digest": own}
 
     def load_state_dict(self, _: object) -> None:
         """It is saved only for `check_parts`."""
@@ -73,7 +81,7 @@ class OptimizerReplica:
         first: dict[object, int] = {}
         for part in parts if self._has_voted else ():
             if told := snapshots.unpack([part])[0]["own"].get(OWN_NAME):
-                replicas = told["step"], told["pod"]
+                replicas = told["step"], told["pod"], told.get("place", 0)
                 self._require(first.setdefault(replicas, told["digest"]) == told["digest"])
 
     @property
@@ -103,7 +111,7 @@ class OptimizerReplica:
 
 def _digests(tree: object) -> Iterator[int]:
     if isinstance(tree, Tensor):
-        yield digest(tree.to_dense())
+        yield digest(local(tree).to_dense())
     elif isinstance(tree, np.ndarray):
         yield xxh3_64_intdigest(tree.tobytes())
     elif isinstance(tree, Mapping | list | tuple):

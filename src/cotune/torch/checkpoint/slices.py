@@ -2,9 +2,12 @@
 
 That shard's tree names sharded tensors like any others, and has a table of their whole shapes. Each
 is cut as by `torch.chunk`, so a worker of another mesh can tell which slices hold its part.
+An optimizer or an average may keep plain tensors for a worker's shard. Each slice has its own too.
 """
 
-from collections.abc import Mapping, Sequence
+import json
+from collections import deque
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -13,20 +16,33 @@ from torch import Tensor
 from cotune.core.errors import InputError
 from cotune.storage.checkpoints.weights import PIECES, SLICES
 from cotune.torch.checkpoint import snapshots
-from cotune.torch.checkpoint.trees import flatten
+from cotune.torch.checkpoint.trees import fingerprint, flatten, rebuild
 from cotune.torch.tensors.memory import as_shard_of, is_sharded, local, sharded_dim
 from cotune.worker.trainer import Blob
+
+_PLAIN = "plain"
 
 
 class Slices:
     """This worker has the one at `place`. `count` is 0 if every worker holds all of the state."""
 
-    def __init__(self, weights: Sequence[Tensor], place: int = 0, count: int = 0) -> None:
-        self.place, self.count = place, count
+    def __init__(
+        self,
+        weights: Sequence[Tensor],
+        place: int = 0,
+        count: int = 0,
+        foreign: Collection[str] = (),
+    ) -> None:
+        """Nothing is known of how the parts that are `foreign` shard their state."""
+        self.place, self.count, self._foreign = place, count, foreign
         self._sharded = {each.shape: each for each in weights if is_sharded(each)}
         # The optimizer shards its state in its own way, so each slice has all of its worker's.
         self._has_optimizer = bool(count and not self._sharded)
         self._restoring: _Restore | None = None
+        # Of the last checkpoint: the parts that another sharding cannot load, with the number of
+        # workers that had their own; and whether it was sharded at all.
+        self._misfits: dict[str, int] = {}
+        self._was_sharded = False
 
     def header(self, tree: Mapping[str, Any]) -> dict[str, Any]:
         """What takes the place of the slices in a state's `tree`."""
@@ -38,12 +54,24 @@ class Slices:
         }
         parts = tree["parts"] | ({"optimizer": None} if self._has_optimizer else {})
         slices = {"count": self.count, "tensors": table, "optimizer": self._has_optimizer}
+        slices |= {_PLAIN: [*self._plain(tree)]}
         return {"parts": parts, SLICES: slices, snapshots.POD_SHARDS: self.count}
 
     def pack(self, tree: Mapping[str, Any]) -> list[Blob]:
         held: dict[str, Any] = {PIECES: {n: local(it) for n, it in _sharded_in(tree).items()}}
         held |= {"optimizer": tree["parts"]["optimizer"]} if self._has_optimizer else {}
+        held |= {_PLAIN: plain} if (plain := self._plain(tree)) else {}
         return snapshots.pod_shard(tree["progress"]["step"], self.place, held)
+
+    def _plain(self, tree: Mapping[str, Any]) -> dict[str, Any]:
+        """All but the sharded tensors, of each part in which the rest may be this worker's own."""
+        own = {local(each).shape for each in self._sharded.values()}
+        found = {name: _unsharded(tree["parts"][name], name) for name in self._foreign if own}
+        return {
+            name: (outline, tensors)
+            for name, (outline, tensors) in found.items()
+            if name == "optimizer" or any(each.shape in own for each in tensors.values())
+        }
 
     def begin(self, first_shard: Blob) -> tuple[int, list[int]]:
         """Gives the number of a checkpoint's slices, and those to `add` before it is loaded."""
@@ -54,9 +82,11 @@ class Slices:
         step = snapshots.header_of(first_shard, "progress")[1]["step"]
         cut = (0, 1) if like is None else (self.place, self.count)
         self._restoring = restore = _Restore(step, saved, like, *cut)
-        if saved["optimizer"]:
-            self._require_same_optimizer(saved["count"])
+        if saved["count"] == self.count and saved["optimizer"] == self._has_optimizer:
+            restore.own_place = self.place
             restore.wanted.add(self.place)
+        elif saved.get(_PLAIN):  # They must all be alike.
+            restore.wanted.update(range(saved["count"]))
         return saved["count"], sorted(restore.wanted)
 
     def add(self, shard: Blob) -> None:
@@ -71,8 +101,9 @@ class Slices:
             for each in slices:
                 self.add(each)
         restore, self._restoring = self._restoring, None
-        if not (restore and restore.has_optimizer):
-            self._require_same_optimizer(0)
+        had = restore.count * restore.has_optimizer if restore else 0
+        self._misfits = {} if had == self.count * self._has_optimizer else {"optimizer": had}
+        self._was_sharded = bool(restore and restore.tensors)
         if not restore:
             return snapshots.unpack(shards)
         if restore.wanted:
@@ -83,12 +114,30 @@ class Slices:
         rest = [each for each in shards if not snapshots.place_of(each)]
         tree, own_parts = snapshots.unpack(rest, restore.tensors)
         tree["parts"] |= restore.parts
+        for name, (outline, tensors) in restore.plain.items():
+            tree["parts"][name] = rebuild(json.loads(outline), restore.tensors | tensors)
+        for name, digest in restore.of_others:
+            if (
+                digest
+                != fingerprint(_unsharded(tree["parts"][name], name, restore.tensors)[1], "")[0]
+            ):
+                self._misfits[name] = restore.count
         return tree, own_parts
+
+    def require_fit(self, names: Iterable[str]) -> None:
+        """Of the parts that are to be loaded from the checkpoint that was unpacked last."""
+        for name in sorted(self._misfits.keys() & names):
+            raise InputError(
+                f"the checkpoint has the {name}'s own state from {self._misfits[name] or 1} "
+                "workers of a pod, and only the same sharding can resume that. Undo the change, "
+                "or begin a new `stage`"
+            )
 
     def cut_like(self, saved: Any, present: Any) -> Any:
         """Shards what a job saved whole. With None, that is all which has a weight's shape."""
         if isinstance(saved, Tensor) and self._sharded:
-            like = self._sharded.get(saved.shape) if present is None else present
+            goes_by_shape = present is None and not self._was_sharded
+            like = self._sharded.get(saved.shape) if goes_by_shape else present
             if not (isinstance(like, Tensor) and is_sharded(like) and like.shape == saved.shape):
                 return saved
             if not is_sharded(saved):
@@ -102,14 +151,16 @@ class Slices:
                 saved[key] = self.cut_like(
                     item, present.get(key, ()) if isinstance(present, dict) else present
                 )
+        elif isinstance(saved, list | tuple | deque) and self._sharded:
+            if isinstance(present, list | tuple | deque):
+                present = dict(enumerate(present))
+            items = self.cut_like(dict(enumerate(saved)), present)
+            if isinstance(saved, tuple):
+                is_same = all(item is saved[at] for at, item in items.items())
+                return saved if is_same else getattr(saved, "_make", tuple)(items.values())
+            for at, item in items.items():
+                saved[at] = item
         return saved
-
-    def _require_same_optimizer(self, saved: int) -> None:
-        if saved != (now := self.count * self._has_optimizer):
-            raise InputError(
-                f"the checkpoint has an optimizer's own state from {saved or 1} workers of a pod, "
-                f"and only the same sharding can resume that; there are now {now or 1}"
-            )
 
 
 class _Restore:
@@ -120,7 +171,13 @@ class _Restore:
     ) -> None:
         self.step, self.has_optimizer, self._saved = step, saved["optimizer"], saved
         self.tensors: dict[str, Tensor] = {}
+        self.count: int = saved["count"]
+        # If it was sharded alike. That slice has this worker's `parts`, and `plain` state.
+        self.own_place: int | None = None
         self.parts: dict[str, Any] = {}
+        self.plain: dict[str, Any] = {}
+        # Or else, each part's name with the hashes of its plain tensors in the slices.
+        self.of_others: set[tuple[str, int]] = set()
         self.wanted: set[int] = set()
         self._spans: dict[str, range] = {}
         for name, (shape, dim, dtype) in saved["tensors"].items():
@@ -136,8 +193,13 @@ class _Restore:
         step, place = snapshots.place_of(shard) or (-1, 0)
         if step != self.step or place not in self.wanted:
             return
-        self.parts = snapshots.pod_tree(shard)
-        for name, piece in self.parts.pop(PIECES).items():
+        parts = snapshots.pod_tree(shard)
+        pieces, plain = parts.pop(PIECES), parts.pop(_PLAIN, {})
+        if place == self.own_place:
+            self.parts, self.plain = parts, plain
+        elif self.own_place is None:
+            self.of_others |= {(name, fingerprint(its[1], "")[0]) for name, its in plain.items()}
+        for name, piece in pieces.items():
             (shape, dim, _), own = self._saved["tensors"][name], self._spans[name]
             held = _span(shape[dim], place, self._saved["count"])
             if both := range(max(own.start, held.start), min(own.stop, held.stop)):
@@ -149,6 +211,12 @@ class _Restore:
 def _span(length: int, place: int, count: int) -> range:
     each = -(-length // count)
     return range(length)[place * each : (place + 1) * each]
+
+
+def _unsharded(part: Any, name: str, joined: Collection[str] = ()) -> tuple[str, dict[str, Tensor]]:
+    """Its outline, and those tensors that neither are sharded nor have been `joined`."""
+    outline = json.dumps(flatten(part, tensors := dict[str, Tensor](), f"parts.{name}"))
+    return outline, {n: it for n, it in tensors.items() if not (is_sharded(it) or n in joined)}
 
 
 def _sharded_in(tree: Mapping[str, Any]) -> dict[str, Tensor]:

@@ -28,7 +28,7 @@ from cotune.worker.trainer import Blob
 
 RESERVED = {"model", "optimizer", "scheduler", "scaler"}
 # A trainer's books. Asking for them runs the script's hooks, and they are always of a whole step.
-_TRAINERS = "shared trainer"
+TRAINERS = "shared trainer"
 
 Word = Literal["", "stopped", "reached", "reached by latest"]
 
@@ -170,7 +170,7 @@ class TrainingState:
         snapshots.check_storable(self._tree())
 
     def scripts_objects(self) -> dict[str, Stateful]:
-        shared = (name for name in self._parts if name.startswith("shared ") and name != _TRAINERS)
+        shared = (name for name in self._parts if name.startswith("shared ") and name != TRAINERS)
         return {name: self._parts[name] for name in shared} | dict(self.extra.objects)
 
     def optimizer_state(self) -> tuple[int, Mapping[str, Any]]:
@@ -188,7 +188,7 @@ class TrainingState:
     def check_storable(self) -> None:
         parts = {**self._parts, **self.extra.objects}
         snapshots.check_storable(
-            {f"parts.{name}": it.state_dict() for name, it in parts.items() if name != _TRAINERS}
+            {f"parts.{name}": it.state_dict() for name, it in parts.items() if name != TRAINERS}
         )
 
     def shared_shard(self, shard: int = 0, shards: int = 1, apart: bool = False) -> bytes:
@@ -310,6 +310,7 @@ class TrainingState:
         recipe = first_part(own_parts, progress.step).get("own", {}).get("recipe", {})
         if self._recipe.begins_stage(recipe):
             return self._begin_stage(tree, own_parts, recipe, unlanded)
+        self.slices.require_fit(self._parts)
         self._require_parts(tree["parts"])
         schedule = self._recipe.schedule
         if recipe and progress.schedule_batch:  # Up to 0.5.0 they were not noted.
@@ -357,6 +358,7 @@ class TrainingState:
         parts, saved = {**self._parts, **self.extra.objects}, tree["parts"]
         if missing := set(self._kept) - saved.keys():
             raise InputError(f"the checkpoint has no {', '.join(sorted(missing))} to keep")
+        self.slices.require_fit(self._kept)
         by_rank = {name: it for name, it in self.extra.objects.items() if name in self._kept}
         saved |= OwnState(by_rank, self._rank, self._recipe.workers).choose(tree, own_parts)[0]
         if "optimizer" in self._kept:
@@ -376,7 +378,7 @@ class TrainingState:
             present = part.state_dict()
             state = with_factories(named_like(state, present), present)
         try:
-            if self.slices.count and name != _TRAINERS:
+            if self.slices.count and name != TRAINERS:
                 state = self.slices.cut_like(
                     state, None if name == "optimizer" else part.state_dict()
                 )
