@@ -1,8 +1,6 @@
 import subprocess
 import sys
 
-import pytest
-
 SCRIPT = """
 import multiprocessing, torch
 from cotune.collective import cores
@@ -22,7 +20,5 @@ for _ in range(150):
 """
 
 
-# It is a race, so it may pass.
-@pytest.mark.xfail(strict=False, reason="journal/bugs/a-forked-worker-can-die-as-it-loads.md")
 def test_a_forked_worker_loads_a_state_on_several_threads():
     subprocess.run([sys.executable, "-c", SCRIPT], check=True, timeout=120)

@@ -362,6 +362,7 @@ class Learner(Generic[Batch]):
         self._awaits_word = self.goal.script_judges and not (was_finished or tally.stop)
         signals = self._signals(result, tally)
         unproven = progress.spikes.owed > 0 or progress.gradient_baseline.owed > 0
+        unproven |= signals.ends_sound and signals.loss is None and not progress.finished
         signals = msgspec.structs.replace(
             signals, unproven=unproven, dropped_distances=progress.dropped_distances
         )
@@ -400,12 +401,13 @@ class Learner(Generic[Batch]):
         )
 
     def _ends_sound(self, result: StepResult, tally: Tally) -> bool:
-        """No later step can show whether the data or the weights spoiled the last one."""
-        if not (self.state.progress.finished and result.non_finite_ranks):
+        """Whether the weights need no later step to show that the data spoiled this one."""
+        has_loss = math.isfinite(tally.loss)
+        if not ((self.state.progress.finished or has_loss) and result.non_finite_ranks):
             return False
         is_witnessed = result.applied or contributors(tally.sketch) > 0
         # With no other batch to compare, the weights have as much for them as any last step's.
-        is_one_off = len(result.non_finite_ranks) == 1 and not self._was_spoiled
+        is_one_off = (has_loss or len(result.non_finite_ranks) == 1) and not self._was_spoiled
         weights = self.gradients.parameters
         return (is_witnessed or is_one_off) and all(local(it).isfinite().all() for it in weights)
 

@@ -9,7 +9,7 @@ import os
 import time
 import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import AbstractContextManager, ExitStack, closing, contextmanager
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, ClassVar, Generic
@@ -332,8 +332,8 @@ class Session(Generic[Batch]):
 
     def export(self, folder: str | Path) -> None:
         """Write all training state, for `resume`. Call it between steps, on every rank."""
-        self.drop_copy()
-        with self.holding.earlier_weights():
+        present = self.holding.set_aside() if self.boundary.is_done else nullcontext()
+        with present, self.holding.earlier_weights():
             self._learner.state.export(Path(folder))
 
     def _engine(self, stack: ExitStack) -> Engine:

@@ -318,13 +318,15 @@ class Generation:
         ending = applied.finished, applied.reached
         doubt = is_in_doubt(applied.signals, skipped, bool(before and before.in_doubt))
         live = Held(position, streams, None, *ending, spread=spread, in_doubt=doubt)
+        live = replace(live, may_differ=streams and applied.digest == NO_DIGEST)
         pods = tuple(spread.shares) if spread else ()
         self._holdings.live = replace(live, unproven=applied.signals.unproven, pods=pods)
         if streams:
-            was_written = applied.digest == NO_DIGEST and bool(applied.pod_digest)
+            was_written = live.may_differ and bool(applied.pod_digest)
         else:
             was_written = applied.digest_before not in (0, self._digest)
-        self._holdings.note_applied(position, applied, was_written and len(self._plan.ranks) > 1)
+        is_unmatched = was_written and len(self._plan.ranks) > 1 and not applied.is_matched
+        self._holdings.note_applied(position, applied, is_unmatched)
         self._digest, self._pod_digest = applied.digest, applied.pod_digest
         self.finished, self._apart = applied.finished, streams
         self._context.recorder.record(
@@ -382,7 +384,8 @@ class Generation:
             stashed=False,
         )
         self._holdings.opening = live if live.pods else None
-        verdict = await self._rounds.compare(self._digest, offer)
+        is_compared = start.saving or not (live.apart and live.may_differ)
+        verdict = await self._rounds.compare(self._digest if is_compared else NO_DIGEST, offer)
         if verdict is None:
             if carried or start.checkpoint or not sharing:
                 raise WeightsDiffer("the workers' weights differ before the first step")

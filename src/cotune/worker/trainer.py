@@ -111,6 +111,8 @@ class Applied(Struct, frozen=True):
     rate_share: float = 1.0
     # Of a summed step: a hash of the weights just before the update, if one was taken.
     digest_before: int = 0
+    # All that summed their gradients had the same weights, whatever their scripts had written.
+    is_matched: bool = False
 
 
 class Sending(Struct, frozen=True):

@@ -9,6 +9,8 @@ from functools import partial, partialmethod
 from queue import SimpleQueue
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from cotune.codecs.streaming import Piece
 from cotune.collective import cores
 from cotune.core.configuration import Configuration, Setting
@@ -17,6 +19,7 @@ from cotune.core.gradients import Values
 from cotune.torch.checkpoint import own_state, snapshots
 from cotune.torch.checkpoint.soundness import Soundness
 from cotune.torch.checkpoint.state import Word
+from cotune.torch.engines.matching import without_digests
 from cotune.torch.learner import Learner
 from cotune.torch.rate_limiter import RateLimiter
 from cotune.torch.streaming.streamed import Streamed
@@ -92,7 +95,7 @@ class PostingTrainer:
         self.requests: SimpleQueue[Request | Released] = SimpleQueue()
         self._learner, self._pod = learner, pod
         self.shapes = learner.gradients.shapes
-        self.sums_in_bf16 = False
+        self.sums_in_bf16 = self._is_matched = False
         self.join_machine = learner.updater.sharding.join
         self.paired = learner.gradients.bf16.paired
         self.streamed, self.measured = Streamed(learner, pod), learner.gauges.add
@@ -171,6 +174,7 @@ class PostingTrainer:
         return await request.answer
 
     async def apply(self, commit: Commit) -> Applied:
+        commit, self._is_matched = without_digests(commit, len(self._assignment.participants))
         applied = await self._in_commit(partial(apply_sum, self._learner, commit))
         self._learner.gradients.alternate()
         self._learner.replica.pod = None
@@ -181,7 +185,7 @@ class PostingTrainer:
         progress = self._learner.state.progress
         if why := self._learner.outliers.verdict(progress.gradient_baseline, progress.finished):
             raise Unsound(why)
-        return applied
+        return replace(applied, is_matched=self._is_matched)
 
     @property
     def broadcasts_buffers(self) -> bool:
@@ -195,6 +199,7 @@ class PostingTrainer:
 
     async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
         self._learner.replica.pod = self._pod
+        commit, self._is_matched = without_digests(commit, len(sending.ranks))
 
         def update(at: Setting) -> Updating[tuple[None, tuple[Contribution, list[Piece]]]]:
             return None, (yield from self.streamed.update(commit, at, sending))

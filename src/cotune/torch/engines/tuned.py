@@ -16,6 +16,7 @@ from cotune.core.jobs import JobSpec
 from cotune.torch import huge_pages
 from cotune.torch.checkpoint.boundary import StepBoundary
 from cotune.torch.engines.engine import Engine
+from cotune.torch.engines.matching import with_digest
 from cotune.torch.engines.posting import (
     Apply,
     Call,
@@ -34,6 +35,7 @@ from cotune.torch.learner import Learner
 from cotune.torch.peers import Peers, Phase
 from cotune.torch.rate_limiter import RateLimiter
 from cotune.torch.tensors.hashes import Glimpse
+from cotune.torch.tensors.thread_pool import mend_thread_pool
 from cotune.torch.tools import at_exit
 from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker import run_worker
@@ -91,6 +93,8 @@ class Tuned(Engine):
         # Of the weights at the last commit, unless they have been hashed since.
         self._signs: int | None = None
         self._script_writes = False
+        # Of the weights, if the script wrote to them just before this streamed step.
+        self._written = 0
         self._applied_steps, self._groups = 0, self._groups_now()
         self._grace_s, self._keeps_checkpoints = grace_s, placement.keeps_checkpoints
         self._script, self._custody, self._left_at = Script(), Custody(), time.monotonic()
@@ -109,6 +113,7 @@ class Tuned(Engine):
             on_delivery=peers.close if peers else bool,
         )
         sys.setswitchinterval(min(sys.getswitchinterval(), SWITCH_INTERVAL_S))
+        mend_thread_pool()
         self._loop.start()
         at_exit(self.close)  # Whatever holds on to `job.steps()` would put that off for too long.
 
@@ -192,9 +197,9 @@ class Tuned(Engine):
         self._trainer.is_in_step = True
         self._reach(Phase.COMPUTING)
         if setting.streams:
-            self._digest = None
+            self._digest, self._written = None, 0
             if self._streamed.begin():
-                self._script_writes = True
+                self._script_writes, self._written = True, self._learner.state.digest()
             self._glimpse = self._few.digest()
 
     def backward_pass(self, last: bool) -> contextlib.AbstractContextManager[None]:
@@ -216,7 +221,8 @@ class Tuned(Engine):
             if not (setting.streams or self._learner.voted_digest):
                 # Now, while the other thread sends the last chunks.
                 self._learner.voted_digest = self._learner.state.digest()
-            self._answer(self._computing.answer, contribution)
+            digest = self._written if setting.streams else self._learner.voted_digest
+            self._answer(self._computing.answer, with_digest(contribution, digest))
             result = None
             while not result and isinstance(request := self._next_request(), Apply):
                 if not request.answer.cancelled():

@@ -19,6 +19,7 @@ from cotune.collective import cores
 from cotune.core.gradients import Floats
 from cotune.torch.tensors.memory import is_flat
 from cotune.torch.tensors.rows import describe, describe_slowly
+from cotune.torch.tensors.thread_pool import mend_thread_pool
 from cotune.transport.segments import Segment
 
 try:
@@ -61,6 +62,7 @@ def copy_tensors(targets: Sequence[Tensor], sources: Sequence[Tensor]) -> None:
     ends = np.cumsum([each.nbytes for each in targets]) // _UNCACHED_BYTES
     cuts = 0, *(np.flatnonzero(np.diff(ends)) + 1).tolist(), len(pairs)
     batches = (pairs[start:stop] for start, stop in pairwise(cuts))
+    mend_thread_pool()
     cores.each(lambda batch: [target.copy_(source.detach()) for target, source in batch], batches)
 
 

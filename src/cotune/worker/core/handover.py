@@ -97,11 +97,6 @@ class Inventory:
         if self.stashed and not (self._stash_holders(self.stashed) and all(self._lagging.values())):
             self.stashed, self.lost = None, self.lost or (None if self._live else "pod-state")
 
-    def require_settled(self) -> None:
-        """The pods cannot settle any more, as what a script wrote to their weights may differ."""
-        if (live := self.live) and live.pods and live.spread and not live.finished:
-            self._give_up("pod-state")
-
     def _give_up(self, cause: LossCause) -> None:
         """The last step is neither saved nor trained on. All go back to a copy or a checkpoint."""
         if self._live:

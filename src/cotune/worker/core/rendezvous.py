@@ -47,8 +47,6 @@ class Rendezvous:
         tries_first = is_untried and not self.has_diverged and is_quorum
         # The generation is only to save the state.
         self.saving = is_asked_to_save and not tries_first
-        if not (self.saving or spec.may_stream):
-            inventory.require_settled()
         # A transfer may outlast a signal's grace. So a save waits for one only for a while, and
         # only if the rank has a part of its own to add.
         behind = inventory.behind if self.saving else set()
@@ -134,7 +132,7 @@ class Rendezvous:
     def _may_stay_apart(self, begin: Begin) -> bool:
         """Only a summed step calls for uniting pods, and they first settle in a generation."""
         live = self._inventory.live
-        waits = live and (live.finished or (live.spread and self.spec.may_stream))
+        waits = live and (live.finished or live.spread)
         takes_no_step = self.saving or begin.configuration.why_empty
         return begin.configuration.setting.streams or bool(takes_no_step or waits)
 

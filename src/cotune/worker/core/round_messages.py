@@ -272,6 +272,8 @@ class Held(Struct, frozen=True, array_like=True):
     keeps_optimizer: bool = False
     # The streaming pods that each hold a part of it which no other has.
     pods: tuple[int, ...] = ()
+    # Pods that are `apart` may hold what their scripts wrote, and are not compared till they unite.
+    may_differ: bool = False
 
     @property
     def progress(self) -> Position:
