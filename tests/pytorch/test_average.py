@@ -11,7 +11,6 @@ import pytest
 import torch
 from safetensors.torch import load_file
 from torch import nn
-from torch.optim.lr_scheduler import LambdaLR
 from torch.utils.data import DataLoader
 
 from cotune.core.configuration import Setting
@@ -39,8 +38,8 @@ def job_of(setting=STREAMED, model_of=classifier, rate=None, **options):
     def script(_):
         optimizer = torch.optim.SGD((model := model_of()).parameters(), 0.5, momentum=0.5)
         given = {"epochs": None, "held_out_target": 0.0} | options
-        given["scheduler"] = rate and LambdaLR(optimizer, rate)
-        return Script(model, optimizer, points(400), loss_of, **given)
+        given["lr"] = rate and (lambda _: 0.5 * rate(made.job.progress.step))
+        return (made := Script(model, optimizer, points(400), loss_of, **given))
 
     job = emulated(script, setting)
     for pod in job.pods:

@@ -73,3 +73,13 @@ def test_only_a_change_of_direction_is_an_edit(change, is_edit):
         optimizer.zero_grad()
     assert edits.are_seen == is_edit
     assert not optimizer._optimizer_step_pre_hooks
+
+
+@pytest.mark.parametrize("rate", [0, 1])
+def test_a_step_by_hand_is_an_edit_and_a_step_left_out_is_not(rate):
+    weight, edits = nn.Parameter(torch.zeros(8)), GradientEdits()
+    weight.grad = torch.ones(8)
+    edits.sample([weight])
+    with edits.until_stepped(torch.optim.SGD([weight])):
+        weight.data -= rate * weight.grad
+    assert edits.has_turned == bool(rate)

@@ -2,11 +2,10 @@ from functools import partial
 
 import pytest
 import torch
-from torch.optim import ASGD, SGD, Adagrad, Adam, AdamW, RMSprop
+from torch.optim import ASGD, SGD, Adam, AdamW, RMSprop
 from torch.optim.lr_scheduler import ExponentialLR, LambdaLR
 
 from cotune.core.configuration import Setting
-from cotune.torch.update.optimizers import ignores_scale
 from cotune.torch.update.schedule import Schedule
 from tests.pytorch.emulating import STREAMED, SUMMED, Script, emulated, trained
 
@@ -36,15 +35,6 @@ def test_only_a_short_second_moment_gets_a_longer_memory_and_only_for_the_update
 ):
     assert during_and_after(kind, key, 2**0.5, **{key: given}) == pytest.approx(used)
     assert during_and_after(kind, key, 1.0, **{key: given}) == given
-
-
-def test_a_decay_that_is_added_to_the_gradient_makes_its_scale_matter():
-    weights = [torch.nn.Parameter(torch.zeros(2))]
-    assert ignores_scale(Adam(weights))
-    assert ignores_scale(AdamW(weights, weight_decay=0.1))
-    assert not ignores_scale(Adam(weights, weight_decay=0.1))
-    assert not ignores_scale(torch.optim.SGD(weights))
-    assert not ignores_scale(Adagrad(weights, initial_accumulator_value=0.1))
 
 
 class Wrapper(torch.optim.Optimizer):
@@ -114,3 +104,23 @@ def test_weights_whose_gradient_has_no_noise_take_the_owners_steps():
 def test_skewed_noise_drives_streamed_weights_no_further_than_summed_ones():
     streamed, summed = moved_by_adam(lambda noise: noise**4 - 3)
     assert 0 < streamed.mean() < 1.2 * summed.mean()
+
+
+@pytest.mark.parametrize("ways", [(SUMMED, STREAMED), (STREAMED, SUMMED)], ids=["on", "off"])
+def test_a_switch_does_not_change_the_length_of_adams_steps(ways):
+    def last_move(first, then):
+        start = trained(job := noisy(Adam, first), 120)[0].mean().item()
+        job.setting = then
+        return trained(job, 80)[0].mean().item() - start
+
+    assert last_move(*ways) == pytest.approx(last_move(SUMMED, SUMMED), rel=0.1)
+
+
+def test_a_scripts_own_clip_sees_the_norm_that_a_sum_would_have():
+    def last_norm(setting):
+        job, norms = noisy(AdamW, setting), []
+        job.pods[0].learner.updater.before_update = lambda: norms.append(job.model[0].grad.norm())
+        trained(job, 120)
+        return norms[-1].item()
+
+    assert last_norm(STREAMED) == pytest.approx(last_norm(SUMMED), rel=0.1)

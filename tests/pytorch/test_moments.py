@@ -143,3 +143,19 @@ def test_a_streamed_step_tells_whether_a_sum_would_have_left_out_zeros(rows, is_
 
     trained(job := emulated(script), 1)
     assert job.signals.is_sparse == is_sparse
+
+
+@pytest.mark.parametrize("turns", [1, 8])
+def test_pooling_rows_leaves_each_column_its_own_scale(turns):
+    """A dense layer with idle ReLUs passes for a table, and its inputs may differ in size."""
+    scales, pods = torch.tensor([100.0, 1, 1, 0.01]), []
+    for used in 1, 4:
+        weight = nn.Parameter(torch.zeros(8, 4))
+        weight.grad = (torch.arange(8) < used)[:, None] * used * scales
+        (optimizer := torch.optim.Adam([weight])).step()
+        (moments := Moments([weight], optimizer)).find_tables(weight.grad.flatten().numpy())
+        pods.append((moments, optimizer.state[weight]["exp_avg_sq"]))
+    (ours, moment), (theirs, _) = pods
+    for turn in reversed(range(turns)):
+        ours.take(theirs.part(0, turn, 0, 1, 2 / turns), 0.5)
+    torch.testing.assert_close((moment / moment[:, 1:2])[:4].sqrt(), scales.expand(4, 4))

@@ -542,3 +542,22 @@ def test_a_machine_keeps_its_update_and_its_memory_when_another_loses_a_worker(t
         for worker in workers:
             worker.kill()
     assert_no_step_was_lost(tmp_path)
+
+
+def streams_a_table(least_values):
+    update.LEAST_VALUES = least_values
+    torch.manual_seed(0)
+    table, loader = nn.Embedding(2000, 16), DataLoader(torch.randint(2000, (900,)), 16)
+    job = Job(table, optim.AdamW(table.parameters()), loader, pin=(1, 1, "split"), max_steps=12)
+    for step in job.steps():
+        for rows in step:
+            step.backward(table(rows).square().sum(), count=len(rows))
+        step.commit()
+    return table.weight.detach().numpy()
+
+
+def test_a_shared_update_pools_the_moments_that_a_whole_one_does(tmp_path):
+    launcher = Launcher(tmp_path, "cotune", 3)
+    launcher.environment["POD_SIZE"] = 2
+    shared, whole = (launcher.run(streams_a_table, least)[0] for least in (0, 1 << 30))
+    assert (shared == whole).all()

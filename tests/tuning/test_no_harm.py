@@ -384,6 +384,12 @@ def test_a_rate_that_is_seen_to_fall_makes_a_schedule_finite(has_fallen):
     assert (min(each.bits for each in run.train(100)) >= 0.35) == has_fallen
 
 
+def test_a_script_that_may_edit_its_gradient_takes_its_first_step_exactly():
+    spec = replace(declared(max_steps=100), opens_as_written=True)
+    first, *_, last = Run(spec, CONGESTED_S).train(8)
+    assert (first.bits, last.bits) == (32, 16)
+
+
 def test_a_script_that_counts_its_steps_gets_its_own_batch_back():
     run = Run(declared(epochs=500, max_accumulation=8, min_bits=4), CONGESTED_S)
     assert run.train(30)[-1].accumulation == 8
@@ -408,14 +414,14 @@ def warm_up(step):
 @pytest.mark.parametrize(
     ("scheduler", "decays"),
     [
-        (lambda optimizer: LambdaLR(optimizer, warm_up), False),
+        (lambda optimizer: LambdaLR(optimizer, warm_up), True),
         (lambda optimizer: LinearLR(optimizer, 0.1), False),
         (lambda optimizer: LinearLR(optimizer, 1.0, 0.1), True),
         (lambda o: SequentialLR(o, [LinearLR(o, 0.1), ConstantLR(o, 1.0)], [5]), True),
         (lambda optimizer: CosineAnnealingLR(optimizer, 100), True),
     ],
 )
-def test_a_warm_up_alone_is_no_finite_schedule(scheduler, decays):
+def test_only_a_scheduler_that_cannot_fall_is_no_finite_schedule(scheduler, decays):
     model = Line((2, 2))
     optimizer = torch.optim.AdamW(model.parameters())
     job = Job(model, optimizer, [0], scheduler=scheduler(optimizer), target_loss=1.0)

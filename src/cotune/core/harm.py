@@ -1,5 +1,6 @@
 """Which settings leave a model's final loss alone. journal/streaming-by-default.md has the data."""
 
+from enum import StrEnum
 from math import sqrt
 from typing import NamedTuple
 
@@ -28,6 +29,13 @@ _DATA_PER_LOSS = 5.0
 _OTHER_OPTIMIZER = 1.45
 
 
+class Doubt(StrEnum):
+    """What a run can show, by which the harm measured on other models says nothing of its own."""
+
+    EDITS = "its script changes the gradient's direction"
+    FALLING_RATE = "its learning rate has fallen"
+
+
 def streaming_harm(bits: float, pods: float) -> float:
     """The share by which streaming raised the final loss of the model that it hurt most."""
     return 0.006 * sqrt(pods / 2) / bits + 0.004 * max(pods - 2, 0)
@@ -49,6 +57,7 @@ class Terms(NamedTuple):
     cover_sums: bool = False
     # As in `JobSpec`.
     safe_bound: float = 0.0
+    is_doubted: bool = False
 
     @property
     def usual(self) -> "Terms":
@@ -71,7 +80,9 @@ class Terms(NamedTuple):
 
     def allow(self, setting: Setting) -> bool:
         """Whether they let a job stream or code so. They say nothing of floats, or the batch."""
-        if not (self._cover(setting) and (self.tolerance or self.extra_training)):
+        if self.is_doubted or not (
+            self._cover(setting) and (self.tolerance or self.extra_training)
+        ):
             return False
         if not setting.streams:
             return self._is_fine_enough(setting) and self.shortfall(setting) <= self.extra_training

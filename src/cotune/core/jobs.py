@@ -8,7 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from cotune.core.configuration import FULL_BITS, HALF_BITS, Setting, Warrant
-from cotune.core.harm import MILD_BITS, USUAL_TOLERANCE, Terms
+from cotune.core.harm import MILD_BITS, USUAL_TOLERANCE, Doubt, Terms
 from cotune.core.tickets import near_pods
 
 Mode = Literal["observe", "rate-only", "full"]
@@ -86,6 +86,10 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     safe_bound: float = 0.0
     # While it streams, its script judges a running average of the weights.
     averages: bool = False
+    # Only its first steps can show whether its script bears any rounding, so it opens as written.
+    opens_as_written: bool = False
+    # Each `Doubt` that this launch has raised.
+    doubts: tuple[str, ...] = ()
 
     @property
     def workers(self) -> int:
@@ -94,8 +98,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     @property
     def terms(self) -> Terms:
         pods = len(self.pod_sizes)
-        allowance = self.tolerance, self.extra_training
-        return Terms(pods, self.has_stock_optimizer, *allowance, self.finite, self.safe_bound)
+        allowance = self.tolerance, self.extra_training, self.finite, self.safe_bound
+        return Terms(pods, self.has_stock_optimizer, *allowance, bool(self.doubts))
 
     @property
     def keeps_batch(self) -> bool:
@@ -192,6 +196,14 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         usable = (each for each in self.offered if self.iid_data or not each.streams)
         mild = (each for each in usable if each.accumulation in batches and spec.terms.allow(each))
         return replace(spec, harmless=tuple(dict.fromkeys((*self.harmless, *mild))))
+
+    def doubted(self, doubt: Doubt) -> "JobSpec":
+        """Neither a trial nor a tolerance then allows a setting, though a pin still does."""
+        is_exact = doubt is Doubt.EDITS or self.whitens
+        least = FULL_BITS if is_exact else HALF_BITS
+        harmless = tuple(it for it in self.harmless if it.bits >= least and not it.streams)
+        doubts = (*self.doubts, doubt.value)
+        return replace(self, harmless=harmless, finite=True, averages=False, doubts=doubts)
 
     def as_one_model(self) -> "JobSpec":
         return self._at_full_bits(lambda setting: setting.streams)

@@ -10,7 +10,7 @@ from torch.optim import Optimizer
 
 from cotune.collective.costs import rung_costs
 from cotune.core.errors import InputError
-from cotune.core.harm import IID_ADVICE
+from cotune.core.harm import IID_ADVICE, Doubt
 from cotune.core.jobs import JobSpec
 from cotune.torch.checkpoint.optimizer_part import OptimizerPart
 from cotune.torch.checkpoint.parts import ModelPart, PassingBuffers
@@ -153,6 +153,9 @@ def make_spec(
     )
     spec = limits.vouch(spec)
     learner.state.average.is_wanted = averages
+    if launch.workers > 1 and options.mode == "full":
+        foreseen = {Doubt.FALLING_RATE} if is_finite else set()
+        learner.updater.premises.heeded = limits.heeded - foreseen
     if pod or share_memory(gradients.parameters) or have_extremes(gradients.parameters):
         spec = spec.as_one_model()
     has_terms = codes and (options.tolerance or options.extra_training)

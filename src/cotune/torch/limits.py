@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from cotune.codecs.ladder import RUNGS
 from cotune.core.configuration import FULL_BITS, LANDINGS, Landing, Setting
 from cotune.core.errors import InputError
-from cotune.core.harm import CAUTIOUS_BY_DEFAULT, USUAL_TOLERANCE
+from cotune.core.harm import CAUTIOUS_BY_DEFAULT, USUAL_TOLERANCE, Doubt
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, JobSpec, Mode
 
 STREAMED_BITS = (2.0, 1.0, 0.7, 0.5, 0.35, 0.25, 0.125, 0.0625)
@@ -93,6 +93,17 @@ class Limits:
         )
         local_steps = self.max_local_steps or 1
         return spec.vouched(self.min_bits, frees_batch, local_steps, is_exact, may_code)
+
+    @property
+    def heeded(self) -> frozenset[Doubt]:
+        """Bits that the owner has named are their own risk. A tolerance covers a falling rate."""
+        if self.pin or self.min_bits is not None:
+            return frozenset()
+        return frozenset(Doubt) - (set() if self.gives_no_word else {Doubt.FALLING_RATE})
+
+    @property
+    def gives_no_word(self) -> bool:
+        return self.min_bits is None and not (self.pin or self.tolerance or self.extra_training)
 
     def length(
         self,

@@ -125,7 +125,7 @@ class Session(Generic[Batch]):
         updater.script_steps, updater.scripts_state = self.script_steps, self._scripts_state
         self.gradients.is_scripts = self.script_steps
         updater.script_may_count = self.script_steps or counts_updates
-        updater.could_stream = crosses and self._spec.may_stream
+        updater.could_stream, updater.could_round = crosses and self._spec.may_stream, crosses
 
         self._started = False
         self._running: Engine | None = None
@@ -353,6 +353,8 @@ class Session(Generic[Batch]):
             self._spec = self._limits.vouch(spec)
         if not may_stream(optimizer):
             self._spec = self._spec.as_one_model()
+        may_edit = (self.script_steps or self.is_hosted) and self._limits.gives_no_word
+        self._spec = msgspec.structs.replace(self._spec, opens_as_written=may_edit)
         saving = self.launch.grace_s, self.boundary, self.holding
         return Tuned(learner, self._placement, self._spec, *saving, self._pod, self.peers)
 

@@ -10,6 +10,7 @@ from cotune.collective.interface import Arrays, Buffers
 from cotune.core.configuration import Configuration
 from cotune.core.errors import CotuneError
 from cotune.core.gradients import Floats
+from cotune.core.harm import Doubt
 from cotune.core.measurements import Measurement, Signals, Transfer
 from cotune.transport.pacer import Pacer
 from cotune.worker.core.quotas import landing_shares, pod_shares
@@ -113,6 +114,8 @@ class Applied(Struct, frozen=True):
     digest_before: int = 0
     # All that summed their gradients had the same weights, whatever their scripts had written.
     is_matched: bool = False
+    # All that this launch has shown against its lossy settings.
+    doubts: tuple[Doubt, ...] = ()
 
 
 class Sending(Struct, frozen=True):

@@ -105,6 +105,7 @@ def terms_of(spec: JobSpec) -> str:
         terms.append(f"extra_training={spec.extra_training:g} to make up for harm")
     if spec.target_is_held_out:
         terms.append(f"held_out_target={spec.target_loss:g}")
+    terms += [f"sums of floats only, as {doubt}" for doubt in spec.doubts]
     return ", ".join(terms)
 
 

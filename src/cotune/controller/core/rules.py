@@ -75,9 +75,10 @@ def _objection(
         )
     if decision.warrant == "rival":
         return None
+    is_untried = spec.opens_as_written or decision.warrant != "evidence"
+    if is_untried and held is None and wanted != spec.default:
+        return spec.default, Reason("opening", "a job starts from its owner's recipe")
     if decision.warrant != "evidence":
-        if held is None and wanted != spec.default:
-            return spec.default, Reason("opening", "a job starts from its owner's recipe")
         if spec.needs_evidence(wanted):
             return _safe(held, spec, failed), Reason(
                 "harm", f"nothing shows that {wanted} does no harm"

@@ -153,6 +153,9 @@ class ShardedOptimizer:
                 if (offset := move.finish(proportional=True)) is not None:
                     offsets[number][OFFSET].copy_(offset)
 
+    def pending_state(self, index: int) -> dict[str, Tensor] | None:
+        return self._state.pending(index) if self._state else None
+
     def commit(self) -> None:
         assert self._state
         parameters, groups = self._packing.parameters, self.grouping.groups

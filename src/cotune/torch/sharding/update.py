@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable
 from typing import NamedTuple
 
+from torch import Tensor
 from torch.optim import Optimizer
 
 from cotune.collective import cores
@@ -168,6 +169,10 @@ class Sharding:
         """In place of a step, for which the others may be waiting. All then step by themselves."""
         if self.group and self._gradient:
             self.group.gather("plan")
+
+    def pending_state(self, index: int) -> dict[str, Tensor] | None:
+        """A parameter's after the step, while the optimizer does not show that yet."""
+        return self._sharded.pending_state(index) if self._sharded and self.is_pending else None
 
     def commit(self) -> None:
         if self._sharded and self.is_pending:

@@ -6,7 +6,7 @@ steps, and three pods or more also pool single values in turn, unless a tensor's
 """
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -53,8 +53,14 @@ _decode = msgspec.msgpack.Decoder(list[_Run]).decode
 
 
 class Moments:
-    def __init__(self, parameters: Sequence[Tensor], optimizer: torch.optim.Optimizer) -> None:
-        self._parameters, self._optimizer = parameters, optimizer
+    def __init__(
+        self,
+        parameters: Sequence[Tensor],
+        optimizer: torch.optim.Optimizer,
+        pending: Callable[[int], object] = lambda _: None,
+    ) -> None:
+        """`pending` gives a parameter's state, if a shared step has yet to commit it."""
+        self._parameters, self._optimizer, self._pending = parameters, optimizer, pending
         self._sizes = dict(enumerate(parameter.numel() for parameter in parameters))
         self._values = sum(self._sizes.values())
         # Their rows, by parameter. A run names its place, so workers need not agree on these.
@@ -118,16 +124,19 @@ class Moments:
     def take(self, part: bytes | memoryview, share: float) -> None:
         """Moves toward another pod's, by its share of the batch."""
         for run in _decode(part) if part else ():
-            if (rows := self._rows(run.parameter, run.by_rows)) is None:
+            if (whole := self._rows(run.parameter, run.by_rows)) is None:
                 continue
-            rows = rows[run.start :][: len(run.codes)]
+            rows = whole[run.start :][: len(run.codes)]
             # In numpy, which fuses nothing: a pod's workers must get the same bits.
             ours = _means(values := to_array(rows.float()))
             rise = np.float32(share) * (_nearest(ours, run) - ours)
             # What the other pod has seen is spread over the row, and no value falls below zero.
             kept = np.divide(ours + rise, ours, out=np.ones_like(ours), where=rise < 0)
+            columns = (
+                _columns(values if ours.any() else to_array(whole.float())) if run.by_rows else 1
+            )
             values *= kept[:, None]
-            values += np.fmax(rise, 0)[:, None]
+            values += np.fmax(rise, 0)[:, None] * columns
             rows.copy_(torch.from_numpy(values))
 
     def _rows(self, index: int, by_rows: bool) -> Tensor | None:
@@ -139,7 +148,7 @@ class Moments:
 
     def _moment(self, index: int) -> Tensor | None:
         parameter = self._parameters[index]
-        state = self._optimizer.state.get(parameter)
+        state = self._pending(index) or self._optimizer.state.get(parameter)
         # Centred RMSprop takes the root of its moment less a square, which must stay smaller.
         if not isinstance(state, Mapping) or "grad_avg" in state:
             return None
@@ -170,6 +179,13 @@ def _evenness(gradient: Floats, squares: Floats) -> float:
 def _means(rows: Floats) -> Floats:
     """Numpy's pairwise sum has one order on every processor."""
     return rows[:, 0] if rows.shape[1] == 1 else rows.sum(axis=1) / np.float32(rows.shape[1])
+
+
+@np.errstate(all="ignore")
+def _columns(rows: Floats) -> Floats:
+    """Each one's size over their mean. An even spread would stop the quiet ones from training."""
+    sums = rows.sum(axis=0)
+    return np.asarray(np.nan_to_num(sums / _means(sums[None]), nan=0, posinf=0))
 
 
 def _code(values: Floats) -> tuple[int, bytes]:

@@ -62,7 +62,8 @@ class Streamed:
         # All pods share these, so no step may write to them. The digest is of its beginning.
         self._frozen, self._frozen_digest = Hashed(learner.gradients.frozen), 0
         optimizer = learner.updater.schedule.optimizer
-        self._moments, self._pods = moments.Moments(learner.gradients.parameters, optimizer), 0
+        parameters, self._pods = learner.gradients.parameters, 0
+        self._moments = moments.Moments(parameters, optimizer, self._sharding.pending_state)
         self._drops_told, self._is_sparse = 0, False
         self._ramps = not may_magnify_rounding(optimizer)  # Muon only lost by it.
         saved = learner.state.pod_shards
@@ -191,6 +192,7 @@ class Streamed:
             pod_digest=0 if self._is_alone else self._started().own_digest(),
             needs_one_model=self._will_unite,
             rate_share=learner.updater.schedule.share_of_peak,
+            doubts=learner.updater.premises.doubts,
         )
 
     def send_rest(self, sending: Sending) -> list[Piece]:

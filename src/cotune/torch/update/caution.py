@@ -51,12 +51,19 @@ class GradientEdits:
     """Sees a script do more to the gradient than mask it, or scale it as a whole."""
 
     def __init__(self) -> None:
-        self.are_seen = False
+        self.has_turned = self._is_uneven = False
+        # Of the weights that no optimizer has yet been given a gradient for.
+        self._unstepped: dict[Tensor, Tensor] = {}
         self._given: dict[Tensor, Tensor] = {}
         self._multiples: list[float] = []
 
+    @property
+    def are_seen(self) -> bool:
+        return self.has_turned or self._is_uneven
+
     def sample(self, weights: Sequence[Tensor]) -> None:
         self._given = {each: _sample(each.grad) for each in weights if each.grad is not None}
+        self._unstepped = {each: _sample(each) for each in self._given}
         self._multiples = []
 
     @contextmanager
@@ -71,21 +78,24 @@ class GradientEdits:
                 hooks.enter_context(uncompiled())
                 hooks.enter_context(member.register_step_pre_hook(compare))
             yield
-        self._given = {}
+        # A step that is written by hand may do anything with the gradient.
+        self.has_turned |= any(not old.equal(_sample(it)) for it, old in self._unstepped.items())
+        self._given, self._unstepped = {}, {}
 
     def compare(self, weights: Sequence[Tensor]) -> None:
         for weight in weights if self._given else ():
             if (given := self._given.pop(weight, None)) is not None and weight.grad is not None:
                 self._judge(given, _sample(weight.grad))
+                del self._unstepped[weight]
         if multiples := self._multiples:
-            self.are_seen |= max(multiples) > _UNEVEN_SCALING * min(multiples)
+            self._is_uneven |= max(multiples) > _UNEVEN_SCALING * min(multiples)
             self._multiples = [min(multiples), max(multiples)]
 
     def _judge(self, given: Tensor, now: Tensor) -> None:
         given = given * (now != 0)
         if energy := float(given @ given):
             multiple = float(given @ now) / energy
-            self.are_seen |= multiple**2 * energy < (1 - _EDITED_SHARE) * float(now @ now)
+            self.has_turned |= multiple**2 * energy < (1 - _EDITED_SHARE) * float(now @ now)
             self._multiples.append(abs(multiple))
 
 

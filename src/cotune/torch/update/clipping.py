@@ -19,20 +19,15 @@ class Clipping:
         self._usual_factor = self._residual_share = 1.0
 
     def apply(
-        self,
-        scale: Callable[[float], object],
-        count: float,
-        sketch: Floats,
-        surveyed: Survey,
-        then: float = 1.0,
+        self, scale: Callable[[float], object], count: float, sketch: Floats, surveyed: Survey
     ) -> float:
-        """Has the sum scaled, and `then` by a factor, unless the returned norm is infinite."""
+        """Has the sum scaled, unless the returned norm is infinite."""
         total_norm, total_sketch = surveyed
         if not (math.isfinite(total_norm) and (not len(sketch) or np.isfinite(sketch).all())):
             return math.inf
         mean_norm = true_norm(sketch, total_sketch, total_norm) / count
         factor = min(1.0, self._max_norm / (mean_norm + EPSILON))
-        scale(then * factor / count)
+        scale(factor / count)
         self._usual_factor = max(factor, FASTEST_TIGHTENING * self._usual_factor)
         self._residual_share = factor / self._usual_factor
         return mean_norm

@@ -118,23 +118,14 @@ def names_its_decay(optimizer: Optimizer) -> bool:
     return all("weight_decay" in group for group in optimizer.param_groups)
 
 
-def ignores_scale(optimizer: Optimizer) -> bool:
-    """Whether its step is the same for gradients, and an `eps`, that are all twice as large."""
-    if isinstance(optimizer, Optimizers):
-        return all(map(ignores_scale, optimizer.members))
-    is_decoupled = isinstance(optimizer, optim.AdamW)
-    sized = ["initial_accumulator_value"] + ["weight_decay"] * (not is_decoupled)
-    has_size = any(group.get(key) for group in optimizer.param_groups for key in sized)
-    return isinstance(optimizer, _NORMALISING) and not has_size
-
-
 @contextmanager
 def matched(optimizer: Optimizer, match: float) -> Iterator[None]:
     """Sets the options for a pod's step, which is then made `match` times as long."""
-    factors = {"weight_decay": 1 / match} | ({"eps": match} if ignores_scale(optimizer) else {})
     changes = []
     for member, group in ((it, group) for it in members(optimizer) for group in it.param_groups):
-        changed = {key: group[key] * by for key, by in factors.items() if group.get(key)}
+        changed = (
+            {"weight_decay": decay * (1 / match)} if (decay := group.get("weight_decay")) else {}
+        )
         # The square allows for the usual coordinate, and rare rows need more.
         changed |= _longer_memory(member, group, match**4)
         changes += [(group, key, group[key], value) for key, value in changed.items()]

@@ -7,7 +7,6 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import (
     ChainedScheduler,
     ConstantLR,
-    LambdaLR,
     LinearLR,
     LRScheduler,
     OneCycleLR,
@@ -54,13 +53,13 @@ class Schedule(Rates):
 
     @property
     def decays(self) -> bool:
-        """By a scheduler's kind. Of a function, or a rate set by hand, only its course can tell."""
+        """By a scheduler's kind. Of `lr`, or a rate set by hand, only its course can tell."""
         scheduler, kind = self.scheduler, type(self.scheduler)
         if scheduler is None:
             return self.lr is None and super().decays
         if kind is LinearLR:
             return bool(vars(scheduler)["end_factor"] < vars(scheduler)["start_factor"])
-        return kind not in (LambdaLR, ConstantLR)
+        return kind is not ConstantLR
 
     @property
     def is_set_by_script(self) -> bool:

@@ -25,6 +25,5 @@ def apply_sum(
     digest = learner.state.digest(sharding.spread)
     ends = learner.has_ended, learner.reached_target
     one_model = learner.updater.needs_one_model
-    return result, Applied(
-        signals, digest, *ends, share, needs_one_model=one_model, digest_before=before
-    )
+    applied = Applied(signals, digest, *ends, share, needs_one_model=one_model)
+    return result, replace(applied, digest_before=before, doubts=learner.updater.premises.doubts)

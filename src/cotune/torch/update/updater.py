@@ -10,7 +10,8 @@ from typing import Literal, TypeAlias, TypeVar
 import msgspec
 import numpy as np
 
-from cotune.core.configuration import Setting
+from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.harm import Doubt
 from cotune.torch.checkpoint.state import Progress
 from cotune.torch.sharding.elementwise import has_elementwise_type, is_elementwise
 from cotune.torch.sharding.update import Sharding
@@ -22,11 +23,11 @@ from cotune.torch.update.clipping import Clipping
 from cotune.torch.update.lookahead import Lookahead
 from cotune.torch.update.optimizers import (
     holds_weights,
-    ignores_scale,
     is_stock,
     may_stream,
     names_its_decay,
 )
+from cotune.torch.update.premises import Premises
 from cotune.torch.update.rates import Rates
 from cotune.torch.update.scripts_step import ScriptsStep
 from cotune.torch.update.several import members
@@ -99,6 +100,9 @@ class Updater:
     # A trainer's hooks. They may write a rate, so they come before the job scales it.
     before_update: Callable[[], object] = bool
     after_update: Callable[[], object] = bool
+    # The job may come to round its sums.
+    could_round: bool = False
+    premises: Premises = field(default_factory=Premises)
     edits: GradientEdits = field(default_factory=GradientEdits)
     clipping: Clipping = field(init=False)
     sharding: Sharding = field(init=False)
@@ -132,15 +136,14 @@ class Updater:
 
         A streaming pod's gradient is `match` times as large as the mean, by its noise. It is scaled
         down, and the step is made longer, which cancels unless the optimizer divides by the
-        gradient's size. One that is known to gets it back at full size, as its long memory would
-        blur a changing match. A pod also has its own `count` to divide by, and `step_sharded`.
+        gradient's size. So clips and second moments have a sum's units, and a switch leaves them
+        right. A pod also has its own `count` to divide by, and `step_sharded`.
         """
         may_wait = self._is_one_pass and self.gradients.lends_total
         scale = partial(setattr, self, "_factor") if may_wait else self.gradients.scale_total
         count = (count or tally.count) * match
         surveyed = self.gradients.survey_total(skipped.setting, skipped.step)
-        then = match if match != 1 and ignores_scale(self.schedule.optimizer) else 1.0
-        grad_norm = self.clipping.apply(scale, count, tally.norm_sketch, surveyed, then)
+        grad_norm = self.clipping.apply(scale, count, tally.norm_sketch, surveyed)
         if math.isinf(grad_norm):
             self._catch_up()
             return replace(skipped, grad_norm=grad_norm)
@@ -156,6 +159,7 @@ class Updater:
             else:
                 yield from self._step(skipped.setting, skipped.step, step_sharded)
             self.after_update()
+        self.premises.note(Doubt.EDITS, self.edits.has_turned)
         return replace(
             skipped,
             outcome="applied",
@@ -193,11 +197,16 @@ class Updater:
 
     def _before_step(self, coming: StepResult) -> None:
         may_edit = self.script_steps or self.before_update is not bool
-        if may_edit and coming.setting.bound and is_watched(coming.step):
+        if may_edit and self._looks_for_edits(coming.setting, coming.step):
             self.edits.sample(self.gradients.parameters)
         self.before_update()
         if not self.script_steps:
             self.edits.compare(self.gradients.parameters)
+
+    def _looks_for_edits(self, setting: Setting, step: int) -> bool:
+        if not self.premises.minds(Doubt.EDITS):
+            return bool(setting.bound) and is_watched(step)
+        return setting.bits < FULL_BITS or (self.could_round and is_watched(step))
 
     @property
     def matches_by_rate(self) -> bool:
@@ -226,6 +235,7 @@ class Updater:
         ) as lr:
             yield lr, factor
         progress.rate_has_fallen |= schedule.has_fallen
+        self.premises.note(Doubt.FALLING_RATE, progress.rate_has_fallen)
         progress.writes_own_rate |= schedule.was_written_in_step
 
     def step(self) -> None:

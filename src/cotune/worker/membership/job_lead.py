@@ -267,6 +267,12 @@ class JobLead:
             if self.running and not setting.streams and len(set(self._convener.pods)) > 1:
                 # So that the tuner hears of it.
                 self._course.regroup("rejoined", "the optimizer needs one model")
+        for doubt in (it for it in applied.doubts if it not in steering.spec.doubts):
+            steering.spec = steering.spec.doubted(doubt)
+            if not steering.spec.permits(setting, None):
+                _log.warning("unless it is pinned, the job leaves %s, as %s", setting, doubt)
+            if self.running and not applied.finished:
+                self._course.regroup("rejoined", doubt.value)  # So that the tuner hears of it.
         if self.running and applied.finished:
             self._course.on("finish")
             self._roster.probation.pardon(now, range(self._placement.workers))  # All get the end.
