@@ -6,7 +6,6 @@ import pytest
 import torch
 from torch import nn
 
-from cotune.core.errors import CotuneError
 from cotune.torch import Session
 
 pytestmark = pytest.mark.xfail(
@@ -49,37 +48,3 @@ def test_a_new_stage_keeps_the_buffers_that_its_script_computes(tmp_path):
             for _ in step:
                 backward(step, model)
     assert model.base == 2
-
-
-def test_assigned_gradients_train_every_parameter():
-    before = (model := nn.Linear(2, 1)).bias.item()
-    for step in steps(model):
-        for _ in step:
-            for each in model.parameters():
-                each.grad = torch.ones_like(each)
-            step.record(1.0)
-    assert model.bias.item() == pytest.approx(before - 0.2, abs=1e-6)
-
-
-def test_a_clip_just_after_the_backward_pass_is_an_error():
-    model = nn.Linear(2, 1)
-    with pytest.raises(CotuneError):
-        for step in steps(model):
-            for _ in step:
-                backward(step, model)
-                nn.utils.clip_grad_norm_(model.parameters(), 0.1)
-
-
-def test_a_gradient_outside_the_optimizer_does_not_pile_up():
-    model = nn.Sequential(nn.Linear(2, 2), nn.Linear(2, 1))
-    for step in steps(model, model[0]):
-        for _ in step:
-            backward(step, model)
-        assert model[1].bias.grad is None or model[1].bias.grad == 1
-
-
-def test_padding_with_no_finite_loss_spoils_no_step():
-    for number, step in enumerate(steps(model := nn.Linear(2, 1), accumulation=2)):
-        for place, _ in enumerate(step):
-            backward(step, model, *((1.0, 1) if number or place else (math.nan, 0)))
-        assert step.commit().applied

@@ -123,7 +123,7 @@ class Session(Generic[Batch]):
             self._count_budget_in_steps(counts_samples=bool(global_micro_batch))
         updater, counts_updates = learner.updater, options.has_budget and not self.is_hosted
         updater.script_steps, updater.scripts_state = self.script_steps, self._scripts_state
-        self.gradients.is_scripts = self.script_steps
+        self.gradients.is_scripts = self.script_steps and not self.is_hosted
         updater.script_may_count = self.script_steps or counts_updates
         updater.could_stream, updater.could_round = crosses and self._spec.may_stream, crosses
 
