@@ -15,3 +15,10 @@ def test_only_a_node_that_fails_at_its_start_stops_the_others(tmp_path, status, 
     says_it_restarts = Mock(side_effect=EOFError)
     with pytest.raises(outcome):
         asyncio.run(launcher.keep_running(cluster, [Node("store", 0)], says_it_restarts))
+
+
+def test_a_drained_node_is_not_started_again(tmp_path, monkeypatch):
+    command = [sys.executable, "-c", ""]
+    cluster = Mock(folder=tmp_path, home=lambda _: tmp_path, command=lambda _: command)
+    monkeypatch.setattr(launcher, "find_cluster", lambda _: Mock(nodes=[]))
+    asyncio.run(launcher._keep_one_running(cluster, Node("store", 0), pytest.fail, 0.0))

@@ -22,3 +22,10 @@ async def test_a_store_node_that_was_added_elsewhere_must_stop_too(tmp_path):
         with pytest.raises(CotuneError, match="store:3 still run"):
             await require_stopped(stale)
     await require_stopped(stale)
+
+
+@synchronous
+async def test_a_host_with_no_node_cannot_tell_which_there_are(tmp_path):
+    cluster = Rig(tmp_path, "store").cluster
+    with pytest.raises(CotuneError, match="on the host of a replica"):
+        await require_stopped(replace(cluster, folder=tmp_path / "laptop"))

@@ -159,8 +159,9 @@ def rotate(
 
     from cotune.cluster import admin, find_cluster
     from cotune.cluster.folder import SECRET_NAME, change_secret
+    from cotune.cluster.store.membership import with_saved_stores
 
-    cluster = find_cluster(folder)
+    cluster = with_saved_stores(find_cluster(folder))
     asyncio.run(admin.require_stopped(cluster, [cluster.node(name) for name in without or ()]))
     change_secret(cluster)
     _say(

@@ -5,7 +5,6 @@ import time
 from collections.abc import Collection
 
 from cotune.cluster.calls import (
-    REPORT_TIMEOUT_S,
     Excuse,
     NodeReport,
     Unreachable,
@@ -22,7 +21,7 @@ from cotune.cluster.status import (
     supervised_reports,
     with_running_stores,
 )
-from cotune.cluster.store.membership import saved_members
+from cotune.cluster.store.membership import saved_members, with_saved_stores
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.messages import JOB
 from cotune.core.tickets import Ticket
@@ -32,6 +31,7 @@ MAX_JOB_NAME = 100
 READY_TIMEOUT_S = 120.0
 
 _POLL_S = 0.2
+_SAVING_S = 10.0
 _TICKET_TIMEOUT_S = 90.0
 
 
@@ -110,8 +110,19 @@ def check_job_name(job: str) -> None:
 
 async def require_stopped(cluster: Cluster, lost: Collection[Node] = ()) -> None:
     """A node that still had the old secret would honour old tickets, so silence is not enough."""
-    saved = saved_members(map(cluster.disk, cluster.supervised))
-    cluster, reports = await as_it_runs(cluster.with_stores(saved))
+    written, saved = with_saved_stores(cluster), cluster.with_stores(saved_members(cluster))
+    # A node that is being moved may run at either address.
+    for each in [saved] if saved.file == written.file else [saved, written]:
+        await _require_stopped(each, lost)
+    if cluster.file.stores and not any(saved.disk(node).exists() for node in saved.supervised):
+        raise CotuneError(
+            "run this on the host of a replica or store node, as only their disks know which store"
+            " nodes have been added"
+        )
+
+
+async def _require_stopped(cluster: Cluster, lost: Collection[Node]) -> None:
+    cluster, reports = await as_it_runs(cluster)
     running = [
         str(node)
         for node in cluster.nodes
@@ -148,8 +159,8 @@ async def override(cluster: Cluster, lost: Collection[Node]) -> list[Node]:
     told = []
     for node, report in reports.items():
         numbers = tuple(each.number for each in lost if each.kind == node.kind)
-        if numbers and isinstance(report, NodeReport):
-            await call(cluster, node, Excuse(numbers), REPORT_TIMEOUT_S)
+        if numbers and isinstance(report, NodeReport) and not report.is_broken:
+            await call(cluster, node, Excuse(numbers), _SAVING_S)
             told.append(node)
     return told
 

@@ -47,6 +47,8 @@ class Revoke(Struct, tag=True):
     """Save that these jobs' tickets are revoked, and answer with all that are."""
 
     jobs: frozenset[str] = frozenset()
+    # The store's, as the caller knows them. Replicas learn of them in this way.
+    members: tuple[Member, ...] = ()
 
 
 class NodeReport(Struct, frozen=True, kw_only=True):
@@ -74,6 +76,8 @@ class NodeReport(Struct, frozen=True, kw_only=True):
     revoked: frozenset[str] = frozenset()
     # A replica whose set has once been completed from outside the replicas' disks.
     knows_revoked: bool = False
+    # It honours no ticket until more nodes have told it which are revoked.
+    awaits_revoked: bool = False
     # Where its cluster file puts the supervisors of its kind.
     addresses: tuple[Address, ...] = ()
     # The other store nodes that it does not reach.

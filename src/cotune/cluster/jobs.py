@@ -16,7 +16,7 @@ from cotune.cluster.admin import check_job_name, issue_ticket
 from cotune.cluster.files import drafting
 from cotune.cluster.model import Cluster, S3Key
 from cotune.cluster.revoking import revoke_everywhere
-from cotune.cluster.status import Health, health
+from cotune.cluster.status import Health, health, with_running_stores
 from cotune.controller.client import NoLeader, Operator, StoreAway
 from cotune.controller.core.findings import Located
 from cotune.controller.core.status import Explanation, FleetStatus
@@ -106,6 +106,7 @@ async def adopt(cluster: Cluster, job: str, step: int | None) -> int | None:
     asker = operator(cluster)
     with contextlib.suppress(InputError):
         found = await _find(cluster, job, step, adopts=True)
+        cluster = await with_running_stores(cluster)
         # A job never goes back past a checkpoint, so it must not get one that cannot be read.
         for shard in () if found.acknowledged else found.shards:
             await Store(cluster.store_access(job)).get(shard)
@@ -125,7 +126,7 @@ async def fork(
 
     Its name is reserved before it has a ticket, so a fork that is cut short cannot be launched.
     """
-    asker = operator(cluster)
+    asker, cluster = operator(cluster), await with_running_stores(cluster)
     manifest = await _find(cluster, source, step)
     name = f"{source}-from-{manifest.own_step}" if name is None else name
     fleet = await asker.ask(Status(), FleetStatus)
@@ -155,8 +156,8 @@ async def export(cluster: Cluster, job: str, step: int | None, destination: Path
     try:
         if destination.exists() and (not destination.is_dir() or any(destination.iterdir())):
             raise InputError(f"{destination} exists, and is not an empty folder")
+        store = Store((await with_running_stores(cluster)).store_access(job))
         manifest = await _find(cluster, job, step)
-        store = Store(cluster.store_access(job))
         destination = destination.resolve()
         found = next(folder for folder in destination.parents if folder.exists())
         destination.parent.mkdir(parents=True, exist_ok=True)

@@ -48,11 +48,15 @@ def check_can_start(cluster: Cluster, nodes: Sequence[Node]) -> None:
 
 
 async def keep_running(cluster: Cluster, nodes: Sequence[Node], say: Callable[[str], None]) -> None:
-    """Until cancelled. A node that ends is started again."""
+    """Until cancelled. A node that ends is started again, unless it has been drained."""
+
+    async def keep(node: Node) -> None:
+        await _keep_one_running(cluster, node, say, _START_S)
+        await asyncio.Future()
+
     name = "the cluster"
     with needing_room(name, cluster.folder), hold_lock(cluster.folder / _LAUNCHER_LOCK, name):
-        kept = (_keep_one_running(cluster, node, say, _START_S) for node in nodes)
-        await race(*kept, _start_added_stores(cluster, set(nodes), say))
+        await race(*map(keep, nodes), _start_added_stores(cluster, set(nodes), say))
 
 
 def is_up(cluster: Cluster) -> bool:
@@ -111,6 +115,9 @@ async def _keep_one_running(
         start = running(str(node), command, log, os.environ, _GRACE_S, start_new_session=True)
         async with start as child:
             failure = await child.ended()
+        with contextlib.suppress(InputError):  # The file may be halfway through an edit.
+            if node not in find_cluster(cluster.folder).nodes:
+                return
         # A node that was told to stop ends with status 0.
         if failure.status > 0 and time.monotonic() < began + start_s:
             raise CotuneError(f"{failure}\nIts log is {log}")

@@ -10,7 +10,6 @@ from cotune.cluster.calls import NodeReport, Unreachable
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.room import Room
 from cotune.cluster.status import as_it_runs
-from cotune.storage.checkpoints.nodes.directory import State
 
 _POLL_S = 10.0
 _STORE_GAUGES = {
@@ -34,8 +33,11 @@ class NodeMetrics(Collector):
 
     async def refresh(self) -> None:
         cluster, self._reports = await as_it_runs(self._cluster)
-        active = (each for each in cluster.store_members if each.state == State.ACTIVE)
-        reports = {each: self._reports.get(Node("store", each.number)) for each in active}
+        members, stores = (
+            cluster.store_members,
+            (it for it in cluster.counted if it.kind == "store"),
+        )
+        reports = {members[node.number]: self._reports[node] for node in stores}
         self._room.note({each: getattr(its, "spare_bytes", None) for each, its in reports.items()})
 
     def spare_store_bytes(self) -> float | None:

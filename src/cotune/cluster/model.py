@@ -22,7 +22,7 @@ from cotune.core.tickets import (
     derive_key,
     locate_store,
 )
-from cotune.storage.checkpoints.nodes.directory import Member, State
+from cotune.storage.checkpoints.nodes.directory import Member, State, merged
 from cotune.storage.ledger import LedgerAccess
 from cotune.storage.ledger.members import CERTIFICATE_NAME
 from cotune.transport.certificates import issue
@@ -58,6 +58,8 @@ class Cluster:
     # Every other credential is derived from this.
     secret: bytes = field(repr=False)
     first_secret: bytes = field(repr=False)
+    # The store's members as its nodes have said or saved them. `file` agrees with these.
+    told: tuple[Member, ...] = ()
 
     @property
     def nodes(self) -> list[Node]:
@@ -71,6 +73,12 @@ class Cluster:
     @property
     def supervised(self) -> list[Node]:
         return [node for node in self.nodes if node.kind != "monitor"]
+
+    @property
+    def counted(self) -> list[Node]:
+        """Those that waits and majorities go by."""
+        overridden = {Node("store", each.number) for each in self.told if each.is_overridden}
+        return [node for node in self.supervised if node not in overridden]
 
     def nodes_of(self, kind: Kind) -> list[Node]:
         return [node for node in self.nodes if node.kind == kind]
@@ -161,19 +169,21 @@ class Cluster:
 
     def with_stores(self, members: Iterable[Member]) -> "Cluster":
         """As the running store nodes have it, which may be news to this host's file."""
+        if self.file.checkpoints.s3:
+            return self
         tables, known = list(self.file.stores), self.store_members
-        for member in members:
+        for member in (told := merged(self.told, members)):
             number, (host, port) = member.number, member.address
             is_new = number >= len(known)
             pod = (
                 tables[number].pod if not is_new and member.pod == known[number].pod else member.pod
             )
-            removed = member.state == State.REMOVED
+            removed = member.state == State.REMOVED or (not is_new and tables[number].removed)
             table = StoreTable(
                 host=host, port=port - 1, pod=None if pod == ELSEWHERE else pod, removed=removed
             )
             tables[number : number + 1] = [table]
-        return replace(self, file=self.file.model_copy(update={"stores": tuple(tables)}))
+        return replace(self, file=self.file.model_copy(update={"stores": tuple(tables)}), told=told)
 
     def key(self, purpose: str) -> bytes:
         return derive_key(self.secret, purpose)

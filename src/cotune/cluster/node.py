@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import sys
-from collections.abc import Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Sequence
+from functools import lru_cache
 from pathlib import Path
 from typing import Any
 
 import msgspec
+import structlog
 
 from cotune.cluster.calls import NodeReport, Request, Revoke, answer_calls
 from cotune.cluster.files import hold_lock, make_folder, needing_room
@@ -17,11 +19,17 @@ from cotune.cluster.model import Cluster, Node
 from cotune.cluster.places import Place
 from cotune.cluster.programs import ensure_programs
 from cotune.cluster.revoking import Register
+from cotune.cluster.store.membership import Membership
 from cotune.cluster.store.node import StoreNode
 from cotune.cluster.tasks import race, until_told_to_stop
 from cotune.controller.logs import configure_logs
 from cotune.core.errors import CotuneError
 from cotune.core.messages import MONITOR
+from cotune.core.tickets import near_pods
+
+_PODS_CHECK_S = 1.0
+
+_log = structlog.get_logger()
 
 
 def run_node(cluster: Cluster, node: Node) -> None:
@@ -49,36 +57,65 @@ async def _run(cluster: Cluster, node: Node) -> None:
 
 
 async def _supervise(cluster: Cluster, node: Node, place: Place) -> None:
-    register, divert = Register(cluster, node), None
+    membership = Membership.of(cluster, node)
+    register, divert = Register(cluster, node, membership), None
     supervisor: LedgerSupervisor | StoreNode
     if node.kind == "controller":
         supervisor = LedgerSupervisor(cluster, node.number)
     else:
-        supervisor = StoreNode(cluster, node.number, register)
+        supervisor = StoreNode(cluster, node.number, register, membership)
         divert = supervisor.take
 
     async def answer(request: Request) -> NodeReport:
         if not isinstance(request, Revoke):
-            report = await supervisor.answer(request)
-            addresses = tuple(each.address for each in report.stores) or place.addresses
-            return msgspec.structs.replace(report, addresses=addresses)
+            return msgspec.structs.replace(
+                await supervisor.answer(request),
+                stores=membership.members,
+                addresses=place.votes(membership.members),
+                awaits_revoked=not register.current,
+            )
+        membership.learn(request.members)
         register.save(request.jobs)
         return NodeReport(
-            state="serving", revoked=register.jobs, knows_revoked=register.is_informed
+            state="serving",
+            revoked=register.jobs,
+            knows_revoked=register.is_informed,
+            stores=membership.members,
         )
 
     with contextlib.closing(await answer_calls(cluster, node, answer, divert, register)):
-        beside = [_replica(cluster, node.number, register)] if node.kind == "controller" else []
-        await race(supervisor.run(), register.run(), *beside)
+        work = [supervisor.run(), register.run()]
+        if node.kind == "controller":
+            known = lru_cache(1)(cluster.with_stores)
+            work.append(_keep_replica(lambda: known(membership.members), node.number, register))
+        await race(*work)
 
 
-def _replica(cluster: Cluster, number: int, register: Register) -> Coroutine[Any, Any, None]:
+async def _keep_replica(known: Callable[[], Cluster], number: int, register: Register) -> None:
+    """It begins again if the store comes to need other links, as every booking rests on those."""
+
+    def pods() -> object:
+        fleet = known().fleet
+        return fleet.store_pod, set(fleet.store_node_pods), near_pods(fleet.store_node_pods)
+
+    async def await_other_than(first: object) -> None:
+        while pods() == first:
+            await asyncio.sleep(_PODS_CHECK_S)
+        _log.info("store_moved")
+
+    while True:
+        await race(_replica(known, number, register), await_other_than(pods()))
+
+
+def _replica(
+    known: Callable[[], Cluster], number: int, register: Register
+) -> Coroutine[Any, Any, None]:
     from cotune.cluster.metrics import NodeMetrics
     from cotune.controller.collector import Stores
     from cotune.controller.replica import ReplicaPlan, run_replica
 
     # A missing S3 key should fail now, not at the first collection.
-    cluster.store_access("")
+    (cluster := known()).store_access("")
     table = cluster.file.controllers[number]
     nodes = NodeMetrics(cluster)
     plan = ReplicaPlan(
@@ -94,7 +131,9 @@ def _replica(cluster: Cluster, number: int, register: Register) -> Coroutine[Any
         http_credentials=cluster.web_certificates(number),
         revocations=register,
         stores=Stores(
-            cluster.store_access, cluster.lasting_key("records"), nodes.spare_store_bytes
+            lambda job: known().store_access(job),
+            cluster.lasting_key("records"),
+            nodes.spare_store_bytes,
         ),
         history=cluster.history,
         more_metrics=nodes,

@@ -7,6 +7,7 @@ they disagree, so a node that runs gives way only to a rival that runs too.
 import asyncio
 import contextlib
 from collections import Counter
+from collections.abc import Iterable
 
 import structlog
 
@@ -15,6 +16,7 @@ from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.model import Cluster, Node
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
+from cotune.storage.checkpoints.nodes.directory import Member
 
 _CHECK_S = 3.0
 _MOST_ASKED = 6
@@ -32,6 +34,12 @@ class Place:
         self._own = self.addresses[node.number]
         # The address at which all the others have once known this disk.
         self._known_file = cluster.disk(node) / "known-at"
+
+    def votes(self, stores: Iterable[Member]) -> tuple[Address, ...]:
+        """Its own is always where it runs, by which a rival is told from another name for it."""
+        if self._node.kind != "store":
+            return self.addresses
+        return tuple(self._own if it.number == self._node.number else it.address for it in stores)
 
     async def await_vacant(self) -> None:
         told = None

@@ -21,6 +21,7 @@ from cotune.cluster.checked import decode_checked, encode_checked
 from cotune.cluster.files import make_folder, write_private
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.status import with_running_stores
+from cotune.cluster.store.membership import Membership
 from cotune.cluster.tasks import race
 from cotune.core.errors import CotuneError
 from cotune.core.messages import JOB
@@ -70,8 +71,9 @@ class _Reserve:
 
 
 class Register(Revocations):
-    def __init__(self, cluster: Cluster, node: Node) -> None:
+    def __init__(self, cluster: Cluster, node: Node, membership: Membership | None = None) -> None:
         super().__init__(current=False)
+        self._membership = membership or Membership.of(cluster, node)
         self._cluster, self._node = cluster, node
         self._path = cluster.disk(node) / "revoked.json"
         self._reserve = _Reserve(self._path.with_suffix(".reserve"))
@@ -141,10 +143,12 @@ class Register(Revocations):
             await asyncio.sleep(_TRADE_S if self.current else _FIRST_TRADE_S)
 
     async def _trade_once(self, timeout: float, is_routine: bool) -> None:
-        if not is_routine:
-            self._cluster = await with_running_stores(self._cluster)
-        cluster, kind, began = self._cluster, self._node.kind, time.monotonic()
-        answers = await _trade(cluster, self.jobs, timeout, is_routine)
+        if not is_routine:  # Nodes of 0.5.0 name no members in a trade.
+            self._membership.learn((await with_running_stores(self._known_cluster())).told)
+        kind, began = self._node.kind, time.monotonic()
+        answers = await _trade(self._known_cluster(), self.jobs, timeout, is_routine)
+        self._membership.learn(each for report in answers.values() for each in report.stores)
+        cluster = self._known_cluster()
         self._tried_at = max(began, self._tried_at)
         short = _short_kinds(cluster, {self._node, *answers})
         stores_answer = bool(cluster.nodes_of("store")) and "store" not in short
@@ -156,6 +160,9 @@ class Register(Revocations):
         is_certain = kind not in short and (self.is_informed or kind == "store")
         if is_certain or (kind == "store" and replicas_answer):
             self.current, self._certain_at = True, max(began, self._certain_at)
+
+    def _known_cluster(self) -> Cluster:
+        return self._cluster.with_stores(self._membership.members)
 
     async def _trade_with_s3(self) -> None:
         there: frozenset[str] | None = None
@@ -224,11 +231,13 @@ async def _trade(
     stores = cluster.nodes_of("store")
     stores = random.sample(stores, min(len(stores), _STORES_ASKED)) if is_routine else stores
     nodes = [*cluster.nodes_of("controller"), *stores]
-    reports = zip(nodes, await gather_reports(cluster, nodes, timeout, Revoke(jobs)), strict=True)
+    request = Revoke(jobs, cluster.told)
+    reports = zip(nodes, await gather_reports(cluster, nodes, timeout, request), strict=True)
     return {node: report for node, report in reports if isinstance(report, NodeReport)}
 
 
 def _short_kinds(cluster: Cluster, nodes: set[Node]) -> list[str]:
     """Those of which `nodes` has no majority."""
-    have, exist = (Counter(node.kind for node in each) for each in (nodes, cluster.supervised))
+    counted = cluster.counted
+    have, exist = (Counter(node.kind for node in each) for each in (nodes & {*counted}, counted))
     return [kind for kind in exist if 2 * have[kind] <= exist[kind]]

@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import os
 import shutil
+from collections import Counter
 from collections.abc import Callable
 
 import tomlkit
@@ -16,7 +17,7 @@ from cotune.cluster.files import drafting
 from cotune.cluster.folder import FILE_NAME, check_file, find_cluster, free_port
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.schema import FEWEST_STORES, StoreTable
-from cotune.cluster.status import as_it_runs
+from cotune.cluster.status import as_it_runs, as_told
 from cotune.core.errors import CotuneError, InputError
 from cotune.storage.checkpoints.nodes.directory import Directory, State
 from cotune.transport.hosts import is_local, is_loopback
@@ -60,61 +61,79 @@ def _check_pods(cluster: Cluster, tables: tuple[StoreTable, ...], number: int) -
 
 async def drain(cluster: Cluster, name: str, is_lost: bool, say: Callable[[str], None]) -> None:
     """Returns once the others hold all that it had, and it is no longer a member."""
-    cluster = await _running(cluster)
+    cluster = await _running(cluster, half_will_do=True)
     if (node := cluster.node(name)).kind != "store":
         raise InputError(f"only a store node can be drained, not {node}")
-    members = cluster.store_members
-    staying = [Node("store", each.number) for each in members if each.state == State.ACTIVE]
-    reports = await gather_reports(cluster, staying, _TIMEOUT_S)
-    told = (each for report in reports for each in getattr(report, "stores", ()))
-    leaving = {node.number} | {each.number for each in told if each.state != State.ACTIVE}
-    if len(staying := [each for each in staying if each.number not in leaving]) < FEWEST_STORES:
+    if len(staying := _staying(cluster, node)) < FEWEST_STORES:
         raise InputError(f"{FEWEST_STORES} store nodes must stay; first run `cotune add-store`")
+    if len(set(staying) & set(cluster.counted)) < 2:
+        raise InputError("two must stay that are not overridden; first run `cotune add-store`")
 
-    async def tell(state: State) -> list[NodeReport | Unreachable]:
-        request = TellMembers((replace(members[node.number], state=state, version=-1),))
-        return await gather_reports(cluster, [node, *staying], _TIMEOUT_S, request)
+    async def tell(state: State) -> dict[Node, NodeReport | Unreachable]:
+        """It follows the adds, drains and overrides that come meanwhile."""
+        nonlocal cluster
+        leaving = replace(cluster.store_members[node.number], state=state, version=-1)
+        nodes = [node, *sorted(set(_staying(cluster, node)) & set(cluster.counted))]
+        request = TellMembers((*cluster.told, leaving))
+        reports = await gather_reports(cluster, nodes, _TIMEOUT_S, request)
+        cluster = as_told(cluster, reports)
+        return dict(zip(nodes, reports, strict=True))
 
     said = ""
-    while why := _unfinished(node, staying, await tell(State.DRAINING), is_lost):
+    while why := _unfinished(node, await tell(State.DRAINING), is_lost):
         if why != said:
             say(said := why)
         await asyncio.sleep(_POLL_S)
-    while not any(isinstance(each, NodeReport) for each in (await tell(State.REMOVED))[1:]):
+    while not any(
+        isinstance(report, NodeReport) and other != node
+        for other, report in (await tell(State.REMOVED)).items()
+    ):
         await asyncio.sleep(_POLL_S)
     tables = list(cluster.file.stores)
     tables[node.number] = tables[node.number].model_copy(update={"removed": True})
     _write_stores(cluster, tuple(tables))
 
 
-def _unfinished(
-    node: Node, staying: list[Node], reports: list[NodeReport | Unreachable], is_lost: bool
-) -> str:
-    own, *others = (
-        Unreachable(it.detail) if isinstance(it, NodeReport) and it.is_broken else it
-        for it in reports
-    )
+def _staying(cluster: Cluster, drained: Node) -> list[Node]:
+    leaving = {drained.number} | {it.number for it in cluster.told if it.state != State.ACTIVE}
+    return [node for node in cluster.nodes_of("store") if node.number not in leaving]
+
+
+def _unfinished(node: Node, reports: dict[Node, NodeReport | Unreachable], is_lost: bool) -> str:
+    others = {
+        each: Unreachable(it.detail) if isinstance(it, NodeReport) and it.is_broken else it
+        for each, it in reports.items()
+    }
+    own = others.pop(node)
     if isinstance(own, NodeReport) and own.objects:
         return f"{node} has {own.objects} objects left."
     if isinstance(own, Unreachable) and not is_lost:
         return f"Waiting for {node}, which does not serve. If it is lost for good, give --lost."
-    for other, report in zip(staying, others, strict=True):
+    for other, report in others.items():
         # Only what a lost node held is unknown, and so only then must all be asked.
         if isinstance(report, Unreachable) and isinstance(own, Unreachable):
-            return f"Waiting for {other}, which may have the last copy of something."
+            return (
+                f"Waiting for {other}, which may have the last copy of something. If it is lost"
+                f" too, run `cotune override {other}`."
+            )
         if isinstance(report, NodeReport) and node.number not in report.whole_without:
             return f"Waiting for {other} to make the copies that are missing."
     return ""
 
 
-async def _running(cluster: Cluster) -> Cluster:
+async def _running(cluster: Cluster, half_will_do: bool = False) -> Cluster:
     """With most nodes' word, as this host's file may not know of the last that was added."""
     if cluster.file.checkpoints.s3:
         raise InputError("this cluster keeps its checkpoints in your own S3 service")
     cluster, reports = await as_it_runs(cluster)
-    stores = [reports[node] for node in cluster.nodes_of("store")]
-    if 2 * sum(isinstance(each, NodeReport) for each in stores) < len(stores):
-        raise CotuneError("most store nodes do not answer; see `cotune status`")
+    margins = Counter[str]()
+    for node in cluster.counted:
+        margins[node.kind] += 1 if isinstance(reports[node], NodeReport) else -1
+    # The replicas break a tie, or both sides of a cut could give out the same number.
+    if (margins["store"], half_will_do or margins["controller"] > 0) < (0, True):
+        raise CotuneError(
+            "too few store nodes answer; see `cotune status`, and override those that are lost"
+        )
     return cluster
 
 

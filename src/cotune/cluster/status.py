@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from cotune.cluster.calls import NodeReport, Unreachable, gather_reports
 from cotune.cluster.model import Cluster, Node
+from cotune.cluster.store.membership import with_saved_stores
 from cotune.storage.checkpoints.nodes.directory import merged
 from cotune.storage.ledger import Ledger, LedgerUnavailable
 from cotune.storage.rejoin import Phase
@@ -53,6 +54,12 @@ async def health(cluster: Cluster) -> Health:
         if isinstance(report, NodeReport)
         for number in report.needs
     }
+    stores = {node for node in cluster.counted if node.kind == "store"}
+    silent = {node for node in stores if isinstance(reports[node], Unreachable)}
+    awaits = any(isinstance(it, NodeReport) and it.awaits_revoked for it in reports.values())
+    if awaits and 2 * len(silent) >= len(stores):
+        needed |= silent
+    needed.intersection_update(cluster.counted)
     nodes = tuple(_summarise(cluster, node, reports) for node in reports)
     serving = [_has_quorum(reports[node]) for node in cluster.nodes_of("controller")]
     leader = await _leader(cluster) if 2 * sum(serving) > len(serving) else None
@@ -78,9 +85,9 @@ async def supervised_reports(cluster: Cluster) -> dict[Node, NodeReport | Unreac
 
 async def as_it_runs(cluster: Cluster) -> tuple[Cluster, dict[Node, NodeReport | Unreachable]]:
     """With the store nodes that have been added or drained elsewhere, and every node's report."""
-    nodes = cluster.supervised
+    nodes = (cluster := with_saved_stores(cluster)).supervised
     reports = dict(zip(nodes, await gather_reports(cluster, nodes, _TIMEOUT_S), strict=True))
-    running = _as_told(cluster, reports.values())
+    running = as_told(cluster, reports.values())
     news = [
         node
         for node in running.supervised
@@ -91,10 +98,12 @@ async def as_it_runs(cluster: Cluster) -> tuple[Cluster, dict[Node, NodeReport |
 
 
 async def with_running_stores(cluster: Cluster) -> Cluster:
-    return _as_told(cluster, await gather_reports(cluster, cluster.nodes_of("store")))
+    if not (cluster := with_saved_stores(cluster)).file.stores:
+        return cluster
+    return as_told(cluster, await gather_reports(cluster, cluster.supervised))
 
 
-def _as_told(cluster: Cluster, reports: Iterable[NodeReport | Unreachable]) -> Cluster:
+def as_told(cluster: Cluster, reports: Iterable[NodeReport | Unreachable]) -> Cluster:
     return cluster.with_stores(merged(*(it.stores for it in reports if isinstance(it, NodeReport))))
 
 
@@ -111,7 +120,7 @@ def _summarise(
         return NodeHealth(str(node), address, "unreachable", report.why)
     # A peer that is down says so itself.
     peers = (Node(node.kind, number) for number in report.out_of_touch)
-    cut = [str(peer) for peer in peers if getattr(reports[peer], "state", "") == "serving"]
+    cut = [str(peer) for peer in peers if getattr(reports.get(peer), "state", "") == "serving"]
     detail = report.detail or (f"is out of touch with {', '.join(cut)}" if cut else "")
     return NodeHealth(str(node), address, report.state, detail)
 

@@ -1,17 +1,20 @@
-"""The store's members as one node knows them: from its cluster file, its disk and its peers.
+"""The store's members as a replica or store node knows them: from its file, its disk and the rest.
 
 So a node can be added or drained with no change to any other host's file.
 """
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
+from typing import Self
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from cotune.cluster.checked import decode_checked, encode_checked
 from cotune.cluster.files import write_private
+from cotune.cluster.model import Cluster, Node
+from cotune.core.tickets import Address
 from cotune.storage.checkpoints.nodes.directory import Member, merged
 
 FILE_NAME = "members.json"
@@ -30,33 +33,72 @@ def _read(path: Path) -> _File:
     return _File()
 
 
-def saved_members(disks: Iterable[Path]) -> tuple[Member, ...]:
-    """What these nodes' disks know of the store, also while the nodes are stopped."""
-    return merged(*(_read(disk / FILE_NAME).members for disk in disks))
+def saved_members(cluster: Cluster) -> tuple[Member, ...]:
+    """What the disks of this host's nodes know of the store, also while the nodes are stopped."""
+    return merged(*(_read(cluster.disk(node) / FILE_NAME).members for node in cluster.supervised))
+
+
+def with_saved_stores(cluster: Cluster) -> Cluster:
+    """Where a command begins. An edit of the file may be newer than any saved address."""
+    written = dict(enumerate(cluster.store_members))
+    pairs = ((each, written.get(each.number, each)) for each in saved_members(cluster))
+    return cluster.with_stores(
+        replace(saved, address=its.address, pod=its.pod, version=-1) for saved, its in pairs
+    )
 
 
 class Membership:
-    def __init__(self, path: Path, configured: tuple[Member, ...], number: int) -> None:
+    """`number` is None for a replica's."""
+
+    def __init__(self, path: Path, configured: tuple[Member, ...], number: int | None) -> None:
         self._path, self._configured, self._number = path, configured, number
         self._saved = _read(path)
         self.members = self._saved.members
+        self._is_new_disk = not self.members
         versions = {each.number: each.version + 1 for each in self.members}
-        edited = set(configured).difference(self._saved.configured)
-        self.learn(replace(each, version=versions.get(each.number, 0)) for each in edited)
+        # A file that has only caught up with an added node says nothing new.
+        before = {it.number: _place(it) for it in (*self.members, *self._saved.configured)}
+        self.learn(
+            replace(it, version=versions.get(it.number, 0))
+            if before.get(it.number) != _place(it)
+            else replace(it, version=-1)
+            for it in configured
+        )
+
+    @classmethod
+    def of(cls, cluster: Cluster, node: Node) -> Self:
+        number = node.number if node.kind == "store" else None
+        return cls(cluster.disk(node) / FILE_NAME, cluster.store_members, number)
 
     @property
     def own(self) -> Member:
+        assert self._number is not None
         return self[self._number]
+
+    @property
+    def overridden(self) -> frozenset[int]:
+        return frozenset(each.number for each in self.members if each.is_overridden)
 
     def __getitem__(self, number: int) -> Member:
         return self._by_number[number]
 
+    def override(self, numbers: Collection[int]) -> None:
+        lost = [each for each in self.members if each.number in numbers]
+        self.learn(replace(each, overrides=each.overrides | 1) for each in lost)
+
+    def note_answer(self, asked: Member) -> None:
+        """It ends only an override that came before the question."""
+        if asked.is_overridden:
+            self.learn([replace(asked, overrides=asked.overrides + 1)])
+
     def learn(self, members: Iterable[Member]) -> None:
-        """A node has the last word on where it is itself."""
         self._adopt(members)
-        told = self._configured[self._number]
-        if (self.own.address, self.own.pod) != (told.address, told.pod):
-            self._adopt([replace(told, version=self.own.version + 1)])
+        # A replacement may start before the others' files name it. It outvotes no such edit,
+        # as it may itself be the machine that was replaced.
+        if self._is_new_disk and self._number is not None and not self.own.version:
+            written = self._configured[self._number]
+            if _place(written) != _place(self.own):
+                self._adopt([replace(written, version=1)])
         if (file := _File(1, self.members, self._configured)) != self._saved:
             with contextlib.suppress(OSError):  # The others have it too.
                 write_private(self._path, encode_checked(file))
@@ -65,3 +107,7 @@ class Membership:
     def _adopt(self, members: Iterable[Member]) -> None:
         self.members = merged(self.members, members)
         self._by_number = {each.number: each for each in self.members}
+
+
+def _place(member: Member) -> tuple[Address, int | None]:
+    return member.address, member.pod

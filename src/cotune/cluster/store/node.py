@@ -57,11 +57,17 @@ _log = structlog.get_logger()
 
 
 class StoreNode:
-    def __init__(self, cluster: Cluster, number: int, revocations: Revocations) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        number: int,
+        revocations: Revocations,
+        membership: Membership | None = None,
+    ) -> None:
         self._cluster, self._number, self._revocations = cluster, number, revocations
-        self._disk = disk = Disk(cluster.disk(Node("store", number)))
+        self._disk = disk = Disk(cluster.disk(node := Node("store", number)))
         disk.load()
-        self._membership = Membership(disk.root / "members.json", cluster.store_members, number)
+        self._membership = membership or Membership.of(cluster, node)
         identity = KEEPER, cluster.credentials(KEEPER)
         poller = Caller(*identity, 0, dial_s=peers.SILENCE_S)
         copier = Caller(*identity, cluster.file.fleet.dscp, _COPY_SILENCE_S)
@@ -95,7 +101,7 @@ class StoreNode:
     async def answer(self, request: Request) -> NodeReport:
         if isinstance(request, Excuse):
             _log.warning("overridden", nodes=request.numbers)
-            self._peers.override(request.numbers)
+            self._membership.override(request.numbers)
         elif isinstance(request, TellMembers):
             self._membership.learn(request.members)
         return self._describe()

@@ -5,7 +5,6 @@ import contextlib
 import secrets
 import time
 from collections import Counter
-from collections.abc import Iterable
 from math import inf
 
 import structlog
@@ -47,6 +46,7 @@ class Standing(Struct, frozen=True):
     held_bytes: int = 0
     is_healed: bool = False
     in_touch: frozenset[int] = frozenset()
+    # For nodes of 0.5.0, whose lists of members do not say.
     overridden: frozenset[int] = frozenset()
     covered: frozenset[int] = frozenset()
     review: Review = Review()
@@ -111,7 +111,7 @@ class Peers:
         self.review = Review()
         # Every other node has made good whatever this one's disk had lost when it started.
         self.is_healed = False
-        self._overridden = self._covered = frozenset[int]()
+        self._covered = frozenset[int]()
 
     @property
     def in_touch(self) -> dict[int, Peer]:
@@ -124,7 +124,7 @@ class Peers:
 
     @property
     def awaited(self) -> frozenset[int]:
-        return self.absent - self._overridden - self._covered
+        return self.absent - self.membership.overridden - self._covered
 
     @property
     def has_caught_up(self) -> bool:
@@ -142,7 +142,7 @@ class Peers:
             held_bytes=self._disk.held_bytes,
             is_healed=self.is_healed,
             in_touch=frozenset(self.in_touch),
-            overridden=self._overridden,
+            overridden=self.membership.overridden,
             covered=self._covered,
             review=self.review,
             is_full=self._disk.is_full,
@@ -157,7 +157,7 @@ class Peers:
 
     @property
     def directory(self) -> Directory:
-        standings, excused = self.standings, (self._overridden, self._covered)
+        standings, excused = self.standings, (self.membership.overridden, self._covered)
         unfit = self.absent.union(number for number, its in standings.items() if its.is_unfit)
         spare = {number: its.spare_bytes for number, its in standings.items()}
         return Directory(self.membership.members, unfit, *excused, self._buffer_s, spare)
@@ -169,9 +169,6 @@ class Peers:
         if its in self._disk.held and not self._disk.health.breakdown:
             members.append(self.membership.own)
         return [each for each in members if each.state == State.ACTIVE]
-
-    def override(self, numbers: Iterable[int]) -> None:
-        self._overridden |= set(numbers)
 
     def news(self, asked: GetNews) -> News:
         self.membership.learn(asked.members)
@@ -214,6 +211,7 @@ class Peers:
                     async with asyncio.timeout(SILENCE_S):
                         await self._disk.delete(news.deleted)
                 self.membership.learn(news.members)
+                self.membership.note_answer(member)
                 peer.hear(news)
                 peer.is_in_touch = True
             peer.was_asked = True
@@ -236,17 +234,14 @@ class Peers:
         others = [peer.standing for peer in self.in_touch.values()]
         heard = frozenset(self.in_touch).union(*(each.in_touch for each in others))
         if not self.is_healed and (healed := [each for each in others if each.is_healed]):
-            self._overridden |= frozenset.intersection(*(each.overridden for each in healed))
+            told = self.absent.intersection(*(each.overridden for each in healed))
+            self.membership.override([n for n in told if not self.membership[n].overrides])
             self._covered |= frozenset.intersection(*(each.covered for each in healed))
         if len(lost := self.awaited) == 1 and others:
             reviews = [(it.is_healed, it.review) for it in (self.standing, *others)]
             if all(healed and it.is_whole and lost <= it.without for healed, it in reviews):
                 self._covered |= lost
-        # The others may take some seconds more to miss one that the operator has just given up.
-        self._overridden, self._covered = (
-            self._overridden - set(self.in_touch),
-            self._covered - heard,
-        )
+        self._covered -= heard
         is_whole = all(each.review.is_whole for each in others)
         self.is_healed |= self.has_caught_up and is_whole and not self.awaited
 

@@ -30,6 +30,12 @@ class Member(Struct, frozen=True, array_like=True):
     state: State = State.ACTIVE
     # Of its address and pod.
     version: int = 0
+    # It rises at each override, and at the return that ends one.
+    overrides: int = 0
+
+    @property
+    def is_overridden(self) -> bool:
+        return bool(self.overrides % 2)
 
     def __str__(self) -> str:
         return f"store:{self.number}"
@@ -53,7 +59,8 @@ def merged(*lists: Iterable[Member]) -> tuple[Member, ...]:
     for member in (each for members in lists for each in members):
         both = member, known.get(member.number, member)
         newer = max(both, key=lambda each: (each.version, each.address, str(each.pod)))
-        known[member.number] = replace(newer, state=max(each.state for each in both))
+        state, overrides = max(it.state for it in both), max(it.overrides for it in both)
+        known[member.number] = replace(newer, state=state, overrides=overrides)
     return tuple(known[number] for number in sorted(known))
 
 
