@@ -48,7 +48,7 @@ async def half_a_put(cluster, job, key):
         writer.transport.abort()
 
 
-@pytest.mark.filterwarnings("ignore::urllib3.exceptions.InsecureRequestWarning")
+@pytest.mark.filterwarnings("ignore:Unverified HTTPS request")
 def test_boto3_can_list_get_put_and_delete_and_is_refused_all_else(cluster, tmp_path):
     boto3 = pytest.importorskip("boto3")
     from botocore.config import Config
