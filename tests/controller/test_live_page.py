@@ -75,6 +75,17 @@ async def test_a_replica_that_stands_by_shows_the_leaders_page():
 
 @needs_browser
 @synchronous
+async def test_with_no_leader_a_link_to_a_job_does_not_deny_it():
+    async with Rig() as rig, viewer_of(rig, 1) as page:
+        await rig.start("lm")
+        rig.tasks[0].cancel()
+        await page.goto(f"{web.origin(rig.web[1])}/#job=lm")
+        await expect(page.locator("#age")).to_contain_text("Looking for the leader")
+        assert await page.is_hidden("#no-match")
+
+
+@needs_browser
+@synchronous
 async def test_a_failed_job_is_among_the_top_figures():
     async with Rig() as rig, viewer_of(rig, 0) as page:
         (await rig.start("lm")).task.cancel()

@@ -1,11 +1,13 @@
 """What a leader keeps of its links for the live report."""
 
 import pytest
+from msgspec.structs import replace
 
 from cotune.controller import live
 from cotune.controller.core.trace import Span
+from cotune.core.entries import Manifest
 from cotune.core.measurements import LinkSample
-from cotune.history.report.content import LinkPoint
+from cotune.history.report.content import Figure, LinkPoint
 from tests.controller.core.world import FASTER, SAFE, World
 
 
@@ -56,3 +58,30 @@ def test_steps_whose_report_waited_out_a_pause_leave_no_gap(is_new_term):
     world.settle()
     ends = [span.ended_at for span in world.controller.jobs[job.name].trace.spans()]
     assert ends == pytest.approx([1, 2, 3, 4], abs=0.1)
+
+
+def stopped():
+    """As by an exception in its script, after which a generation only saves."""
+    (job := (world := World()).start()).step(3)
+    world.settle()
+    job.do(job.lead.request_generation(world.now, job.spec, "pre-empted", 99, 1, only_saves=True))
+    world.settle()
+    held = world.controller.jobs["job"]
+    held.saved = held.latest = replace(held.saved, checkpoints=(Manifest(2, held.observed[1], ()),))
+    world.settle()
+    world.kill(job)
+    for _ in range(20):
+        world.now += 1
+        world.tick()
+        world.settle()
+    assert world.kinds().count("generation") == 2
+    return content(world)
+
+
+def test_a_generation_that_only_saves_is_no_restart():
+    page = stopped()
+    assert (page.jobs[0].restarts, len(page.decisions)) == (0, 1)
+
+
+def test_a_stopped_job_is_among_the_top_figures():
+    assert Figure("Stopped", "1", "job") in stopped().figures

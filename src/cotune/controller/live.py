@@ -117,6 +117,8 @@ def _figures(controller: Controller, now: float, links: list[LinkContent]) -> It
     ended = (job for job in controller.jobs.values() if job.outcome == "failed")
     if failed := sorted(job.name for job in ended if job_status(job, now).state == "failed"):
         yield Figure("Failed", f"{len(failed):,}", some(failed), bad=True)
+    if stopped := sorted(job.name for job in controller.jobs.values() if job.is_stopped):
+        yield Figure("Stopped", f"{len(stopped):,}", some(stopped))
     yield Figure("Tuning", "Frozen" if frozen else "On", bad=frozen)
     if stale := [link.name for link in links if link.warning]:
         yield Figure("Stale monitors", str(len(stale)), ", ".join(stale), bad=True)
@@ -142,9 +144,12 @@ def _decisions(
 ) -> Iterator[DecisionContent]:
     """The ledger keeps no times, so each is dated by the step at which it took effect."""
     versions: dict[tuple[int, int], Configuration] = {}
-    decided = None
+    decided = saving = None
     for entry in log(job.name):
         each = entry.configuration
+        saving = each.generation if entry.only_saves else saving
+        if each.generation == saving:
+            continue
         is_repeat, decided = decided == (each.reason, each.setting), (each.reason, each.setting)
         if entry.kind == "generation" and is_repeat:
             each = replace(each, reason=_AS_BEFORE)
@@ -175,7 +180,7 @@ def _job(job: Job, steps: list[StepPoint], origin: float, now: float) -> JobCont
         own=status.own,
         advised=status.advised,
         target_loss=status.target_loss,
-        restarts=job.generation - 1,
+        restarts=status.restarts,
         step=status.step,
         steps=steps,
     )

@@ -131,6 +131,8 @@ class Entry(Struct, frozen=True):
     upload: Position | None = None
     # A later snapshot than `checkpoint`, which is crossing. It is given up if its pod is lost.
     unacknowledged: Manifest | None = None
+    # Its generation runs no round, so the job has not started again.
+    only_saves: bool = False
 
     @property
     def saved(self) -> Manifest | None:

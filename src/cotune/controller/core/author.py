@@ -132,6 +132,8 @@ class Author:
         record = _appended(job, "generation", configuration, carried=origin.carried, lost=lost)
         assert record.entry
         entry = replace(record.entry, upload=carried_upload(job, request, origin))
+        if request.only_saves:
+            entry, record = replace(entry, only_saves=True), replace(record, saves=record.saves + 1)
         if saved_of(job) is not entry.unacknowledged:
             entry = replace(entry, unacknowledged=None)
         record = replace(record, entry=entry, first_version=configuration.version)

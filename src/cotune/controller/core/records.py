@@ -136,6 +136,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     last_words: tuple[int, float] = (0, 0.0)
     # How often its workers have lost its state, so that a generation began without it.
     restores: int = 0
+    # How many of its generations only saved.
+    saves: int = 0
 
     @property
     def is_live(self) -> bool:

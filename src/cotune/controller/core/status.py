@@ -62,6 +62,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     current: Configuration | None
     pending: Configuration | None
     pinned: Setting | None
+    restarts: int = 0
     # The steps of the kept checkpoints, oldest first.
     checkpoints: tuple[int, ...]
     silent_s: float
@@ -197,6 +198,7 @@ def job_status(job: Job, now: float) -> JobStatus:
         target_loss=spec.target_loss if spec else None,
         current=job.confirmed and in_own_steps(job.confirmed, odometer),
         pending=in_own_steps(job.pending, odometer) if job.pending and job.live else None,
+        restarts=max(job.generation - 1 - job.latest.saves, 0),
         pinned=job.pin_for(spec),
         checkpoints=tuple(kept.values()),
         silent_s=now - job.progress.heard_at,

@@ -3,6 +3,7 @@ const TYPING_MS = 300;
 const filter = document.getElementById("filter");
 const allJobs = document.getElementById("all-jobs");
 const main = () => document.querySelector("main");
+const settings = () => JSON.parse(main().dataset.live);
 const typedName = () => filter.value.trim();
 
 // A job's whole name picks that job alone; any other text picks every name that holds it.
@@ -19,7 +20,9 @@ function showMatchingJobs() {
   const faults = document.querySelector("#faults tr[data-jobs]:not([hidden])");
   document.getElementById("no-faults")?.toggleAttribute("hidden", Boolean(faults));
   allJobs.hidden = !wanted;
-  const none = wanted && ofJobs.every((element) => element.hidden);
+  // A replica that stands by knows no job, so it can deny none.
+  const knows = !main().dataset.live || settings().leads;
+  const none = knows && wanted && ofJobs.every((element) => element.hidden);
   const notice = document.getElementById("no-match");
   [notice.hidden, notice.textContent] = [!none, `No job here has “${typedName()}” in its name.`];
 }
@@ -51,7 +54,6 @@ addEventListener("popstate", followAddress);
 followAddress();
 
 // The rest keeps a live page up to date in place, from whichever replica leads.
-const settings = () => JSON.parse(main().dataset.live);
 let drawnAt = main().dataset.live && settings().leads ? Date.now() : null;
 let source = location.origin;
 let pass, refusedAt, timer;

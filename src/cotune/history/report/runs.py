@@ -141,7 +141,7 @@ def _job(job: JobTimeline, is_run: bool) -> JobContent:
         own=quote.own.setting if quote else None,
         advised=account.advised,
         target_loss=job.target_loss,
-        restarts=max(job.generations - 1, 0),
+        restarts=job.restarts,
         step=job.own_steps,
         steps=[
             StepPoint(at, step.step_s, step.setting, step.signals.loss, step.signals.sent_bits)

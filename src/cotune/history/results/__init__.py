@@ -112,7 +112,7 @@ def _job_result(job: JobTimeline) -> JobResult:
         reached=job.reached,
         time_to_loss_s=job.ended - job.submitted if job.reached else None,
         changes=max(len(job.versions) - 1, 0),
-        restarts=max(job.generations - 1, 0),
+        restarts=job.restarts,
         workers=job.workers,
         steps=len(job.steps),
         own_steps=job.own_steps,

@@ -44,6 +44,8 @@ class JobTimeline:
     pods: tuple[int, ...] = ()
     target_loss: float | None = None
     generations: int = 0
+    # Those that only saved.
+    saves: set[int] = field(default_factory=set)
     versions: list[Version] = field(default_factory=list)
     steps: list[ev.StepMeasured] = field(default_factory=list)
     # When it asked for each generation.
@@ -53,6 +55,10 @@ class JobTimeline:
 
     def crosses(self, pod: int) -> bool:
         return len(self.pods) > 1 and pod in self.pods
+
+    @property
+    def restarts(self) -> int:
+        return max(self.generations - 1 - len(self.saves), 0)
 
     @cached_property
     def account(self) -> Account:
@@ -221,6 +227,8 @@ class Timeline:
         configuration = event.entry.configuration
         job = self._job(configuration.job)
         job.generations = max(job.generations, configuration.generation)
+        if event.entry.only_saves:
+            job.saves.add(configuration.generation)
         job.ending = event.entry.ending
         job.left_at = event.at if event.entry.kind == "finish" else math.inf
         if not job.versions or configuration.version > job.versions[-1].configuration.version:
