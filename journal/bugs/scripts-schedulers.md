@@ -17,6 +17,7 @@ cannot pace. With another batch it is refitted if the script has changed its len
 
 That test found one more bug. A job on a cluster loaded an export a second time at its first step, and so undid the code that had closed the export's epoch.
 Under Accelerate each such launch raised. The export is now taken up as the job joins, as a checkpoint is.
+That change made `test_incomplete_metrics.py` fail: Lightning's tallies, saved again before training began, forgot which metrics had been left out. They now pass that on.
 
 The job cannot see these two cases:
 

@@ -121,7 +121,8 @@ class Tallies:
         for name, size in zip(names, accumulate(map(sizes.__getitem__, names)), strict=True):
             if size <= _ROOM_BYTES:
                 kept[name] = state["metrics"][name]
-        return state | {"metrics": kept, "left out": sorted(state["metrics"].keys() - kept.keys())}
+        left_out = {*state["metrics"], *state.get("left out", ())} - kept.keys()
+        return state | {"metrics": kept, "left out": sorted(left_out)}
 
     def load_state_dict(self, saved: Any) -> None:
         if saved and saved["left out"] and not self._has_begun:
