@@ -163,7 +163,7 @@ class Toy:
         self.gradient[:] = self.state.weights * (self.rank == self.assignment.participants[0])
 
     async def adopt_weights(self) -> None:
-        self.state.weights = int(self.result[0])
+        self.state.weights = self._first_weights = int(self.result[0])
 
     async def offer_start(self) -> bytes | None:
         return None

@@ -336,7 +336,7 @@ def pods_never_united() -> Build:
 def shards_from_pods_apart() -> Build:
     right = handover.uploaders
     return mock.patch.object(
-        shards, "uploaders", lambda plan, pod, _, first: right(plan, pod, first=first)
+        shards, "uploaders", lambda plan, pod, _=False, first=None: right(plan, pod, first=first)
     )
 
 

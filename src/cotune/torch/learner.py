@@ -106,6 +106,7 @@ class Learner(Generic[Batch]):
 
     def __post_init__(self) -> None:
         self.state.own["data"], self.state.resize_data = self.batches, self.batches.resized
+        self.state.finish_data = self.batches.finished
         self.assignment = Assignment(tuple(range(self.workers)))
         optimizer = self.updater.schedule.optimizer
         self.replica = OptimizerReplica(

@@ -84,6 +84,11 @@ class Source(ABC, Generic[Batch]):
         return None
 
     @property
+    def has_state(self) -> bool:
+        """Whether it saves more than generators that a script may change between steps."""
+        return self.is_irreplaceable
+
+    @property
     def more(self) -> bool:
         return True
 
@@ -107,6 +112,10 @@ class Source(ABC, Generic[Batch]):
 
     def resized(self, own: Any, everyone: Iterable[Any]) -> Any:
         """The state to load, if another number of workers saved theirs. `everyone` is by rank."""
+        return own
+
+    def finished(self, own: Any, other: Any) -> Any:
+        """The state to load, if only the script of the rank that saved `other` ended its step."""
         return own
 
     def backup(self, anew: bool) -> Mapping[str, Any] | None:

@@ -178,12 +178,13 @@ class Rounds:
     def hears(self, rank: int) -> bool:
         return bool(self._overdue) and self._reach.hears(rank)
 
-    async def compare(self, digest: int, offer: bytes | None = None) -> Committed | None:
+    async def compare(
+        self, digest: int, offer: bytes | None = None, tally: bytes = b""
+    ) -> Committed | None:
         """A round with no data. None: not all hold these weights, and the round is still open."""
         self._verdict = self._loop.create_future()
-        vote = Ready(
-            self.stamp, digest, offer=None if offer is None else (self._placement.rank, offer)
-        )
+        offered = None if offer is None else (self._placement.rank, offer)
+        vote = Ready(self.stamp, digest, tally, offer=offered)
         self._perform(self._pair.ready(vote))
         return await self._verdict
 

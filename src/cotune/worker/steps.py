@@ -23,6 +23,7 @@ from cotune.worker.core.ballots import NO_DIGEST
 from cotune.worker.core.heartbeat import Doubt, Patience, Usual
 from cotune.worker.core.round import TALLY_TYPE
 from cotune.worker.core.round_messages import (
+    ABSTAINS,
     Activity,
     Committed,
     Held,
@@ -370,9 +371,14 @@ class Generation:
         self._digest = await self._opening.take_up(start, shards, pacer, self._catch_up)
         self._holds_state = True
         sharing = self._trainer if isinstance(self._trainer, SharesWeights) else None
-        offer = await sharing.offer_start() if sharing else None
+        is_anew = not (carried or start.checkpoint)
+        giver_first = sorted(self._plan.ranks, key=lambda rank: rank != start.giver)
+        self._trainer.assign(Assignment(tuple(giver_first), pods=self._plan.pod_of))
+        offer, tally = await sharing.offer_start() if sharing else None, b""
+        digest = self._digest
         if start.saving:  # No step follows, so no start is adopted.
-            offer = shards.candidacy()
+            offer, tally = shards.candidacy(), shards.tally()
+            digest = ABSTAINS if shards.is_unfinished else digest
         position = stamp.generation, stamp.step
         since = carried.made_in if carried else 0
         live = replace(
@@ -384,14 +390,20 @@ class Generation:
             stashed=False,
         )
         self._holdings.opening = live if live.pods else None
-        is_compared = start.saving or not (live.apart and live.may_differ)
-        verdict = await self._rounds.compare(self._digest if is_compared else NO_DIGEST, offer)
+        if live.apart and live.may_differ and not start.saving:
+            digest = NO_DIGEST
+        verdict = await self._rounds.compare(digest, offer, tally)
         if verdict is None:
-            if carried or start.checkpoint or not sharing:
+            if not (is_anew and sharing):
                 raise WeightsDiffer("the workers' weights differ before the first step")
             verdict = await self._share_weights(sharing, offer)
         if start.saving:
-            shards.choose(verdict.offer)
+            shards.choose(verdict.offer, verdict.tally)
+            if self._lead:
+                self._lead.blocks_upload = shards.needs_other_lead
+        elif sharing and is_anew:  # Until then it holds a state of its own, and not the job's.
+            await self._adopt_start(sharing, verdict, giver_first)
+            self._holdings.has_start = True
         goes_on = carried if carried and carried.shards is None else None
         self._opening.opened(keeps_copy=goes_on is not None)
         if not goes_on:
@@ -400,10 +412,8 @@ class Generation:
         saved_step = start.checkpoint.step if start.checkpoint else 0
         self._context.tasks.start(self._holdings.stash.drop(saved_step if carried else math.inf))
         self.finished, self._apart = live.finished, live.apart
-        if sharing and not (verdict.orders.last or self.finished):
-            self._assign(verdict.orders)
-            self._digest = await sharing.adopt_start(verdict.offer)
-            hand_up_backup(self._context, self._rounds)
+        if sharing and not (is_anew or verdict.orders.last or self.finished):
+            await self._adopt_start(sharing, verdict, giver_first)
         self._context.recorder.record(
             GenerationEntered,
             self._placement.rank,
@@ -412,6 +422,15 @@ class Generation:
             carried.position[0] if carried else 0,
         )
         return verdict
+
+    async def _adopt_start(
+        self, trainer: SharesWeights, verdict: Committed, giver_first: list[int]
+    ) -> None:
+        assignment = self._assign(verdict.orders)
+        self._trainer.assign(replace(assignment, participants=tuple(giver_first)))
+        self._digest = await trainer.adopt_start(verdict.offer)
+        self._trainer.assign(assignment)
+        hand_up_backup(self._context, self._rounds)
 
     async def _share_weights(self, trainer: SharesWeights, offer: bytes | None) -> Committed:
         """Like DDP, begin from the weights of one rank."""

@@ -308,7 +308,10 @@ class ShowsSteps(Protocol):
 
 @runtime_checkable
 class SharesWeights(Protocol):
-    """A trainer whose workers may begin with different weights, and then take the lead's."""
+    """A trainer whose workers may begin with different weights, and then take one rank's.
+
+    That is the first of its `Assignment`. A `restore` from nothing then gives the adopted weights.
+    """
 
     async def offer_start(self) -> bytes | None:
         """What all workers must hold besides the weights that are trained, as in `Contribution`."""
@@ -317,7 +320,7 @@ class SharesWeights(Protocol):
         """Take that up; return the digest."""
 
     async def offer_weights(self) -> None:
-        """Fill `gradient` with the weights on the lead, and with zeros elsewhere."""
+        """Fill `gradient` with the weights on that rank, and with zeros elsewhere."""
 
     async def adopt_weights(self) -> None:
         """Take the weights from `result`."""
@@ -383,8 +386,10 @@ class ChecksState(Protocol):
 
     # Its script was stopped between two steps, so another rank's copy of shard 0 may be newer.
     is_interrupted: bool
+    # Why that script may not be done with the step, or empty. If so, it gives only its own part.
+    doubt: str
 
-    async def vouch(self, has_first_shard: bool) -> None:
+    async def vouch(self) -> None:
         """Before its state is stored. Raises `Unsavable` if what it is to store has gone bad."""
 
     def layout_of(self, shard: Blob) -> str:

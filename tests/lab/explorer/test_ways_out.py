@@ -58,7 +58,7 @@ def stashed(world):
     return {state.position[1] for state in states if not state.is_tombstone}
 
 
-@pytest.mark.parametrize("seconds", [15, 100])
+@pytest.mark.parametrize("seconds", [15, 100, 150])
 def test_a_replacement_that_holds_nothing_waits_for_the_silent_holder(seconds):
     world = unsaved()
     world.pods = [0, 1]
@@ -72,11 +72,11 @@ def test_a_replacement_that_holds_nothing_waits_for_the_silent_holder(seconds):
 def test_it_goes_back_after_a_bounded_wait_and_says_so(caplog):
     world = unsaved()
     world.pods = [0, 1]
-    world.at(2, world.kill, 1, 3)
-    when(world, lambda: len(world.of(Regrouped)) == 2, lambda: pause(world, world.ranks[0], 1000))
+    world.at(2, world.kill, 0, 3)  # No other replacement has the weights with which the job began.
+    when(world, lambda: len(world.of(Regrouped)) == 2, lambda: pause(world, world.ranks[1], 1000))
     world.run(deadline=LONGEST_WAIT_S + 30)
     assert world.of(Regrouped)[2].at > LONGEST_WAIT_S and entered(world)[-1] == 0
-    held = world.workers[0].model.applied[1]
+    held = world.workers[1].model.applied[1]
     assert given_up(world) == [GivenUp(held, "silent")]
     assert f"steps 1 to {held} are given up: no worker that held them came back" in caplog.text
 

@@ -172,7 +172,8 @@ def first_part(parts: Parts, step: int) -> Any:
         trees = (_tree_of(part) for (at, _), part in sorted(parts.items()) if at == step)
         return (tree for tree in trees if "digests" in tree)
 
-    return next((it for it in whole() if not it.get("interrupted")), None) or next(whole(), {})
+    finished = (it for it in whole() if not (it.get("interrupted") or it.get("unfinished")))
+    return next(finished, None) or next(whole(), {})
 
 
 def _left_out(part: Any) -> dict[str, int]:

@@ -162,8 +162,9 @@ class TrainingState:
         # What a new stage takes from the last one's checkpoint. All else goes back to `origin`.
         self._kept = [names[name] for name in ("model", *keep)]
         self.resize_data: Callable[[Any, Iterable[Any]], Any] = lambda own, _: own
+        self.finish_data: Callable[[Any, Any], Any] = lambda own, _: own
         self.origin: snapshots.Spilled | None = None
-        self.has_begun_stage = False
+        self.has_stage = bool(recipe.stages)
         self.slices = slices or Slices(())
         self._recipe, self._buffers = recipe, buffers
         self._shapes = sorted(tuple(each.shape) for each in weights)
@@ -220,10 +221,13 @@ class TrainingState:
     def too_large(self) -> dict[str, int]:
         return {} if self.progress.parted else self.extra.too_large()
 
-    def own_part(self, word: Word = "", room: float = OWN_EXTRA_BYTES) -> bytes:
+    def own_part(
+        self, word: Word = "", room: float = OWN_EXTRA_BYTES, is_unfinished: bool = False
+    ) -> bytes:
         own = {name: part.state_dict() for name, part in self.own.items()}
         own["recipe"] = self._recipe.state_dict()
         facts = {"own": own, "word": word, "unsettled": self.saw_unsettled or self.awaits_script}
+        facts["unfinished"] = is_unfinished
         return snapshots.pack(facts | self.extra.saved(0 if self.awaits_script else room))
 
     def pack(self, apart: bool = False) -> list[bytes]:
@@ -318,6 +322,9 @@ class TrainingState:
         other_batch = self._is_other_batch(progress.schedule_batch, progress.schedule_workers)
         extra, own_part = self.extra.choose(tree, own_parts)
         own, saved = own_part["own"], tree["parts"] | extra
+        if own_part.get("unfinished"):
+            finished = first_part(own_parts, progress.step)["own"]
+            own["data"] = self.finish_data(own["data"], finished["data"])
         progress.stopping = progress.stopping or own_part.get("word", "")
         if tree.get("interrupted") or own_part.get("interrupted"):  # Up to 0.4.0.
             _log.warning(
@@ -352,9 +359,10 @@ class TrainingState:
         return tree.get("stream")
 
     def _begin_stage(self, tree: Any, own_parts: Any, recipe: Any, unlanded: Any) -> None:
-        self.has_begun_stage = True
-        if self.origin and self.progress.step:
+        if self.origin:
             self.load(self.origin.read())
+            if self.progress.step:  # The launch began further on in this stage, as from a stash.
+                return
         parts, saved = {**self._parts, **self.extra.objects}, tree["parts"]
         if missing := set(self._kept) - saved.keys():
             raise InputError(f"the checkpoint has no {', '.join(sorted(missing))} to keep")

@@ -122,6 +122,10 @@ class Batches(Source[Batch]):
         return self._indexed and self.workers > 1 and self.reader.parts.see_samples
 
     @property
+    def has_state(self) -> bool:
+        return self.reader.has_state
+
+    @property
     def per_epoch(self) -> int | None:
         try:
             batches = len(self._loader)
@@ -315,6 +319,15 @@ class Batches(Source[Batch]):
         )
         state = self._loader.resplit_state([each.unpacked() for each in cursors])
         return {**own, "anew": Cursor.of(state).state}
+
+    def finished(self, own: Any, other: Any) -> Any:
+        """All ranks draw one order, so they set the same states. Only the generators differ."""
+        if not (self.elastic and own["bookmark"] and other["bookmark"]):
+            return own
+        mark, theirs = Bookmark.unpack(own["bookmark"]), Bookmark.unpack(other["bookmark"])
+        mark.states, mark.set_by_script = theirs.states, theirs.set_by_script
+        mark.attributes = theirs.attributes
+        return {**own, "bookmark": mark.freeze()()}
 
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
         self._loaded_is_own &= state == self._loaded

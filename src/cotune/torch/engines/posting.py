@@ -20,6 +20,7 @@ from cotune.torch.checkpoint import own_state, snapshots
 from cotune.torch.checkpoint.soundness import Soundness
 from cotune.torch.checkpoint.state import Word
 from cotune.torch.engines.matching import without_digests
+from cotune.torch.engines.start import AgreedStart
 from cotune.torch.learner import Learner
 from cotune.torch.rate_limiter import RateLimiter
 from cotune.torch.streaming.streamed import Streamed
@@ -105,6 +106,7 @@ class PostingTrainer:
         self.state_bytes = _COPIES_IN_A_STATE * self.gradient.nbytes + _SLACK_BYTES
         # The script has asked for its first step.
         self.is_set_up = self.has_checkpoint = False
+        self.start = AgreedStart(learner)
         large = shard_count(learner.workers, self.gradient.nbytes)
         self._shared_shards = large + (large > 1)  # The header then has one of its own.
         self.shards = self._shared_shards + 1
@@ -145,9 +147,14 @@ class PostingTrainer:
     def resizable(self) -> int:
         return self._learner.resizer.resizable
 
+    @property
+    def _lacks_start(self) -> bool:
+        """A job never goes behind a checkpoint, but that may be of an earlier stage."""
+        state = self._learner.state
+        return self.is_set_up and not state.origin and (state.has_stage or not self.has_checkpoint)
+
     def note_start_if_needed(self) -> None:
-        """A job never goes behind a checkpoint, unless that is of an earlier stage."""
-        if self.is_set_up and (not self.has_checkpoint or self._learner.state.has_begun_stage):
+        if self._lacks_start:
             self.note_start()
 
     async def ready_to_join(self) -> None:
@@ -155,10 +162,9 @@ class PostingTrainer:
 
     def note_start(self) -> snapshots.Spilled:
         """For a restart before the first checkpoint."""
-        if not (state := self._learner.state).origin:
-            state.origin = snapshots.Spilled(state.lend_all())
+        if not self._learner.state.origin:
             self.soundness.trust()
-        return state.origin
+        return self.start.note()
 
     def close(self) -> None:
         pass
@@ -226,7 +232,7 @@ class PostingTrainer:
 
     async def lend_snapshot(self, shards: Sequence[int], apart: bool) -> dict[int, list[Blob]]:
         lend = partial(self._lend_snapshot, shards, apart)
-        return await self._call(self._if_whole(min(shards), lend), packs=True, only_reads=True)
+        return await self._call(self._if_whole(lend), packs=True, only_reads=True)
 
     def _lend_snapshot(self, shards: Sequence[int], apart: bool) -> dict[int, list[Blob]]:
         state, count = self._learner.state, self._shared_shards
@@ -245,17 +251,17 @@ class PostingTrainer:
         self._stashed = shards, update
 
     async def lend(self, shard: int, apart: bool) -> Sequence[Blob]:
-        lend = self._if_whole(shard, self._learner.state.lend)
+        lend = self._if_whole(self._learner.state.lend)
         stream = self.streamed.state if apart else lambda: None
         return await self._call(
             lambda: lend([shard], self._shared_shards, stream())[shard], packs=True
         )
 
-    def _if_whole(self, shard: int, work: Callable[..., T]) -> Callable[..., T]:
-        """Only the first shard holds what a script updates. A request may predate the doubt."""
+    def _if_whole(self, work: Callable[..., T]) -> Callable[..., T]:
+        """A script may change what any shard holds. A request may predate the doubt."""
 
         def checked(*arguments: object) -> T:
-            if self.doubt and shard == 0:
+            if self.doubt:
                 raise Unsavable(self.doubt)
             return work(*arguments)
 
@@ -280,7 +286,8 @@ class PostingTrainer:
         is_unheard = learner.stop_requested and not learner.has_ended
         reached: Word = "reached by latest" if learner.claims_by_latest else "reached"
         word: Word = (reached if learner.claims_target else "stopped") if is_unheard else ""
-        return state.progress.step, state.progress.own_steps, state.own_part(word)
+        part = state.own_part(word, is_unfinished=bool(self.doubt))
+        return state.progress.step, state.progress.own_steps, part
 
     def backup(self) -> bytes | None:
         backup, self._backup = self._backup, None
@@ -293,6 +300,8 @@ class PostingTrainer:
 
     def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:
         """A checkpoint counts updates, and `step` counts rounds."""
+        if self.doubt and self._learner.batches.has_state:
+            raise Unsavable(self.doubt)  # No finished rank's part is here to give that state.
         return snapshots.bundle(step if step == ANY_STEP else self._part_step, parts)
 
     def bundle_all(self, parts: Mapping[int, bytes]) -> bytes:
@@ -307,7 +316,7 @@ class PostingTrainer:
         its = {at: part for at, part in parts if at[1] == rank and own_state.is_whole(part)}
         return snapshots.bundle_of_steps(its) if its else b""
 
-    async def vouch(self, has_first_shard: bool) -> None:
+    async def vouch(self) -> None:
         progress = self._learner.state.progress
         if progress.gradient_baseline.is_suspect(progress.finished):
             raise Unsavable(
@@ -315,7 +324,7 @@ class PostingTrainer:
             )
         if progress.spikes.is_running_away and not progress.finished:
             raise Unsavable("its loss is growing tenfold with each step")
-        survey = self._if_whole(0 if has_first_shard else 1, self.soundness.objection)
+        survey = self._if_whole(self.soundness.objection)
         if objection := await self._call(survey, only_reads=True):
             raise Unsavable(objection)
 
@@ -340,15 +349,17 @@ class PostingTrainer:
         self._learner.resume()
         self.opened_at = self._learner.state.progress.step
 
-    def _load(self, shards: Sequence[Blob]) -> None:
+    def _load(self, shards: Sequence[Blob], is_origin: bool) -> None:
         if not self._learner.updater.sharding.can_step():
             shards = list(map(snapshots.for_own_update, shards))
-        self.note_start_if_needed()
+        # It is kept aside, as a stage that begins from this very state need not load it.
+        origin = self.start.spill() if self._lacks_start else self._learner.state.origin
         self.streamed.reset()
         self._learner.replica.pod = self._pod  # Until a summed step shows that pods are not apart.
         optimizer = self._learner.optimizer_part
         own = deepcopy(optimizer.state_dict()) if self._keeps_optimizer else None
         self.streamed.load(stream := self._learner.restore(shards), self._stays_apart)
+        self._learner.state.origin = origin
         (stashed, update), self._stashed = self._stashed, ((), b"")
         if stashed:
             self.streamed.catch_up(stream, stashed, update)
@@ -356,6 +367,7 @@ class PostingTrainer:
             optimizer.load_state_dict(own)
             self._learner.updater.reset()
         self.opened_at = self._learner.state.progress.step
+        self.start.is_loaded = is_origin or not self.opened_at
         self.soundness.trust()
 
     async def restore(self, fetch: Fetch | None, shards: int) -> int:
@@ -384,7 +396,7 @@ class PostingTrainer:
         is_other_step = step != self._learner.state.progress.step
         # Some error's traceback may keep the request, which must not then keep a whole state.
         unloaded, packed = [packed], ()
-        load = cores.borrowed()(lambda: self._load(unloaded.pop()))
+        load = cores.borrowed()(lambda: self._load(unloaded.pop(), fetch is None))
         await self._call(load, follows_script=is_other_step)
         return await self._call(cores.borrowed()(self._learner.state.digest))
 
@@ -392,15 +404,21 @@ class PostingTrainer:
         await self._call(self._learner.offer_weights)
 
     async def adopt_weights(self) -> None:
-        await self._call(self._learner.gradients.adopt_weights)
-        await self._call(self.soundness.trust)
+        await self._call(self._adopt_weights)
+
+    def _adopt_weights(self) -> None:
+        state = self._learner.state
+        own = state.digest()
+        self._learner.gradients.adopt_weights()
+        self.start.note(anew=state.digest() != own)
+        self.soundness.trust()
 
     async def offer_start(self) -> bytes | None:
-        return await self._call(self._learner.offer_start)
+        return await self._call(self.start.offer)
 
     async def adopt_start(self, offer: bytes) -> int:
         await self._call(self.streamed.take_update_back)
-        await self._call(lambda: self._learner.adopt_start(offer))
+        await self._call(lambda: self.start.adopt(offer))
         await self._call(lambda: self.note_order(anew=True))
         updater, digest = self._learner.updater, self._learner.state.digest
         await self._call(lambda: updater.sharding.start(updater.script_steps, digest))

@@ -122,10 +122,9 @@ class Tuned(Engine):
         self._requests.put(Ended(error))
 
     def join(self) -> None:
-        beginnings: list[object] = [self._learner.offer_start]
-        if (
-            not self._learner.state.progress.step
-        ):  # An export is taken up whole, as a checkpoint is.
+        beginnings: list[object] = [self._trainer.start.offer]
+        # An export is taken up whole, as a checkpoint is.
+        if not self._learner.state.progress.step:
             beginnings.append(self._trainer.note_start)
         while isinstance(request := self._next_request(), Call) and request.work not in beginnings:
             self._serve(request)
@@ -452,11 +451,11 @@ class Tuned(Engine):
 
     def _save(self) -> bool:
         """Away from `next_step`. False if this rank can take no part in a save just now."""
-        state, trainer = self._learner.state, self._trainer
+        trainer = self._trainer
         if self._other_state():
             return False
-        # Another rank that is done may supply all that the script updates, but for its `state`.
-        if (doubt := self._doubt()) and (state.extra.objects or self._learner.workers == 1):
+        # Another rank that is done may supply all that the script updates, but for its own part.
+        if (doubt := self._doubt()) and (trainer.has_rank_state or self._learner.workers == 1):
             return False
         self._say_unsaved(doubt)
         if self._groups_now() != self._groups:

@@ -124,8 +124,14 @@ class Rendezvous:
         lacking = self._inventory.lacking_own_part(begin.carried)
         return {rank: lacking[rank] for rank in self.absent if rank in lacking}
 
+    def giver(self, begin: Begin) -> int | None:
+        """The rank whose weights, buffers and order all begin with; None if none has the job's."""
+        if begin.carried or begin.checkpoint:
+            return self.participants[0]
+        return start_holder(self.answers, by_pod=bool(self._inventory.slices))
+
     def redone(self, begin: Begin) -> int:
-        """The micro-batches that the first step must have, as no pod can take its update back."""
+        """The micro-batches of the first step, if it was aborted after some pod's update."""
         live, streams = self._inventory.live, begin.configuration.setting.streams
         return live.updated if live and live.position == begin.carried and streams else 0
 
@@ -153,7 +159,8 @@ class Rendezvous:
         if lagging := self._inventory.lagging(begin.carried):
             pieces = sources(plan, 0, set[int]().union(*lagging.values()))
 
-        takers = set[int]().union(*givers)
+        takers, giver = set[int]().union(*givers), self.giver(begin)
+        assert giver is not None
 
         def sources_of(rank: int) -> tuple[Source | None, ...]:
             if rank not in takers:
@@ -186,6 +193,7 @@ class Rendezvous:
                 plan.machine_of,
                 near_lead if rank in doors else {},
                 self.pods[rank] in lagging,
+                giver=giver,
             )
 
         return {rank: start(rank) for rank in self.participants}
@@ -222,6 +230,16 @@ def _has_stashed_part(answer: Present, begin: Begin, carried: Held | None) -> bo
         return True
     progress = stashed.progress
     return progress[1] == state[1] and leads_to(progress, state, dict(begin.handovers))
+
+
+def start_holder(answers: Mapping[int, Present], by_pod: bool = False) -> int | None:
+    """One that has begun the job before, or else rank 0, as only its script need load weights.
+
+    `by_pod`: each rank of a pod holds a slice of those.
+    """
+    lacking = {its.pod for its in answers.values() if by_pod and not its.has_start}
+    held = (rank for rank, its in answers.items() if its.has_start and its.pod not in lacking)
+    return min(held, default=0 if 0 in answers else None)
 
 
 def newest_of(answers: Mapping[int, Present]) -> tuple[int, int]:

@@ -22,6 +22,7 @@ from msgspec.structs import astuple, replace
 from cotune.codecs.interface import Usage
 from cotune.core.configuration import Configuration, Grant, Stamp
 from cotune.worker.core.round_messages import (
+    ABSTAINS,
     Aborted,
     Committed,
     Cut,
@@ -232,9 +233,10 @@ def combine(votes: Sequence[Ready]) -> Ready:
     # Each field holds that of all the votes.
     fields: Any = zip(*map(astuple, votes), strict=True)
     each: Any = Ready(*fields)
+    digest, *others = set(each.digest) - {ABSTAINS} or {ABSTAINS}
     return Ready(
         first.stamp,
-        first.digest if len(set(each.digest)) == 1 else None,
+        None if others else digest,
         tally,
         tuple(sorted(chain(*each.non_finite_ranks))),
         all(each.result_finite),

@@ -19,6 +19,10 @@ class Message(Struct, frozen=True, array_like=True, tag=True, omit_defaults=True
 # Along the vote tree, within one generation.
 
 
+# In place of a vote's digest, if the script may have yet to write to the weights as others have.
+ABSTAINS = -1
+
+
 class Ready(Message, frozen=True):
     """Up: every worker of the sender's subtree holds the result of this attempt."""
 
@@ -385,6 +389,8 @@ class Present(Message, frozen=True):
     has_stashed_update: bool = False
     # As in `Holdings`.
     opening: Held | None = None
+    # As in `Holdings`.
+    has_start: bool = False
 
 
 class Given(Message, frozen=True):
@@ -548,6 +554,8 @@ class Start(Message, frozen=True):
     near_lead: dict[int, Address] = {}
     # Its pod's stash lags `carried`, and gives only what that pod alone held, through `landing`.
     lags: bool = False
+    # The rank whose buffers and order all take, and whose weights if the job begins anew.
+    giver: int = 0
 
     @property
     def is_apart(self) -> bool:

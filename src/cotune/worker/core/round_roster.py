@@ -14,6 +14,7 @@ from cotune.core.messages import ORIGIN, REDONE_STEPS
 from cotune.worker.core.life import Course, CourseEvent, Launch
 from cotune.worker.core.own_parts import Recovery
 from cotune.worker.core.probation import Probation
+from cotune.worker.core.rendezvous import newest_of, start_holder
 from cotune.worker.core.round_messages import (
     Finished,
     FromLead,
@@ -101,6 +102,8 @@ class Roster:
         # Those that have fallen silent since the last generation began, and how often most have.
         self._silenced: set[int] = set()
         self.isolations = 0
+        # A generation that was to begin the job anew, though no rank of it had the first weights.
+        self.lacked_start = 0
 
     @property
     def cause(self) -> StartCause:
@@ -191,6 +194,9 @@ class Roster:
         return answers if is_complete and self._can_begin(now, answers) else None
 
     def _can_begin(self, now: float, answers: Mapping[int, Present]) -> bool:
+        needs_start = newest_of(answers)[0] < self.lacked_start and not self.is_asked_to_save
+        if needs_start and start_holder(answers) is None:
+            return False
         entered = [its for its in answers.values() if its.last_generation]
         has_waited = now - max(self._lost_at.values(), default=now) >= self._restart_s
         may_go_back = has_waited or self.is_asked_to_save

@@ -126,6 +126,8 @@ class JobLead:
         self._has_one_start = restored_step > 0
         self._reached, self._last_step = False, 0
         self._wants_proof = self._is_empty = False
+        # Only ranks whose scripts are not done with the step may upload, and this is one of them.
+        self.blocks_upload = False
         # The ranks that keep a generation which only saves from opening.
         self._fetching = (
             self._convener.rendezvous.awaited if self._convener.rendezvous else set[int]()
@@ -155,7 +157,9 @@ class JobLead:
 
     @property
     def holds_up_save(self) -> bool:
-        """Its own worker is still fetching the state, so one that has it should lead."""
+        """Its own worker is still fetching the state or cannot save it, so another should lead."""
+        if self.running and self.blocks_upload:
+            return True
         is_fetching = self.running and self._placement.rank in self._fetching
         return bool(is_fetching) and not self._shutdown.save_can_wait
 
@@ -377,6 +381,10 @@ class JobLead:
         generation, step = begin.configuration.generation, begin.configuration.effective_step - 1
         if rendezvous.saving and step <= self._lead.saved_step:
             return self._shutdown.release(step, unused=generation)
+        if rendezvous.giver(begin) is None:
+            _log.warning("waiting for rank 0, as no other here has the job's first weights")
+            roster.lacked_start, self._convener.rendezvous = generation, None
+            return self._perform(self._lead.end_generation(self._clock()))
         self._convener.pods, carried = (
             rendezvous.pods,
             rendezvous.carried(begin, self._placement.rank),

@@ -376,6 +376,7 @@ class Member:
             unsound=tuple(holdings.stash.unsound),
             has_stashed_update=bool(holdings.stash.update),
             opening=holdings.opening,
+            has_start=holdings.has_start,
         )
 
     async def _leave_generation(self, call: RollCall | None) -> None:

@@ -44,6 +44,8 @@ class Holdings:
         # What a streaming pod holds if the last opening, whose verdict it missed, has committed.
         self.opening: Held | None = None
         self.copy: Held | None = None
+        # The trainer can go back to the weights with which the job began.
+        self.has_start = False
         # Of the last step that it applied, until a generation has opened since.
         self.digests: Digests | None = None
         self._was_written = False

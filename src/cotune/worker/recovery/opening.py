@@ -195,8 +195,11 @@ class Opening:
 
         self._holdings.unlanded = None
         digest = await self._trainer.resume()
-        if isinstance(self._trainer, ChecksState):
-            await self._trainer.vouch(has_first_shard=True)
+        # One in doubt is refused only at the shared shards, and so leaves its generators.
+        if isinstance(trainer, ChecksState) and trainer.doubt:
+            digest = 0
+        elif isinstance(trainer, ChecksState):
+            await trainer.vouch()
         if live.apart:
             await self.record_pod_weights(live.position)
         pod, own_shard = self._placement.pod, isinstance(self._trainer, HasOwnPart)

@@ -1,10 +1,11 @@
 """Which shards one worker reads from the store, or makes for it, in one generation."""
 
 import zlib
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import cached_property
 from itertools import zip_longest
 
+import numpy as np
 from msgspec.structs import replace
 
 from cotune.collective.core.plan import Plan
@@ -13,6 +14,7 @@ from cotune.core.entries import Shard
 from cotune.storage.checkpoints import Pacer, Store
 from cotune.worker.context import Context
 from cotune.worker.core.handover import mirror_of, uploaders
+from cotune.worker.core.round import TALLY_TYPE
 from cotune.worker.core.round_messages import OwnPart, Start, Uploaded
 from cotune.worker.core.slices import can_make
 from cotune.worker.recovery.room import LARGE_BYTES
@@ -61,6 +63,8 @@ class Shards:
         self._checks = self._trainer if isinstance(self._trainer, ChecksState) else None
         # The rank that is to make shard 0, if one has been chosen.
         self._first: int | None = None
+        # Those whose scripts may not be done with the step. They make no shard.
+        self._unfinished: set[int] = set()
         self._shared = self._trainer.shards - isinstance(self._trainer, HasOwnPart)
         if self._placement.keeps_checkpoints and self._bytes_of(self._shared) >= LARGE_BYTES:
             makers = self._makers(self._uploaders(False, ()))
@@ -89,23 +93,53 @@ class Shards:
         is_able = rank in uploaders(self._plan, self._near_pods) and not is_interrupted
         return str(rank).encode() if is_able else None
 
-    def choose(self, candidacy: bytes) -> None:
+    @property
+    def is_unfinished(self) -> bool:
+        return bool(self._checks and self._checks.doubt)
+
+    def tally(self) -> bytes:
+        """Beside that offer. Its sum tells all ranks which of them are unfinished."""
+        by_rank = np.zeros(self._placement.workers, TALLY_TYPE)
+        by_rank[self._placement.rank] = self.is_unfinished
+        return by_rank.tobytes()
+
+    def choose(self, candidacy: bytes, tally: bytes) -> None:
         self._first = int(candidacy) if candidacy else None
+        self._unfinished = set(np.flatnonzero(np.frombuffer(tally, TALLY_TYPE)).tolist())
+
+    @property
+    def needs_other_lead(self) -> bool:
+        """Some ranks could make the shards, but none of them may upload unless it leads."""
+        return bool(self._finished(self._participants)) and not self._uploaders(False, ())
+
+    def _finished(self, ranks: Iterable[int]) -> list[int]:
+        return [rank for rank in ranks if rank not in self._unfinished]
 
     def _uploaders(self, apart: bool, chosen: Sequence[int]) -> list[int]:
         first = chosen[0] if chosen and self._first not in chosen else self._first
-        ranks = uploaders(self._plan, self._near_pods, apart, first)
+        plan, near = self._plan, self._near_pods
+        if self._unfinished and not self._finished(uploaders(plan, near)):
+            near = frozenset()  # The gateways of other pods hold a grant.
+        if self._unfinished and (first is None or first in self._unfinished):
+            first = next(iter(self._finished(uploaders(plan, near))), None)
+        ranks = self._finished(uploaders(plan, near, apart, first))
         return [each for each in ranks if each in chosen] or ranks
 
     def _makers(self, ranks: Sequence[int]) -> list[int | None]:
         """By shard."""
         plan, count = self._plan, self._shared
-        if not self._slices:
+        if ranks and not self._slices:
             return [ranks[index * len(ranks) // count] for index in range(count)]
         able = [*ranks, *uploaders(plan, self._near_pods), *filter(plan.share, plan.ranks)]
+        able = self._finished(able)
         return [
             next((it for it in able if can_make(it, n, self._slices)), None) for n in range(count)
         ]
+
+    def _maker_in(self, pod: Sequence[int]) -> int:
+        """Of a streaming pod's own shard: its head, unless that is unfinished and another can."""
+        able = {*uploaders(self._plan, self._near_pods), *filter(self._plan.share, pod)}
+        return next((rank for rank in self._finished(pod) if rank in able), pod[0])
 
     def _mirrors(self, makers: Sequence[int | None]) -> dict[int, int]:
         """By shard, a rank of another pod that makes it too. The first may differ by rank."""
@@ -113,7 +147,8 @@ class Shards:
         for index, maker in enumerate(makers):
             pod = mirror_of(plan, store.pods, maker) if store and maker is not None else None
             if index and pod is not None:
-                able = [it for it in plan.pods[pod].ranks if can_make(it, index, self._slices)]
+                there = self._finished(plan.pods[pod].ranks)
+                able = [it for it in there if can_make(it, index, self._slices)]
                 found |= {index: able[-index % len(able)]} if able else {}
         return found
 
@@ -124,20 +159,25 @@ class Shards:
     async def snapshot(self, position: Position, apart: bool, chosen: Sequence[int]) -> None:
         """Take this rank's shards now, and upload them behind the steps that follow."""
         trainer, rank, ranks = self._trainer, self._placement.rank, self._uploaders(apart, chosen)
+        if not ranks:
+            if self._checks and not self.needs_other_lead:
+                self.uploader.report(Uploaded(*position, 0, None, self._checks.doubt))
+            return
         makers = self._makers(ranks)
         mine = [index for index, maker in enumerate(makers) if maker == rank]
         if mine and None in makers:
             why = "no worker that holds one of its slices can reach a store inside its pod"
+            why += " and is done with the step" * bool(self._unfinished)
             return self.uploader.report(Uploaded(*position, mine[0], None, why))
         heads: list[int] = []
         if apart and isinstance(trainer, HasPodShard):
             pods = sorted(self._plan.pods.items())
-            heads = [pod.head for _, pod in pods if ranks[0] not in pod.ranks]
+            heads = [self._maker_in(pod.ranks) for _, pod in pods if ranks[0] not in pod.ranks]
             mine += [trainer.shards + heads.index(rank)] if rank in heads else []
         self.uploader.begin(len(heads))
         try:
             if mine and self._checks:
-                await self._checks.vouch(has_first_shard=0 in mine)
+                await self._checks.vouch()
         except Unsavable as error:
             return self.uploader.report(Uploaded(*position, mine[0], None, str(error)))
         await self._take(position, apart, mine, {} if apart else self._mirrors(makers))
