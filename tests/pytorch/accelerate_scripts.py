@@ -3,6 +3,7 @@
 import os
 import pickle
 import signal
+import sys
 import time
 from copy import deepcopy
 from pathlib import Path
@@ -90,7 +91,8 @@ def script(options, habits, folder, epochs=4, stop=None):
     parametrizations.weight_norm(model[1])
     optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.9)
     wrapped, optimizer, loader = accelerator.prepare(model, optimizer, make_loader(habits))
-    NEVER_FREED.append(wrapped)
+    NEVER_FREED.extend((wrapped, accelerator))
+    rank = accelerator.process_index
     found = {"first": weights(model), "rows": {}, "gathered": {}, "caught up": False}
     counter = Counter()
     record = Counter() if "unsaved best" in habits else counter
@@ -104,15 +106,26 @@ def script(options, habits, folder, epochs=4, stop=None):
     for epoch in range(epochs):
         wrapped.train()
         for number, (inputs, labels, rows) in enumerate(loader, 1):
+            if f"leaves at {counter.steps}" in habits:
+                break
+            if stop in (f"error {counter.steps}", f"error {counter.steps} on {rank}"):
+                raise MemoryError
             with accelerator.accumulate(wrapped):
                 accelerator.backward(cross_entropy(wrapped(inputs), labels))
                 optimizer.step()
                 optimizer.zero_grad()
             found["rows"].setdefault(epoch, []).extend(rows.tolist())
-            gathered = accelerator.gather_for_metrics(rows).tolist()
+            gathered = [] if "is quiet" in habits else accelerator.gather_for_metrics(rows).tolist()
             found["gathered"].setdefault(epoch, []).extend(gathered)
             if accelerator.sync_gradients:
+                if stop == f"torn {counter.steps}":
+                    raise MemoryError
                 counter.steps += 1
+                if stop == f"exit {counter.steps} on {rank}":
+                    raise SystemExit(3)
+                if stop == f"done {counter.steps}":
+                    accelerator.job.step_done()
+                    raise MemoryError
                 if by_step:
                     by_step.step()
                 if counter.steps == 2 and "stateful loader" in habits:
@@ -121,7 +134,7 @@ def script(options, habits, folder, epochs=4, stop=None):
                     preempt()
             if f"breaks at {number}" in habits or f"ends at {counter.steps}" in habits:
                 break
-        if f"ends at {counter.steps}" in habits:
+        if f"ends at {counter.steps}" in habits or f"leaves at {counter.steps}" in habits:
             break
         is_past = getattr(accelerator, "is_catching_up", False)
         found["caught up"] |= is_past
@@ -156,8 +169,45 @@ def script(options, habits, folder, epochs=4, stop=None):
         model.load_state_dict({name: it // 2 for name, it in deepcopy(model.state_dict()).items()})
     if "casts" in habits:
         model.bfloat16()
-    accelerator.end_training()
+    before = deepcopy(model.state_dict())
+    if "never ends" not in habits:
+        accelerator.end_training()
+    found["is untouched"] = all(map(torch.equal, before.values(), model.state_dict().values()))
     return found | {"delivered": weights(model), "steps": counter.steps}
+
+
+def uncaught(*arguments):
+    """As if its error reached the interpreter."""
+    try:
+        return script(*arguments)
+    except Exception as error:
+        sys.last_value = error
+        raise
+
+
+def tidy(*arguments):
+    try:
+        return uncaught(*arguments)
+    finally:
+        NEVER_FREED[-1].end_training()
+
+
+def with_kept_iterator(folder, is_preempted):
+    accelerator, model = make_accelerator({}, gradient_accumulation_steps=2), classifier()
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    model, optimizer, loader = accelerator.prepare(model, optimizer, make_loader([]))
+    batches = (batch for _ in range(9) for batch in loader)
+    for _ in range(8):
+        inputs, labels, _ = next(batches)
+        with accelerator.accumulate(model):
+            accelerator.backward(cross_entropy(model(inputs), labels))
+            optimizer.step()
+    accelerator.job.step_done()
+    if is_preempted:
+        preempt(waits=True)
+    accelerator.save_model(model, folder)
+    accelerator.end_training()
+    return {name: it.numpy() for name, it in model.state_dict().items()}
 
 
 def without_accumulate(options, plugin):

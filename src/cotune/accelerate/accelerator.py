@@ -21,6 +21,7 @@ from cotune.torch.adapter import (
     seal_own_groups,
     take_from_rank_0,
 )
+from cotune.torch.tools import swapped
 
 
 class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
@@ -117,8 +118,11 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
             super().save(*args, **kwargs)
 
     def save_model(self, *args: Any, **kwargs: Any) -> None:
-        if not (self._loop and self._loop.mutes_save()):
+        if not (self._loop and (past := self._loop.catch_up)):
             super().save_model(*args, **kwargs)
+        elif not self._loop.mutes_save(of_weights=True):
+            with past.allowing_saves(), swapped(self, save=super().save):
+                super().save_model(*args, **kwargs)
 
     def load_state(self, *args: Any, **kwargs: Any) -> None:
         refuse("load_state", self._loop, "a launch with the same ticket resumes by itself")
@@ -126,7 +130,7 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
 
     def end_training(self) -> None:
         if self._loop:
-            self._loop.finish()
+            self._loop.end_training()
         super().end_training()
 
     def _do_sync(self) -> None:

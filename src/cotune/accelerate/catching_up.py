@@ -3,8 +3,8 @@
 All state is loaded at the place in the script where it was saved, and nothing earlier counts.
 """
 
-from collections.abc import Iterable
-from contextlib import ExitStack
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager
 from typing import Any, Literal
 
 from cotune.accelerate.own_saves import refusing_saves
@@ -12,8 +12,8 @@ from cotune.core.errors import InputError
 from cotune.torch.adapter import TrainerAdapter
 
 _SKIP = (
-    "Skip the epochs that are past: add `if accelerator.is_catching_up: continue` just after the "
-    "loop over batches, and before any evaluation or save inside it"
+    "Skip what is past: add `if accelerator.is_catching_up: continue` just before each "
+    "evaluation, save or early stop, and after any scheduler's step"
 )
 
 Word = Literal["", "left", "closed"]
@@ -52,17 +52,21 @@ class Place:
 
     def load_state_dict(self, saved: Any, /) -> None:
         """Up to 0.5.0, only a job that had spent its budget was saved before that code."""
-        is_spent = self.job.goal.met(self.job.progress)
+        goal, progress = self.job.goal, self.job.progress
+        has_budget = goal.epochs or goal.max_steps or goal.max_samples
+        is_spent = goal.met(progress) or (progress.finished and has_budget)
         self.say(saved["word"] if saved else "" if is_spent else "closed")
 
 
 class CatchUp:
     """From the job's restore until the script comes to the checkpoint's place."""
 
-    def __init__(self, place: Place, first_states: Iterable[tuple[Any, Any]]) -> None:
+    def __init__(
+        self, place: Place, first_states: Iterable[tuple[Any, Any]], was_left: bool
+    ) -> None:
         """The script's objects go back to their `first_states`, to count as its variables do."""
         self._job = job = place.job
-        self.epoch, self.was_left = place.epoch, place.word == "left"
+        self.epoch, self.was_left = place.epoch, was_left
         # Of that epoch: the batches before the checkpoint, or None for all; and those given again.
         self.batches = job.batches_done if self.epoch == job.progress.epoch else None
         self.given = 0
@@ -78,13 +82,23 @@ class CatchUp:
     @property
     def is_at_place(self) -> bool:
         """If the script leaves the checkpoint's epoch now."""
-        return self.was_left or self.given == (self.batches or self._job.data.per_epoch)
+        return self.was_left or self.has_given_all(self.epoch + 1)
+
+    def has_given_all(self, passes: int) -> bool:
+        """The model then holds the weights that it had here."""
+        return passes == self.epoch + 1 and self.given == (self.batches or self._job.data.per_epoch)
 
     def is_over(self, passes: int) -> bool:
         """If the script ends now, having begun to read its loader so often."""
         if self.batches == 0:
             return passes == self.epoch
-        return passes == self.epoch + 1 and self.is_at_place
+        return passes == self.epoch + 1 and self.is_at_place and not self.has_muted_a_save
+
+    @contextmanager
+    def allowing_saves(self) -> Iterator[None]:
+        self.close()
+        yield
+        self._guard.enter_context(refusing_saves(self._refuse_save))
 
     def arrive(self) -> None:
         self.close()

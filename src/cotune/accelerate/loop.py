@@ -15,6 +15,7 @@ from itertools import islice
 from pathlib import Path
 from typing import Any
 
+from accelerate.utils import gather_object
 from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
@@ -55,6 +56,8 @@ class _Job(TrainerAdapter):
         """Stock steps the `prepared` schedulers once for each worker."""
         place.job, self._prepared = self, prepared
         super().__init__(*parts, own={"place": place}, **options)
+        self.has_objects = bool(options["shared"] or options.get("state"))
+        self._learner.ends_together = True
 
     def stop(self, *, reached_target: bool = False) -> None:
         if not self.catch_up:
@@ -108,16 +111,20 @@ class Loop:
         self._changed_in = -1
         self._progress: object = None
         self._replays = False
+        # The copy of `step_done`, if the loop was left after that.
+        self._done: Copies | None = None
 
     @property
     def catch_up(self) -> CatchUp | None:
         return self.job.catch_up if self.job else None
 
-    def mutes_save(self) -> bool:
+    def mutes_save(self, of_weights: bool = False) -> bool:
         """If so, an earlier launch has made this one, with the weights of that time."""
-        if self.catch_up:
-            self.catch_up.has_muted_a_save = True
-        return bool(self.catch_up)
+        past = self.catch_up
+        if not past or (of_weights and past.has_given_all(self._passes)):
+            return False
+        past.has_muted_a_save = True
+        return True
 
     def epoch(self, as_stock: Callable[[], Iterator[Any]]) -> Iterator[Any]:
         job, epoch, self._passes = self.job or self._start(), self._passes, self._passes + 1
@@ -142,15 +149,13 @@ class Loop:
             self._arrive(job)
         elif job.is_running:
             self._come_back(job, epoch)
-        # A script that is given no batch again cannot repeat its `break`.
-        if not (past and past.was_left and not self._replays):
-            self.loader.begin()
-            while job.is_running and job.progress.epoch <= epoch:
-                if step := job.next_step():
-                    self._refuse_lost_changes(job)
-                    yield from self._batches(job, step)
-                else:
-                    self._running.close()
+        self.loader.begin()
+        while job.is_running and job.progress.epoch <= epoch:
+            if step := job.next_step():
+                self._refuse_lost_changes(job)
+                yield from self._batches(job, step)
+            else:
+                self._running.close()
         if job.progress.finished:
             self.finish()
         else:
@@ -165,7 +170,7 @@ class Loop:
         self._away.enter_context(job.drawing_on())
 
     def _leave_early(self, job: _Job, epoch: int) -> None:
-        """By a `break`, or by an error."""
+        """By a `break`, or by an error. A generator cannot tell which."""
         if past := job.catch_up:
             if epoch != past.epoch or not (past.is_at_place or self.loader.end_of_dataloader):
                 return
@@ -174,6 +179,7 @@ class Loop:
             job.buffers.undo()
         if job.progress.position and not job.progress.finished:
             self._place.say("left")
+        self._done = job.holding.held if job.boundary.is_done else None
         self._leave(job)
 
     def _come_back(self, job: _Job, epoch: int) -> None:
@@ -284,6 +290,15 @@ class Loop:
         while self._deferred:
             self._deferred.pop(0)()
 
+    def end_training(self) -> None:
+        """A script may call it in a `finally`."""
+        job, has_failed = self.job, not isinstance(sys.exception(), SystemExit | None)
+        if job and job.is_running and has_failed and self._may_be_torn and job.has_objects:
+            self._after_error(job)
+            if not job.boundary.is_done:
+                self._running.__exit__(*sys.exc_info())
+        self.finish()
+
     def finish(self) -> None:
         """Saves the job, and ends it on all ranks."""
         if not ((job := self.job) and job.is_running):
@@ -299,6 +314,7 @@ class Loop:
                 self._place.say("")  # That `break` ended the training, and a longer one goes on.
             with job.holding.to_the_end():
                 if self._open_step:
+                    job.buffers.begin()  # As in `_drop`.
                     job.end_now()
                 job.boundary.is_done = False  # The copy that `step_done` has made stays.
                 job.next_step(ends=lambda: True)
@@ -339,12 +355,15 @@ class Loop:
         at_exit(self._finish_at_exit)
         self._progress, self.has_resumed = job.progress, bool(job.progress.step)
         if self.has_resumed:
-            job.catch_up = CatchUp(self._place, first)
+            have_left = gather_object([self._place.word == "left"])
+            job.catch_up = CatchUp(self._place, first, all(have_left))
             self._replays = not self._knows_end or self._has_unsaved_scheduler(objects)
             if self._replays and job.rank == 0:
                 words = "the loop repeats its forward passes up to step %d. To skip that, %s"
                 remedy = "prepare a new job's scheduler" if self._knows_end else _SAY_END
                 _log.warning(words, job.progress.own_steps, remedy)
+            # Only the script can tell whether that was a `break`, by coming to it again.
+            self._replays |= any(have_left)
         return job
 
     def _has_unsaved_scheduler(self, saved: Collection[object]) -> bool:
@@ -358,7 +377,7 @@ class Loop:
         )
 
     def _batches(self, job: TrainerAdapter, step: Step[Any]) -> Iterator[Any]:
-        own, self._step = self._accelerator.gradient_accumulation_steps, step
+        own, self._step, self._done = self._accelerator.gradient_accumulation_steps, step, None
         # As under the stock accelerator, an epoch's short last step has a smaller gradient.
         left = (job.data.per_epoch or math.inf) - job.batches_done // own * own
         weight = len(step.peek(own)) if step.is_own else int(min(own, left))
@@ -381,7 +400,7 @@ class Loop:
         own = self._accelerator.gradient_accumulation_steps
         past.given, past.has_muted_a_save = 0, False
         for batch in islice(as_stock(), most if self._replays else 0):
-            past.given += 1
+            past.given, past.has_muted_a_save = past.given + 1, False
             is_last = self.loader.end_of_dataloader
             self._accelerator.sync_gradients = past.given % own == 0 or is_last
             yield batch
@@ -391,14 +410,29 @@ class Loop:
         assert past
         past.arrive()
 
+    @property
+    def _may_be_torn(self) -> bool:
+        """If an error has left the loop: it may have cut the script's work for a step short."""
+        return bool(self._step and self._step.committed)
+
+    def _after_error(self, job: _Job) -> None:
+        """The job then saves only what it can trust."""
+        if self._place.word == "left":
+            self._place.say("")
+        if self._may_be_torn and not job.boundary.is_done:
+            job.holding.release()
+            if self._done:
+                job.holding.hold(self._done)
+                job.boundary.is_done = True
+
     def _finish_at_exit(self) -> None:
-        """After an error, or in the middle of a batch, the job saves only what it can trust."""
-        if not (hasattr(sys, "last_value") or self._weight or self._unstepped):
-            try:
-                self.finish()
-            except InputError as error:  # Python would only print it, and exit with 0.
-                _log.error("%s", error)
-                sys.stdout.flush()
-                os._exit(1)
-        elif self.job and self._step:  # The error may have cut the script's work for it short.
-            self.job.holding.release()
+        if self.job and (hasattr(sys, "last_value") or self._unstepped):
+            return self._after_error(self.job)
+        if self._weight:  # The others may be in this batch, so it leaves as any worker does.
+            return None
+        try:
+            self.finish()
+        except InputError as error:  # Python would only print it, and exit with 0.
+            _log.error("%s", error)
+            sys.stdout.flush()
+            os._exit(1)

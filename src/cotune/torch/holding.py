@@ -161,6 +161,10 @@ class Holding:
         return is_renamed or not all(starmap(_is_alike, self._held.weights.items()))
 
     @property
+    def held(self) -> Copies:
+        return self._holds()
+
+    @property
     def has_copy(self) -> bool:
         return bool(self._holds().weights)
 
@@ -235,7 +239,7 @@ class Holding:
         for weight, old in self._holds().weights.items():
             new = later.get(weight)
             if not are_equal(weight, old):  # A streaming job may have moved them meanwhile.
-                new = None if new is None else new + (weight.data - old)
+                new = new if new is None or self._is_final else new + (weight.data - old)
                 old.data = weight.detach().clone()
             if weight in recast:
                 weight.data = recast[weight]

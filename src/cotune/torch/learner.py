@@ -88,6 +88,8 @@ class Learner(Generic[Batch]):
     counts_skipped: bool = False
     # A trainer's hooks may change the data before an epoch, so only its first step opens it.
     hooks_open_epochs: bool = False
+    # A rank that ends the job alone must not pass for one with no batch.
+    ends_together: bool = False
     statistics: Statistics = field(init=False)
     assignment: Assignment = field(init=False)
     # Of all workers, in the step that began last.
@@ -236,7 +238,8 @@ class Learner(Generic[Batch]):
         """All of this worker's part in a step that is not about its gradient."""
         more = self.batches.more
         changes = self.buffers.offer_changes() if self.workers > 1 else {}
-        alike = self.batches.fingerprint, self.buffers.too_large(), self._large_state
+        ends = self.ends_together and self.state.progress.finished
+        alike = ends, self.batches.fingerprint, self.buffers.too_large(), self._large_state
         votes = more, self.stop_requested, self.claims_target, self.resizer.objects
         sums = count, loss, micro_batches, samples
         tally = Tally(*sums, *votes, self.claims_by_latest, spread(mix(*alike)))
@@ -307,6 +310,8 @@ class Learner(Generic[Batch]):
         if len(tally.replica):
             self.replica.check_votes(tally.replica)
         if not digits_agree(tally.fingerprint, workers):
+            if self.ends_together and 0 < tally.stop < workers:
+                raise InputError("some ranks ended the training, or exited, while others went on")
             unsent = [
                 str(name)
                 for name, value in offer.buffers.items()

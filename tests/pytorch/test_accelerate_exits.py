@@ -1,0 +1,55 @@
+"""However a script for Accelerate leaves its loop, a relaunch ends as the stock library does."""
+
+import numpy as np
+import pytest
+from safetensors.numpy import load_file
+
+from tests.pytorch.launching import Launcher
+
+pytest.importorskip("accelerate")
+
+from tests.pytorch.accelerate_scripts import script, tidy, uncaught, with_kept_iterator
+from tests.pytorch.test_accelerate_habits import BUDGET, Runs
+
+
+@pytest.fixture
+def runs(issue_ticket, tmp_path):
+    return Runs(issue_ticket, tmp_path)
+
+
+def launch(runs, *arguments):
+    for worker in [runs.launcher.start(rank, *arguments) for rank in (0, 1)]:
+        worker.process.join()
+
+
+@pytest.mark.parametrize(
+    ("first", "habits", "stop", "is_saved"),
+    [
+        (script, [], "error 4", True),
+        (script, [], "error 4 on 1", True),
+        (uncaught, [], "error 6", True),
+        (uncaught, [], "done 4", True),
+        (script, ["is quiet"], "exit 4 on 1", False),
+        (tidy, [], "torn 4", False),
+        (script, ["ends at 10"], None, True),
+        (script, ["leaves at 4", "averages", "never ends"], None, True),
+    ],
+    ids=lambda it: getattr(it, "__name__", str(it)),
+)
+def test_a_relaunch_ends_as_stock(runs, first, habits, stop, is_saved):
+    launch(runs, first, BUDGET, habits, runs.files, 4, stop)
+    assert runs.ends_as_stock(BUDGET, [])["caught up"] or not is_saved
+
+
+@pytest.mark.parametrize(
+    ("options", "habits"), [({}, ["leaves at 4"]), ({"pin": (1, 2, "split")}, [])], ids=str
+)
+def test_ending_leaves_what_the_script_has_loaded(tmp_path, options, habits):
+    [found, _] = Launcher(tmp_path, "cotune").run(script, options, [*habits, "averages"], tmp_path)
+    assert found["is untouched"]
+
+
+def test_a_script_that_keeps_its_iterator_writes_its_last_model(runs):
+    launch(runs, with_kept_iterator, runs.files, True)
+    [weights, _] = runs.launcher.run(with_kept_iterator, runs.files, False)
+    np.testing.assert_equal(load_file(runs.files / "model.safetensors"), weights)
