@@ -84,3 +84,14 @@ async def test_adopt_is_shown_the_lone_snapshot_that_it_would_take(make):
     world.kill(runner)
     found = await world.survey("job")
     assert world.controller.checkpoint(world.now, "job", None, found, True).shards == stray.shards
+
+
+@with_store
+async def test_a_cancel_is_filed_though_a_shard_is_missing(make):
+    last = await (world := make()).train("job")
+    backup, shard = dict(world.ledger), world.objects.pop(key := last.shards[0].key)
+    await world.order(Cancel("job"))
+    await world.collector.file("job", world.controller.record(world.now, "job"))
+    world.objects[key] = shard
+    await world.restore(backup)
+    assert world.status("job").state == "cancelled"

@@ -134,3 +134,14 @@ async def test_a_job_that_trains_through_a_restore_keeps_its_older_checkpoints(m
     await world.restore(backup)
     await world.order(Adopt("job"), surveys=True)
     assert await forkable(world, "job", saved) == before and len(before) > 3
+
+
+@with_store
+async def test_one_uploads_retries_cost_one_checkpoint_and_not_the_oldest(make):
+    runner, saved = await trained(world := make(), "job")
+    before = await forkable(world, "job", saved)
+    for _ in range(4):
+        runner.do(runner.lead.ask_for_room(world.now, (1, 999)))
+        await wait(world, 2.5)
+    after = await forkable(world, "job", saved)
+    assert (len(after), after[0]) == (len(before) - 1, before[0])

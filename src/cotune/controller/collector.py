@@ -234,6 +234,9 @@ class Collector:
         # A record whose checkpoint is not there, as another cluster's, supersedes nothing that is.
         is_in_doubt = not findings.holds(record) and (contents.snapshots or record.era != self._era)
         if findings.record or record.is_blank or is_in_doubt:
+            if insists and record.cancelled:  # It adds only that to what the store knows.
+                latest = findings.current(record)
+                await store.put_record(latest.edition, self._stores.sealed(job, latest))
             return self._filed(job)
         doomed, outdated = _superseded(record, contents), look.earlier_than(record)
         try:

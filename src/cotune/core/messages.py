@@ -146,6 +146,8 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     epoch: float = 0.0
     # The store is too full for its snapshot.
     needs_room: bool = False
+    # The snapshot that was refused. Workers of 0.5.0 do not say.
+    room_for: Position | None = None
     standstill: Standstill | None = None
     # For how long its gateways may send on, once it has left a generation.
     winding_down_s: float = WINDING_DOWN_S

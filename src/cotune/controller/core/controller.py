@@ -156,7 +156,7 @@ class Controller:
         if job.pinned and not was_in_touch and (correction := self.tuner.correction(now, job)):
             job.propose(correction)
             owes = True
-        if report.needs_room and not self._is_room_measured and job.gives_room(now):
+        if report.needs_room and not self._is_room_measured and job.gives_room(now, report):
             self._older_allowed[job.name], owes = len(older_of(job.latest.checkpoints)) - 1, True
         refusal = report.request and self._hear_request(job, report.request)
         self.links.count(job)

@@ -118,6 +118,7 @@ class Job:
         self.must_save = False
 
         self._trial_began_at, self._gave_room_at = now, -inf
+        self._gave_room_for: Position | None = None
 
     @property
     def trace(self) -> Trace:
@@ -397,11 +398,13 @@ class Job:
                 self.manifest = manifest
         return bool(self.must_save or self.finishing or self._missed_entry or self.manifest)
 
-    def gives_room(self, now: float) -> bool:
+    def gives_room(self, now: float, report: Report) -> bool:
         """Whether one more older checkpoint goes, as the store has refused an upload."""
         if now < self._gave_room_at + _FREEING_S or not older_of(self.latest.checkpoints):
             return False
-        self._gave_room_at = now
+        if report.room_for and report.room_for == self._gave_room_for:
+            return False  # Somebody else has taken that room, and would take more.
+        self._gave_room_at, self._gave_room_for = now, report.room_for
         return True
 
     def requested(self, request: GenerationRequest) -> None:

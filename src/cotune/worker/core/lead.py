@@ -343,10 +343,13 @@ class Lead:
         is_last = self._hurried or self._phase == "finished"
         return self._report(now) if self._snapshots.publish(is_last) else []
 
-    def ask_for_room(self, now: float) -> list[Work]:
+    def ask_for_room(self, now: float, snapshot: Position | None = None) -> list[Work]:
         """The store is full, so the job's older checkpoints should give way."""
         work = self._report(now)
-        return [replace(it, needs_room=True) if isinstance(it, Report) else it for it in work]
+        return [
+            replace(it, needs_room=True, room_for=snapshot) if isinstance(it, Report) else it
+            for it in work
+        ]
 
     def finish(self, now: float, ending: Ending) -> list[Work]:
         """The job is over. `Dismissed` follows once the ledger has recorded that."""

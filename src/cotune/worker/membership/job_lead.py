@@ -433,7 +433,8 @@ class JobLead:
 
     def _on_uploaded(self, report: Uploaded) -> None:
         if report.needs_room:
-            return self._perform(self._lead.ask_for_room(self._clock()))
+            refused = report.generation, report.step
+            return self._perform(self._lead.ask_for_room(self._clock(), refused))
         self._uploads.add(report)
         self._review_uploads()
 
