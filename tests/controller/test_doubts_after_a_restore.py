@@ -88,7 +88,8 @@ async def test_adopt_is_shown_the_lone_snapshot_that_it_would_take(make):
 
 @with_store
 async def test_a_cancel_is_filed_though_a_shard_is_missing(make):
-    last = await (world := make()).train("job")
+    runner, [last] = await trained(world := make(), "job", 1)
+    world.kill(runner)
     backup, shard = dict(world.ledger), world.objects.pop(key := last.shards[0].key)
     await world.order(Cancel("job"))
     await world.collector.file("job", world.controller.record(world.now, "job"))
