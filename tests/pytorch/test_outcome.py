@@ -6,6 +6,7 @@ import pytest
 import torch
 
 from cotune.torch import Job
+from cotune.torch.checkpoint.snapshots import bundle
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import classifier, points, train
 
@@ -67,6 +68,36 @@ def test_a_request_to_stop_outlasts_a_restore_unless_that_goes_back(taken_up, en
             job._learner.restore(states[taken_up - 1])
 
     assert (len(train(job, model, after_step)), job.outcome) == ending
+
+
+@pytest.mark.parametrize(("stops", "steps"), [(False, 6), (True, 4)])
+def test_a_rank_that_missed_steps_still_stops_but_claims_no_weights_that_it_never_saw(stops, steps):
+    (others, theirs), (job, model) = judged(max_steps=3), judged(max_steps=6)
+    states = []
+    train(others, theirs, lambda _: states.append(others._learner.state.pack()))
+
+    def after_step(result):
+        if result.step == 1:
+            job.stop(reached_target=True)
+            if stops:
+                job.stop()
+            job._learner.restore(states[2])
+
+    assert (train(job, model, after_step)[-1].step, job.outcome) == (steps, "missed")
+
+
+@pytest.mark.parametrize(("target", "ending"), [(0.01, (1, "reached")), (0.001, (5, "missed"))])
+def test_a_saved_claim_that_no_step_has_carried_is_not_of_a_lower_target(target, ending):
+    (job, model), states = judged(max_steps=1), []
+    state = job._learner.state
+
+    def save(_):
+        states.append([state.pack()[0], bundle(1, {0: state.own_part("reached")})])
+
+    train(job, model, save)
+    later, model = judged(max_steps=6, target_loss=target)
+    later._learner.restore(states[0])
+    assert (len(train(later, model)), later.outcome) == ending
 
 
 @pytest.mark.parametrize(

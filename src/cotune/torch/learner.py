@@ -123,7 +123,7 @@ class Learner(Generic[Batch]):
     def aim_for(self, goal: Goal) -> None:
         """Before any restore, which puts `max_steps` into the batches that the job counts in."""
         self.goal, self._budget = goal, StepBudget(goal.max_steps, self.updater.schedule.own_batch)
-        self.state.own["budget"] = self._budget
+        self.state.own["budget"], self.state.target = self._budget, self._target
 
     @property
     def reached_target(self) -> bool:
@@ -143,6 +143,10 @@ class Learner(Generic[Batch]):
         return self.state.progress.finished and not self._awaits_word
 
     @property
+    def asks_to_stop(self) -> bool:
+        return self.stop_requested or self.claims_target
+
+    @property
     def leads(self) -> bool:
         return self.rank == self.assignment.participants[0]
 
@@ -155,7 +159,7 @@ class Learner(Generic[Batch]):
     def restore(self, shards: Sequence[Blob]) -> Any:
         """Returns what the shards hold for a streaming pod, if anything."""
         self.buffers.catch_up()
-        left_at, stream = self.state.progress.step, self.state.load(shards)
+        left, stream = self.state.progress, self.state.load(shards)
         progress = self.state.progress
         if self._budget.counts_own_batches:
             self.state.count_as_budget()
@@ -174,16 +178,24 @@ class Learner(Generic[Batch]):
         if self.leads and progress.step:
             news = "has already finished" if progress.finished else "resumes"
             _log.warning("the job %s, from its state after step %d", news, progress.own_steps)
-        # The script will not say it again, so its word lapses only with the steps that it rests on.
-        if progress.step < left_at:
-            self.stop_requested = self.claims_target = self.claims_by_latest = False
-        self.stop_requested |= bool(progress.stopping)
+        # The script will not ask again, so a stop lapses only with the steps that it rests on.
+        self.stop_requested &= progress.step >= left.step
+        if (progress.step, progress.loss_sum) != (left.step, left.loss_sum):
+            self._drop_judgement()
+        self.stop_requested |= progress.stopping == "stopped"
         self.claims_target |= progress.stopping.startswith("reached")
         self.claims_by_latest |= progress.stopping == "reached by latest"
         progress.stopping = ""
         self._step_is_open = self._awaits_word = False
         self.forget()
         return stream
+
+    def _drop_judgement(self) -> None:
+        """The script has not judged the weights that the model holds now."""
+        if self.claims_target and not self.state.progress.target_claimed:
+            words = "rank %d met the target with weights that the job has left, so it trains on"
+            _log.warning(words, self.rank)
+        self.held_out_loss, self.claims_target, self.claims_by_latest = None, False, False
 
     def resume(self) -> None:
         """Drops the step under way, and stands as a worker that has restored this state."""
@@ -236,11 +248,13 @@ class Learner(Generic[Batch]):
         self, count: float, loss: float, micro_batches: int, samples: int
     ) -> tuple[Tally, Offer]:
         """All of this worker's part in a step that is not about its gradient."""
+        if not (micro_batches or self.state.progress.finished):
+            self.batches.keep_pace(self.state.progress.position, self.micro_batches)
         more = self.batches.more
         changes = self.buffers.offer_changes() if self.workers > 1 else {}
         ends = self.ends_together and self.state.progress.finished
         alike = ends, self.batches.fingerprint, self.buffers.too_large(), self._large_state
-        votes = more, self.stop_requested, self.claims_target, self.resizer.objects
+        votes = more, self.asks_to_stop, self.claims_target, self.resizer.objects
         sums = count, loss, micro_batches, samples
         tally = Tally(*sums, *votes, self.claims_by_latest, spread(mix(*alike)))
         return tally, Offer(changes, {} if more else self.batches.offer())
@@ -271,8 +285,12 @@ class Learner(Generic[Batch]):
             written=spread(mix(self.buffers.unshared_writes())),
             used=self.gradients.used,
         )
-        offered = offer.pack() if micro_batches else None
+        offered = offer.pack() if micro_batches or self._offers_when_idle() else None
         return Contribution(tally.pack(), finite, compute_s, offered, load=self.resizer.load)
+
+    def _offers_when_idle(self) -> bool:
+        """For the next epoch's order, unless that would keep a busy rank's buffers from all."""
+        return self.batches.is_used_up and not self.buffers.broadcastable()
 
     def apply(self, commit: Commit, setting: Setting) -> Updating[tuple[StepResult, Signals]]:
         """Moves the model by the sum of all workers' gradients, or skips the step."""

@@ -307,9 +307,9 @@ class Session(Generic[Batch]):
 
     def stop(self, *, reached_target: bool = False) -> None:
         """End the job on every worker after the next step. Any one rank may call it."""
-        if reached_target and not self._learner.stop_requested:
+        if reached_target and not self._learner.asks_to_stop:
             self._note_target_reached()
-        self._learner.stop_requested = True
+        self._learner.stop_requested |= not reached_target
         if reached_target:
             self._learner.claim_target()
 

@@ -98,6 +98,15 @@ class Source(ABC, Generic[Batch]):
         return True
 
     @property
+    def is_used_up(self) -> bool:
+        """Whether this worker has read to the end of an order that all of them draw."""
+        return False
+
+    def keep_pace(self, position: int, micro_batches: int) -> None:
+        """On a worker that has none of a step's, as reading the order may move its generators."""
+        return
+
+    @property
     def disagreement(self) -> str:
         """What it means if the workers' fingerprints differ."""
         return "the workers hold different data"

@@ -163,6 +163,8 @@ class TrainingState:
         self._kept = [names[name] for name in ("model", *keep)]
         self.resize_data: Callable[[Any, Iterable[Any]], Any] = lambda own, _: own
         self.finish_data: Callable[[Any, Any], Any] = lambda own, _: own
+        # The loss at which this launch aims.
+        self.target = math.inf
         self.origin: snapshots.Spilled | None = None
         self.has_stage = bool(recipe.stages)
         self.slices = slices or Slices(())
@@ -227,8 +229,8 @@ class TrainingState:
         own = {name: part.state_dict() for name, part in self.own.items()}
         own["recipe"] = self._recipe.state_dict()
         facts = {"own": own, "word": word, "unsettled": self.saw_unsettled or self.awaits_script}
-        facts["unfinished"] = is_unfinished
-        return snapshots.pack(facts | self.extra.saved(0 if self.awaits_script else room))
+        notes = {"unfinished": is_unfinished, "target": self.target}
+        return snapshots.pack(facts | notes | self.extra.saved(0 if self.awaits_script else room))
 
     def pack(self, apart: bool = False) -> list[bytes]:
         return [*map(b"".join, self.lend_all(apart))]
@@ -326,6 +328,9 @@ class TrainingState:
             finished = first_part(own_parts, progress.step)["own"]
             own["data"] = self.finish_data(own["data"], finished["data"])
         progress.stopping = progress.stopping or own_part.get("word", "")
+        # Up to 0.5.0 a word did not say which target was reached.
+        if progress.stopping != "stopped" and own_part.get("target", math.inf) > self.target:
+            progress.stopping = ""
         if tree.get("interrupted") or own_part.get("interrupted"):  # Up to 0.4.0.
             _log.warning(
                 "the script was interrupted after step %d, so on rank %d what it does after that "

@@ -148,6 +148,18 @@ class Batches(Source[Batch]):
     def may_have_more(self) -> bool:
         return not self._indexed or self.more
 
+    @property
+    def is_used_up(self) -> bool:
+        return bool(self._dealt and self._tape and self._tape.is_at_end)
+
+    def keep_pace(self, position: int, micro_batches: int) -> None:
+        if self._dealt and self._tape and not self._has_share:
+            self._tape.read_past(position // (self.batch_size or 1) + micro_batches)
+
+    @property
+    def _has_share(self) -> bool:
+        return any(self._rank in row for row in self._dealing.rows)
+
     def take(self) -> tuple[Batch, int]:
         item = self._ahead.popleft()
         if self._indexed:
@@ -496,7 +508,7 @@ class Batches(Source[Batch]):
         elif self._dealing != self._even or self._is_out_of_step(position):
             batching = self._loader.batch_sampler
             self._mine = dealing.strides(batching, position, self._dealing, self._rank)
-        if not any(self._rank in row for row in self._dealing.rows):
+        if not self._has_share:
             self._mine = iter(())
         if self._indexed and self._loading:
             self._batches = self._loading.indexed(self._feed())

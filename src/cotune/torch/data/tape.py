@@ -50,6 +50,14 @@ class Tape(Iterator[Any]):
         """As in a replay."""
         self._items.extend(islice(self._order.replay(), max(item - self._end, 0)))
 
+    def read_past(self, item: int) -> None:
+        """As a loop would, and so unlike a replay."""
+        deque(islice(self, max(item + 1 - self._next, 0)), maxlen=0)
+
+    @property
+    def is_at_end(self) -> bool:
+        return self._has_ended and self._next == self._end
+
     def begin_step(self, item: int) -> None:
         """No step will go back before that item."""
         while self._first < min(item, self._next) and self._items:

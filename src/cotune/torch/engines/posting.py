@@ -283,7 +283,7 @@ class PostingTrainer:
         learner, state = self._learner, self._learner.state
         learner.replica.abstains = bool(self.doubt)
         # A stop that has ended the job is only a pause.
-        is_unheard = learner.stop_requested and not learner.has_ended
+        is_unheard = learner.asks_to_stop and not learner.has_ended
         reached: Word = "reached by latest" if learner.claims_by_latest else "reached"
         word: Word = (reached if learner.claims_target else "stopped") if is_unheard else ""
         part = state.own_part(word, is_unfinished=bool(self.doubt))

@@ -1,0 +1,60 @@
+"""A rank that is given no micro-batches for a while does not change any epoch's order."""
+
+import pytest
+import torch
+from torch.utils.data import DataLoader, IterableDataset, RandomSampler
+
+from cotune.worker.trainer import Assignment
+from tests.pytorch.emulating import SUMMED, Script, emulated
+from tests.pytorch.toys import Line
+
+SAMPLES, SIZE, STEPS = 128, 8, 32
+
+
+class Shuffling(IterableDataset):
+    def __init__(self, generator):
+        self.generator = generator
+
+    def __iter__(self):
+        return (int(torch.randint(999, (), generator=self.generator)) for _ in range(SAMPLES))
+
+
+def with_replacement(generator):
+    sampler = RandomSampler(range(SAMPLES), True, generator=generator)
+    return DataLoader(range(SAMPLES), SIZE, sampler=sampler)
+
+
+LOADERS = {
+    "generator": lambda generator: DataLoader(range(SAMPLES), SIZE, True, generator=generator),
+    "seeded by rank": lambda _: DataLoader(range(SAMPLES), SIZE, True),
+    "replacement": with_replacement,
+    "stream": lambda generator: DataLoader(Shuffling(generator), SIZE),
+}
+
+
+def samples_by_step(kind, idle_in):
+    steps = []
+
+    def loss_of(model, batch):
+        steps[-1] += batch.tolist()
+        return model(batch), len(batch)
+
+    def script(rank):
+        torch.manual_seed(rank)
+        model, loader = Line(), LOADERS[kind](torch.Generator().manual_seed(1))
+        options = {"sharded": False, "data_order": "epoch"}
+        return Script(model, torch.optim.SGD(model.parameters()), loader, loss_of, **options)
+
+    job = emulated(script, SUMMED)
+    for step in range(STEPS):
+        steps.append([])
+        for pod in job.pods:
+            pod.learner.assignment = Assignment((0, 1), (0, 2) if step in idle_in else ())
+        job.step()
+    return [*map(sorted, steps)]
+
+
+@pytest.mark.parametrize("idle_in", [range(1, 6), range(3, 8), range(5, 18)], ids=str)
+@pytest.mark.parametrize("kind", LOADERS)
+def test_every_step_has_the_samples_of_a_run_with_no_slow_rank(kind, idle_in):
+    assert samples_by_step(kind, idle_in) == samples_by_step(kind, ())
