@@ -360,6 +360,8 @@ class Learner(Generic[Batch]):
         progress.step, progress.scales_means = progress.step + 1, True
         if result.applied:
             self.buffers.adopt(offer.buffers)
+        elif tally.micro_batches and not setting.streams:
+            self.buffers.skip(offer.buffers, is_alone=self.workers == 1)
         else:
             self.buffers.undo()
         if tally.count > 0:

@@ -266,6 +266,12 @@ class OwnData(Source[None]):
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
         if state and (state["reader"] is None) != (self._reader is None):
             raise InputError("the checkpoint is of other data: only one of the two has a reader")
+        rank, workers = state["place"] if state else self._place
+        if self._reader is not None and workers == self.workers and rank != self._place[0]:
+            raise InputError(
+                f"the checkpoint lacks rank {self._place[0]}'s reader. If it is an export, copy "
+                "the rank-*.shard files from all machines"
+            )
         self._loaded = state
 
     def resized(self, own: Any, everyone: Iterable[Any]) -> Any:
@@ -280,9 +286,13 @@ class OwnData(Source[None]):
         return {**own, "reader": self._reader.resplit_state([it["reader"] for it in everyone])}
 
     def _take_up(self, saved: Mapping[str, Any], position: int) -> None:
-        if self._reader is not None:
-            self._reader.load_state_dict(deepcopy(saved["reader"]))
         states = saved["generators"]
         if saved["place"][0] != self._place[0]:  # A new rank must not draw another's batches.
             states = self._generators.branches(states, mix(self._place, position))
-        self._generators.restore(states)
+        # A state that the reader has split anew outranks the generators that it held before.
+        if is_resplit := saved["place"][1] != self.workers:
+            self._generators.restore(states)
+        if self._reader is not None:
+            self._reader.load_state_dict(deepcopy(saved["reader"]))
+        if not is_resplit:
+            self._generators.restore(states)

@@ -11,9 +11,11 @@ from torch.nn.utils import prune
 from cotune.storage.checkpoints.weights import uncompiled_name
 from cotune.torch.checkpoint.compiled import named_like, uncompiled
 from cotune.torch.tensors.buffers import ROOM_BYTES, Buffers
+from cotune.torch.tensors.notes import owner_of
 
 # Before the name of a buffer that a new process's model may lack.
 _ADDED = "added "
+_NOTES = "modules' notes"
 
 
 class ModelPart:
@@ -63,8 +65,14 @@ class PassingBuffers:
 
     def __init__(self, model: nn.Module, buffers: Buffers) -> None:
         self._model, self._dynamic, self._added = model, buffers.dynamic, buffers.updated
+        self._buffers = buffers
 
-    def state_dict(self) -> dict[str, Tensor]:
+    def state_dict(self) -> dict[str, Any]:
+        self._buffers.find_notes()
+        notes = {_path(path): its for path, its in self._buffers.notes.saved().items()}
+        return self._tensors() | ({_NOTES: notes} if notes else {})
+
+    def _tensors(self) -> dict[str, Any]:
         return {
             self._key(f"{prefix}.{name}"): buffer
             for prefix, module in self._model.named_modules()
@@ -79,7 +87,19 @@ class PassingBuffers:
     def _may_differ(self, prefix: str, name: str, buffer: Tensor) -> bool:
         return f"{prefix}.{name}".removeprefix(".") in self._dynamic and buffer.nbytes <= ROOM_BYTES
 
-    def load_state_dict(self, saved: Mapping[str, Tensor]) -> None:
+    def load_state_dict(self, saved: Mapping[str, Any]) -> None:
+        self._buffers.find_notes()
+        notes = (tensors := dict(saved)).pop(_NOTES, {})
+        unloaded = {*map(owner_of, self._load_tensors(tensors))}
+        self._buffers.find_notes(was_loaded=True)  # A module may have been given its first buffer.
+        paths = {path: _path(path) for path, _ in self._model.named_modules()}
+        self._buffers.notes.load(
+            {path: notes[plain] for path, plain in paths.items() if plain in notes},
+            without={path for path, plain in paths.items() if plain in unloaded},
+        )
+
+    def _load_tensors(self, saved: Mapping[str, Tensor]) -> set[str]:
+        """Returns the names of those that the model has no place for."""
         added = [_path(name) for name in saved if name.startswith(_ADDED)]
         saved = {_path(name): value for name, value in saved.items()}
         for path, (prefix, module) in product(added, self._model.named_modules()):
@@ -88,12 +108,15 @@ class PassingBuffers:
                 self._added.add(f"{prefix}.{name}".removeprefix("."))
                 if getattr(module, name, None) is None:
                     module.register_buffer(name, saved[path].clone(), persistent=False)
+        unloaded = set(saved)
         for key, buffer in self._model.named_buffers(remove_duplicate=False):
             name = _path(key)
             # One of another size is a cache, which its module fills again.
             fits = name in saved and saved[name].shape == buffer.shape
             if fits and not torch.equal(buffer, saved[name].to(buffer.dtype)):
                 buffer.detach().copy_(saved[name])
+            unloaded -= {name} if fits else set()
+        return unloaded
 
 
 def _path(name: str) -> str:

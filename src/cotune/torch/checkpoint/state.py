@@ -21,8 +21,10 @@ from cotune.torch.checkpoint.pod_shards import PodShards
 from cotune.torch.checkpoint.recipe import Recipe
 from cotune.torch.checkpoint.slices import Slices
 from cotune.torch.checkpoint.spikes import SpikeDetector
+from cotune.torch.checkpoint.stale_copies import refusing_stale_copies
 from cotune.torch.checkpoint.trees import with_factories
 from cotune.torch.tensors.hashes import Hashed, Spread
+from cotune.torch.update.several import members
 from cotune.worker.core.outliers import Baseline
 from cotune.worker.trainer import Blob
 
@@ -168,7 +170,7 @@ class TrainingState:
         self.origin: snapshots.Spilled | None = None
         self.has_stage = bool(recipe.stages)
         self.slices = slices or Slices(())
-        self._recipe, self._buffers = recipe, buffers
+        self._recipe, self._buffers, self._parameters = recipe, buffers, weights
         self._shapes = sorted(tuple(each.shape) for each in weights)
         snapshots.check_storable(self._tree())
 
@@ -378,12 +380,19 @@ class TrainingState:
             if recipe:
                 self._recipe.require_same_optimizer(recipe)
             saved["optimizer"] = _with_options(saved["optimizer"], parts["optimizer"].state_dict())
-        for name in self._kept:
-            self._load(name, parts[name], saved)
+        with refusing_stale_copies(self._parameters, self._not_kept):
+            for name in self._kept:
+                self._load(name, parts[name], saved)
         self.pod_shards.land(unlanded, tree.get("latest"))
         self.average.load({})
-        self._buffers.load_state_dict(tree.get("buffers", {}))
         self._recipe.stages = [*recipe.get("stages", ()), self._recipe.stages[-1]]
+
+    def _not_kept(self) -> dict[str, object]:
+        """What holds tensors, and stays as a new stage's script has built it."""
+        found: dict[str, object] = {n: it.state_dict() for n, it in self.scripts_objects().items()}
+        attributes = map(vars, members(self._recipe.schedule.optimizer))
+        found["optimizer"] = self._parts["optimizer"].state_dict(), *attributes
+        return {name: it for name, it in found.items() if name not in self._kept}
 
     def _load(self, name: str, part: Stateful, saved: Mapping[str, Any]) -> None:
         state = saved[name]

@@ -1,7 +1,7 @@
 """Gives all workers the same buffers and frozen parameters before a forward pass, as DDP does."""
 
 from collections.abc import Iterable, Mapping
-from itertools import chain
+from itertools import chain, starmap
 from math import inf
 from operator import attrgetter, methodcaller
 from typing import NamedTuple, TypeAlias
@@ -17,7 +17,8 @@ from torch.utils.hooks import RemovableHandle
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint.trees import as_tensor
 from cotune.torch.tensors.flat import Places
-from cotune.torch.tensors.memory import address, is_flat, raw
+from cotune.torch.tensors.memory import address, is_flat, local, raw
+from cotune.torch.tensors.notes import Notes
 
 # What fits in a round's verdict, beside its tally.
 ROOM_BYTES = 768 * 1024
@@ -127,6 +128,8 @@ class Buffers:
         self._all: list[tuple[str, Tensor, _View]] = []
         self._viewed: object = None
         self._viewed_at: tuple[object, int] | None = None
+        # With the buffers as they were when it last looked.
+        self.notes, self._noted = Notes(), dict[str, Value]()
 
     def offer_all(self, untrained: Iterable[Tensor]) -> Offered:
         self.catch_up()
@@ -150,6 +153,20 @@ class Buffers:
             # A large one is copied again only if it has changed.
             is_same = len(view.data) > ROOM_BYTES and view.value(0).equals(before.get(name))
             self._before[name] = before[name] if is_same else view.value(inf)
+        self._note(self._before)
+        self.notes.begin()
+
+    def find_notes(self, was_loaded: bool = False) -> None:
+        """Between steps. What a load has changed tells nothing."""
+        self._noted = {} if was_loaded else self._noted
+        self._note(self._hashes())
+
+    def _note(self, now: dict[str, Value]) -> None:
+        before, self._noted = self._noted, now
+        self.notes.look(n for n in _differing(now, before) if now[n].shape == before[n].shape)
+
+    def _hashes(self) -> dict[str, Value]:
+        return {name: view.value(0) for name, _, view in self._all_views()}
 
     def unshared_writes(self) -> dict[str, int]:
         """The hashes of those that began this step otherwise than agreed, with no broadcast."""
@@ -287,9 +304,27 @@ class Buffers:
         """Of one of the `running_averages`."""
         return getattr(self._owner(self._first[place][0])[0], "momentum", None)
 
+    def skip(self, offered: Offered, is_alone: bool) -> None:
+        """Stock keeps what such a step wrote, but that may be NaN in running statistics."""
+        values = self._in_full(offered)
+        if is_alone:
+            values = _differing(self._hashes(), self._before)
+        if values and all(starmap(self._is_finite, values.items())):
+            self.adopt(offered)
+        else:
+            self.undo()
+
+    def _is_finite(self, name: str, value: Value) -> bool:
+        """The same on all workers, as they have compared any that was too large to send."""
+        if value.data is None and value.is_late:
+            return True
+        tensor = getattr(*self._owner(name)) if value.data is None else value.tensor()
+        return tensor.itemsize == 1 or bool(local(tensor).isfinite().all())
+
     def undo(self) -> None:
-        """A skipped step may have put NaN into running statistics."""
-        self._write({name: it for name, it in self._before.items() if not self._has_grown(name)})
+        old = {name: it for name, it in self._before.items() if not self._has_grown(name)}
+        self.notes.undo(_differing(self._hashes(), old))
+        self._write(old)
 
     def _has_grown(self, name: str) -> bool:
         """As a cache does, whose module may have noted its new length."""
@@ -325,6 +360,7 @@ class Buffers:
                     if buffer is not None:
                         first.setdefault(id(buffer), (prefix + name, buffer))
             self._named = dict(first.values())
+            self.notes.watch({prefix[:-1]: module for prefix, module in self._modules.items()})
         return self._named
 
     def _parts_now(self) -> tuple[object, object]:
@@ -411,6 +447,10 @@ def refuse_differing(names: Iterable[str]) -> InputError:
         f"{ROOM_BYTES:,} bytes of these are shared; make it from the same seed on all ranks, or "
         "keep it as a plain attribute if each needs its own"
     )
+
+
+def _differing(now: Mapping[str, Value], before: Mapping[str, Value]) -> dict[str, Value]:
+    return {name: it for name, it in now.items() if it.digest != before.get(name, it).digest}
 
 
 def _is_unsent(value: Value | bytes) -> bool:

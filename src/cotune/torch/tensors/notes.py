@@ -1,0 +1,108 @@
+"""The plain attributes in which modules note what their buffers hold, such as a cache's length.
+
+A buffer that went back without its note would stay empty for good. So a note is any number or
+tensor that changes along with a buffer of its module, and it goes wherever that buffer does.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+from typing import Any
+
+from torch import Tensor, nn
+from torch.nn.modules.batchnorm import _NormBase
+
+_ABSENT = object()
+_Attributes = dict[str, Any]
+
+
+class Notes:
+    """Modules go by their paths, and buffers by their names in the model."""
+
+    def __init__(self) -> None:
+        # Those that have buffers, or hold one that does.
+        self._modules: dict[str, nn.Module] = {}
+        # Their attributes when the buffers were last read; and with their buffers as a step began.
+        self._seen: dict[str, _Attributes] = {}
+        self._before: dict[str, tuple[_Attributes, _Attributes]] = {}
+        # The notes that have been found, as they were until then.
+        self._first: dict[str, _Attributes] = {}
+
+    def watch(self, modules: Mapping[str, nn.Module]) -> None:
+        owners = (at for at, it in modules.items() if it._buffers and not isinstance(it, _NormBase))
+        self._modules = {path: modules[path] for path in _holders(f"{at}." for at in owners)}
+
+    def look(self, changed: Iterable[str]) -> None:
+        """These buffers have, since the last call."""
+        for path in {*map(owner_of, changed)} & self._seen.keys() & self._modules.keys():
+            if found := _changes(self._seen[path], self._modules[path]):
+                self._first[path] = found | self._first.get(path, {})
+        self._seen = {path: vars(it).copy() for path, it in self._modules.items()}
+
+    def begin(self) -> None:
+        """Just after a `look`."""
+        modules = self._modules.items()
+        self._before = {path: (self._seen[path], dict(it._buffers.items())) for path, it in modules}
+
+    def undo(self, changed: Iterable[str]) -> None:
+        """Before these buffers get the values back that they had at `begin`."""
+        for path in _holders(changed) & self._before.keys() & self._modules.keys():
+            module, (attributes, buffers) = self._modules[path], self._before[path]
+            _set(module, _changes(attributes, module))
+            for name, new in [*module._buffers.items()]:  # It may be one that the module keeps too.
+                old = buffers.get(name)
+                if old is not None and new is not None and old.shape == new.shape:
+                    module._buffers[name] = old
+
+    def saved(self) -> dict[str, _Attributes | None]:
+        """None stands for a module that keeps more than numbers, and so is left alone."""
+        found: dict[str, _Attributes | None] = {}
+        for path in sorted(self._first.keys() & self._modules.keys()):
+            held = vars(self._modules[path])
+            notes = {name: held[name] for name in sorted(self._first[path]) if name in held}
+            found[path] = notes if all(map(_is_number, notes.values())) else None
+        return found
+
+    def load(self, saved: Mapping[str, _Attributes | None], without: Collection[str]) -> None:
+        for path in (self._first.keys() | saved.keys()) & self._modules.keys():
+            if path not in without and (notes := saved.get(path, {})) is not None:
+                module = self._modules[path]
+                first = {name: vars(module).get(name, _ABSENT) for name in notes}
+                self._first[path] = first | self._first.get(path, {})
+                _set(module, self._first[path] | notes)
+        self.look(())
+
+
+def owner_of(name: str) -> str:
+    return name.rpartition(".")[0]
+
+
+def _holders(names: Iterable[str]) -> set[str]:
+    owners = {*map(owner_of, names)}
+    return owners | _holders(owners - {""}) if owners else owners
+
+
+def _changes(old: _Attributes, module: nn.Module) -> _Attributes:
+    """With their old values."""
+    new = vars(module)
+    names = (old.keys() | new.keys()) - {"training"}
+    pairs = ((name, old.get(name, _ABSENT), new.get(name, _ABSENT)) for name in names)
+    return {n: was for n, was, now in pairs if was is not now and _is_note(was) and _is_note(now)}
+
+
+def _set(module: nn.Module, attributes: _Attributes) -> None:
+    for name, value in attributes.items():
+        if value is _ABSENT:
+            vars(module).pop(name, None)
+        else:
+            vars(module)[name] = value
+
+
+def _is_note(value: object) -> bool:
+    return value is _ABSENT or isinstance(value, Tensor) or _is_number(value)
+
+
+def _is_number(value: object) -> bool:
+    if isinstance(value, Tensor):
+        return type(value) is Tensor and not (value.ndim or value.requires_grad)
+    if isinstance(value, tuple):
+        return all(map(_is_number, value))
+    return value is None or type(value) in (bool, int, float)

@@ -1,0 +1,90 @@
+"""A module notes in a plain number what its buffer holds. The two must never part."""
+
+import math
+
+import pytest
+import torch
+from torch import nn
+
+from cotune.torch import Session
+from cotune.torch.checkpoint import snapshots
+from cotune.torch.tensors.buffers import Buffers
+from tests.pytorch.launching import Launcher
+
+
+class Table(nn.Linear):
+    def __init__(self):
+        super().__init__(2, 1)
+        self.register_buffer("table", torch.zeros(4), persistent=False)
+        self.filled, self.temperature = 0, 1.0
+
+    def forward(self, length, factor=1.0):
+        if length > self.filled:
+            self.table[:length], self.filled = length, length
+        return super().forward(self.table[:2] * factor).sum()
+
+
+def session_of(model, steps, **options):
+    return Session(model, torch.optim.SGD(model.parameters(), 0.1), max_steps=steps, **options)
+
+
+def run(session, *arguments):
+    for step in session.steps():
+        for _ in step:
+            (loss := session.model(*arguments)).backward()
+            step.record(loss)
+        step.commit()
+
+
+def skipping_first():
+    model, norm = Table(), nn.BatchNorm1d(1, affine=False)
+    model.norm = norm
+    for number, step in enumerate(session_of(model, 2).steps()):
+        for _ in step:
+            norm(torch.ones(2, 1))
+            ((loss := model(2)) * (1 if number else math.inf)).backward()
+            step.record(loss)
+        step.commit()
+    return model.table.tolist(), int(norm.num_batches_tracked)
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_skipped_step_keeps_sound_buffers_as_stock_does(tmp_path, workers):
+    found = Launcher(tmp_path, "cotune", workers).run(skipping_first)
+    assert found == [([2, 2, 0, 0], 3)] * workers
+
+
+def test_a_step_that_is_taken_back_takes_the_notes_along():
+    buffers = Buffers(model := nn.Sequential(Table()))
+    model[0](2)
+    buffers.begin()
+    model[0](3)
+    model.is_ready = True
+    buffers.undo()
+    assert (model[0].filled, model[0].table[0]) == (2, 2) and not hasattr(model, "is_ready")
+
+
+def test_and_does_not_write_into_a_buffer_that_it_had_swapped_in():
+    (buffers := Buffers(model := Table())).begin()
+    model.table = original = torch.ones(4)
+    buffers.undo()
+    assert original.all() and not model.table.any()
+
+
+def test_a_checkpoint_has_the_notes_and_no_other_number(tmp_path):
+    (session := session_of(model := Table(), 1)).export(tmp_path / "start")
+    run(session, 3)
+    session.export(tmp_path / "end")
+    (resumed := Table()).temperature = 2.0
+    run(session_of(resumed, 2, resume=tmp_path / "end"), 2)
+    assert (resumed.table[0], resumed.temperature) == (3, 2.0)
+    session._learner.restore(snapshots.read_folder(tmp_path / "start"))
+    assert (model.table[0], model.filled) == (0, 0)
+
+
+def test_a_new_stage_keeps_the_buffers_that_its_script_computes(tmp_path):
+    run(session := session_of(Table(), 1), 3)
+    session.export(tmp_path)
+    (model := Table()).table += 7
+    run(session_of(model, 1, resume=tmp_path, stage="long"), 0)
+    assert (model.table[0], model.filled) == (7, 0)
