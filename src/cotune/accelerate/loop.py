@@ -177,6 +177,8 @@ class Loop:
             self._arrive(job)
         if self._open_step:
             job.buffers.undo()
+            if job.progress.position:  # Its batches do not come again, so what they wrote stays.
+                job.holding.release()
         if job.progress.position and not job.progress.finished:
             self._place.say("left")
         self._done = job.holding.held if job.boundary.is_done else None
@@ -246,6 +248,7 @@ class Loop:
         self.job.backward(loss / own, weight, loss.item(), count=1)
         if self._step.has_more:
             return
+        self.job.holding.note_writes()
         if self._update.enter_context(self._step.update()):
             self._unstepped = [each.optimizer for each in self._accelerator._optimizers]
         else:
@@ -381,6 +384,7 @@ class Loop:
         # As under the stock accelerator, an epoch's short last step has a smaller gradient.
         left = (job.data.per_epoch or math.inf) - job.batches_done // own * own
         weight = len(step.peek(own)) if step.is_own else int(min(own, left))
+        job.holding.begin_step(step.setting.streams)
         for batch in step:
             self._weight, self._accelerator.sync_gradients = weight, not step.has_more
             self.loader.end_of_dataloader = not (step.has_more or job.data.more)
@@ -392,6 +396,12 @@ class Loop:
             job.refuse_changes()
         if not step.committed:  # This worker had no batch.
             raise CotuneError("all workers must have as many batches: leave even_batches on")
+        self._end_step(job)
+
+    def _end_step(self, job: TrainerAdapter) -> None:
+        """The script has run its code for the step's batches, and will again if it was aborted."""
+        if self._step and self._step.result.outcome == "aborted":
+            job.holding.take_back_step()
         self._step = None
 
     def _replay(

@@ -72,12 +72,12 @@ class Holding:
         # The parts that hold themselves back.
         self.frozen: list[str] = []
         learner.state.wrap_parts(self._wrap)
+        learner.state.own["untrained"] = self.untrained
 
     def add_trainer(self, own: Mapping[str, Stateful]) -> None:
         saved = self._learner.state.own
         saved |= {name: self._wrap(f"own {name}", it) for name, it in own.items()}
-        saved |= {"untrained": self.untrained, "weights written": self._trained}
-        saved |= {"optimizer written": self._optimizer_state}
+        saved |= {"weights written": self._trained, "optimizer written": self._optimizer_state}
         self.frozen += (f"own {name}" for name in own)
 
     def _wrap(self, name: str, part: Stateful) -> Stateful:
@@ -180,6 +180,22 @@ class Holding:
         options = copied(swap_options(self._optimizer))
         self.hold(now := Copies(states, self._as_they_are(weights), options))
         self._undo, self._has_begun = now, True
+
+    def begin_passes(self) -> None:
+        """Where no trainer has begun the step. A forward pass may move a frozen teacher."""
+        self._holds()
+        if self.untrained.weights and not self._undo.options:
+            self._look()
+            self.hold(now := Copies(weights=_copies(self.untrained.weights * self.untrained.moves)))
+            options = copied(swap_options(self._optimizer))
+            self._undo, self._has_begun = replace(now, options=options), True
+
+    def take_back_passes(self) -> None:
+        """They were aborted. What the script does until it begins them again is its own affair."""
+        self._holds()
+        if self._undo.options:
+            self.take_back_step()
+            self.release()
 
     def note_writes(self) -> None:
         """Just before a commit. What this step has written is copied before each later one."""

@@ -361,6 +361,8 @@ class Session(Generic[Batch]):
     def on_commit(self, result: StepResult) -> None:
         learner = self._learner
         learner.gauges.setting = result.setting
+        if result.outcome == "aborted" and not self.is_hosted:
+            self.holding.take_back_passes()
         if result.applied and learner.leads and learner.goal.reached_target(self.progress):
             self._note_target_reached()
 

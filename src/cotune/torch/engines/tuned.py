@@ -193,6 +193,7 @@ class Tuned(Engine):
         return self._script.is_in_job
 
     def begin(self, setting: Setting) -> None:
+        self._holding.begin_passes()
         self._trainer.is_in_step = True
         self._reach(Phase.COMPUTING)
         if setting.streams:

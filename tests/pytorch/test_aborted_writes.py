@@ -1,0 +1,111 @@
+"""A signal inside a step, or in the evaluation after one, must not change where a job ends."""
+
+import os
+import signal
+import time
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.utils.data import DataLoader
+
+from cotune.torch import Session
+from tests.pytorch.killing import on_cluster
+from tests.pytorch.launching import Launcher
+from tests.pytorch.toys import weights
+
+
+class Pair(nn.Module):
+    """Its forward pass moves a frozen key, as MoCo's does."""
+
+    def __init__(self):
+        super().__init__()
+        self.query, self.key = nn.Parameter(torch.ones(2)), nn.Parameter(torch.zeros(2), False)
+
+    def forward(self):
+        self.key.data.lerp_(self.query.data, 0.1)
+        return (self.query - self.key).square().sum()
+
+
+def preempt(step):
+    os.kill(os.getpid(), signal.SIGTERM)
+    while not step.is_aborted:
+        time.sleep(0.01)
+
+
+def in_a_session(stop):
+    model = Pair()
+    session = Session(model, torch.optim.SGD([model.query], 0.1), max_steps=8)
+    for step in session.steps():
+        for _ in step:
+            (loss := model()).backward()
+            step.record(loss)
+            if session.own_steps == stop:
+                preempt(step)
+        step.commit()
+    return weights(model)
+
+
+def under_accelerate(stop):
+    from tests.pytorch.accelerate_scripts import Counter, make_accelerator
+
+    accelerator, model = make_accelerator({"epochs": 1, "pin": (32, 1)}), Pair()
+    parts = model, torch.optim.SGD([model.query], 0.1), DataLoader(range(8))
+    model, optimizer, loader = accelerator.prepare(*parts)
+    accelerator.register_for_checkpointing(counter := Counter())
+    for _ in loader:
+        loss = model()
+        if counter.steps == stop:
+            preempt(accelerator.job.step)
+        accelerator.backward(loss)
+        optimizer.step()
+        optimizer.zero_grad()
+        counter.steps += 1
+    accelerator.end_training()
+    return [*weights(model), counter.steps]
+
+
+def evaluating(stop, isolates=True):
+    torch.manual_seed(0)
+    model = nn.Linear(2, 1)
+    session = Session(model, torch.optim.SGD(model.parameters(), 0.1), max_steps=8)
+    for step in session.steps():
+        for _ in step:
+            (loss := model(torch.rand(2)).square().sum()).backward()
+            step.record(loss)
+        step.commit()
+        session.step_done()
+        with torch.random.fork_rng(enabled=isolates):
+            for _ in DataLoader(range(2)):  # Opening it draws a seed.
+                if session.own_steps == stop:
+                    os.kill(os.getpid(), signal.SIGTERM)
+                    time.sleep(600)
+    return weights(model)
+
+
+def drawing_in_the_evaluation(stop):
+    return evaluating(stop, isolates=False)
+
+
+_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume omits those draws")
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        in_a_session,
+        under_accelerate,
+        evaluating,
+        pytest.param(drawing_in_the_evaluation, marks=_OPEN),
+    ],
+)
+def test_a_relaunch_ends_as_an_unbroken_run(issue_ticket, tmp_path, script):
+    if script is under_accelerate:
+        pytest.importorskip("accelerate")
+    launcher = on_cluster(issue_ticket, tmp_path, 1)
+    (worker := launcher.start(0, script, 5)).process.join()
+    assert worker.process.exitcode == -signal.SIGTERM, worker.result()
+    unbroken = Launcher(tmp_path, "ddp", 1).run(script, None)
+    # It would be stopped again if it did that step a second time.
+    np.testing.assert_allclose(launcher.run(script, 4), unbroken, atol=1e-6)
