@@ -175,9 +175,10 @@ def patched_in_a_step(way):
     return found
 
 
-@pytest.mark.parametrize(("way", "patched"), [("loop", set()), ("job", {"ProcessGroup"})])
-def test_a_session_patches_nothing_and_a_job_only_seals_groups(tmp_path, way, patched):
-    assert in_pods(Launcher(tmp_path, "cotune"), 2, 1).run(patched_in_a_step, way) == [patched] * 2
+@pytest.mark.parametrize("way", ["loop", "job"])
+def test_nothing_of_pytorchs_is_patched_but_its_groups(tmp_path, way):
+    patched = in_pods(Launcher(tmp_path, "cotune"), 2, 1).run(patched_in_a_step, way)
+    assert patched == [{"ProcessGroup"}] * 2
 
 
 def summing_once(switch, is_right):
