@@ -196,7 +196,7 @@ def add_store(
     pod: Annotated[int | None, typer.Option(show_default="the pod that lists the host")] = None,
     start: Annotated[bool, typer.Option(help="Or leave that to a service manager.")] = True,
 ) -> None:
-    """Add a store node on this machine to a running cluster. Jobs use it at once."""
+    """Add a store node on this machine to a running cluster. Jobs use it from their next save."""
     import asyncio
 
     from cotune.cluster import admin, find_cluster, launcher, scaling
