@@ -8,9 +8,14 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from cotune.cluster import status
-from cotune.cluster.calls import NodeReport, Unreachable
+from cotune.cluster.calls import Excuse, NodeReport, Unreachable
 from cotune.cluster.metrics import NodeMetrics
+from cotune.cluster.room import Room
+from cotune.cluster.store.disk import Disk
+from cotune.core.tickets import Address
+from cotune.storage.checkpoints.nodes.directory import Member
 from rigs.cluster import Rig
+from tests.cluster.store.helping import in_process, synchronous, until
 
 LAYOUTS = (0, 0, 0), (0, 0, 1), (0, 0, 1, 1), (0, 0, 0, 1, 1)
 
@@ -58,3 +63,29 @@ def test_copies_that_stood_in_for_a_node_that_is_just_back_do_not_lower_it(room)
 def test_a_full_pod_leaves_none_if_each_checkpoint_needs_it(room):
     assert room((0, 0, 1, 1), [900, 900, 0, 0]) == 0
     assert room((0, 0, 1), [900, 900, 0]) == 600
+
+
+def test_two_nodes_of_one_machine_are_not_apart():
+    members = (Member(number, Address(host, number), 0) for number, host in enumerate("aab"))
+    (room := Room()).note(dict(zip(members, [900, 900, 0], strict=True)))
+    assert room.spare_bytes == 0
+
+
+@synchronous
+async def test_a_restart_between_two_polls_is_silence_and_an_override_is_not(tmp_path, monkeypatch):
+    monkeypatch.setattr(Disk, "spare_bytes", 9 * 10**8)
+    cluster = Rig(tmp_path, "store").cluster
+
+    async def polled():
+        await (metrics := NodeMetrics(cluster)).refresh()
+        return metrics.spare_store_bytes()
+
+    async with in_process(cluster, [0, 1]) as nodes:
+        for _ in "ab":
+            async with in_process(cluster, [2]):
+                await until(lambda: 2 in nodes[0]._peers.in_touch)
+                last = await polled()
+            await until(lambda: nodes[0]._peers.absent)
+        assert last == await polled() > 9 * 10**8
+        await nodes[0].answer(Excuse((2,)))
+        assert await polled() == 9 * 10**8

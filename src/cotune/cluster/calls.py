@@ -82,6 +82,8 @@ class NodeReport(Struct, frozen=True, kw_only=True):
     addresses: tuple[Address, ...] = ()
     # The other store nodes that it does not reach.
     out_of_touch: tuple[int, ...] = ()
+    # Those that it has missed, however briefly, and so may have made copies to stand in for.
+    lately_missed: frozenset[int] = frozenset()
     # A store node whose disk takes no write, and which the others therefore count as absent.
     is_broken: bool = False
 

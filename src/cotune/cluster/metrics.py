@@ -38,7 +38,9 @@ class NodeMetrics(Collector):
             (it for it in cluster.counted if it.kind == "store"),
         )
         reports = {members[node.number]: self._reports[node] for node in stores}
-        self._room.note({each: getattr(its, "spare_bytes", None) for each, its in reports.items()})
+        missed = {n for its in reports.values() for n in getattr(its, "lately_missed", ())}
+        said = {each: getattr(its, "spare_bytes", None) for each, its in reports.items()}
+        self._room.note(said | {each: None for each in said if each.number in missed})
 
     def spare_store_bytes(self) -> float | None:
         """None of the user's own S3 service, which does not say."""

@@ -236,6 +236,7 @@ class StoreNode:
             spare_bytes=disk.spare_bytes if offers_room else None,
             stores=self._membership.members,
             whole_without=peers.review.without if peers.review.is_whole else frozenset(),
+            lately_missed=peers.lately_missed,
             out_of_touch=tuple(sorted(peers.absent - peers.directory.overridden)),
         )
 

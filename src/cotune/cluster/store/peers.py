@@ -24,6 +24,8 @@ POLL_S = 0.5
 SILENCE_S = 3.0
 
 _MOST_POLLS_A_SECOND = 50
+# Longer than replicas take between their polls of the store's room.
+_LATELY_S = 20.0
 
 _log = structlog.get_logger()
 
@@ -85,8 +87,8 @@ class Peer:
         self.held: set[bytes] = set()
         self.keys: Counter[bytes] = Counter()
         self.is_in_touch = self.was_asked = False
-        # When it was last heard, and first heard in this boot.
-        self.heard_at = self.booted_at = -inf
+        # When it was last heard, first heard in this boot, and last missed.
+        self.heard_at = self.booted_at = self.missed_at = -inf
 
     def hear(self, news: News) -> None:
         self.heard_at = time.monotonic()
@@ -121,6 +123,11 @@ class Peers:
     def absent(self) -> frozenset[int]:
         """Those whose polls have failed."""
         return frozenset(n for n, its in self.all.items() if its.was_asked and not its.is_in_touch)
+
+    @property
+    def lately_missed(self) -> frozenset[int]:
+        since = time.monotonic() - _LATELY_S
+        return frozenset(n for n, its in self.all.items() if its.boot and its.missed_at > since)
 
     @property
     def awaited(self) -> frozenset[int]:
@@ -249,4 +256,4 @@ class Peers:
 def _miss(member: Member, peer: Peer, why: str) -> None:
     if peer.is_in_touch:
         _log.warning("peer_lost", peer=str(member), why=why)
-    peer.is_in_touch, peer.was_asked = False, True
+    peer.is_in_touch, peer.was_asked, peer.missed_at = False, True, time.monotonic()
