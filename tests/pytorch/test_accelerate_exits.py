@@ -53,3 +53,17 @@ def test_a_script_that_keeps_its_iterator_writes_its_last_model(runs):
     launch(runs, with_kept_iterator, runs.files, True)
     [weights, _] = runs.launcher.run(with_kept_iterator, runs.files, False)
     np.testing.assert_equal(load_file(runs.files / "model.safetensors"), weights)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells `sys.exit` from the script's end")
+def test_a_rank_that_exits_alone_does_not_wait_for_one_in_a_collective(tmp_path):
+    launcher = Launcher(tmp_path, "cotune")
+    workers = [launcher.start(rank, script, {}, [], tmp_path, 4, "exit 4 on 1") for rank in (0, 1)]
+    try:
+        while workers[0].process.is_alive() and not (tmp_path / "best.safetensors").exists():
+            workers[0].process.join(0.05)
+        workers[1].process.join(10)
+        assert not workers[1].process.is_alive()
+    finally:
+        for worker in workers:
+            worker.kill()
