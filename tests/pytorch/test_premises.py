@@ -1,8 +1,11 @@
 """A lossy setting that the owner did not name ends once the run shows that it is unsafe."""
 
+from itertools import count
+
 import pytest
 import torch
 from torch import nn
+from torch.nn.utils import clip_grad_norm_
 from torch.utils.data import DataLoader
 
 from cotune.core.harm import Doubt
@@ -84,3 +87,53 @@ def test_the_owners_word_covers_a_falling_rate(word, doubts):
 def doubts_after(steps, script):
     trained(job := emulated(script), steps)
     return job.pods[0].learner.updater.premises.doubts
+
+
+def rows_of(rank):
+    return DataLoader(torch.randn(4000, 8, generator=torch.Generator().manual_seed(rank)), 16)
+
+
+@pytest.mark.parametrize("clip", ["the job's", "a hook's", None])
+@pytest.mark.parametrize("weight", [1, 100])
+def test_a_clip_that_binds_on_rare_samples_ends_streaming(weight, clip):
+    def loss_of(model, rows):
+        return ((model(rows) - 1).square() * (rows[:, :1] > 2).mul(weight).add(1)).sum(), len(rows)
+
+    def script(rank):
+        model, limit = nn.Linear(8, 1), 1 if clip == "the job's" else None
+        given = torch.optim.Adam(model.parameters()), rows_of(rank), loss_of
+        made = Script(model, *given, max_grad_norm=limit, sharded=True)
+        if clip == "a hook's":
+            made.job._learner.updater.before_update = lambda: clip_grad_norm_(model.parameters(), 1)
+        return made
+
+    assert doubts_after(60, script) == (Doubt.UNEVEN_CLIPS,) * bool(clip and weight > 1)
+
+
+@pytest.mark.parametrize("idle", ["none", "zeros", "for good"])
+def test_a_tensor_that_comes_and_goes_ends_streaming(idle):
+    def script(rank):
+        heads, steps = nn.ModuleList(nn.Linear(8, 1) for _ in range(2)), count()
+
+        def loss_of(_, rows):
+            is_used = next(steps) < 5 if idle == "for good" else bool(rows[0, 0] > 0)
+            rare = heads[1](rows).sum() * is_used if is_used or idle == "zeros" else 0
+            return heads[0](rows).sum() + rare, len(rows)
+
+        given = torch.optim.Adam(heads.parameters()), rows_of(rank), loss_of
+        return Script(heads, *given, sharded=True)
+
+    assert doubts_after(40, script) == (Doubt.IDLE_TENSORS,) * (idle != "for good")
+
+
+@pytest.mark.parametrize("offset", [0, 10, 1000])
+def test_statistics_that_each_step_upsets_end_streaming(offset):
+    def loss_of(model, rows):
+        return (model(rows + offset) - rows.flip(0)).square().sum(), len(rows)
+
+    def script(rank):
+        model = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8))
+        given = torch.optim.Adam(model.parameters(), 3e-3), rows_of(rank), loss_of
+        return Script(model, *given, sharded=True)
+
+    assert doubts_after(60, script) == (Doubt.SWINGING_STATISTICS,) * (offset > 10)

@@ -34,6 +34,9 @@ class Doubt(StrEnum):
 
     EDITS = "its script changes the gradient's direction"
     FALLING_RATE = "its learning rate has fallen"
+    UNEVEN_CLIPS = "its pods' gradients are clipped very unequally"
+    IDLE_TENSORS = "some of its tensors have a gradient only now and then"
+    SWINGING_STATISTICS = "each step upsets its running statistics"
 
 
 def streaming_harm(bits: float, pods: float) -> float:

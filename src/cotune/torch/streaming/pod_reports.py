@@ -93,6 +93,10 @@ class Heard:
         # As a rank has used a buffer that DDP would have replaced with the lead's.
         self.is_void = bool(self.tally.micro_batches) and not are_alike
 
+    @property
+    def norms(self) -> list[float]:
+        return [*self._norms.values()]
+
     def outcome(self, skipped: StepResult, lr: float, lr_factor: float) -> StepResult:
         count, loss = (sum(self._counts[pod][field] for pod in self._norms) for field in (0, 1))
         return replace(

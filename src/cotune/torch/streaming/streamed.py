@@ -19,12 +19,13 @@ from cotune.codecs.streaming import Match, Piece, Stream, settling
 from cotune.collective import cores
 from cotune.core.configuration import Setting
 from cotune.core.gradients import Floats
+from cotune.core.harm import Doubt
 from cotune.core.measurements import Signals
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.average import gain_at
 from cotune.torch.checkpoint.pod_shards import Pods
 from cotune.torch.learner import Learner, Offer
-from cotune.torch.streaming import buffer_deltas, moments, pod_reports
+from cotune.torch.streaming import buffer_deltas, moments, pod_reports, symptoms
 from cotune.torch.streaming.counts import Counts
 from cotune.torch.streaming.metadata import UNCODED, apart, take_uncoded, uncoded, with_metadata
 from cotune.torch.streaming.pod_reports import Heard, Readings, Update
@@ -66,6 +67,8 @@ class Streamed:
         self._moments = moments.Moments(parameters, optimizer, self._sharding.pending_state)
         self._drops_told, self._is_sparse = 0, False
         self._ramps = not may_magnify_rounding(optimizer)  # Muon only lost by it.
+        self._clips, self._swings = symptoms.UnevenClips(), symptoms.SwingingStatistics()
+        self._idleness = symptoms.IdleTensors([each.numel() for each in parameters])
         saved = learner.state.pod_shards
         saved.pods, saved.unlanded = self._pods_apart, self._unlanded
         self._average = learner.state.average
@@ -117,6 +120,7 @@ class Streamed:
             offer.buffers = {}
         elif learner.leads:
             self._is_sparse = learner.statistics.is_sparse(gradients.total)
+            self._judge_update(offer)
         pieces = self._code(sending, gradients.total if update.applied else None, self._step + 1)
         return self._news(update, tally, offer), pieces
 
@@ -128,6 +132,7 @@ class Streamed:
         was_to_unite, self._will_unite = self._will_unite, needs_one_model
         if heard.is_void:
             return self._take_back(result)
+        self._judge_clips(heard)
         batch_shares = arrivals.batch_shares or arrivals.shares
         self._match.observe(heard.samples, batch_shares)
         if tally.more:  # An epoch's last step says nothing of the others.
@@ -416,6 +421,19 @@ class Streamed:
         if counts.are_uneven and not were_uneven and self._learner.leads:
             words = "the job stops streaming, as its pods' counts differ"
             _log.warning("%s: give each worker as much data, and mix it first", words)
+
+    def _judge_update(self, offer: Offer) -> None:
+        learner, premises = self._learner, self._learner.updater.premises
+        if premises.minds(Doubt.IDLE_TENSORS):
+            premises.note(Doubt.IDLE_TENSORS, self._idleness.observe(learner.gradients.total))
+        if premises.minds(doubt := Doubt.SWINGING_STATISTICS) and offer.buffers:
+            premises.note(doubt, self._swings.observe(offer.buffers, learner.buffers))
+
+    def _judge_clips(self, heard: Heard) -> None:
+        if (update := self._update) and update.applied:
+            updater = self._learner.updater
+            own = update.grad_norm, updater.clipping.factor * updater.edits.factor
+            updater.premises.note(Doubt.UNEVEN_CLIPS, self._clips.observe(heard.norms, *own))
 
     def _compared_digest(self, may_differ: bool) -> int:
         """None is compared until pods have united, as what the script wrote may differ by pod."""

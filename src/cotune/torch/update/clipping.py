@@ -16,7 +16,8 @@ FASTEST_TIGHTENING = 0.8
 class Clipping:
     def __init__(self, max_norm: float | None) -> None:
         self._max_norm = max_norm or math.inf
-        self._usual_factor = self._residual_share = 1.0
+        # What the last step's clip left of the gradient.
+        self.factor = self._usual_factor = self._residual_share = 1.0
 
     def apply(
         self, scale: Callable[[float], object], count: float, sketch: Floats, surveyed: Survey
@@ -26,7 +27,7 @@ class Clipping:
         if not (math.isfinite(total_norm) and (not len(sketch) or np.isfinite(sketch).all())):
             return math.inf
         mean_norm = true_norm(sketch, total_sketch, total_norm) / count
-        factor = min(1.0, self._max_norm / (mean_norm + EPSILON))
+        self.factor = factor = min(1.0, self._max_norm / (mean_norm + EPSILON))
         scale(factor / count)
         self._usual_factor = max(factor, FASTEST_TIGHTENING * self._usual_factor)
         self._residual_share = factor / self._usual_factor
