@@ -37,8 +37,6 @@ RATE_WINDOWS_S = 1.25 * CONTROL_INTERVAL_S, 10 * CONTROL_INTERVAL_S
 DIVERGED_AFTER_STEPS = 4
 # For a job that ends only at its target, and for any other.
 LEAST_MILD_BITS, LEAST_HARMLESS_BITS = 8, 16
-# The rungs of the cautious form that are within the safe bound.
-SAFE_RUNGS = 5.0, 2.7
 # By the number of pods.
 LEAST_HARMLESS_STREAMED = {2: 0.35, 3: 0.7}
 # A store node or a replica that missed a revocation asks the others this often.
@@ -266,8 +264,6 @@ def no_harm_by_default(job: JobRecord):
         bits, accumulation, landing = entry.setting
         pods = len(set(job.plan.pods))
         harmless = LEAST_MILD_BITS if "target_loss" in options else LEAST_HARMLESS_BITS
-        if bits in SAFE_RUNGS and options.get("tolerance"):
-            harmless = bits
         if landing:
             may_stream = "target_loss" in options or options.get("tolerance")
             harmless = LEAST_HARMLESS_STREAMED[pods] if may_stream else math.inf

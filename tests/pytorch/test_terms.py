@@ -139,7 +139,7 @@ class OwnRule(torch.optim.Optimizer):
         (torch.optim.AdamW, {"min_bits": 16}, 16),
         (torch.optim.Rprop, {}, 16),
         (OwnRule, {}, 32),
-        (OwnRule, {"tolerance": 0.02}, 1.4),
+        (OwnRule, {"tolerance": 0.02}, 16),
         (OwnRule, {"min_bits": 8}, 8),
     ],
 )

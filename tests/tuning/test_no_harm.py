@@ -191,20 +191,13 @@ def test_one_switch_makes_the_cautious_form_the_default(monkeypatch):
     assert set(Run(declared(epochs=50), CONGESTED_S).train(10)) == {Setting(SAFE_BITS, 1)}
 
 
-@pytest.mark.parametrize(
-    ("kind", "tolerance", "fewest"),
-    [
-        ("AdamW", 1e-5, 16),
-        ("AdamW", 0.002, 5),
-        ("AdamW", 0.019, 4),
-        ("SGD", 0.001, 16),
-        ("SGD", 0.01, 8),
-    ],
-)
-def test_a_small_tolerance_gets_less_noise_than_the_default(monkeypatch, kind, tolerance, fewest):
+@pytest.mark.parametrize("kind", ["AdamW", "SGD"])
+@pytest.mark.parametrize("share", [1e-5, 0.002, 0.02, 0.25])
+@pytest.mark.parametrize("term", ["tolerance", "extra_training"])
+def test_no_terms_allow_a_coded_sum(monkeypatch, kind, term, share):
     monkeypatch.setattr(torch.optim, "AdamW", getattr(torch.optim, kind))
-    spec = declared(epochs=50, tolerance=tolerance, max_local_steps=1)
-    assert min(each.bits for each in spec.offered if spec.permits(each, "evidence")) == fewest
+    spec = declared(epochs=50, max_local_steps=1, **{term: share})
+    assert min(each.bits for each in spec.offered if spec.permits(each, "evidence")) == 16
 
 
 @pytest.mark.parametrize("word", [{}, {"min_bits": 1, "epochs": 50}], ids=list)
@@ -258,8 +251,8 @@ def test_a_schedule_or_an_end_that_the_script_keeps_to_itself_keeps_the_batch_to
         ({"max_local_steps": 1, **CAUTIOUS}, SAFE_BITS, 1),
         ({"max_local_steps": 16}, 16, 1),
         ({"max_local_steps": 16, **CAUTIOUS}, SAFE_BITS, 1),
-        ({"max_local_steps": 1, "tolerance": 0.02}, 1.4, 1),
-        ({"max_local_steps": 1, "tolerance": 0.1}, 0.5, 1),
+        ({"max_local_steps": 1, "tolerance": 0.02}, 16, 1),
+        ({"max_local_steps": 1, "tolerance": 0.1}, 16, 1),
         ({"tolerance": 0}, 16, 1),
         ({"min_bits": 16}, 16, 1),
         ({"max_accumulation": 4}, 16, 4),

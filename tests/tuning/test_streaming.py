@@ -53,7 +53,7 @@ def test_with_no_monitor_a_link_is_known_to_be_slow_by_its_capacity(idle_crossin
     assert opening(None, idle_crossing_s) == first
 
 
-@pytest.mark.parametrize(("pods", "bits"), [(2, 0.35), (3, 0.7), (4, 1), (5, 1.9), (8, 1.9)])
+@pytest.mark.parametrize(("pods", "bits"), [(2, 0.35), (3, 0.7), (4, 1), (5, 16), (8, 16)])
 def test_more_pods_need_more_bits_and_too_many_stay_one_model(pods, bits):
     setting = opening(0.9, 5.0, pods)
     assert (setting.bits, setting.streams) == (bits, pods <= 4)
@@ -64,7 +64,7 @@ class Signs(torch.optim.Optimizer):
         super().__init__(parameters, {"lr": 1e-3})
 
 
-@pytest.mark.parametrize(("pods", "bits"), [(2, 0.5), (3, 1), (4, 1.9)])
+@pytest.mark.parametrize(("pods", "bits"), [(2, 0.5), (3, 1), (4, 16)])
 def test_an_optimizer_that_is_not_pytorchs_own_needs_more_bits(monkeypatch, pods, bits):
     monkeypatch.setattr(torch.optim, "AdamW", Signs)
     setting = opening(0.9, 5.0, pods)
@@ -74,7 +74,7 @@ def test_an_optimizer_that_is_not_pytorchs_own_needs_more_bits(monkeypatch, pods
 def test_the_owners_limits_bound_or_forbid_streaming_at_the_opening_too():
     assert opening(0.9, 5.0, min_bits=1, tolerance=None) == Setting(1, 1, landing="split")
     assert opening(0.9, 5.0, min_bits=8) == Setting(8, 1)
-    assert opening(0.9, 5.0, max_local_steps=1) == Setting(1.4, 1)
+    assert opening(0.9, 5.0, max_local_steps=1) == Setting(16, 1)
     assert opening(0.9, 5.0, tolerance=None) == Setting(16, 1)
     assert opening(0.9, 5.0, tolerance=None, min_bits=2.7) == Setting(SAFE_BITS, 1)
     assert opening(0.9, 5.0, tolerance=0) == Setting(16, 1)
@@ -153,7 +153,10 @@ def test_a_job_whose_pods_sum_dearly_does_not_stream(tmp_path):
 
 
 def test_only_a_job_that_ends_at_its_target_may_send_what_fits_and_not_below_its_min_bits():
-    assert declared(held_out_target=1.0).least_fitting_bits == 1 / 128
+    unasked = declared(held_out_target=1.0)
+    assert unasked.least_fitting_bits == FEWEST.bits
+    assert min(each.bits for each in unasked.offered if each.streams) == 1 / 16
+    assert declared(held_out_target=1.0, min_bits=0).least_fitting_bits == 1 / 128
     assert declared(held_out_target=1.0, min_bits=0.25).least_fitting_bits == 0.25
     assert declared(held_out_target=1.0, shuffle=False).least_fitting_bits == math.inf
     finite = declared(held_out_target=1.0, max_steps=300, tolerance=1.0)
@@ -183,7 +186,12 @@ def test_a_job_that_averages_leaves_a_quiet_link_unfilled():
 @pytest.mark.parametrize(("bits", "are_ranked"), [(0.25, False), (0.0625, True)])
 def test_only_jobs_whose_bits_cannot_yield_get_priorities(bits, are_ranked):
     offered = (EXACT, *(Setting(each, 1, landing="split") for each in (0.25, 0.0625)))
-    bench = Bench(*(spec(f"job-{n}", offered=offered, gradient_bytes=10**n) for n in (8, 10)))
+    bench = Bench(
+        *(
+            spec(f"job-{n}", offered=offered, harmless=offered, gradient_bytes=10**n)
+            for n in (8, 10)
+        )
+    )
     for view in bench.views.values():
         view.pinned = Setting(bits, 1, landing="split")
         view.current = replace(view.current, setting=view.pinned)
@@ -195,7 +203,7 @@ def test_only_jobs_whose_bits_cannot_yield_get_priorities(bits, are_ranked):
 
 def test_after_a_divergence_no_setting_is_left_whose_workers_could_send_fewer_bits():
     offered = (EXACT, *(Setting(2.0**-n, 1, landing="split") for n in range(6)))
-    student = Student(Model(), offered=offered)
+    student = Student(Model(), offered=offered, harmless=offered)
     student.train(offered[-2], steps=5)
     student.belief.restart("diverged", 0, None)
     bars = zip(student.belief.grid.settings, student.belief.outlook().ruled_out, strict=True)

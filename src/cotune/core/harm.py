@@ -4,7 +4,7 @@ from enum import StrEnum
 from math import sqrt
 from typing import NamedTuple
 
-from cotune.core.configuration import FINE_BOUND, SAFE_BITS, SAFE_BOUND, Setting
+from cotune.core.configuration import SAFE_BOUND, Setting
 
 # Whether a job with no option may take the cautious form, within its optimizer's safe bound. If
 # not, it packs floats, and the headline fleet takes over twice as long. It is off because readers
@@ -56,7 +56,7 @@ class Terms(NamedTuple):
     has_stock_optimizer: bool = True
     tolerance: float = USUAL_TOLERANCE
     extra_training: float = 0.0
-    # They also allow coarse sums. A job that can make up for harm has those on trial instead.
+    # Extra training also makes up for the coarse sums that `min_bits` or a pin allows.
     cover_sums: bool = False
     # As in `JobSpec`.
     safe_bound: float = 0.0
@@ -82,13 +82,9 @@ class Terms(NamedTuple):
         return self.extra_training and min(self.shortfall(setting), self.extra_training)
 
     def allow(self, setting: Setting) -> bool:
-        """Whether they let a job stream or code so. They say nothing of floats, or the batch."""
-        if self.is_doubted or not (
-            self._cover(setting) and (self.tolerance or self.extra_training)
-        ):
+        """Whether they let a job stream so. They allow no coded sum, and no other batch."""
+        if self.is_doubted or not (setting.streams and (self.tolerance or self.extra_training)):
             return False
-        if not setting.streams:
-            return self._is_fine_enough(setting) and self.shortfall(setting) <= self.extra_training
         are_wide = self.tolerance > USUAL_TOLERANCE or self.extra_training > 0
         most_pods = _MEASURED_PODS if are_wide else _HARMLESS_PODS
         # With nothing on time, a stiff model can collapse.
@@ -100,13 +96,6 @@ class Terms(NamedTuple):
         percents = range(round(100 * USUAL_TOLERANCE), 101)
         wider = (self._replace(tolerance=percent / 100) for percent in percents)
         return next((terms.tolerance for terms in wider if terms.allow(setting)), None)
-
-    def _is_fine_enough(self, setting: Setting) -> bool:
-        """The safe bound can cost the usual tolerance, so a smaller one needs less noise."""
-        if self.extra_training or self.tolerance >= USUAL_TOLERANCE:
-            return True
-        bound = setting.bound or SAFE_BOUND * 2 ** (SAFE_BITS - setting.bits)
-        return USUAL_TOLERANCE * (bound / (self.safe_bound or FINE_BOUND)) ** 2 <= self.tolerance
 
     def _cover(self, setting: Setting) -> bool:
         return setting.streams or (self.cover_sums and bool(setting.form))

@@ -113,7 +113,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     @property
     def least_fitting_bits(self) -> float:
         """The fewest that it may stream for good, if harm costs it only time; else infinity."""
-        streamed = (each.bits for each in self.offered if each.streams)
+        streamed = (each.bits for each in self.harmless if each.streams)
         return inf if self.finite or not self.iid_data else min(streamed, default=inf)
 
     @property

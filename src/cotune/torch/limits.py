@@ -9,11 +9,11 @@ from msgspec.structs import replace
 from cotune.codecs.ladder import RUNGS
 from cotune.core.configuration import FULL_BITS, LANDINGS, Landing, Setting
 from cotune.core.errors import InputError
-from cotune.core.harm import CAUTIOUS_BY_DEFAULT, USUAL_TOLERANCE, Doubt
+from cotune.core.harm import CAUTIOUS_BY_DEFAULT, Doubt
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, JobSpec, Mode
 
 STREAMED_BITS = (2.0, 1.0, 0.7, 0.5, 0.35, 0.25, 0.125, 0.0625)
-# Their harm to a final loss is unmeasured, so they are only for a job that ends at its target.
+# Their harm to a final loss is unmeasured, so they need `min_bits`, and a target as the only end.
 TARGET_ONLY_BITS = (0.03125, 0.015625, 0.0078125)
 Pin = tuple[float, int] | tuple[float, int, int | Landing]
 
@@ -69,7 +69,9 @@ class Limits:
         accumulations = {2**power for power in range(largest.bit_length())} | {self.accumulation}
         ways = [Setting(bits, 1) for bits in RUNGS]
         if not self._ban_on_streaming:
-            streamed = STREAMED_BITS + (() if is_finite else TARGET_ONLY_BITS)
+            streamed = STREAMED_BITS + (
+                () if is_finite or self.min_bits is None else TARGET_ONLY_BITS
+            )
             ways += [Setting(bits, 1, landing="split") for bits in streamed]
         allowed = (way for way in ways if way.bits >= least)
         return tuple(replace(way, accumulation=n) for way in allowed for n in sorted(accumulations))
@@ -88,9 +90,7 @@ class Limits:
         if self.tolerance is not None:
             spec = replace(spec, tolerance=float(self.tolerance))
         is_exact = spec.whitens and not (spec.tolerance or spec.extra_training)
-        may_code = (
-            CAUTIOUS_BY_DEFAULT if self.tolerance is None else self.tolerance >= USUAL_TOLERANCE
-        )
+        may_code = CAUTIOUS_BY_DEFAULT and self.tolerance is None
         local_steps = self.max_local_steps or 1
         return spec.vouched(self.min_bits, frees_batch, local_steps, is_exact, may_code)
 

@@ -6,6 +6,7 @@ pieces then reach every worker as parcels, and each derives the job's commit fro
 
 import asyncio
 import struct
+from collections import Counter
 from collections.abc import Iterable
 from functools import partial
 from math import inf
@@ -65,7 +66,7 @@ class Streaming:
         self._connected = False
         # The step before, if its late pieces are still to land.
         self._late: Stamp | None = None
-        self._rate, self._least_bits = BitRate(), context.spec.least_fitting_bits
+        self._rate, self._least_bits = BitRate(), inf
         # The other pods' highest strain, in the last step.
         self._elsewhere = 0.0
         self._rate_share, self._spares = 1.0, False
@@ -76,6 +77,7 @@ class Streaming:
 
     def join(self, start: Start, plan: Plan, decide: Decide | None) -> None:
         pod, self._start, self._plan, self._decide = plan.pod(self._rank), start, plan, decide
+        self._least_bits = self._context.spec.placed(Counter(plan.pod_of)).least_fitting_bits
         self._ranks, self.heads = pod.ranks, self._rank == pod.head
         self._shards = tuple(n for n in range(plan.shards) if pod.owner(n) == self._rank)
 
