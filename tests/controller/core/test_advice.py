@@ -52,10 +52,10 @@ def explained(
 def test_a_finite_job_is_told_each_option_that_would_help_even_after_its_end(capsys, ends):
     told, text = explained(capsys, ends=ends, finite=True)
     assert [(each.option, each.setting) for each in told.advice] == [
-        ("tolerance=0.1", COARSE),
+        ("min_bits=0.5", COARSE),
         ("max_accumulation=8", LARGE),
     ]
-    assert "tolerance=0.1: it could then run at 0.5 bits x1. It could raise the final" in text
+    assert "min_bits=0.5: it could then run at 0.5 bits x1. It could raise the final" in text
     assert "waiting for gradients to cross the spine, for 90% of its time" in text
 
 

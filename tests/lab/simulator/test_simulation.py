@@ -317,5 +317,7 @@ def test_a_step_of_fewer_bits_than_its_settings_is_worth_what_their_run_made(tmp
     rows = ((32, "", 100), (4, "late", 100), (1, "late", 200))
     recording = "bits,accumulation,landing,step,loss\n"
     recording += "".join(f"{bits},1,{way},1,3\n{bits},1,{way},{n},1\n" for bits, way, n in rows)
-    scenario = sample(tmp_path, recording=recording, network='fleet_cap = "200 Mb/s"')
+    scenario = sample(
+        tmp_path, recording=recording, network='fleet_cap = "200 Mb/s"', job="min_bits = 1"
+    )
     assert run_policy(scenario, "fixed:4:1:late").jobs[0].steps == pytest.approx(200, rel=0.03)

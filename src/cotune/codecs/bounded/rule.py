@@ -4,6 +4,7 @@ The choices are written in the payload, so a receiver needs none of this, and po
 journal/bounded-coder.md has the measurements.
 """
 
+from math import inf, log2
 from typing import NamedTuple
 
 import numpy as np
@@ -32,6 +33,12 @@ LIVE_POWER, LEAST_LIVE_SHARE = {Form.CAUTIOUS: 0.5, Form.BOLD: 0.75}, 1 / 16
 # Of what the factors leave. On a finer grid, too many values would lie beyond the largest level.
 FINEST_GRID = 1 / 32
 WIDEST_BOUND = {Form.CAUTIOUS: 1.0, Form.BOLD: 5.0}
+# A wide, dense matrix takes a bit at under this bound, and half as many at this much more. Where
+# scales and heads leave a narrow one fewer, a wider bound would hold back nearly all its values.
+BOLD_BOUND_AT_A_BIT, BOLD_BOUND_A_HALVING = 1.7, 0.3
+# A small matrix has too few values to spare that many at any rate. So it keeps to the first bound,
+# at which a wide one takes half a bit. One of so many values gets the second; larger, more.
+SMALL_BOLD_BOUND, MIDDLING, MIDDLING_BOLD_BOUND, BOLD_BOUND_A_DOUBLING = 1.75, 1 << 17, 2.9, 0.5
 # With more than two pods their sum is coded again: at this share of the bound, or, at a rate, in
 # so many more bits, up to twice as many.
 MERGED_BOUND_SHARE, MERGED_EXTRA_BITS = 0.5, 1.0
@@ -187,8 +194,16 @@ def choose(
         if bound > UNDAMPED_BOUND:
             choices["damping"] = DAMPING * np.fmin(last["noise"] / (last["sampled"] + 1), bounds**2)
     else:
-        _choose_bold(choices, bound * shares, measured, last)
+        widest = _widest_bold(spec.bits, measured) if spec.bits else inf
+        _choose_bold(choices, np.minimum(bound * shares, widest), measured, last)
     return choices
+
+
+def _widest_bold(bits: float, measured: Records) -> Floats:
+    doublings = np.log2(np.maximum(measured["rows"] * measured["columns"], 1) / MIDDLING)
+    by_size = np.maximum(MIDDLING_BOLD_BOUND + BOLD_BOUND_A_DOUBLING * doublings, SMALL_BOLD_BOUND)
+    by_rate = BOLD_BOUND_AT_A_BIT - BOLD_BOUND_A_HALVING * log2(bits)
+    return np.asarray(np.minimum(by_size, by_rate), np.float32)
 
 
 def _harmless_noise(likeness: Likeness, own: Swing) -> Floats:

@@ -14,7 +14,8 @@ from cotune.torch.tensors.buffers import Buffers, Offered
 # A running mean spans about so many steps. It starts from zero, so no few steps decide.
 _SPAN = 32
 # Of a step's gradient, the share that a pod's clip may weigh otherwise than the job's would.
-_MISWEIGHED = 1 / 4
+# It is half as much again as any model of the corpus shows.
+_MISWEIGHED = 1 / 8
 # A tensor comes and goes if it has woken so often, and was idle in over this share of the steps.
 _WAKINGS, _IDLE_SHARE = 4, 1 / 10
 # A batch's mean may swing by this share of the variance, which sampling gives to a batch of two.
