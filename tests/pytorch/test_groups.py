@@ -144,6 +144,23 @@ def test_a_pods_gateway_pays_for_what_all_of_its_ranks_send_to_other_pods(tmp_pa
     assert paid == [[2, 0, 2, 0, 4], [0, 1, 2, 2, 4], [0] * 5]
 
 
+def paid_towards_one_pod():
+    dist.init_process_group("gloo")
+    groups.seal_groups(Ticket(job="job", key=b"shared"))
+    groups.MESSAGE_BYTES = 0
+    paid, rank = following(pods=(0, 1, 2), gateways=(0, 1, 2)), dist.get_rank()
+    dist.gather(row := own(25_000), None if rank else [own(25_000) for _ in range(3)])
+    gathered = sum(paid)
+    for work in [dist.isend(row, 0)] if rank else [dist.irecv(row.clone(), it) for it in (1, 2)]:
+        work.wait()
+    return [round(each / row.nbytes) for each in (gathered, sum(paid) - gathered)]
+
+
+def test_pods_that_send_to_one_share_its_ceiling(tmp_path):
+    paid = Launcher(tmp_path, "cotune", WORKERS).run(paid_towards_one_pod)
+    assert paid == [[0, 0], [2, 2], [2, 2]]
+
+
 def without_a_gateway():
     dist.init_process_group("gloo")
     groups.seal_groups(Ticket(job="job", key=b"shared"))

@@ -109,7 +109,7 @@ async def adopt(cluster: Cluster, job: str, step: int | None) -> int | None:
         cluster = await with_running_stores(cluster)
         # A job never goes back past a checkpoint, so it must not get one that cannot be read.
         for shard in () if found.acknowledged else found.shards:
-            await Store(cluster.store_access(job)).get(shard)
+            await _store_of(cluster, job).get(shard)
     await _patiently(lambda: asker.command(Adopt(job, step)))
     return max((await asker.ask(Explain(job, 0, 0), Explanation)).job.checkpoints, default=None)
 
@@ -144,7 +144,7 @@ async def fork(
         raise
     except OSError as error:
         raise InputError(f"cannot write {ticket_path}: {error.strerror}") from None
-    origin, target = Store(cluster.store_access(source)), Store(cluster.store_access(name))
+    origin, target = _store_of(cluster, source), _store_of(cluster, name)
     async with _copying(cluster, source, manifest):
         copy = await target.copy_from(origin, manifest, _FORKED_GENERATION)
     await _patiently(lambda: asker.command(Seed(name, copy, manifest.own_step)))
@@ -156,7 +156,7 @@ async def export(cluster: Cluster, job: str, step: int | None, destination: Path
     try:
         if destination.exists() and (not destination.is_dir() or any(destination.iterdir())):
             raise InputError(f"{destination} exists, and is not an empty folder")
-        store = Store((await with_running_stores(cluster)).store_access(job))
+        store = _store_of(await with_running_stores(cluster), job)
         manifest = await _find(cluster, job, step)
         destination = destination.resolve()
         found = next(folder for folder in destination.parents if folder.exists())
@@ -180,6 +180,10 @@ async def export(cluster: Cluster, job: str, step: int | None, destination: Path
     except OSError as error:
         raise InputError(f"cannot write {destination}: {error.strerror}") from None
     return manifest
+
+
+def _store_of(cluster: Cluster, job: str) -> Store:
+    return Store(cluster.store_access(job), pod=cluster.own_pod)
 
 
 @contextlib.asynccontextmanager

@@ -26,6 +26,7 @@ from cotune.storage.checkpoints.nodes.directory import Member, State, merged
 from cotune.storage.ledger import LedgerAccess
 from cotune.storage.ledger.members import CERTIFICATE_NAME
 from cotune.transport.certificates import issue
+from cotune.transport.hosts import is_own_name
 
 _MAX_KEY_FILE_BYTES = 1_000_000
 # As in a shell script, an environment file or ~/.aws/credentials.
@@ -150,6 +151,13 @@ class Cluster:
     @property
     def host_pods(self) -> dict[str, int]:
         return {host: number for number, pod in enumerate(self.file.pods) for host in pod.hosts}
+
+    @property
+    def own_pod(self) -> int:
+        """That of this machine, if the file shows it."""
+        stores = ((it.address.host, it.pod) for it in self.store_members if it.pod is not None)
+        pods = {pod for host, pod in (*self.host_pods.items(), *stores) if is_own_name(host)}
+        return pods.pop() if len(pods) == 1 else ELSEWHERE
 
     @property
     def _store_endpoints(self) -> tuple[str, ...]:

@@ -50,7 +50,7 @@ class TreeExchange:
         if plan.counterparts(rank) and sys.platform != "linux":
             raise CotuneError("a job that spans pods needs Linux, for its reports on TCP")
         if (share := plan.share(rank)) is not None:
-            link = ticket.queue_s, ticket.tenants_protected
+            link = ticket.queue_s, ticket.tenants_protected, max(1, len(plan.pods) - 1)
             self.pacer = Pacer(share, ticket.control_interval, *link)
         if near := set(plan.pod(rank).machine(rank)) - {rank}:
             self._slots = Slots(near, buffers.gradient.nbytes)

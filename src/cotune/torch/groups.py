@@ -241,7 +241,10 @@ class _Sealed:
         sealed = self._seal(tensor) if is_root else _room_for(tensor)
         # Gloo's tree: counted from the root, each rank hears from the one without its top bit.
         tree = ((it - (1 << it.bit_length() - 1), it) for it in range(1, self._size))
-        links = self._crossing((a + opts.rootRank, b + opts.rootRank, 1) for a, b in tree)
+        edges = [(a + opts.rootRank, b + opts.rootRank, 1) for a, b in tree]
+        far = ((end, 1) for start, end, _ in edges if self._are_apart(start, end))
+        if links := self._crossing(edges):
+            links = max(links, self._most_entering(far))
         for [piece] in self._paid([sealed], links * len(sealed), links, len(sealed)):
             self._stock("broadcast", [piece], opts).wait()
         if not is_root:
@@ -273,10 +276,13 @@ class _Sealed:
     def alltoall(self, outputs: Tensors, inputs: Tensors, opts: Any = None) -> None:
         """Only a sender knows how much it sends, so all tell that first."""
         sends = ((self._rank, end, _sealed_bytes(each)) for end, each in enumerate(inputs))
-        told = torch.zeros(self._size, dtype=torch.int64)
-        told[self._rank] = self._crossing(sends)
+        # By rank, what it sends over the spine, and what it gets.
+        told = torch.tensor([[0] * self._size, [self._crossing([each]) for each in sends]])
+        told[0, self._rank] = told[1].sum()
         self._stock("allreduce", [told]).wait()
-        self._exchange(outputs, inputs, int(told[self._near].sum()), math.inf)
+        if (crossing := int(told[0, self._near].sum())) > _SMALL_BYTES:
+            crossing = max(crossing, self._most_entering(enumerate(told[1].tolist())))
+        self._exchange(outputs, inputs, crossing, math.inf)
 
     def all_to_all_single(
         self, output: Tensor, own: Tensor, received: list[int], sent: list[int], opts: Any = None
@@ -378,6 +384,14 @@ class _Sealed:
         ranks, size = self._ranks, self._size
         among_all = ((ranks[start % size], ranks[end % size], each) for start, end, each in sends)
         return self._limiter.crossing(self._own, among_all)
+
+    def _most_entering(self, arrivals: Iterable[tuple[int, int]]) -> int:
+        """Pods that send to one each take as long as its link needs for them all."""
+        among_all = ((self._ranks[end % self._size], size) for end, size in arrivals)
+        return self._limiter.most_entering(self._own, among_all)
+
+    def _are_apart(self, *ranks: int) -> bool:
+        return not self._limiter.shares_pod(*(self._ranks[each % self._size] for each in ranks))
 
     def _paid(
         self, sealed: Tensors, crossing: int, messages: int, size: float

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import os
 import re
-import socket
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -17,7 +16,7 @@ import xxhash
 from cotune.core.environment import is_disabled, ticket_path
 from cotune.core.errors import InputError
 from cotune.core.tickets import Address, Ticket, read_ticket
-from cotune.transport.hosts import EVERYWHERE, address_towards
+from cotune.transport.hosts import EVERYWHERE, address_towards, own_names
 from cotune.transport.uplink import locate
 from cotune.worker.placement import GRACE_S, QUORUM, Placement
 
@@ -148,8 +147,8 @@ class Launch:
     def _pod(self, ticket: Ticket) -> int:
         if "COTUNE_POD" in self.environment:
             return _number(self.environment, "COTUNE_POD")
-        host = socket.gethostname()
-        for name in (names := (host, host.partition(".")[0])):
+        host, _ = names = own_names()
+        for name in names:
             if name in ticket.host_pods:
                 return ticket.host_pods[name]
         with ThreadPoolExecutor(1) as thread:  # A notebook's own thread has a loop already.

@@ -6,6 +6,7 @@ before they have come to it. Where none takes part, a rank has only its allowanc
 
 import math
 import time
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import ClassVar
 
@@ -58,6 +59,17 @@ class RateLimiter:
             if max(rank, start, end) < len(pods) and pods[rank] == pods[start] != pods[end]
         )
 
+    def most_entering(self, rank: int, arrivals: Iterable[tuple[int, int]]) -> int:
+        """Of these bytes, each over the spine to a rank, the most that one other pod gets."""
+        by_pod = Counter[int | None]()
+        for end, size in arrivals:
+            by_pod[self.pod_of(end)] += size * (not self.shares_pod(rank, end))
+        return max(by_pod.values(), default=0)
+
+    @property
+    def other_pods(self) -> int:
+        return max(1, len(set(self._pods)) - 1)
+
     def shares_pod(self, rank: int, other: int) -> bool:
         return max(rank, other) < len(self._pods) and self._pods[rank] == self._pods[other]
 
@@ -97,9 +109,9 @@ class RateLimiter:
             _wait_for(pacer, piece)
 
     def pay_alone(self, size: int) -> None:
-        """For what no other gateway knows of."""
+        """For what no other gateway knows of, so all other pods may be sending to the same one."""
         if self._pacer:
-            self.pay(size)
+            self.pay(size * self.other_pods)
         elif size:
             _wait_for(self._allowance, size)
 

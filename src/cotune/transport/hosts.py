@@ -51,6 +51,15 @@ def is_local(host: str) -> bool:
     return True
 
 
+def own_names() -> tuple[str, str]:
+    return (host := socket.gethostname()), host.partition(".")[0]
+
+
+def is_own_name(host: str) -> bool:
+    """As `is_local`, but with no look-up, so that it may be asked of thousands."""
+    return is_local(host) if _is_numeric(host) else host in own_names()
+
+
 def _address_of(host: str) -> str:
     """IPv4 if there is one, so that those who listen and those who call make the same choice."""
     found = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)

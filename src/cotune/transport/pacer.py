@@ -60,7 +60,12 @@ class Pacer:
     """Shared by the gateway's connections and by its checkpoint uploads."""
 
     def __init__(
-        self, share: float, interval: float, buffer_s: float, protected: bool = False
+        self,
+        share: float,
+        interval: float,
+        buffer_s: float,
+        protected: bool = False,
+        other_pods: int = 1,
     ) -> None:
         # The latter is as `Ticket.tenants_protected`.
         self.share, self.protected = share, protected
@@ -68,6 +73,10 @@ class Pacer:
         self.interval = min(interval, 1.0)
         self.buffer_s = buffer_s
         self.bucket = TokenBucket(inf)
+        # For the links at the far ends. All other pods may send to one at once, so a connection
+        # pays its lane that many times over. Other sockets pay every lane, as they may end in any.
+        self.lanes: set[TokenBucket] = set()
+        self.other_pods = other_pods
         self.floor, self.priority = 0.0, share
         self.usage = Usage(RoundBytes(0))
         self._uploads = TokenBucket(inf)
@@ -75,7 +84,8 @@ class Pacer:
         self.audits: set[Callable[[float], None]] = set()
 
     def obey(self, grant: Grant) -> None:
-        self.bucket.rate = grant.ceiling * self.share
+        for bucket in self.bucket, *self.lanes:
+            bucket.rate = grant.ceiling * self.share
         self.floor = grant.floor * self.share
         self.priority = grant.priority ** (_PROTECTED_POWER if self.protected else 1) * self.share
 
@@ -95,10 +105,14 @@ class Pacer:
         """The most that should be written at once under the present grant."""
         return int(min(self.burst_bytes, LARGEST_WRITE))
 
+    @property
+    def lane_quantum(self) -> int:
+        return int(min(max(_SMALLEST_WRITE, self.burst_bytes / self.other_pods), LARGEST_WRITE))
+
     def book(self, size: int) -> float:
         """For a socket of another thread's. Returns the time from which it may write that much."""
-        now = time.monotonic()
-        return max(bucket.take(wire_bytes(size), now) for bucket in (self._uploads, self.bucket))
+        now, buckets = time.monotonic(), (self._uploads, self.bucket, *self.lanes)
+        return max(bucket.take(wire_bytes(size), now) for bucket in buckets)
 
     def charge(self, sent_bytes: int) -> None:
         """For packets that could not wait, headers included."""
@@ -108,7 +122,7 @@ class Pacer:
         """Wait until `size` bytes may be written to some other socket that crosses the spine."""
         while size > 0:
             piece = min(size, bulk_quantum(self.burst_bytes))
-            for bucket in self._uploads, self.bucket:
+            for buckets in [self._uploads], [self.bucket, *self.lanes]:
                 now = time.monotonic()
-                await asyncio.sleep(bucket.take(wire_bytes(piece), now) - now)
+                await asyncio.sleep(max(it.take(wire_bytes(piece), now) for it in buckets) - now)
             size -= piece

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from cotune.transport import tcp
 from cotune.transport.pacer import BURST_SHARE, Pacer, wire_bytes
-from cotune.transport.pacing import YieldingWindow, insistence
+from cotune.transport.pacing import TokenBucket, YieldingWindow, insistence
 
 # How often the kernel's own counts are read while there is traffic.
 _AUDIT_S = 0.01
@@ -38,6 +38,9 @@ class Throttle:
     def __init__(self, sock: socket.socket, pacer: Pacer, wake: Callable[[], None]) -> None:
         self._socket, self._pacer, self._wake = sock, pacer, wake
         self._timer: asyncio.TimerHandle | None = None
+        self._lane = TokenBucket(pacer.bucket.rate if pacer.other_pods > 1 else inf)
+        if pacer.other_pods > 1:
+            pacer.lanes.add(self._lane)
         tcp.stamp_acknowledgements(sock)
         # From zero, so that the first audit charges for the handshake.
         self._counts = tcp.info(sock)._replace(packets=0, payload_bytes=0)
@@ -61,13 +64,15 @@ class Throttle:
         """How many of `waiting` bytes to write now; then call `wrote`."""
         now = time.monotonic()
         self._waiting_since = self._waiting_since or now
-        if self._paid is None or self._paid[0] > self._pacer.quantum:
+        if self._paid is None or self._paid[0] > self._pacer.lane_quantum:
             # What was paid for under a grant that has since been cut is forfeit.
             self._paid = None
             opens_at = self._opens_at(waiting, now)
             if opens_at > now:
                 return self._wait(min(opens_at - now, self._patience(now)))
-            self._paid = self._pay(min(waiting, self._window.quantum, self._pacer.quantum), now)
+            self._paid = self._pay(
+                min(waiting, self._window.quantum, self._pacer.lane_quantum), now
+            )
         size, leaves_at = self._paid
         return size if leaves_at <= now else self._wait(leaves_at - now)
 
@@ -113,6 +118,7 @@ class Throttle:
 
     def close(self) -> None:
         self._pacer.audits.discard(self._audit)
+        self._pacer.lanes.discard(self._lane)
         self._stop_waiting()
 
     def _stop_waiting(self) -> None:
@@ -130,7 +136,7 @@ class Throttle:
             return inf
         # A single packet, such as a vote, has no effect on the queue worth waiting for.
         opens_at = self._window.opens_at(in_flight) if waiting > self._segment else now
-        if opens_at > now or self._window.quantum < min(waiting, self._pacer.quantum):
+        if opens_at > now or self._window.quantum < min(waiting, self._pacer.lane_quantum):
             self._held_back_at = now
         return opens_at
 
@@ -141,7 +147,8 @@ class Throttle:
         # A stalled connection pays for nothing new, but its retransmissions must hold up the rest.
         for audit in {self._audit, *self._pacer.audits}:
             audit(now)
-        leaves_at = self._pacer.bucket.take(wire_bytes(size, self._counts.segment), now)
+        pacer, sent = self._pacer, wire_bytes(size, self._counts.segment)
+        leaves_at = max(pacer.bucket.take(sent, now), self._lane.take(sent * pacer.other_pods, now))
         if leaves_at > now:
             self._pacer.usage.capped.cover(now, leaves_at)
         return size, leaves_at
@@ -156,6 +163,7 @@ class Throttle:
         sent = counts.payload_bytes - before.payload_bytes + headers
         extra, self._charged = max(0, sent - self._charged), max(0, self._charged - sent)
         self._pacer.bucket.repay(extra, now, self._pacer.interval)
+        self._lane.repay(extra * self._pacer.other_pods, now, self._pacer.interval)
         self._pacer.usage.sent_bytes += max(0, sent - self._counted)
         self._counted = max(0, self._counted - sent)
         if counts.retransmissions != before.retransmissions:
@@ -182,7 +190,7 @@ class Throttle:
         if not self._writes:
             self._pacer.audits.discard(self._audit)
         # The peer may delay the acknowledgement of a lone packet, so that says little.
-        if last is None or size <= min(self._segment, self._pacer.quantum // 2):
+        if last is None or size <= min(self._segment, self._pacer.lane_quantum // 2):
             return
         if stamped_at is None or size >= _MANY_BYTES:
             rtt = tcp.info(self._socket).rtt

@@ -11,6 +11,7 @@ import pytest
 from cotune.cluster import create_cluster, status
 from cotune.cluster.calls import NodeReport
 from cotune.cluster.store import direct, repair, transfers
+from cotune.cluster.store.caps import Route
 from cotune.cluster.store.disk import Disk
 from cotune.core.entries import Manifest
 from cotune.storage.checkpoints import NeedsGrant, Store, StoreError, StoreFull, hedging
@@ -43,7 +44,7 @@ def crossed(monkeypatch):
     write, counted = Wire.write, Counting()
 
     async def counting(wire, data, pacer=None):
-        if isinstance(pacer, transfers.Pacer):
+        if isinstance(pacer, Route):
             assert wire._throttle
             counted.spent += len(data)
         await write(wire, data, pacer)

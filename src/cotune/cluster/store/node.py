@@ -10,6 +10,7 @@ import structlog
 from cotune.cluster.calls import Excuse, NodeReport, NodeState, Request, TellMembers
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.store import peers
+from cotune.cluster.store.caps import store_caps
 from cotune.cluster.store.disk import Disk
 from cotune.cluster.store.membership import Membership
 from cotune.cluster.store.migration import GetBlock, GetCatalog, Migration
@@ -71,7 +72,8 @@ class StoreNode:
         identity = KEEPER, cluster.credentials(KEEPER)
         poller = Caller(*identity, 0, dial_s=peers.SILENCE_S)
         copier = Caller(*identity, cluster.file.fleet.dscp, _COPY_SILENCE_S)
-        self._peers = Peers(self._membership, disk, poller, cluster.ticket("").queue_s)
+        capped = frozenset(store_caps(cluster.file.pods))
+        self._peers = Peers(self._membership, disk, poller, cluster.ticket("").queue_s, capped)
         self._transfers = Transfers(disk, self._peers, copier, cluster.file.pods)
         self._repair = Repair(disk, self._peers, self._transfers)
         self._migration = Migration(disk, self._peers, self._transfers.turns, copier)

@@ -106,7 +106,15 @@ class Peer:
 
 
 class Peers:
-    def __init__(self, membership: Membership, disk: Disk, caller: Caller, buffer_s: float) -> None:
+    def __init__(
+        self,
+        membership: Membership,
+        disk: Disk,
+        caller: Caller,
+        buffer_s: float,
+        capped: frozenset[int],
+    ) -> None:
+        self._capped = capped
         self.membership, self._disk, self._caller = membership, disk, caller
         self._buffer_s, self._boot = buffer_s, 1 + secrets.randbits(62)
         self.all: dict[int, Peer] = {}
@@ -167,7 +175,8 @@ class Peers:
         standings, excused = self.standings, (self.membership.overridden, self._covered)
         unfit = self.absent.union(number for number, its in standings.items() if its.is_unfit)
         spare = {number: its.spare_bytes for number, its in standings.items()}
-        return Directory(self.membership.members, unfit, *excused, self._buffer_s, spare)
+        members = self.membership.members
+        return Directory(members, unfit, *excused, self._buffer_s, spare, self._capped)
 
     def holders(self, its: bytes) -> list[Member]:
         """Of an object, among this node and those that it reaches, unless they are leaving."""

@@ -3,17 +3,16 @@
 import asyncio
 import contextlib
 import time
-from collections import Counter
 from collections.abc import AsyncGenerator
 from math import inf
 from pathlib import Path
 
 from cotune.cluster.schema import PodTable
 from cotune.cluster.store import direct
+from cotune.cluster.store.caps import Caps
 from cotune.cluster.store.disk import Disk
 from cotune.cluster.store.peers import Peers
 from cotune.cluster.store.turns import Turn, Turns
-from cotune.core.configuration import Grant
 from cotune.storage.checkpoints.failures import Corrupt, Failure, Full
 from cotune.storage.checkpoints.hedging import Progress
 from cotune.storage.checkpoints.nodes.calls import AtTarget, Caller, beside
@@ -37,8 +36,6 @@ MIRROR_PATIENCE_S = 5.0
 
 _MIRROR_KEPT_S = 600.0
 _POLL_S = 0.05
-# On a link that tenants keep full, a pod's nodes together take this much of its `min_share`.
-_PART_OF_MIN_SHARE = 0.25
 
 
 class Activity:
@@ -58,15 +55,8 @@ class Transfers:
     def __init__(
         self, disk: Disk, peers: Peers, caller: Caller, pods: tuple[PodTable, ...]
     ) -> None:
-        self._disk, self._peers, self._caller, self._pods = (
-            disk,
-            peers,
-            caller,
-            dict(enumerate(pods)),
-        )
+        self._disk, self._peers, self._caller, self._caps = disk, peers, caller, Caps(peers, pods)
         self.turns, self._buffer_s = Turns(), peers.directory.buffer_s
-        # Of all that this node sends over the spine, unless a job's grant pays.
-        self._pacer = Pacer(1.0, 1.0, self._buffer_s)
         self._mirrors: dict[tuple[object, ...], tuple[Path, float]] = {}
         # The mirrors that are on their way, with their buckets; and by bucket, when one last ended.
         self._mirroring: dict[Wire, tuple[str, Activity]] = {}
@@ -87,7 +77,9 @@ class Transfers:
                 if request.has_mirror:
                     await self._await_mirror(described, activity.progress)
                 if not await self._find_same_bytes(described, draft, turn):
-                    await self._receive(wire, described, draft, activity, is_record)
+                    pod = request.unbooked_from
+                    pacer = None if pod is None else self._caps.coming_from(pod)
+                    await self._receive(wire, described, draft, activity, is_record, pacer)
                 await disk.keep(draft, described)
 
     async def get(self, wire: Wire, request: Get, activity: Activity) -> None:
@@ -98,7 +90,7 @@ class Transfers:
         stop = min(request.stop, described.size)
         start, pacer = min(request.start, stop), None
         if request.crosses_spine:
-            pacer = self._spine_pacer() if request.floor is None else None
+            pacer = self._caps.towards(request.pod) if request.floor is None else None
             wire.yield_to_tenants(self._buffer_s, pacer.floor if pacer else request.floor or 0.0)
         paid, sent, is_paid = inf if request.floor is None else 0, 0, asyncio.Event()
         wire.silence_s = inf
@@ -144,7 +136,7 @@ class Transfers:
             self._disk.check_wanted(described)
             raise Failure("it no longer has its copy")
         crosses = target.may_meet_tenants(own.pod)
-        pacer, own_failure = self._spine_pacer() if crosses else None, None
+        pacer, own_failure = self._caps.towards(target.pod) if crosses else None, None
 
         async def write(wire: Wire) -> None:
             nonlocal own_failure
@@ -174,7 +166,13 @@ class Transfers:
         await self._disk.remove_files(*(self._mirrors.pop(content)[0] for content in old))
 
     async def _receive(
-        self, wire: Wire, described: Object, draft: Path, activity: Activity, is_record: bool
+        self,
+        wire: Wire,
+        described: Object,
+        draft: Path,
+        activity: Activity,
+        is_record: bool,
+        pacer: Pacer | None = None,
     ) -> None:
         progress, turn = activity.progress, activity.turn
         assert turn
@@ -186,13 +184,15 @@ class Transfers:
 
         async def source(room: memoryview) -> int:
             if not progress.moved:  # Only now has it been given its room.
-                await wire.send(Go(described.size))
+                await wire.send(Go(described.size, pacer.bucket.rate if pacer else inf))
             if not (count := await wire.receive(None, room[:FRAME_BYTES])):
                 raise ConnectionError("it sent no data")
+            if pacer:  # Each caller keeps to that rate, but there may be many.
+                await pacer.spend(count)
             return counted(count)
 
         def take(room: memoryview) -> int:
-            return counted(wire.take(room[:FRAME_BYTES]))
+            return 0 if pacer else counted(wire.take(room[:FRAME_BYTES]))
 
         self._check_room(described, is_record)
         await turn.take()
@@ -246,22 +246,6 @@ class Transfers:
                 break
             await asyncio.sleep(_POLL_S)
         progress.is_queued = False
-
-    def _spine_pacer(self) -> Pacer:
-        """A pod's nodes share its link equally. So do all others that of a pod with a cap."""
-        own = self._peers.membership.own.pod
-        nodes = Counter(member.pod for member in self._peers.directory.present)
-        inside, links = max(1, nodes[own]), self._pods
-        ceilings = [
-            cap / max(1, inside if pod == own else nodes.total() - nodes[pod])
-            for pod, link in links.items()
-            if (cap := link.store_cap or link.fleet_cap) and nodes[pod]
-        ]
-        through = [links[own]] if own in links else links.values()
-        floor = min(_PART_OF_MIN_SHARE * link.min_share * link.spine for link in through) / inside
-        ceiling = min(ceilings, default=inf)
-        self._pacer.obey(Grant(ceiling, min(floor, ceiling)))
-        return self._pacer
 
 
 def _content(described: Object) -> tuple[object, ...]:

@@ -38,6 +38,10 @@ class Progress:
         """How long it has waited for the grant."""
         return self._paced_s + max(0.0, time.monotonic() - self._paying_since)
 
+    @property
+    def is_silent(self) -> bool:
+        return time.monotonic() - self.heard_at() > REVIEW_S
+
     def advance(self, nbytes: int) -> None:
         self.moved, self.heard_at = self.moved + nbytes, partial(float, time.monotonic())
 
@@ -85,7 +89,7 @@ class _Runner(Generic[T]):
 
     @property
     def is_silent(self) -> bool:
-        return time.monotonic() - self.progress.heard_at() > REVIEW_S
+        return self.progress.is_silent
 
     @property
     def needs_s(self) -> float:

@@ -76,7 +76,8 @@ class Caller:
         pacer: Pacer | None = None,
     ) -> None:
         async with self._call(node, request, progress, pacer) as wire:
-            if isinstance(await _answer(wire, Go | Done, progress), Go):
+            if isinstance(go := await _answer(wire, Go | Done, progress), Go):
+                wire.ceiling = go.ceiling
                 await beside(_answer(wire, Done, progress), write(wire))
 
     async def get(

@@ -18,7 +18,7 @@ import yarl
 from msgspec.structs import replace
 
 from cotune.core.entries import Shard
-from cotune.core.tickets import ELSEWHERE, Address, Credentials, StoreAccess
+from cotune.core.tickets import ELSEWHERE, Address, Credentials, StoreAccess, near_pods
 from cotune.storage.checkpoints.backend import Blob, SmallGrant, Upload, digest_of, new_stamp
 from cotune.storage.checkpoints.contents import SYNCED
 from cotune.storage.checkpoints.failures import (
@@ -272,6 +272,8 @@ class Nodes:
         self, node: Member, request: messages.Put, data: Blob, progress: Progress
     ) -> None:
         pacer = self._pacer_to(node, progress)
+        if self.lacks_booking(node):
+            request = replace(request, unbooked_from=self.pod)
 
         async def write(wire: Wire) -> None:
             if node.may_meet_tenants(self.pod):
@@ -288,6 +290,12 @@ class Nodes:
         if node.may_meet_tenants(self.pod):
             return False
         return not node.is_far_from(self.pod) or self.grant.outruns_disks
+
+    def lacks_booking(self, node: Member) -> bool:
+        """A capped link lies between them, and jobs book none for a pod that has its own nodes."""
+        is_capped = not self._known.directory.capped.isdisjoint((self.pod, node.pod))
+        is_booked = self._pacer and self.pod not in near_pods(self._access.pods)
+        return is_capped and not is_booked and self.pod != ELSEWHERE and node.is_far_from(self.pod)
 
     def _object(self, upload: Upload) -> Object:
         return Object(self._bucket, upload.key, upload.stamp, len(upload.data), upload.digest)
@@ -328,7 +336,7 @@ class Nodes:
         async def get(node: Member, progress: Progress) -> memoryview:
             pacer, wanted = self._pacer_to(node, progress), (self._bucket, key, start, stop, digest)
             way = node.may_meet_tenants(self.pod), pacer.floor if pacer else None
-            request = messages.Get(node.number, *wanted, *way)
+            request = messages.Get(node.number, *wanted, *way, self.pod)
             return await self._caller.get(node, request, allocate, progress, pacer)
 
         def offer(slow: Progress | None) -> Attempt[memoryview] | None:
@@ -471,10 +479,16 @@ class _Placing:
             return None
         return self._tries.attempt(target, partial(self._copy, source, target))
 
+    def _candidates(self, slow: Progress | None) -> list[Member]:
+        """A node that answers may be slow by a cap, which a rival would only share."""
+        nodes = _worth_trying(self._reachable, self._nodes.pod, slow)
+        is_heard = slow and not slow.is_silent
+        return [each for each in nodes if not (is_heard and self._nodes.lacks_booking(each))]
+
     def _offer_send(self, slow: Progress | None) -> Attempt[None] | None:
         """The best node that would do beside those that have the object, or are getting it."""
         apart, others = self._directory.are_apart, (*self._holders, *self._tries.busy)
-        nodes = _worth_trying(self._reachable, self._nodes.pod, slow)
+        nodes = self._candidates(slow)
         node = self._tries.best(
             (each for each in nodes if all(apart(each, other) for other in self._holders)),
             lambda it: (
@@ -490,8 +504,7 @@ class _Placing:
         key, mirror, failures = self._object.key, self._upload.mirror_pod, self._tries.failures
         if slow and slow.is_queued and mirror is not None:
             return None
-        others = _worth_trying(self._reachable, self._nodes.pod, slow)
-        others = [each for each in others if each not in self._tries.busy]
+        others = [each for each in self._candidates(slow) if each not in self._tries.busy]
         sources = [each for each in (*self._holders, *others) if each not in failures]
         if not (source := min(sources, key=self._sources.__getitem__, default=None)):
             return None

@@ -77,6 +77,8 @@ class Directory(Struct, frozen=True, dict=True):
     buffer_s: float = 0.01
     # What each that is in touch has room for.
     spare_bytes: dict[int, int] = {}
+    # The pods whose links have a `store_cap`.
+    capped: frozenset[int] = frozenset()
 
     def without(self, failed: Iterable[Member]) -> "Directory":
         """For a request that these have failed. A pod's only node may then be done without."""

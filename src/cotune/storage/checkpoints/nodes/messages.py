@@ -2,10 +2,12 @@
 
 import hashlib
 from enum import IntEnum
+from math import inf
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from cotune.core.tickets import ELSEWHERE
 from cotune.storage.checkpoints.failures import Failure, Final, Full, Missing
 from cotune.storage.checkpoints.nodes.directory import Directory
 
@@ -66,6 +68,8 @@ class Put(Request):
     is_mirror: bool = False
     # This is that `Put`.
     has_mirror: bool = False
+    # The caller's pod, if it sends over links on which its job may have no booking.
+    unbooked_from: int | None = None
 
 
 class Copy(Request):
@@ -87,6 +91,8 @@ class Get(Request):
     crosses_spine: bool
     # If the caller's grant pays, and so the node sends only against `Credit`: that grant's floor.
     floor: float | None
+    # The caller's.
+    pod: int = ELSEWHERE
 
 
 class List(Request):
@@ -115,6 +121,8 @@ class Busy(Struct, tag=True):
 
 class Go(Struct, tag=True):
     size: int
+    # The most bytes a second that the node takes.
+    ceiling: float = inf
 
 
 class Done(Struct, tag=True):

@@ -110,6 +110,8 @@ class Wire:
         self._may_write = asyncio.Event()
         self._writing = threading.Lock()
         self.silence_s = inf
+        # It holds from the next `yield_to_tenants`.
+        self.ceiling = inf
         self.heard_at = -inf
 
     @property
@@ -126,7 +128,7 @@ class Wire:
         if self._throttle is None:
             self._window = pacing.Pacer(1.0, 1.0, buffer_s)
             self._throttle = Throttle(self._socket, self._window, lambda: self._may_write.set())
-        self._window.obey(Grant(inf, floor))
+        self._window.obey(Grant(self.ceiling, floor))
         self._window.begin(RoundBytes(0))
 
     def close(self) -> None:
