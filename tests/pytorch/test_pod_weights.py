@@ -4,6 +4,7 @@ import pytest
 import torch
 from torch.nn.functional import cross_entropy
 
+from cotune.core.configuration import Setting
 from tests.pytorch.emulating import STREAMED, SUMMED, Script, emulated, trained
 from tests.pytorch.toys import classifier, points, weights
 
@@ -65,3 +66,39 @@ def test_a_view_from_before_the_job_shows_what_its_parameter_does_in_a_step():
     are_alike = []
     trained(emulated(script), 4)
     assert are_alike == [True] * 8
+
+
+def test_a_small_tensor_comes_to_rest_once_its_rate_is_zero():
+    def script(rank):
+        model, random = torch.nn.ParameterList([torch.ones(96), torch.ones(96)]), torch.Generator()
+        batches = [*torch.randn(200, 96, generator=random.manual_seed(rank))]
+        optimizer = torch.optim.SGD([{"params": each} for each in model])
+        return Script(model, optimizer, batches, lambda it, x: (sum(it) @ x, 1), sharded=True)
+
+    def path(job):
+        for step in range(30):
+            for pod in job.pods:
+                pod.script.optimizer.param_groups[0]["lr"] = 1e-3 * (step < 10)
+            job.step()
+            yield job.model[0].detach().clone()
+
+    streamed = [*path(emulated(script, Setting(1, 1, landing="split")))]
+    assert streamed[-1].equal(streamed[12])
+    *_, summed = path(emulated(script, SUMMED))
+    torch.testing.assert_close(streamed[-1], summed, rtol=0, atol=1e-6)
+
+
+@pytest.mark.parametrize("ends_epoch", [False, True])
+def test_a_bad_gradient_in_the_first_pod_leaves_the_buffers_to_the_next(ends_epoch):
+    def script(rank):
+        model = torch.nn.BatchNorm1d(1)
+        batches = [torch.tensor([[1.0], [3.0 if rank else torch.nan]])] * (2 - ends_epoch)
+        optimizer = torch.optim.SGD(model.parameters())
+        return Script(model, optimizer, batches, lambda it, x: (it(x).sum(), 2), sharded=True)
+
+    job, adopted = emulated(script), []
+    for rank, pod in enumerate(job.pods):
+        pod.learner.batches.offer = lambda rank=rank: {"torch": bytes([rank])}
+        pod.learner.batches.adopt = adopted.append
+    assert trained(job, 1).running_mean.item() == pytest.approx(0.2, rel=0.15)
+    assert adopted == [{"torch": b"\0"} if ends_epoch else {}] * 2

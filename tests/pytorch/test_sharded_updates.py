@@ -548,12 +548,14 @@ def streams_a_table(least_values):
     update.LEAST_VALUES = least_values
     torch.manual_seed(0)
     table, loader = nn.Embedding(2000, 16), DataLoader(torch.randint(2000, (900,)), 16)
-    job = Job(table, optim.AdamW(table.parameters()), loader, pin=(1, 1, "split"), max_steps=12)
+    model = nn.Sequential(table, norm := nn.LayerNorm(16))
+    optimizer = optim.AdamW([{"params": norm.bias}, {"params": [table.weight, norm.weight]}])
+    job = Job(model, optimizer, loader, pin=(1, 1, "split"), max_steps=12)
     for step in job.steps():
         for rows in step:
-            step.backward(table(rows).square().sum(), count=len(rows))
-        step.commit()
-    return table.weight.detach().numpy()
+            step.backward(model(rows).square().sum(), count=len(rows))
+        optimizer.param_groups[0]["lr"] *= step.commit().step < 6  # Its distance then lands whole.
+    return nn.utils.parameters_to_vector(model.parameters()).detach().numpy()
 
 
 def test_a_shared_update_pools_the_moments_that_a_whole_one_does(tmp_path):

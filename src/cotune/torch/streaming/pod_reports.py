@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from dataclasses import replace
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 
 from cotune.collective.core.statistics import SKETCH_LENGTH
@@ -53,6 +54,15 @@ class Readings(NamedTuple):
     sample: Floats = _NO_SKETCH[:0]
 
 
+class Extra(NamedTuple):
+    """What few steps have."""
+
+    # Of the next epoch, from a pod that makes no offer.
+    opening: dict[str, bytes]
+    # By parameter, those that land whole.
+    distances: dict[int, bytes]
+
+
 def written_in_pod(tally: Tally, workers: int) -> float:
     """A hash of what the pod's scripts had written to buffers that were not broadcast."""
     if not digits_agree(tally.written, workers):
@@ -61,11 +71,13 @@ def written_in_pod(tally: Tally, workers: int) -> float:
     return float(sum(total / workers * DIGIT_BASE**place for place, total in digits))
 
 
-def pack(step: int, update: Update, tally: Tally, last: Readings) -> Floats:
+def pack(step: int, update: Update, tally: Tally, last: Readings, extra: Extra) -> Floats:
     """In the type of a tally."""
     sketch = last.sketch[: _sketch_length(step)]
     parts = _UPDATE.pack(*update[:6]), tally.counts().data, sketch.data, last.sample.data
-    return np.frombuffer(b"".join(parts), np.float32)
+    packed = msgspec.msgpack.encode(extra) if any(extra) else b""
+    rest = packed, bytes(-len(packed) % 4), np.float32(len(packed)).tobytes()
+    return np.frombuffer(b"".join(parts + rest), np.float32)
 
 
 class Heard:
@@ -73,7 +85,12 @@ class Heard:
 
     def __init__(self, step: int, by_pod: Mapping[int, Floats]) -> None:
         stop, pods = _SKETCH_AT + _sketch_length(step), sorted(by_pod.items())
-        self.samples = {pod: news[stop:] for pod, news in pods}
+        self.samples, self.extras = dict[int, Floats](), dict[int, Extra]()
+        for pod, news in pods:
+            end = -1 - math.ceil((length := int(news[-1])) / 4)
+            self.samples[pod] = news[stop:end]
+            if length:
+                self.extras[pod] = msgspec.msgpack.decode(news[end:].tobytes()[:length], type=Extra)
         updates = {pod: Update(*_UPDATE.unpack_from(news.data)) for pod, news in pods}
         self.needs_one_model = any(update.needs_one_model for update in updates.values())
         self.needs_latest = any(update.needs_latest for update in updates.values())

@@ -7,6 +7,7 @@ the script sees the same loss, data position and end on all ranks, as under a su
 import logging
 import math
 from collections.abc import Mapping, Sequence
+from functools import partial
 from itertools import chain
 from typing import Any
 
@@ -24,8 +25,9 @@ from cotune.core.measurements import Signals
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.average import gain_at
 from cotune.torch.checkpoint.pod_shards import Pods
+from cotune.torch.generators import States
 from cotune.torch.learner import Learner, Offer
-from cotune.torch.streaming import buffer_deltas, moments, pod_reports, symptoms
+from cotune.torch.streaming import buffer_deltas, moments, pod_reports, resting, symptoms
 from cotune.torch.streaming.counts import Counts
 from cotune.torch.streaming.metadata import UNCODED, apart, take_uncoded, uncoded, with_metadata
 from cotune.torch.streaming.pod_reports import Heard, Readings, Update
@@ -115,6 +117,8 @@ class Streamed:
         update = yield from self._step_optimizer(commit, tally, setting, len(sending.ranks))
         self._update = update
         weights.keep_writes()
+        given = weights, gradients.parameters, learner.updater.schedule.optimizer
+        distances = resting.take_distances(*given) if update.applied else {}
         self._stream.use(weights.shards(weights.own))
         if not update.applied:
             offer.buffers = {}
@@ -122,7 +126,7 @@ class Streamed:
             self._is_sparse = learner.statistics.is_sparse(gradients.total)
             self._judge_update(offer)
         pieces = self._code(sending, gradients.total if update.applied else None, self._step + 1)
-        return self._news(update, tally, offer), pieces
+        return self._news(update, tally, offer, distances), pieces
 
     def land(self, arrivals: Arrivals, setting: Setting) -> tuple[StepResult, Applied]:
         learner, weights = self._learner, self._started()
@@ -133,6 +137,7 @@ class Streamed:
         if heard.is_void:
             return self._take_back(result)
         self._judge_clips(heard)
+        offer.next_opening = self._next_opening(heard, offer)
         batch_shares = arrivals.batch_shares or arrivals.shares
         self._match.observe(heard.samples, batch_shares)
         if tally.more:  # An epoch's last step says nothing of the others.
@@ -151,7 +156,7 @@ class Streamed:
             weights.average(0, {})
         if weights.is_updated:
             self._step_sizes.observe(weights.committed.values, weights.own.values)
-        self._land(arrivals)
+        self._land(arrivals, heard)
         self._move_average(heard, offer)
         weights.show_agreed()
         if heard.is_applied:
@@ -422,6 +427,14 @@ class Streamed:
             words = "the job stops streaming, as its pods' counts differ"
             _log.warning("%s: give each worker as much data, and mix it first", words)
 
+    def _next_opening(self, heard: Heard, offer: Offer) -> States:
+        """The first rank's, as under a sum, whether or not its pod has stepped."""
+        assignment = self._learner.assignment
+        first = assignment.participants[0]
+        told = {pod: extra.opening for pod, extra in heard.extras.items()}
+        firsts = told.get(assignment.pods[first] if assignment.pods else first)
+        return next(filter(None, (firsts, offer.next_opening, *told.values())), {})
+
     def _judge_update(self, offer: Offer) -> None:
         learner, premises = self._learner, self._learner.updater.premises
         if premises.minds(Doubt.IDLE_TENSORS):
@@ -552,16 +565,17 @@ class Streamed:
     def _valid(self, due: Sequence[Piece]) -> list[Piece]:
         return [piece for piece in due if not (piece.late and self._was_void)]
 
-    def _land(self, arrivals: Arrivals) -> None:
+    def _land(self, arrivals: Arrivals, heard: Heard) -> None:
         due, all_metadata = apart(self._valid(arrivals.due))
         leaving, _ = apart(arrivals.leaving)
         landing, self._was_void = due, False
         if self._will_unite:  # A late piece may be older than what the script has written.
             self._stream.recall()
             landing, leaving = [piece for piece in due if not piece.late], []
-        self._stream.land(
-            landing, leaving, arrivals.shares, cores.each, self._started().outer_update
-        )
+        whole = {pod: extra.distances for pod, extra in heard.extras.items() if extra.distances}
+        more = [partial(resting.land, whole, arrivals.shares)] if whole else []
+        given, weights = (landing, leaving, arrivals.shares, cores.each), self._started()
+        self._stream.land(*given, lambda moves: weights.outer_update([*moves, *more]))
         self._sharding.commit()
         self._pods = len(arrivals.shares)
         for piece, metadata in zip(due, all_metadata, strict=True):
@@ -575,9 +589,14 @@ class Streamed:
         with self._learner.updater.rates(self._learner.state.progress, setting) as rates:
             return rates
 
-    def _news(self, update: Update, tally: Tally, offer: Offer) -> Contribution:
-        packed = pod_reports.pack(self._step + 1, update, tally, self._last_readings)
-        is_finite, offered = not math.isinf(update.grad_norm), tally.micro_batches > 0
+    def _news(
+        self, update: Update, tally: Tally, offer: Offer, distances: dict[int, bytes]
+    ) -> Contribution:
+        # The first offer wins, so a pod that did not step makes none.
+        opening = {} if update.applied or not tally.micro_batches else offer.next_opening
+        extra = pod_reports.Extra(opening, distances)
+        packed = pod_reports.pack(self._step + 1, update, tally, self._last_readings, extra)
+        is_finite, offered = not math.isinf(update.grad_norm), update.applied
         gain = 1.0 if update.needs_latest else gain_at(self._step + 1)
         buffers = buffer_deltas.shrink(offer.buffers, self._learner.buffers, gain)
         offer = Offer(buffers, offer.next_opening)

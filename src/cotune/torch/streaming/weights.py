@@ -8,7 +8,7 @@ The workers of a machine can `share` them. Each change is then a phase that fill
 `cotune.torch.sharding` explains.
 """
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import partial
 
 import numpy as np
@@ -165,6 +165,16 @@ class PodWeights:
         self.own, self._spare = self._spare, self.own
         self._show(self.own)
         return True
+
+    def drop_distances(self, tensors: Collection[int]) -> None:
+        """Once all that share the weights have read them."""
+
+        def drop(_: object = None) -> None:
+            for index in tensors:
+                np.copyto(self.own.flat[index], self.agreed.flat[index])
+
+        if not (self._phase("read", bool) and self._phase("drop", drop)):
+            drop()
 
     def take_update_back(self) -> None:
         """While the model holds the agreed weights."""
