@@ -115,3 +115,20 @@ async def test_a_reset_that_a_firewall_may_have_sent_is_no_exit(was_repelled):
     with mock.patch.object(switchboard, "now", float):
         await board.handle(channel)
     assert board.leader.hung_up.called != was_repelled
+
+
+@pytest.mark.parametrize(
+    ("fields", "has_store_nodes", "is_refused"),
+    [
+        ({}, True, True),
+        ({}, False, False),
+        ({"is_unled": False, "is_answer": True}, True, False),
+        (msgspec.to_builtins(Presence()), True, False),
+    ],
+    ids=["0.4.0", "0.4.0 with its own S3 service", "0.5.0", "this release"],
+)
+@synchronous
+async def test_a_lead_that_could_never_save_is_refused_by_name(fields, has_store_nodes, is_refused):
+    channel = calling(encode({"type": "Presence", "term": None} | fields))
+    await Switchboard(fleet_of(), int, has_store_nodes=has_store_nodes).handle(channel)
+    assert (b"0.4.0" in channel.send.call_args.args[0]) == is_refused

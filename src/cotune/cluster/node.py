@@ -135,6 +135,7 @@ def _replica(
             cluster.lasting_key("records"),
             nodes.spare_store_bytes,
         ),
+        has_store_nodes=cluster.file.checkpoints.s3 is None,
         history=cluster.history,
         more_metrics=nodes,
     )

@@ -52,6 +52,10 @@ _SWAMPED_WAIT_S, _SWAMPED_CALLS = 1.0, 20
 _STEPS_CAN_WAIT_S = 3.0
 # Steady clocks drift apart by less than this.
 _CLOCK_DRIFT = 1e-3
+_TOO_OLD = (
+    "its workers run cotune 0.4.0 or earlier, which cannot save on this cluster's store nodes;"
+    " upgrade them, and launch the job again on the same machines"
+)
 
 _FROM_LEAD = msgspec.msgpack.Decoder(Presence | Report | Locate)
 _FROM_MONITOR = msgspec.msgpack.Decoder(Presence | Reading)
@@ -71,6 +75,11 @@ class _Outline(msgspec.Struct):
     request: msgspec.Raw = msgspec.Raw()
     checkpoint: msgspec.Raw = msgspec.Raw()
     ending: msgspec.Raw = msgspec.Raw()
+
+
+def _is_before_store_nodes(presence: bytes) -> bool:
+    """Those releases have this protocol version too. Later ones send this field in any case."""
+    return "is_answer" not in msgspec.msgpack.decode(presence)
 
 
 def _has_only_steps(data: bytes) -> bool:
@@ -136,8 +145,9 @@ class Switchboard:
         fleet: FleetSpec,
         on_bad_message: Callable[[], None],
         host_pods: Mapping[str, int] | None = None,
+        has_store_nodes: bool = False,
     ) -> None:
-        self._host_pods = host_pods or {}
+        self._host_pods, self._has_store_nodes = host_pods or {}, has_store_nodes
         self._interval = fleet.control_interval
         self._on_bad_message = on_bad_message
         self._bad_messages = 0
@@ -267,6 +277,8 @@ class Switchboard:
             return channel.close()
         caller.seat(channel)
         if isinstance(report, Presence):
+            if self._has_store_nodes and _is_before_store_nodes(data):
+                _refuse(channel, _TOO_OLD)
             if report.is_answer:
                 caller.answered_at[channel] = now()
             (caller.unled.add if report.is_unled else caller.unled.discard)(channel)

@@ -1,5 +1,6 @@
 """Disks that Garage wrote for earlier releases are moved, and may be struck at any point."""
 
+import contextlib
 import hashlib
 import itertools
 import os
@@ -16,7 +17,9 @@ from cotune.cluster.store.disk import Disk
 from cotune.cluster.store.garage_disk import Catalog, GarageDisk, Row, recipes
 from cotune.core.entries import Shard
 from cotune.storage.checkpoints import StoreError
-from tests.cluster.store.helping import in_process, store_of, synchronous, until
+from cotune.storage.checkpoints.failures import Final
+from cotune.storage.checkpoints.nodes.messages import Priority, Put
+from tests.cluster.store.helping import MB, in_process, store_of, synchronous, until
 from tests.released.commands import unpack
 
 PACKS = ["format-1", "format-2", "release-0.3.0", "release-0.4.0"]
@@ -84,18 +87,19 @@ class Old:
 
     def __init__(self, cluster, monkeypatch):
         self.cluster, self.disks = cluster, disks_of(cluster)
-        self.catalogs = [Catalog({b"id": cluster.store_name("job")}) for _ in self.disks]
+        self.catalogs = [Catalog() for _ in self.disks]
         for disk in self.disks:
             (disk / "metadata").mkdir(parents=True)
         by_disk = dict(zip(self.disks, self.catalogs, strict=True))
         monkeypatch.setattr(GarageDisk, "catalog", lambda old: by_disk[old._root])
 
-    def save(self, step, blocks, rows_on=(0, 1, 2), blocks_on=None):
+    def save(self, step, blocks, rows_on=(0, 1, 2), blocks_on=None, job="job"):
         digest = xxh3_128_hexdigest(data := b"".join(blocks))
         names = tuple(hashlib.blake2b(block).digest()[:32] for block in blocks)
         shard = Shard(f"checkpoints-v1/1/{step}/{digest}", len(data), digest)
         for number in rows_on:
-            row = Row(b"id", shard.key, step, b"%d" % step, len(data), None, names[0])
+            self.catalogs[number].buckets[job.encode()] = self.cluster.store_name(job)
+            row = Row(job.encode(), shard.key, step, b"%d" % step, len(data), None, names[0])
             self.catalogs[number].rows.append(row)
             self.catalogs[number].versions[row.version] = names
         for place, (name, block) in enumerate(zip(names, blocks, strict=True)):
@@ -185,3 +189,72 @@ def test_no_flipped_bit_of_a_database_raises(tmp_path):
         recipes([catalog := GarageDisk(file.parents[2]).catalog()])
         seen.add(catalog.is_readable)
     assert seen == {True, False}
+
+
+def limit_room(monkeypatch, most_bytes):
+    """A file with several names counts once, as on a real disk."""
+
+    def spare(disk):
+        sizes = {}
+        for folder, _, names in os.walk(disk.data):
+            for name in names:
+                with contextlib.suppress(FileNotFoundError):
+                    facts = os.stat(os.path.join(folder, name))
+                    sizes[facts.st_ino] = facts.st_size
+        return most_bytes[int(disk.root.parent.name[-1])] - sum(sizes.values())
+
+    monkeypatch.setattr(Disk, "spare_bytes", property(spare))
+
+
+def files_on(disk):
+    return len({path.stat().st_ino for path in disk.glob("data/job-*/*")})
+
+
+@pytest.mark.parametrize("written_out", [0, 5])
+@synchronous
+async def test_forks_take_no_more_room_than_they_did(old, monkeypatch, written_out):
+    """Even if 0.5.0 has filled the disks with some; and on a disk that replaces a lost one."""
+    block, jobs = os.urandom(3 * MB), [f"fork-{n}" for n in range(12)]
+    (shard, _), *_ = [old.save(1, [block], job=job) for job in jobs]
+    for recipe, disk in itertools.product(recipes(old.catalogs)[0][:written_out], old.disks):
+        (path := Disk(disk)._path(recipe.object)).parent.mkdir()
+        path.write_bytes(block)
+    limit_room(monkeypatch, room := [19 * MB] * 3)
+    await migrate(old.cluster)
+    assert list(map(files_on, old.disks)) == [1, 1, 1]
+
+    shutil.rmtree(old.disks[0])
+    room[:] = [100 * MB] * 3
+    async with in_process(old.cluster) as nodes:
+        await until(lambda: len(nodes[0]._disk.held) == len(jobs))
+        for job in jobs:
+            assert await store_of(old.cluster, job).get(shard) == block
+        moved = recipes(old.catalogs)[0][0].object
+        with pytest.raises(Final):  # Or knowing a hash would give it another job's bytes.
+            nodes[0]._check(f"job:{jobs[0]}", Put(0, moved, Priority.UPLOAD))
+    assert files_on(old.disks[0]) == 1
+
+
+@synchronous
+async def test_a_move_that_would_not_fit_is_refused_until_it_does(old, monkeypatch):
+    def files():
+        paths = (path for disk in old.disks for path in disk.glob("data/*/**/*"))
+        return {path for path in paths if path.name != "probe"}
+
+    frozen = os.urandom(3 * MB)
+    saved, before = [old.save(step, [frozen, b"%d" % step]) for step in range(8)], files()
+    limit_room(monkeypatch, room := [100 * MB, 16 * MB, 16 * MB])
+    async with in_process(old.cluster) as nodes:
+
+        def all_say(words):
+            reports = [node._describe() for node in nodes.values()]
+            return all(it.state == "failing" and words in it.detail for it in reports)
+
+        await until(lambda: all_say("12 MiB on store:1, 12 MiB on store:2"))
+        with pytest.raises(StoreError):  # Going back would lose it.
+            await store_of(old.cluster, patience=0).put(1, 99, b"new")
+        assert files() == before
+        room[1] = 40 * MB
+        await until(lambda: not any(node._migration.detail for node in nodes.values()))
+        for shard, data in saved:
+            assert await store_of(old.cluster).get(shard) == data

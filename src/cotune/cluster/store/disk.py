@@ -68,6 +68,8 @@ class Disk:
         self.changes = 0
         self._changed: deque[bytes] = deque(maxlen=_CHANGES_KEPT)
         self._buckets: dict[str, dict[bytes, Object]] = defaultdict(dict)
+        # Of those that came out of Garage's files, by digest.
+        self._moved: dict[str, dict[bytes, Object]] = defaultdict(dict)
         self._synced_folders: set[Path] = set()
         self._given_up: deque[tuple[float, Object]] = deque()
 
@@ -135,6 +137,17 @@ class Disk:
     def find(self, bucket: str, key: str, digest: str) -> Object | None:
         alike = (each for each in self.in_bucket(bucket, key) if each.key == key)
         return next((each for each in alike if digest in ("", each.digest)), None)
+
+    def find_like(self, described: Object) -> Object | None:
+        """One with the same bytes. Forks that took no room under Garage must take none now."""
+        if described.is_moved and (forks := self._moved.get(described.digest)):
+            return next(reversed(forks.values()))
+        return self.find(described.bucket, described.key, described.digest)
+
+    def are_one_file(self, one: Object, other: Object) -> bool:
+        with contextlib.suppress(OSError):
+            return self._path(one).samefile(self._path(other))
+        return False
 
     def changed_since(self, changes: int) -> set[bytes] | None:
         """None if that is too long ago."""
@@ -319,10 +332,13 @@ class Disk:
         self._forget(its := described.id)
         self.held[its] = self._buckets[described.bucket][its] = described
         self.held_bytes += described.size
+        if described.is_moved:
+            self._moved[described.digest][its] = described
 
     def _forget(self, its: bytes) -> None:
         if described := self.held.pop(its, None):
             del self._buckets[described.bucket][its]
+            self._moved.get(described.digest, {}).pop(its, None)
             self.arrived_at.pop(its, None)
             self.held_bytes -= described.size
         self._changed.append(its)

@@ -12,7 +12,7 @@ import re
 import shutil
 import struct
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -21,14 +21,14 @@ from xxhash import xxh3_128_hexdigest
 
 from cotune.core.disk import sync
 from cotune.storage.checkpoints.contents import SYNCED
-from cotune.storage.checkpoints.nodes.messages import STAMP_BYTES, Object, key_id
+from cotune.storage.checkpoints.nodes.messages import MOVED_STAMP, Object, key_id
 
 NODES = 3
 
-_STAMP = bytes(STAMP_BYTES)
 # A second object on a shard's blocks.
 _TWIN = ".twin"
 _NAME_BYTES = 32
+_ANY_NAME = "[0-9a-f]" * 2 * _NAME_BYTES
 # Two blocks' names differ in about 128 bits, so one that is this close was the same.
 _DAMAGED_BITS = 32
 # Of MDB_meta: the page size, the main tree's root, and the transaction.
@@ -73,6 +73,8 @@ class Catalog(msgspec.Struct, tag=True):
     rows: list[Row] = []
     versions: dict[bytes, tuple[bytes, ...]] = {}
     is_readable: bool = True
+    # The size of each block that its disk had when it started.
+    blocks: dict[bytes, int] = {}
 
 
 class Recipe(NamedTuple):
@@ -84,6 +86,11 @@ class Recipe(NamedTuple):
     @property
     def blocks(self) -> set[bytes]:
         return set() if self.is_inline else {name for way in self.ways for name in way}
+
+    @property
+    def content(self) -> tuple[Any, ...]:
+        """The same for a checkpoint and its forks."""
+        return self.object.size, self.object.digest, *self.ways[:1]
 
 
 class GarageDisk:
@@ -114,6 +121,13 @@ class GarageDisk:
         except (OSError, *_MALFORMED):
             found.is_readable = False
         return found
+
+    def block_sizes(self) -> dict[bytes, int]:
+        sizes = {}
+        for path in self._data.glob(f"??/??/{_ANY_NAME}"):
+            with contextlib.suppress(OSError):
+                sizes[bytes.fromhex(path.name)] = path.stat().st_size
+        return sizes
 
     def has(self, names: Iterable[bytes]) -> bool:
         return all(self._path(name).exists() for name in names)
@@ -151,7 +165,7 @@ class GarageDisk:
 
     def _nearest(self, name: bytes) -> Path | None:
         """In its own folder only, as a look at every block would take long."""
-        for path in self._path(name).parent.glob("[0-9a-f]" * 2 * _NAME_BYTES):
+        for path in self._path(name).parent.glob(_ANY_NAME):
             if (int(path.name, 16) ^ int.from_bytes(name)).bit_count() < _DAMAGED_BITS:
                 return path
         return None
@@ -176,7 +190,7 @@ def recipes(catalogs: Collection[Catalog]) -> tuple[list[Recipe], list[bytes], i
         both = rows.get((bucket, key), []), rows.get((bucket, key + _TWIN), [])
         whole = [row for each in both for row in each if row.size is not None]
         if all(each[0].size is None for each in both if each):
-            dead += (key_id(name, key) + _STAMP for name in names[bucket] if whole)
+            dead += (key_id(name, key) + MOVED_STAMP for name in names[bucket] if whole)
             continue
         listed = [row.inline for row in rows.get((bucket, key + SYNCED), []) if row.inline]
         before = len(live)
@@ -185,6 +199,17 @@ def recipes(catalogs: Collection[Catalog]) -> tuple[list[Recipe], list[bytes], i
                 live.append(_recipe(name, key, whole, listed, catalogs))
         strange += len(live) == before
     return live, dead, strange
+
+
+def room_needed(live: Iterable[Recipe], blocks: Mapping[bytes, int]) -> int:
+    """The most that a disk with these blocks needs to move them all, in whatever order."""
+    distinct = {recipe.content: recipe for recipe in live}.values()
+    uses = Counter(name for recipe in distinct for name in recipe.blocks)
+    freed = [
+        min(each.object.size, sum(blocks.get(name, 0) for name in each.blocks if uses[name] == 1))
+        for each in distinct
+    ]
+    return sum(each.object.size for each in distinct) - sum(freed) + max(freed, default=0)
 
 
 def _recipe(
@@ -199,7 +224,7 @@ def _recipe(
         ways += (it.versions.get(row.version, ()) for row in rows for it in catalogs)
         ways += (tuple(re.findall(b".{%d}" % _NAME_BYTES, each, re.DOTALL)) for each in listed)
         ways += ((row.first,) for row in rows)
-    described = msgspec.convert([bucket, key, _STAMP.hex(), size, digest], Object)
+    described = msgspec.convert([bucket, key, MOVED_STAMP.hex(), size, digest], Object)
     return Recipe(described, list(dict.fromkeys(filter(None, ways))), is_inline)
 
 

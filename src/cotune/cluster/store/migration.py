@@ -4,26 +4,37 @@ Each node makes every object again from blocks, its own or a peer's, and checks 
 in its name. All give it the same stamp, so their results are copies of one object. A block goes
 once every object that uses it is safe on two nodes, and the database goes last. Nothing else is
 ever changed, so after any interruption a node simply begins again.
+
+Garage kept equal blocks once. Equal objects still share a file, but those that are only alike
+grow. So nothing is changed until it is known that all will fit.
 """
 
 import asyncio
 import contextlib
 import time
 from collections import Counter
-from collections.abc import Iterable
+from math import ceil
 
 import structlog
 from msgspec import Struct
+from msgspec.structs import replace
 
 from cotune.cluster.store import direct
 from cotune.cluster.store.direct import on_disk
 from cotune.cluster.store.disk import Disk
-from cotune.cluster.store.garage_disk import NODES, Catalog, GarageDisk, Recipe, recipes
+from cotune.cluster.store.garage_disk import (
+    NODES,
+    Catalog,
+    GarageDisk,
+    Recipe,
+    recipes,
+    room_needed,
+)
 from cotune.cluster.store.peers import POLL_S, Peers
 from cotune.cluster.store.turns import Turns
 from cotune.storage.checkpoints.failures import Failure, Full, Missing
 from cotune.storage.checkpoints.nodes.calls import Caller
-from cotune.storage.checkpoints.nodes.messages import Priority, Request
+from cotune.storage.checkpoints.nodes.messages import Object, Priority, Request
 
 # A try that has found an object damaged is repeated after this, as a peer may be back.
 _RETRY_S = 30.0
@@ -47,7 +58,10 @@ class Migration:
     def __init__(self, disk: Disk, peers: Peers, turns: Turns, caller: Caller) -> None:
         self._disk, self._peers, self._turns, self._caller = disk, peers, turns, caller
         self._old = GarageDisk(disk.root)
-        self.catalog = self._old.catalog()
+        self.catalog = replace(self._old.catalog(), blocks=self._old.block_sizes())
+        # Until then the earlier release could run again, so the node takes nothing new.
+        self.has_begun = not self._old.exists or bool(disk.held)
+        self.is_refused = False
         # Some object that could be moved may be on no node yet.
         self.is_under_way = self._old.exists
         # It has done all that it can with the peers that it reaches.
@@ -73,16 +87,18 @@ class Migration:
             awaited = (it for it in directory.present if it.number not in directory.overridden)
             unheard = [str(it) for it in awaited if it.number < NODES and it.number not in catalogs]
             if len(catalogs) > 1 or not unheard:
-                await self._go_through(catalogs.values(), ", ".join(unheard))
+                await self._go_through(catalogs, ", ".join(unheard))
         self.catalog, self.detail = Catalog(), ""
 
     @property
     def _old_peers(self) -> set[int]:
         return {number for number in self._peers.in_touch if number < NODES}
 
-    async def _go_through(self, catalogs: Iterable[Catalog], unheard: str) -> None:
+    async def _go_through(self, catalogs: dict[int, Catalog], unheard: str) -> None:
         """While a node is `unheard`, it may know of other uses of a block, so none is freed."""
-        live, dead, nameless = await on_disk(recipes, list(catalogs))
+        live, dead, nameless = await on_disk(recipes, list(catalogs.values()))
+        if not (self.has_begun or await self._begin_if_all_fits(live, catalogs)):
+            return
         if not unheard:  # Or a node that missed a deletion would undo it, once this one is done.
             with contextlib.suppress(Failure):  # A full disk saves them once blocks are freed.
                 await self._disk.delete(dict.fromkeys(dead, int(time.time())))
@@ -95,15 +111,20 @@ class Migration:
             await on_disk(self._old.free, [name for name in names if not uses[name]])
             return [each for each in recent if each not in safe]
 
+        originals: dict[object, Object] = {}
         for done, recipe in enumerate(live):
             if not self.has_caught_up:
                 self.detail = (
                     f"moving an earlier release's checkpoints: {done} of {len(live)} objects"
                 )
             try:
+                if like := originals.get(recipe.content):
+                    await self._link(recipe.object, like)
                 await self._move(recipe)
             except Full:
                 lacks_room |= not self._is_settled(recipe)
+            if recipe.object.id in self._disk.held:
+                originals[recipe.content] = recipe.object
             unsafe[-8:] = await free_what_is_safe([*unsafe[-8:], recipe])
         unsafe = [each for each in unsafe if not self._is_settled(each)]
         lost = [each.object for each in unsafe if not self._peers.holders(each.object.id)]
@@ -121,10 +142,39 @@ class Migration:
             await on_disk(self._old.remove)
             _log.info("migrated", objects=len(live))
 
+    async def _begin_if_all_fits(self, live: list[Recipe], catalogs: dict[int, Catalog]) -> bool:
+        """Two nodes that are far enough apart must have the room, unless one has begun."""
+        peers, directory, lacking = self._peers, self._peers.directory, {}
+        for node in directory.active:
+            if (spare := directory.spare_bytes.get(node.number)) is not None:
+                blocks = catalogs.get(node.number, Catalog()).blocks
+                lacking[node] = await on_disk(room_needed, live, blocks) - max(0, spare)
+        short = [node for node, count in lacking.items() if count > 0]
+        fits = not short or directory.without(short).safe_pair(lacking.keys() - short)
+        self.has_begun = bool(fits) or any(peers.holders(each.object.id) for each in live)
+        self.is_refused = not self.has_begun
+        if self.is_refused:
+            needs = ", ".join(f"{ceil(lacking[node] / 2**20)} MiB on {node}" for node in short)
+            self.detail = (
+                f"it has changed nothing, as an earlier release's checkpoints lack {needs}; make"
+                " that room, or start the earlier release again and delete some jobs"
+            )
+        return self.has_begun
+
     def _is_settled(self, recipe: Recipe) -> bool:
-        its = recipe.object.id
-        is_safe = self._peers.directory.safe_pair(self._peers.holders(its))
-        return bool(is_safe) or its in self._disk.deleted
+        its, directory = recipe.object.id, self._peers.directory.for_size(recipe.object.size)
+        return bool(directory.safe_pair(self._peers.holders(its))) or its in self._disk.deleted
+
+    async def _link(self, described: Object, like: Object) -> None:
+        """Also in place of a whole copy, which a peer may have sent, or 0.5.0 have written."""
+        disk = self._disk
+        if described.id in disk.deleted or await on_disk(disk.are_one_file, described, like):
+            return
+        place = Priority.UPLOAD, described.bucket, described.size
+        with contextlib.suppress(Failure), self._turns.enter(*place) as turn:
+            async with disk.drafting(described) as draft:
+                if await disk.verify(like, turn) and await disk.borrow(like, draft):
+                    await disk.keep(draft, described)
 
     async def _move(self, recipe: Recipe) -> None:
         disk, its = self._disk, recipe.object.id

@@ -194,6 +194,10 @@ class StoreNode:
             it = request.object if isinstance(request, Put) else None
             if it and (why := why_no_job_may_put(it.key, it.digest)):
                 raise Final(why)
+            if it and it.is_moved:
+                raise Final("that stamp is kept for an earlier release's objects")
+        if isinstance(request, Put) and not self._migration.has_begun:
+            raise Failure(self._migration.detail)
         if not isinstance(request, GetDirectory) and request.node != self._number:
             raise Failure(f"store:{self._number} answers at its address")
         if isinstance(request, Copy) and request.target not in self._peers.all:
@@ -246,6 +250,8 @@ class StoreNode:
         disk, peers, own = self._disk, self._peers, self._membership.own
         if disk.health.trouble and own.state != State.REMOVED:
             return "failing", disk.health.trouble
+        if self._migration.is_refused:
+            return "failing", self._migration.detail
         if own.state != State.ACTIVE:
             is_gone = own.state == State.REMOVED
             return (

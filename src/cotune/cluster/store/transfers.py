@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections import defaultdict
 from collections.abc import AsyncGenerator
 from math import inf
 from pathlib import Path
@@ -61,6 +62,8 @@ class Transfers:
         # The mirrors that are on their way, with their buckets; and by bucket, when one last ended.
         self._mirroring: dict[Wire, tuple[str, Activity]] = {}
         self._mirrored_at: dict[str, float] = {}
+        # Copies that could share a file come one by one, so that only the first takes room.
+        self._forks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     async def put(self, wire: Wire, request: Put, activity: Activity, is_record: bool) -> None:
         disk, described = self._disk, request.object
@@ -73,7 +76,8 @@ class Transfers:
                 return await self._put_mirror(wire, described, activity)
             if described.id in disk.held and await disk.verify(described, turn):
                 return disk.check_wanted(described)
-            async with disk.drafting(described) as draft:
+            in_turn = self._forks[described.digest] if described.is_moved else asyncio.Lock()
+            async with in_turn, disk.drafting(described) as draft:
                 if request.has_mirror:
                     await self._await_mirror(described, activity.progress)
                 if not await self._find_same_bytes(described, draft, turn):
@@ -212,7 +216,7 @@ class Transfers:
         if mirror := self._mirrors.pop(_content(described), None):
             await direct.on_disk(mirror[0].rename, draft)
             return True
-        like = self._disk.find(described.bucket, described.key, described.digest)
+        like = self._disk.find_like(described)
         if like and like.size == described.size and await self._disk.verify(like, turn):
             return await self._disk.borrow(like, draft)
         return False

@@ -13,6 +13,7 @@ from cotune.storage.checkpoints.nodes.directory import Directory
 
 HEARTBEAT_S = 0.4
 KEY_ID_BYTES, STAMP_BYTES = 16, 8
+MOVED_STAMP = bytes(STAMP_BYTES)
 
 BucketName = Annotated[str, Meta(pattern=r"^job-[0-9a-f]{32}\Z")]
 Key = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_./-]{1,180}\Z")]
@@ -39,6 +40,11 @@ class Object(Struct, frozen=True, array_like=True):
     @property
     def id(self) -> bytes:
         return key_id(self.bucket, self.key) + bytes.fromhex(self.stamp)
+
+    @property
+    def is_moved(self) -> bool:
+        """Whether it came out of Garage's files."""
+        return self.stamp == MOVED_STAMP.hex()
 
 
 class Priority(IntEnum):
