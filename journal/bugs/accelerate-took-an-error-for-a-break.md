@@ -10,6 +10,7 @@ A model found these from outside, as it tried to break [the new way to resume](.
 | An error in an epoch's first step made the last epoch's closing code count twice | The copy is dropped only if the error followed a commit, and no `step_done` |
 | A `break` at the top of the loop saved nothing, or had `end_training` undo loaded buffers | That copy is saved, and the buffers are left alone |
 | A streaming job's last settling moved a model that the script had loaded | What the script has written stays as it is |
+| After a `break` at the top, a streaming job saved other weights than it left in the model | The copy follows the last round's settling |
 | One rank's exit saved a step of half the batch | The ranks compare whether they are ending |
 | `end_training` in a `finally` saved a torn step | It sees the error |
 | A script that keeps its iterator never wrote its last model | `save_model` writes once the weights are those of its place. Any other muted save there is an error |

@@ -49,6 +49,11 @@ def test_ending_leaves_what_the_script_has_loaded(tmp_path, options, habits):
     assert found["is untouched"]
 
 
+def test_a_streaming_job_that_ends_in_an_open_step_saves_the_model_that_it_delivers(runs):
+    first, again = (runs.run({"pin": (1, 2, "split")}, ["leaves at 7"])[0] for _ in range(2))
+    np.testing.assert_array_equal(again["delivered"], first["delivered"])
+
+
 def test_a_script_that_keeps_its_iterator_writes_its_last_model(runs):
     launch(runs, with_kept_iterator, runs.files, True)
     [weights, _] = runs.launcher.run(with_kept_iterator, runs.files, False)

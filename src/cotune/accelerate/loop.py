@@ -315,10 +315,11 @@ class Loop:
             self.end_update()
             if self._place.word == "left" and job.progress.epoch + 1 != job.goal.epochs:
                 self._place.say("")  # That `break` ended the training, and a longer one goes on.
-            with job.holding.to_the_end():
-                if self._open_step:
+            if self._open_step:  # Apart from the save, so that the copy follows a settling.
+                with job.holding.to_the_end():
                     job.buffers.begin()  # As in `_drop`.
                     job.end_now()
+            with job.holding.to_the_end():
                 job.boundary.is_done = False  # The copy that `step_done` has made stays.
                 job.next_step(ends=lambda: True)
         self._running.close()
