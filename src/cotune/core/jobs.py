@@ -246,7 +246,9 @@ class FleetSpec(Struct, frozen=True):
 
     def links_used(self, pods: Iterable[int]) -> set[int]:
         """The pods whose links carry the rounds or the checkpoints of workers in these."""
-        own = set(pods)
+        ends = set(pods)
         if self.store_node_pods:
-            return own if own <= near_pods(self.store_node_pods) else own | {*self.store_node_pods}
-        return own if self.store_pod is None else own | {self.store_pod}
+            ends.update(() if ends <= near_pods(self.store_node_pods) else self.store_node_pods)
+        elif self.store_pod is not None:
+            ends.add(self.store_pod)
+        return ends if len(ends) > 1 else set()

@@ -151,6 +151,8 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     standstill: Standstill | None = None
     # For how long its gateways may send on, once it has left a generation.
     winding_down_s: float = WINDING_DOWN_S
+    # Pods that are new to the job, and whose workers wait to join it.
+    joining: frozenset[int] = frozenset()
 
 
 class Launches(Struct, frozen=True):
@@ -200,6 +202,8 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     report_gap: float = REPORT_GAP
     # How often a fault has left the job to begin from a checkpoint, or from nothing.
     restores: int = 0
+    # A report's `joining`, once the caps have room for those. None: there is no need to ask.
+    room_for: frozenset[int] | None = None
 
 
 class Presence(Struct, frozen=True, tag=True):

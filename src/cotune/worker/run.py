@@ -59,7 +59,8 @@ async def run_worker(
     agreed = (spec.name, spec.gradient_bytes, trainer.shapes, trainer.shards, trainer.elastic)
     launch = _version("cotune"), placement.extras
     fingerprint = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((*launch, *agreed)))
-    hello = Hello(placement.rank, randomness.getrandbits(63), placement.workers, fingerprint)
+    process = randomness.getrandbits(63)
+    hello = Hello(placement.rank, process, placement.workers, fingerprint, pod=placement.pod)
     with (
         contextlib.closing(Recorder(placement)) as recorder,
         _machine(placement, spec) as (find, has_company),

@@ -7,7 +7,7 @@ from cotune.controller.core.lease import EXIT_GRACE_S, LEASE_S
 from cotune.controller.core.status import fleet_status
 from cotune.controller.core.work import Cancel, Release
 from cotune.core.configuration import Grant
-from cotune.core.tickets import Address
+from cotune.core.tickets import ELSEWHERE, Address
 from cotune.history.check import check
 from cotune.worker.core.lead_work import Knock
 from tests.controller.core.world import CAPACITY, FAST, SAFE, World, fleet_of
@@ -284,7 +284,8 @@ def test_a_replaced_launch_holds_its_half_past_the_jobs_end_until_it_exits(world
     assert not stranded(world)
 
 
-def test_a_silent_launch_stays_booked_on_its_own_links_when_the_relaunch_is_on_others(world):
+def test_a_silent_launch_stays_booked_on_its_own_links_when_the_relaunch_is_on_others():
+    world = World(msgspec.structs.replace(fleet_of(cap=CAP), store_pod=ELSEWHERE))
     again = relaunch_beside(world, world.start(pod_sizes={0: 2}), pod_sizes={1: 2})
     assert again.configuration
     assert (stranded(world, 0), stranded(world, 1)) == ({"job": CAP / 2}, {})

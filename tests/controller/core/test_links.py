@@ -62,7 +62,7 @@ def test_a_stale_monitor_lets_a_relaunch_start_at_the_ceiling_that_it_had():
 
 
 def test_a_job_that_moves_to_another_capped_pod_waits_only_for_the_cuts_there():
-    world = World(fleet_of(cap=100))
+    world = World(replace(fleet_of(cap=100), store_pod=ELSEWHERE))
     other, moved = world.start("other", pod_sizes={1: 1}), world.start(pod_sizes={0: 2})
     moved.spec = replace(moved.spec, pod_sizes={0: 1, 1: 1})
     moved.request("rejoined", after=1)

@@ -101,6 +101,8 @@ def report_fault(job: str, report: Report) -> str | None:
         return f"it has a text of over {_MAX_REASON} characters"
     if report.ending and report.ending.outcome == "cancelled":
         return "only an operator can cancel a job"
+    if len(report.joining) > _MAX_PODS:
+        return f"it names over {_MAX_PODS} pods"
     if len(report.measurements) > MEASUREMENTS_PER_REPORT:
         return f"it has over {MEASUREMENTS_PER_REPORT} measurements"
     for manifest in manifests:

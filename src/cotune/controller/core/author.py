@@ -1,6 +1,7 @@
 """Chooses a job's next entry from all that is owed to the ledger."""
 
 from collections.abc import Callable
+from math import inf
 
 from msgspec.structs import replace
 
@@ -81,7 +82,7 @@ class Author:
             return None
         step = job.progress.earliest_step(now, write_s)
         version = _version(job, newest.generation, step, decision, grant)
-        if _moves(newest, version):
+        if _moves(newest, version) or grant.ceiling != newest.grant.ceiling:
             self._turns.moved(spec)
         return _appended(job, "change", replace(version, undoes=undoes))
 
@@ -109,8 +110,10 @@ class Author:
         step = origin.step + 1
         decision = within_limits(now, opening, job, spec, frozen)
         if spec.mode == "observe":
-            unlimited = Grant(self._links.capacity(spec), decision.grant.floor)
-            decision = replace(decision, grant=unlimited)
+            # Under a cap, it must not take the room that was made for other jobs too.
+            unlimited = self._links.unlimited(spec)
+            ceiling = unlimited if unlimited < inf else decision.grant.ceiling
+            decision = replace(decision, grant=Grant(ceiling, decision.grant.floor))
         grant = self._links.bounded(now, decision.grant, job, spec)
         # No round would run a version that a saving generation was given.
         if kept := newest if request.only_saves else job.pending:

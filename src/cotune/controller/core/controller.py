@@ -168,7 +168,7 @@ class Controller:
         awaited = awaited_by(now, job, job.request) if job.request else None
         evicted = bool(job.request and (awaited or self.links.may_be_using_grant(job)))
         job.waits_for_copy(now, evicted, report.unanswered, awaited)
-        has_news = saved.entry and report.witnessed < saved.entry.number
+        has_news = report.joining or (saved.entry and report.witnessed < saved.entry.number)
         # A launch that is back from silence must hear at once that its other half is gone.
         if saved.cancelled or evicted or has_news or saved.rations.share < saved.rations.due:
             work.append(self._send(job))
@@ -334,7 +334,7 @@ class Controller:
         update = replace(job.update(resend, refusal), capacity=capacity, life=life)
         gap = min(max(REPORT_GAP, self.tuner.planned / _REPORTS_AN_INTERVAL), 1.0)
         job.progress.reports_every(gap * self.fleet.control_interval)
-        return Send(job.name, replace(update, report_gap=gap))
+        return Send(job.name, replace(update, report_gap=gap, room_for=self.links.room_for(job)))
 
     def _delete(self, now: float, name: str, findings: Findings) -> None:
         job = self.find(now, name)

@@ -92,6 +92,8 @@ class Job:
         self._standstill: tuple[Standstill | None, float] = None, now
         # It has reported from the newest generation, and sent every measurement.
         self.in_touch = False
+        # As in `Report`.
+        self.joining = frozenset[int]()
         self.ended_generation = 0
         # Set when the newest one's own lead says so, unless it was only to save.
         self.winds_down_until, self._has_rounds = -inf, True
@@ -367,6 +369,7 @@ class Job:
         if self.lapsed == "exited" and (report.generation, report.clock) <= self._last_words:
             return self.must_save
         self.in_touch = self.surveyed = True
+        self.joining = report.joining
         self._unbook(newest.generation)
         if report.announced >= self.progress.announced:
             self.progress.reached(now, report.announced)

@@ -62,7 +62,7 @@ class Links:
 
     def count(self, job: Job) -> None:
         """Call whenever a job may have come to hold more. What it gives up can wait a recount."""
-        asked = self._links_used(job.request.spec.pod_sizes) if job.request else ()
+        asked = self._links_used(job.request.spec.pod_sizes) if job.request else self._wanted(job)
         held = self._held(job)
         for pod, use in self._use.items():
             use.forget(job)
@@ -173,6 +173,18 @@ class Links:
         enough = stranded + _STARTING_ROOM * min(self._fair(spec), asked)
         return grant.ceiling > stranded and self._fits(max(grant.ceiling, enough), job, spec)
 
+    def room_for(self, job: Job) -> frozenset[int] | None:
+        """As in `Update`."""
+        for pod in self._wanted(job):
+            if self.caps[pod] - self._use[pod].total < _STARTING_ROOM * self._share(pod):
+                return frozenset()
+        return job.joining if self.caps else None
+
+    def sharers(self, spec: JobSpec) -> dict[int, int]:
+        """By capped link of a job, how many share it. One whose cap is passed is left out."""
+        pods = (pod for pod in self._capped(spec) if not self._is_passed(pod))
+        return {pod: len(self._use[pod].sharing) for pod in pods}
+
     def lets_widen(self, job: Job) -> bool:
         """Whether a launch that uses less than its part of the grant may now use all of it."""
         spec = job.latest.spec
@@ -185,16 +197,25 @@ class Links:
         """
         sharing = (job for use in self._use.values() for job in use.sharing)
         cuts = {job: job.granted for job in sharing if self._leaves_too_much(job)}
-        for pod, cap in self.caps.items():
-            use = self._use[pod]
+        for pod, use in self._use.items():
             is_awaited = any(job.opening or not job.request for job in use.waiting)
-            if is_awaited or use.total > cap * (1 + _ROUNDING):
+            if is_awaited or self._is_passed(pod):
                 share = self._share(pod)
                 for job in use.sharing:
                     fair = share + self.stranded(job, pod)
                     if job.changeable and job.granted > fair * (1 + _ROUNDING):
                         cuts[job] = min(fair, cuts.get(job, inf))
         return cuts
+
+    def _is_passed(self, pod: int) -> bool:
+        return self._use[pod].total > self.caps[pod] * (1 + _ROUNDING)
+
+    def _wanted(self, job: Job) -> set[int]:
+        """The further capped links that it would use with the workers that wait to join it."""
+        if not (job.joining and job.in_touch and job.holds_share and (spec := job.latest.spec)):
+            return set()
+        used = self._links_used({*spec.pod_sizes, *job.joining})
+        return (used - self._held(job)) & self.caps.keys()
 
     def _used(self, pods: Collection[int]) -> set[int]:
         """A job's own links, and the store's if that is capped."""

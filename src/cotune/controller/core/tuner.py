@@ -1,6 +1,8 @@
 """Holds the policy: tells it of jobs and their steps, and vets what it decides."""
 
+from collections import Counter
 from collections.abc import Iterator, Mapping
+from math import inf
 
 from msgspec.structs import replace
 
@@ -15,6 +17,7 @@ from cotune.core.configuration import Reason
 from cotune.core.jobs import FleetSpec, JobSpec
 from cotune.core.messages import GenerationRequest, Report
 from cotune.tuning.grants import GRANT_TOLERANCE, EqualGrants, is_stale
+from cotune.tuning.planning.damping import most_moves
 from cotune.tuning.policy import Decision, JobView, Policy
 
 _OBSERVED = Reason("share", "the number of jobs on its links changed")
@@ -105,8 +108,13 @@ class Tuner:
                 self.release(now, job)
         views = dict(_Views(self._jobs, self.frozen))
         self.planned = len(views)
+        # Planned moves give way to the cuts for which a job waits.
+        cuts, moved = self._links.cuts(), Counter[int]()
+        by_gain = sorted(cuts, key=lambda job: cuts[job] - job.granted)
+        cuts = {job: cuts[job] for job in by_gain if self._takes_turn(now, job, moved)}
         for each in views.values():
-            each.changeable &= not self.turns.are_taken(now, each.spec)
+            gives_way = moved and any(moved[pod] for pod in self._most_moves(each.spec))
+            each.changeable &= not (gives_way or self.turns.are_taken(now, each.spec))
         for decision in self.policy.plan(now, views) if searches else ():
             view = views.get(decision.job)
             if view is None or not view.changeable or view.spec.mode == "observe":
@@ -114,8 +122,13 @@ class Tuner:
             job = self._jobs[decision.job]
             allowed = within_limits(now, decision, job, view.spec, self.frozen)
             job.propose(allowed)
+            moved.update(self._most_moves(view.spec).keys())
             self.has_lesson |= switches(view.current, allowed)
-        self._overrule(now, views)
+        self._overrule(now, views, moved)
+        for job, ceiling in cuts.items():
+            assert job.newest
+            decision = job.decision or keeping(job.newest, _CAPPED)
+            job.propose(replace(decision, grant=decision.grant.lowered(ceiling)))
 
     def correction(self, now: float, job: Job) -> Decision | None:
         """The change that a job needs if its setting is one that it may not keep."""
@@ -125,13 +138,14 @@ class Tuner:
         decision = within_limits(now, keeping(newest, newest.reason), job, spec, self.frozen)
         return decision if switches(newest, decision) else None
 
-    def _overrule(self, now: float, views: Mapping[str, JobView]) -> None:
+    def _overrule(self, now: float, views: Mapping[str, JobView], moved: Counter[int]) -> None:
         equal = EqualGrants(self._fleet, (view.spec for view in views.values()))
         for name, view in views.items():
             job = self._jobs[name]
             observed = view.changeable and view.spec.mode == "observe"
-            if observed and is_stale(view.current.grant, due := equal.of(view.spec)):
-                job.propose(replace(keeping(view.current, _OBSERVED), grant=due))
+            is_due = observed and is_stale(view.current.grant, equal.of(view.spec))
+            if is_due and self._takes_turn(now, job, moved):
+                job.propose(replace(keeping(view.current, _OBSERVED), grant=equal.of(view.spec)))
             job.propose(job.decision or self.correction(now, job))
             # The policy lowers no floor while it is frozen, but other tenants' share must hold.
             if self.frozen and job.changeable:
@@ -139,10 +153,21 @@ class Tuner:
                 floor = equal.of(view.spec).floor
                 if decision.grant.floor > floor * (1 + GRANT_TOLERANCE):
                     job.propose(replace(decision, grant=replace(decision.grant, floor=floor)))
-        for job, ceiling in self._links.cuts().items():
-            assert job.newest
-            decision = job.decision or keeping(job.newest, _CAPPED)
-            job.propose(replace(decision, grant=decision.grant.lowered(ceiling)))
+
+    def _most_moves(self, spec: JobSpec) -> dict[int, float]:
+        """In one pass, on those of a job's capped links that have a limit."""
+        most = {pod: most_moves(jobs) for pod, jobs in self._links.sharers(spec).items()}
+        return {pod: limit for pod, limit in most.items() if limit < inf}
+
+    def _takes_turn(self, now: float, job: Job, moved: Counter[int]) -> bool:
+        """Whether its ceiling may change in this pass. If so, it is counted in `moved`."""
+        assert job.latest.spec
+        if not (limits := self._most_moves(spec := job.latest.spec)):
+            return True
+        if any(moved[pod] >= limits[pod] for pod in limits) or self.turns.were_used(now, spec):
+            return False
+        moved.update(limits.keys())
+        return True
 
     def _admit(self, now: float, job: Job, spec: JobSpec) -> None:
         self.policy.admit(now, replace(spec, weight=job.weight_for(spec)), job.memory or None)

@@ -41,12 +41,14 @@ class Turns:
         return has_turn
 
     def are_taken(self, now: float, spec: JobSpec) -> bool:
-        """By restarts, or by the last pass: after a stall its moves may have just been saved."""
-        return any(
-            now - self._asked_at.get(pod, -inf) < _GIVE_WAY * self._interval
-            or self._count(now, pod, _PASS_GAP)
-            for pod in spine_pods(spec)
-        )
+        """By restarts, or by the last pass."""
+        asked = (self._asked_at.get(pod, -inf) for pod in spine_pods(spec))
+        is_wanted = any(now - at < _GIVE_WAY * self._interval for at in asked)
+        return is_wanted or self.were_used(now, spec)
+
+    def were_used(self, now: float, spec: JobSpec) -> bool:
+        """After a stall, the last pass's moves may have just been saved."""
+        return any(self._count(now, pod, _PASS_GAP) for pod in spine_pods(spec))
 
     def _limits(self, spec: JobSpec) -> dict[int, float]:
         """The most moves in an interval, on those of its links that have a limit."""

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from cotune.core.configuration import Grant, Reason, Setting
 from cotune.core.jobs import FleetSpec
 from cotune.tuning.arrays import Reals
-from cotune.tuning.grants import EqualGrants, is_stale
+from cotune.tuning.grants import GRANT_TOLERANCE, EqualGrants, is_stale
 from cotune.tuning.learning.belief import Belief
 from cotune.tuning.planning.damping import MoveBudget
 from cotune.tuning.planning.planner import Planner
@@ -76,12 +76,14 @@ def priorities(value: Reals, sent_bytes: Reals) -> Reals:
 
 
 def _regrant(budget: MoveBudget, row: int, held: Grant, due: Grant, priority: float) -> Grant:
-    """Cuts that keep a link within its limits come at once; all else waits for room to move."""
+    """A floor is cut at once, for the other tenants' sake. All else waits for room to move."""
     grant = held
     if is_stale(held, due):
         is_raise = due.ceiling > held.ceiling or due.floor > held.floor
-        if not is_raise or budget.take(row, False, True):
+        if budget.take(row, due.ceiling < held.ceiling, is_raise):
             grant = replace(due, priority=held.priority)
+        elif held.floor > due.floor * (1 + GRANT_TOLERANCE):
+            grant = replace(held, floor=due.floor)
     change = math.log(priority / held.priority, _HIGHEST)
     if abs(change) > 0.4 and budget.take(row, change < 0, change > 0):
         grant = replace(grant, priority=priority)

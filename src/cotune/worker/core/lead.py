@@ -11,7 +11,7 @@ Beside that, call `connected` whenever a controller replica takes the lead, `rec
 sends, and `tick` about once a control interval. Each call returns the work to do, in order.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from math import inf
 from typing import Literal
 
@@ -107,6 +107,9 @@ class Lead:
         self._missed = False
         self._committed_version = 0
         self._cut_version = 0
+        # As in `Report` and `Update`; and the pods of its last generation.
+        self._joining = self._pods = frozenset[int]()
+        self._room_for: frozenset[int] | None = None
         self._share, self._capacity, self._unanswered = 1.0, inf, 0
         self._hurried, self._trusted_from = False, 0
         self._snapshots, self._restores = Snapshots(0.0, 0, HEALTHY_STEPS), 0
@@ -196,6 +199,22 @@ class Lead:
             after, token, spec, cause, held[0], held[1], *rest, upload, lost
         )
         return self._follow_ledger(now) or self._report(now)
+
+    def ask_for_links(self, now: float, pods: Iterable[int]) -> list[Work]:
+        """These have workers that could take part. Any that is new may need room under a cap."""
+        before = self._joining
+        self._joining = frozenset(pods if self._pods and self._room_for is not None else ())
+        self._joining -= self._pods
+        if self._joining == before:
+            return []
+        if self._room_for:
+            self._room_for &= self._joining
+        return self._report(now)
+
+    @property
+    def unbooked_pods(self) -> frozenset[int]:
+        """A generation with one of these would have to wait for other jobs."""
+        return frozenset() if self._room_for is None else self._joining - self._room_for
 
     def hold(self, now: float, step: Position | None, can_save: bool = True) -> list[Work]:
         """Its workers' latest step, for which any other group is to wait while it `can_save`."""
@@ -402,6 +421,7 @@ class Lead:
         if entry and entry.number >= self._witnessed:
             self._share, self._capacity = update.share, update.capacity
             self._report_gap = update.report_gap
+            self._room_for = update.room_for
         if entry and (known is None or entry.number > known.number):
             work += self._witness(now, entry, update)
         if update.resend:
@@ -551,6 +571,7 @@ class Lead:
         # A job that has diverged should not hurry to save.
         faults = 0 if self._request and self._request.cause == "diverged" else self._restores
         self._request, self._hurried = None, False
+        self._pods = frozenset(self._spec.pod_sizes)
         self._phase = "running"
         self._generation = configuration.generation
         self._in_force = self._taken = configuration
@@ -611,6 +632,7 @@ class Lead:
                     sighted=self._search.take_sighting(),
                     standstill=self._standstill,
                     winding_down_s=self._winding_down_s,
+                    joining=self._joining,
                 )
             )
         self._unanswered = 0

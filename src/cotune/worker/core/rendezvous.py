@@ -19,7 +19,7 @@ UNKNOWN_POD = -1
 class Rendezvous:
     """`pods` are by rank, as last known. With `is_quorum`, the group can train.
 
-    `has_time`: a save can wait for a few more steps.
+    `has_time`: a save can wait for a few more steps. The last `extras` ranks may come and go.
     """
 
     def __init__(
@@ -33,6 +33,7 @@ class Rendezvous:
         is_asked_to_save: bool,
         is_quorum: bool,
         has_time: bool,
+        extras: int = 0,
     ) -> None:
         self.gathered, self.is_asked_to_save = answers, is_asked_to_save
         self.after, self.launch = newest_of(answers)
@@ -63,8 +64,12 @@ class Rendezvous:
         self.pods = tuple(next(stand_ins) if pod == UNKNOWN_POD else pod for pod in known)
         self._old_pods = set(pods)
         self.absent = tuple(rank for rank in range(len(pods)) if rank not in answers)
-        # With the absent ranks, so that the tuner sees the same job through a fault.
-        self.spec = spec.placed(dict(Counter(self.pods)))
+        # With the absent ranks, so that the tuner sees the same job through a fault. An extra one
+        # may never return, so it counts among the regular ones, and keeps no other link booked.
+        regulars = self.pods[: len(pods) - extras]
+        hosts, others = cycle(regulars), range(len(regulars), len(pods))
+        borrowed = (self.pods[rank] if rank in answers else next(hosts) for rank in others)
+        self.spec = spec.placed(dict(Counter((*regulars, *borrowed))))
         machines = _machines(answers, len(pods))
         self.plan = Plan(
             self.pods, self.spec.gradient_bytes, self.participants, machines, inventory.slices

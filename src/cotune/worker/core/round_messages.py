@@ -224,6 +224,7 @@ class Hello(Message, frozen=True):
     launch: int = 0
     # As its last lead has told it since that generation.
     standby: StandBy | None = None
+    pod: int | None = None
 
 
 class Ports(Struct, frozen=True, array_like=True):

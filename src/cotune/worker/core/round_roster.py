@@ -5,7 +5,7 @@ the rest are lost. If too few would be left, silence ends no generation: waiting
 cut-off worker is then never slower than starting again with it.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from math import inf
 
 from cotune.core.configuration import Position
@@ -93,6 +93,9 @@ class Roster:
         self.course, self.launch = Course(), Launch()
         # Ranks that are left out while the others suffice. Some have held the job up too often.
         self.probation = Probation()
+        # Some are in pods on whose links the job has no room yet.
+        self.unbooked_pods = frozenset[int]()
+        self._pods: dict[int, int] = {}
         # Others cannot reach all the rest. By rank, until when a roll call waits for their answer.
         self._apart: dict[int, float] = {}
         # By rank that has been set apart, when the job had last taken a step by then.
@@ -156,7 +159,13 @@ class Roster:
 
     @property
     def _left_out(self) -> set[int]:
-        return {*self._apart, *self.probation.waiting}
+        pods = self._pods.items() if self.unbooked_pods else ()
+        unbooked = (rank for rank, pod in pods if pod in self.unbooked_pods)
+        return {*self._apart, *self.probation.waiting, *unbooked}
+
+    @property
+    def connected_pods(self) -> Iterator[int]:
+        return (pod for rank, pod in self._pods.items() if rank not in self._lost_at)
 
     @property
     def unheard(self) -> set[int]:
@@ -298,6 +307,8 @@ class Roster:
         rank = hello.rank
         if self.launch.ending:
             return [(rank, self.launch.ending)]
+        if hello.pod is not None:
+            self._pods[rank] = hello.pod
         stays = self._participates(hello)
         self._senders |= {rank} if stays else set()
         self._lost_at.pop(rank, None)

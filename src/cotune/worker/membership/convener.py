@@ -122,7 +122,9 @@ class Convener:
             return _log.warning(words, sorted(held.lost_pods))
         spec, saving = self._steering.spec, self._roster.is_asked_to_save
         save = saving, self._roster.is_quorum(answers), self._shutdown.save_can_wait
-        rendezvous = Rendezvous(place.rank, answers, held, self.pods, spec, self.launch_id, *save)
+        rendezvous = Rendezvous(
+            place.rank, answers, held, self.pods, spec, self.launch_id, *save, place.extras
+        )
         self.rendezvous, self.launch_id = rendezvous, rendezvous.launch
         self._lead.inherit(rendezvous.setbacks)
         newest = max((its.live.position[1] for its in answers.values() if its.live), default=0)

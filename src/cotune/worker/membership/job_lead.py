@@ -336,6 +336,8 @@ class JobLead:
             why = f"the workers' weights differ after step {step}"
             return self._shutdown.end_job(Stop(why, is_unsound=True))
         self._shutdown.offer_newest()
+        self._perform(self._lead.ask_for_links(self._clock(), roster.connected_pods))
+        roster.unbooked_pods = self._lead.unbooked_pods
         if roster.running and self._controller.lacks_leader:
             return  # No other generation could begin, and this one may yet go on.
         self._gathering.post(roster.review(self._clock()))
