@@ -1,6 +1,6 @@
 # A streaming pod that was only cut off sent its job back
 
-State: fixed, but for the last case.
+State: fixed.
 
 A job waits up to a minute for a streaming pod, as going on without it means going back to the checkpoint. A model that tested from outside twice saw a job go back after a cut of a few seconds.
 The explorer had not, as its judge excuses that while a fault is in force. So we ran 300 schedules of only short cuts and pauses, in which no job should ever go back. With the first case fixed, six did.
@@ -15,8 +15,8 @@ The explorer had not, as its judge excuses that while a fault is in force. So we
 
 Those six now pass, and a further run from seed 300, cut off after 100 s, found no other. With one kill added to each schedule, five jobs went back in as long a run, and in each the killed worker was the last of its pod in the generation.
 
-## What is left
+## A dropped worker
 
-In one of those five, the pod's other worker had been dropped just before, and no step had followed. It held the same step, but had missed an opening, and any settling in it. The job does not use such a worker.
+In one of those five, the pod's other worker had been dropped just before, and no step had followed. It held the same step, but had missed an opening, and any settling in it. It is now [joined with the others as a stash](steps-were-given-up-without-proof.md), which also says in which generation its pod last settled.
 
-Tests: the last four of `tests/lab/explorer/test_pod_state.py`. The last is expected to fail.
+Tests: the last four of `tests/lab/explorer/test_pod_state.py`.

@@ -1,6 +1,6 @@
 # Pods can stash different steps
 
-Ids: none. State: fixed, but open for a job with `state`, and for one step where a pod has none unsaved.
+Ids: none. State: fixed, but open for a job with `state`.
 
 A model found it with the explorer, at seed 4400283, and another in live training. A one-way cut leaves one streaming pod a step ahead of the other. All workers then get a signal before the cut heals, and each pod stashes the step that it holds.
 A relaunch needed the same step from every pod, so it went back to the checkpoint. So it did if only some pods had finished a settling. No acknowledged checkpoint was lost.
@@ -19,11 +19,11 @@ In 400 simulated runs, each with a cut and a signal to all, 203 went back with t
 The first version took a stash with `shares` for unsettled. A pod that has settled and then updated has those too, and one explored schedule in 200 went back for that.
 It also refused a lagging stash of a summed step, which a pod leaves if the cut comes in the first streamed one.
 
-A pod stashes nothing if it has taken no step, or if the store has its last, as when it could save a summed one by itself. The one step by which another pod is ahead is then done again.
+A pod used to stash nothing if it had no unsaved step, so the one step by which another was ahead was done again. It now also stashes if it has only sent its part of the next.
 
 A rank's `state` of the later step exists only where the script has seen that step end, so a job with `state` still goes back. Its lagging pod would have to take the step again alone, which was not built.
 
 The manual of 0.4.0 promised that a step is only stashed if the store is at fault. That cannot hold now, as 0.4.0 kept the promise by saving without a silent pod's or rank's state. In simulation, with one of four workers
 away and its pod's other worker there, a step was acknowledged within 4.4 s of the signal after a pause or cut, and within 22 s after a hang.
 
-Tests: `tests/pytorch/test_lagging_stashes.py` and `test_a_signal_in_a_one_way_cut_costs_no_step`, whose case with `state` is expected to fail. So is `test_a_signal_costs_no_step_when_only_one_pod_has_an_unsaved_one`.
+Tests: `tests/pytorch/test_lagging_stashes.py` and `test_a_signal_in_a_one_way_cut_costs_no_step`, whose case with `state` is expected to fail.

@@ -402,6 +402,7 @@ class Relay(relay.Relay):
             raise ConnectionRefusedError
         answer: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
         giver._process.after(0, lambda: asyncio.create_task(giver._answer(shard, answer)))
+        self._busy_at = self._loop.time()
         async with asyncio.timeout(5):
             return await answer
 

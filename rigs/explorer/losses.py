@@ -4,8 +4,16 @@ from itertools import pairwise
 from math import inf
 
 from cotune.core.errors import CotuneError
-from cotune.history.events import GenerationEntered, Regrouped, RoundApplied, StepMeasured
+from cotune.history.events import (
+    GenerationEntered,
+    RecipeDeclared,
+    Regrouped,
+    RoundApplied,
+    StepMeasured,
+)
 from rigs.explorer.world import World
+
+_HARMLESS = {"slow_down", "slow_store", "evaluate"}
 
 
 def judge_losses(world: World) -> list[str]:
@@ -21,13 +29,16 @@ def late_landings(world: World) -> list[RoundApplied]:
 
 def _stale_steps(world: World) -> list[str]:
     """A worker that wakes applies no step that its own launch has given up meanwhile."""
-    entered = [] if world.launch else world.of(GenerationEntered)
+    # P9: an earlier launch that hears no leader trains on, and its steps do not count.
+    launch = {it.generation: it.launch for it in world.of(RecipeDeclared)}
     return [
         f"stale step: rank {worker.rank} woke and applied step {step}"
         for worker in world.workers
         for woke_at, (generation, step) in worker.model.on_waking.items()
         if any(
-            e.at < woke_at and e.generation > generation and e.after_step < step for e in entered
+            e.at < woke_at and e.generation > generation and e.after_step < step
+            for e in world.of(GenerationEntered)
+            if not world.launch or launch[e.generation] == launch[generation]
         )
     ]
 
@@ -56,8 +67,8 @@ def _passed_over(world: World) -> list[str]:
 def _two_sides(world: World) -> list[str]:
     """Each group has a rank of the one before, which cannot go on without it.
 
-    Only once all of that one are dead may others save what is left. A lead that is left behind
-    may still commit the step that all had voted for, but no more.
+    Only once all of that one are dead may others save what is left (W6). A lead that is left
+    behind may still commit the step that all had voted for (W11), but no more.
     """
     worker_groups = sorted(world.of(Regrouped), key=lambda event: event.generation)
     for before, after in pairwise(worker_groups):
@@ -95,8 +106,8 @@ def _ways_out(world: World) -> list[str]:
         applied = worker.model.applied
         if not (worker.error and applied and worker.model.has_stepped) or worker.left_it:
             continue
-        # A trainer that raises is asked for nothing more, and a replaced process leaves no job.
-        is_own = not isinstance(worker.error, CotuneError) or "taken over" in str(worker.error)
+        # C25: a script that raises inside a step saves only through the engine, which is not here.
+        is_own = not isinstance(worker.error, CotuneError)
         if not (is_own or world.may_not_save(applied)):
             breaches.append(f"lost work: rank {worker.rank} ended with step {applied[1]} unsaved")
     return breaches
@@ -109,7 +120,8 @@ def _evictions(world: World) -> list[str]:
     """
     entries = world.cluster.entries
     undone = any(entry.configuration.undoes for entry in entries)
-    if undone or world.launch != 1 or world.faults != {"relaunch"}:
+    # P15 and W10 allow a stash or a loss for the other faults, and `_ways_out` judges those.
+    if undone or world.launch != 1 or world.faults - _HARMLESS != {"relaunch"}:
         return []
     saved = {entry.checkpoint.position for entry in entries if entry.checkpoint}
     trained = {each.stamp.generation for each in world.of(RoundApplied)}
@@ -124,7 +136,7 @@ def _evictions(world: World) -> list[str]:
 
 
 def _undos(world: World) -> list[str]:
-    """No step of an undone trial is kept, unless a checkpoint holds it already."""
+    """No step of an undone trial is kept, unless a checkpoint holds it already (B4)."""
     breaches = []
     for worker in world.workers:
         for version, tried in worker.model.trials_kept:

@@ -30,6 +30,7 @@ from rigs.toy import POD_SHARD, State, Toy, unpacked
 if TYPE_CHECKING:
     from rigs.explorer.world import World
 
+INTERRUPTED_S = 3.0
 BUG, MISSING_FILE = "a bug in the script", "a file is missing on this machine"
 
 
@@ -73,6 +74,10 @@ class Model(Toy):
     async def resume(self) -> int:
         await self._evaluate()
         return await super().resume()
+
+    def interrupt(self) -> None:
+        """For another worker's signal."""
+        self.evaluates_until = min(self.evaluates_until, self._world.loop.time() + INTERRUPTED_S)
 
     def crash(self) -> None:
         """The script raises in its next step."""
@@ -323,6 +328,8 @@ class StreamingModel(Model):
             state.own, state.updated = None, 0
             if self._pod in state.pods and (state.unsettled or not self._keeps_optimizer):
                 self.dropped.append(f"its pod's state of step {state.step}")
+            elif self._keeps_optimizer:  # So it can stand for its pod to a newcomer.
+                state.pod = self._pod
         return digest
 
     def _take_own_moments(self, by_pod: dict[int, int]) -> None:

@@ -34,16 +34,24 @@ class Network:
         self.straggle = random.choice([0, 0.02, 0.2])
         self.duplicate = random.choice([0, 0.02, 0.2])
         self._cuts: list[Blocks] = []
+        # Apart, so that a pinned seed keeps its schedule however often a process is probed.
+        self._for_probes = Random(hash(random.getstate()[1]))
+        self._rejecting: list[Blocks] = []
         self._waiting: list[tuple[Any, ...]] = []
         self._servers: dict[Address, Server] = {}
         self.connections: list[Connection] = []
 
-    def delay(self) -> float:
-        scale = 30 if self.random.random() < self.straggle else 1
-        return self.random.random() * self.latency * scale
+    def delay(self, random: Random | None = None) -> float:
+        random = random or self.random
+        scale = 30 if random.random() < self.straggle else 1
+        return random.random() * self.latency * scale
 
-    def cut(self, blocks: Blocks) -> None:
-        """`blocks(source, target)` says which nodes cannot send to which, until `heal`."""
+    def cut(self, blocks: Blocks, rejects: bool = False) -> None:
+        """`blocks(source, target)` says which nodes cannot send to which, until `heal`.
+
+        A firewall that `rejects` resets workers' channels, and refuses calls at their doors.
+        """
+        self._rejecting += [blocks] * rejects
         were_open = [each for each in self.connections if each.is_open]
         self._cuts.append(blocks)
         for each in were_open:
@@ -52,6 +60,7 @@ class Network:
 
     def heal(self, blocks: Blocks) -> None:
         self._cuts.remove(blocks)
+        self._rejecting = [each for each in self._rejecting if each is not blocks]
         waiting, self._waiting = self._waiting, []
         for journey in waiting:
             self.carry(*journey)
@@ -63,6 +72,9 @@ class Network:
 
     def is_open(self, source: Hashable, target: Hashable) -> bool:
         return source == target or not any(blocks(source, target) for blocks in self._cuts)
+
+    def rejects(self, source: Hashable, target: Hashable) -> bool:
+        return source != target and any(blocks(source, target) for blocks in self._rejecting)
 
     def is_open_both_ways(self, one: Hashable, other: Hashable) -> bool:
         return self.is_open(one, other) and self.is_open(other, one)
@@ -113,6 +125,8 @@ class Network:
         server = self._servers.get(address)
         if server is None or server.closed or not server.process.alive:
             raise ConnectionRefusedError
+        if self.rejects(caller.node, server.process.node):
+            raise ConnectionRefusedError
         ours, theirs = Channel(self, caller), Channel(self, server.process)
         ours.other, theirs.other = theirs, ours
         self.connections.append(ours)
@@ -129,7 +143,9 @@ class Network:
         def is_paused() -> bool:
             return server.process.alive and not server.process.running
 
-        await asyncio.sleep(4 * self.latency if of_process else self.delay())
+        await asyncio.sleep(self.delay(self._for_probes if of_process else None))
+        if self.rejects(*nodes):
+            return "vacant"
         while not self.is_open_both_ways(*nodes) or (of_process and is_paused()):
             if self.loop.time() >= deadline:
                 return "silent"
@@ -143,6 +159,8 @@ class Network:
         if not (host := server or first):
             return False
         nodes = caller.node, host.process.node
+        if self.rejects(*nodes):
+            return False
         is_paused = server and server.process.alive and not server.process.running
         return bool(is_paused) or not self.is_open_both_ways(*nodes)
 
@@ -199,6 +217,10 @@ class Channel:
 
     def on_cut(self) -> None:
         self._cut_at = self.other._cut_at = self._network.loop.time()
+        if self._network.rejects(self._process.node, self.other._process.node):
+            for end in self, self.other:
+                end._in_flight.clear()
+                end._process.after(self._network.delay(), end.abort)
 
     def is_unanswered(self, seconds: float) -> bool:
         now = self._network.loop.time()

@@ -19,7 +19,7 @@ from rigs.explorer.network import CONTROLLER, STORE, Blocks
 from rigs.explorer.rank_state import judge_rank_state
 from rigs.explorer.world import Worker, World
 
-# All that a worker may say when it has been replaced, or when it comes too late for the job's end.
+# All that a worker may say when it has been replaced (W13), or comes too late for the end (W22).
 FAIR_ERRORS = ("has taken over", "already finished", "has finished")
 FENCED = "another lead has begun"
 LEFT_BEHIND = ("out of reach", "has not answered")
@@ -241,6 +241,26 @@ class MachineFaults(Faults):
 MACHINE_FAULTS = tuple(name for name in vars(MachineFaults) if not name.startswith("_"))
 
 
+class PatientFaults(MachineFaults):
+    """Where checkpoints are far apart, so that the job must wait every fault out."""
+
+    def reject(self) -> None:
+        """A firewall between one pod and the others."""
+        world, one, seconds = self._world, self._a_rank(), self._a_while()
+        inside = {rank for rank, pod in enumerate(world.pods) if pod == world.pods[one]}
+        outside = {*range(len(world.pods))} - inside
+        for blocks in world.between(inside, outside), world.between(outside, inside):
+            world.network.cut(blocks, rejects=True)
+            world.at(seconds, world.network.heal, blocks)
+
+    def evaluate(self) -> None:
+        ranks = self._random.choice([[self._a_rank()], [*self._world.ranks]])
+        self._world.evaluations |= dict.fromkeys(ranks, self._random.choice([10, 40, 80, 150]))
+
+
+PATIENT_FAULTS = tuple(name for name in vars(PatientFaults) if not name.startswith("_"))
+
+
 class Outcome(NamedTuple):
     seed: int
     # Each begins with the promise that was broken, or with "liveness" or "result".
@@ -256,6 +276,7 @@ def explore(
     has_rank_state: bool = False,
     shares_memory: bool = False,
     grows: bool = False,
+    is_patient: bool = False,
 ) -> Outcome:
     draw = random.Random(f"the job of schedule {seed}")
     workers = workers or draw.choice([2, 2, 3, 3, 4, 5, draw.randint(6, 16)])
@@ -271,12 +292,15 @@ def explore(
     # At the last, a summed step makes two trips at 32 bits, or at 16 too, unless pods are large.
     sizes = [8, 5_000_000, 50_000_000] if world.streams else [8, 12_000_000, 24_000_000]
     world.values = sizes[seed // 2 % 3]
-    injector = MachineFaults(world)
+    injector = PatientFaults(world)
     # A few kinds at a time reach corners that a mix of all would keep leaving.
     kinds = draw.sample(faults, draw.randint(1, len(faults)))
     if shares_memory:
         world.machines = draw.choice([1, 1, 2])
         kinds += MACHINE_FAULTS * (1 + len(kinds) // 6)
+    if is_patient:
+        world.checkpoint_every = 600
+        kinds += PATIENT_FAULTS * (1 + len(kinds) // 8)
     span = 1.5 * steps * (step_s + 3 * world.network.latency)
     for _ in range(draw.randint(1, 14)):
         world.at(0.001 + draw.random() * span, injector.fire, draw.choice(kinds))
@@ -316,7 +340,7 @@ def judge(world: World, full_store: bool = False) -> list[str]:
     for at, state in world.unexplained[:1]:
         breaches.append(f"status: at {at:.0f} s the job stood still, and read only {state}")
     first_return = min((each.ended_at for each in world.workers if each.returned), default=None)
-    # The store was full when the last checkpoint was due, so the job must fail.
+    # W26: the store was full when the last checkpoint was due, so the job must fail.
     unsaved = full_store and any("disk is full" in str(each.error) for each in world.workers)
     for worker in world.workers:
         who, model = f"rank {worker.rank}", worker.model
@@ -340,7 +364,7 @@ def judge(world: World, full_store: bool = False) -> list[str]:
 
 
 def _saved_bad_weights_on_the_way_out(world: World) -> bool:
-    """No step follows the last, to vouch for it. By promise 4, the job cannot then go behind it."""
+    """P11: no step follows the last, to vouch for it, and the job cannot then go behind it."""
     checkpoint = world.cluster.entries[-1].checkpoint if world.cluster.entries else None
     hurried = {each.generation for each in world.of(Regrouped) if each.cause == "pre-empted"}
     position = (checkpoint.generation, checkpoint.step) if checkpoint else (0, 0)
@@ -349,12 +373,12 @@ def _saved_bad_weights_on_the_way_out(world: World) -> bool:
 
 def _is_fair(world: World, worker: Worker, first_return: float | None, unsaved: bool) -> bool:
     if missing := re.search(r"no copy of \d+/(\d+)/", str(worker.error)):
-        # Fair only if it slept through a restore, while a later generation saved newer steps.
+        # P11. Fair only if it slept through a restore, while a later generation saved newer steps.
         newest = world.cluster.entries[worker.entries_at_end - 1].checkpoint
         return newest is not None and int(missing[1]) < newest.step
     if _is_own_or_shared_failure(world, worker):
         return True
-    # Nobody starts the other ranks of a launch that was replaced, or of a job that has ended.
+    # W26: nobody starts the other ranks of a launch that was replaced, or of a job that has ended.
     ended_at = inf if first_return is None else first_return
     is_stranded = worker.launch < world.launch or ended_at <= worker.ended_at
     begun = [event.at for event in world.of(Regrouped) if event.cause == "first"]
@@ -366,7 +390,7 @@ def _is_fair(world: World, worker: Worker, first_return: float | None, unsaved: 
     waits = unsaved or (is_stranded and not worker.model.has_joined and may_not_know)
     fair = FAIR_ERRORS + LEFT_BEHIND * bool(waits)
     fair += ("is not saved",) if unsaved else ()
-    # Another launch has every rank, and a process that never trained may yet belong to it.
+    # W23: another launch has every rank, and a process that never trained may yet belong to it.
     others = (it for it in world.workers if it is not worker and it.born_at <= worker.ended_at)
     rivals = [it for it in others if it.rank == worker.rank and it.ended_at > worker.born_at]
     is_rivalled = (rivals or world.launch) and worker.model.has_joined
@@ -375,7 +399,7 @@ def _is_fair(world: World, worker: Worker, first_return: float | None, unsaved: 
 
 
 def _is_own_or_shared_failure(world: World, worker: Worker) -> bool:
-    """A script's error fails the job. A new process's mistake fails none that has trained."""
+    """A script's error fails the job (W26). A new process's fails none that has trained (W21)."""
     text = str(worker.error)
     if BUG in text:
         return True
@@ -397,7 +421,7 @@ def _judge_ledger(world: World, unsaved: bool) -> list[str]:
         is_last = (checkpoint.generation, checkpoint.step + 1) not in versions
         if position in world.cluster.diverged:
             breaches.append(f"checkpoints: {position} was saved after its loss had gone bad")
-        if position not in versions:  # Saved on the way out, so no step could vouch for it.
+        if position not in versions:  # W27: saved on the way out, so no step could vouch for it.
             continue
         if versions[position] in risky and not is_last:
             breaches.append(f"checkpoints: {position} was taken in a risky trial")
@@ -410,7 +434,7 @@ def _judge_ledger(world: World, unsaved: bool) -> list[str]:
     # A job that could not save is recorded as failed, unless it was started again and ended well.
     gave_up = unsaved and not any(worker.returned for worker in world.workers)
     gave_up |= _saved_bad_weights_on_the_way_out(world)
-    if not (ends or world.launch or (gave_up and _has_failed(world))):
+    if not (ends or (gave_up and _has_failed(world))):
         breaches.append("liveness: the ledger never recorded the job's end")
     for end in ends:
         if end.checkpoint is None or end.checkpoint.step < world.steps:

@@ -1,4 +1,7 @@
-"""One job, its cluster and its launcher, in virtual time."""
+"""One job, its cluster and its launcher, in virtual time.
+
+Each excuse of the judges names its promise, as journal/the-explorers-excuses.md quotes them.
+"""
 
 from __future__ import annotations
 
@@ -34,9 +37,10 @@ from cotune.worker.placement import GRACE_S, Placement
 from cotune.worker.recovery.stash import Label
 from rigs.explorer.cluster import Cluster, Folder, Relay, Store, Uplink
 from rigs.explorer.exchange import Exchange
+from rigs.explorer.hindrances import REJOINING_S, Absences
 from rigs.explorer.loop import Process, VirtualLoop
 from rigs.explorer.machines import Memory, NamedMachine, SharingExchange
-from rigs.explorer.model import StreamingModel
+from rigs.explorer.model import INTERRUPTED_S, StreamingModel
 from rigs.explorer.network import SPARE_PORTS_APART, Blocks, Network
 from rigs.explorer.rank_state import StatefulModel
 from rigs.toy import JOB, toy_spec
@@ -46,8 +50,7 @@ INTERVAL_S = 0.5
 PATIENCE_S = 60.0
 CAPACITY = 1e8
 UNKNOWN_POD = 99
-_CALM_S = 1.0
-_INTERRUPTED_S = 3.0
+POD_AWAITED_S, HOLDER_AWAITED_S = 60.0, 8.0
 UNEXPLAINED_S = 40.0
 STORE = StoreAccess(endpoints=(), bucket="", region="", own_network=True)
 TICKET = Ticket(
@@ -74,6 +77,7 @@ class Worker:
             self.misread = memory.misread
             self.process.on_death.append(memory.free)
         self._world, self._notice = world, Notice(self._on_released)
+        self._notice.on_hurry = self.model.interrupt
         self._stays, self._signalled_at = False, 0.0
         self.unsaved, self.away_s = 0, 0.0
         self._disk = world.disks.setdefault(Path(str(rank)), {})
@@ -106,7 +110,7 @@ class Worker:
         self._stays = stays
         if not self._notice.given:
             self._signalled_at = self._world.loop.time()
-            self.model.interrupted_at = self._signalled_at + _INTERRUPTED_S
+            self.model.interrupted_at = self._signalled_at + INTERRUPTED_S
         self.process.after(0, self._notice.give)
         if not stays:
             self._world.at(GRACE_S, self._run_out_of_grace, self._world.loop.time())
@@ -120,56 +124,36 @@ class Worker:
         return self.holds_in_memory(step) or self._has_on_disk(step)
 
     def holds_in_memory(self, step: int) -> bool:
-        """A replaced process cannot bring it, nor can one whose launch has begun to give way."""
-        participants = {it.rank: it for it in self._world.workers if it.launch == self.launch}
-        is_whole = self.launch == self._world.launch or all(
-            it.process.alive for it in participants.values()
-        )
-        is_there = participants[self.rank] is self and self.process.alive and is_whole
-        return is_there and self.model.state.step == step
+        return self.process.alive and self.model.state.step == step
 
     def _run_out_of_grace(self, since: float) -> None:
+        # W10: a process that was paused in its grace could write neither store nor stash.
         if self.process.running and self.process.woke_at < since and self._notice.waits:
-            hangs = (it.model.hangs_until for it in self._world.workers if it.process.alive)
-            was_hindered = max(self._world.hindered_at, *hangs) >= self._signalled_at
-            # The store has yet to answer a put that was sent in good time.
+            world = self._world
+            # P15: the store cannot be reached in time, or a hang is yet to be found out.
+            hangs = (it.model.hangs_until for it in world.workers if it.process.alive)
+            was_hindered = max(world.hindered_at, *hangs) >= self._signalled_at
             is_store_late = any(
                 since <= began < since + GRACE_S / 2 and until >= since + GRACE_S
-                for began, until in self._world.cluster.delayed_puts
+                for began, until in world.cluster.delayed_puts
             )
             self._note_unsaved(may_stash=was_hindered or is_store_late)
         self._exit()
 
     def _on_released(self) -> None:
-        # A refusal may be on its way to the worker as the signal comes.
+        # P15: the store refuses it. That may be on its way to the worker as the signal comes.
         is_refused = self._world.cluster.refused_at >= self._signalled_at - 2
         self._note_unsaved(may_stash=is_refused)
         self.process.after(0.01, self._notice.withdraw if self._stays else self._exit)
 
     def _note_unsaved(self, may_stash: bool) -> None:
-        """A stash will do if the store has refused, a fault has used up the grace, or the job has
-        gone on from that very stash, or from one of a later step of the same generation."""
-        applied, cluster = self.model.applied, self._world.cluster
-        taken_up = cluster.from_stashes & {entry.carried for entry in cluster.entries}
-        # A generation that only saves gives the same step a later position.
-        is_taken_up = any(it[1] == applied[1] and it >= applied for it in taken_up if applied)
-        is_taken_up |= any(it[0] == applied[0] and it > applied for it in taken_up if applied)
-        # The store takes no step without every rank, and one may be away with its stash.
-        may_stash |= self._world.has_rank_state and self._world.faults != {"pre_empt_all"}
-        may_stash |= applied == self._inherited or is_taken_up
-        may_stash |= bool(applied and self._can_catch_up(*applied))
-        is_calm = applied and not self._world.may_not_save(applied)
-        if applied and is_calm and applied[1] > self._world.saved_step:
+        applied, world = self.model.applied, self._world
+        # P15: a streaming pod, or a rank for which no other can stand in, is out of touch.
+        has_parts = world.streamed_by or world.has_rank_state or not world.elastic
+        may_stash |= bool(has_parts) and world.absences.last_at >= self._signalled_at - REJOINING_S
+        may_stash |= applied == self._inherited  # That stash was judged when it was left.
+        if applied and applied[1] > world.saved_step and not world.may_not_save(applied):
             self.unsaved = 0 if may_stash and self._has_on_disk(applied[1]) else applied[1]
-
-    def _can_catch_up(self, generation: int, step: int) -> bool:
-        """A fault kept it from landing the next step with other pods, and its stash has that."""
-        was_hindered = self._world.hindered_at >= self._signalled_at
-        updates = (it.state.position for it in self._disk if it.index == it.state.shards)
-        # An earlier generation's update or landing is of a path that the job has left.
-        has_update = any(its >= generation and after == step for its, after in updates)
-        landed_in = self._world.streamed_in[step + 1] if step + 1 in self._world.streamed_by else -1
-        return was_hindered and has_update and landed_in >= generation
 
     def _has_on_disk(self, step: int, since: int = 0) -> bool:
         shards = (label for label in self._disk if label.index < label.state.shards)
@@ -257,6 +241,7 @@ class World:
         self.evaluations: dict[int, float] = {}
         # When a fault last stood in the way of a checkpoint.
         self.hindered_at = -1.0
+        self.absences = Absences()
         # By step, the shares for which some pod has updated.
         self.shares: dict[int, list[dict[int, float]]] = defaultdict(list)
         # By step, the pods that last took it, if they streamed; and in which generation.
@@ -312,34 +297,50 @@ class World:
     def may_not_save(self, held: Position) -> bool:
         """Whether that step may have been given up for a reason."""
         generation, step = held
-        # Only a further step can vouch for a skipped one, and another fault may prevent that.
+        # P13: only a further step can vouch for one with no finite loss, and a fault may bar that.
         is_skipped = any(bad == step for _, bad in self.bad_batches)
         if is_skipped and not self.faults <= {"bad_batch", "pre_empt_all", "relaunch"}:
             return True
+        # A later generation has left that step or gone on from it, and was judged as it began.
         stepped = any(e.measurement.generation > generation for e in self.of(StepMeasured))
         went_back = any(each > generation for each in self.cluster.went_back)
-        return bool(stepped or went_back or self.poison) or self.lacks_part_of(step)
+        # W10: the weights have gone bad.
+        states = (it.model.state for it in self.workers if it.model.applied == held)
+        is_bad = any(state.doomed_from is not None for state in states)
+        return stepped or went_back or is_bad or self.lacks_part_of(step)
 
     def lacks_part_of(self, step: int) -> bool:
         return self.lacks_rank_state(step) or self.lacks_pod_state(step)
 
     def lacks_pod_state(self, step: int) -> bool:
-        """Whether the pods that streamed that step hold it neither all in memory nor all on disk.
-
-        One that is paused, hung or cut off is waited for only for a while.
-        """
-        pods = set(self.streamed_by.get(step, ()))
-        holders = [it for it in self.workers if it.has_state_of(step)]
-        able = (it for it in holders if not it.model.is_in_step)
-        in_memory = {self.pods[it.rank] for it in able if it.holds_in_memory(step)}
+        """X28: some pod that streamed that step has lost its last worker, and left no stash."""
         # An earlier generation's stash of a later step is of a path that the job has left.
         since = self.streamed_in.get(step, 0)
-        on_disk = {self.pods[it.rank] for it in holders if it._has_on_disk(step, since)}
-        is_calm = self.hindered_at <= self.loop.time() - _CALM_S
-        return bool(pods) and not (is_calm and (pods <= in_memory or pods <= on_disk))
+
+        def has_it(worker: Worker) -> bool:
+            state, updates = (
+                worker.model.state,
+                (it for it in worker._disk if it.index == it.state.shards),
+            )
+            can_land = worker.holds_in_memory(step - 1) and bool(state.updated)
+            can_land |= any(it.state.position == (since, step - 1) for it in updates)
+            return can_land or worker.holds_in_memory(step) or worker._has_on_disk(step, since)
+
+        holding = {self.pods[it.rank] for it in self.workers if has_it(it)}
+        return not holding.issuperset(self.streamed_by.get(step, ()))
+
+    def has_waited_for_part_of(self, step: int) -> bool:
+        """X29: a pod is waited for up to 60 s, or half of `checkpoint_every`.
+
+        W15: so is a rank with `state` whose launcher takes it for dead, and replaces it.
+        """
+        ranks = [it.rank for it in self.workers if it.process.alive]
+        is_replaced = self.has_rank_state and len(ranks) > len(set(ranks))
+        has_waited = self.absences.have_lasted(min(POD_AWAITED_S, self.checkpoint_every / 2))
+        return has_waited and (step in self.streamed_by or is_replaced)
 
     def lacks_rank_state(self, step: int) -> bool:
-        """Whether some rank has its `state` of that step neither in memory nor on its disk."""
+        """W15: some rank has its `state` of that step neither in memory nor on its disk."""
         holders = (worker.rank for worker in self.workers if worker.has_state_of(step))
         return self.has_rank_state and len(set(holders)) < len(self.pods)
 
@@ -354,8 +355,7 @@ class World:
         def look() -> None:
             self._count_bytes()
             self._look_at_status()
-            if self._is_hindered():
-                self.hindered_at = self.loop.time()
+            self._note_faults()
             idle = not any(worker.process.alive for worker in self.workers)
             failed = any(worker.error for worker in self.workers) and not self.restarts_failed
             settled = failed or any(worker.returned for worker in self.workers)
@@ -383,12 +383,14 @@ class World:
             self.collected.add(saved.position)
         _, last = max((it.model.applied for it in self.workers if it.model.applied), default=(0, 0))
         is_behind = event.entry.kind == "generation" and begun.effective_step <= last
-        if is_behind and self.lacks_part_of(last):
+        if is_behind and (self.lacks_part_of(last) or self.has_waited_for_part_of(last)):
             self.cluster.went_back.add(begun.generation)
-        if event.entry.kind != "generation" or self.hindered_at > self.loop.time() - _CALM_S:
+        # W24: silent holders are waited for, but in a new launch perhaps only for 8 s.
+        if event.entry.kind != "generation" or self.absences.have_lasted(HOLDER_AWAITED_S):
             return
         for worker in self.workers:
             held = worker.model.applied if worker.process.alive else None
+            # W11: one step may be done again.
             is_ahead = held and held[1] >= begun.effective_step + REDONE_STEPS
             if held and is_ahead and worker.model.has_stepped and not self.may_not_save(held):
                 self.passed_over.append((begun.generation, worker))
@@ -410,11 +412,15 @@ class World:
     def _longest_compute_s(self) -> float:
         return max((it.measurement.compute_s for it in self.of(StepMeasured)[-8:]), default=0.0)
 
-    def _is_hindered(self) -> bool:
-        cluster, processes = self.cluster, (worker.process for worker in self.workers)
-        is_paused = any(each.alive and not each.running for each in processes)
-        lacks_ledger = not cluster.leader or cluster.doubt or cluster.loss
-        return bool(is_paused or lacks_ledger or cluster.store_is_full or self.network.is_bad)
+    def _note_faults(self) -> None:
+        cluster, now = self.cluster, self.loop.time()
+        live = [it for it in self.workers if it.process.alive]
+        is_away = any(it.model.is_in_step or not it.process.running for it in live)
+        is_away |= any(it.has_stashed for it in self.ranks.values()) or self.network.is_bad
+        lacks_ledger = bool(not cluster.leader or cluster.doubt or cluster.loss)
+        self.absences.note(now, is_away, lacks_ledger)
+        if lacks_ledger or cluster.store_is_full or self.network.is_bad:
+            self.hindered_at = now
 
     def _count_bytes(self) -> None:
         for pod in self._sent:

@@ -1,10 +1,12 @@
 """An export, a skipped step or a write to the weights leaves a step as safe as any other."""
 
 import math
+import os
 import signal
 import time
 
 import pytest
+import torch
 
 from tests.pytorch.test_ways_out import launch, meet, run_out, saved_steps  # noqa: F401
 from tests.pytorch.toys import line_job
@@ -78,3 +80,34 @@ def test_a_kill_just_after_all_have_written_alike_costs_no_step(launch, pin, cou
         for worker in workers:
             worker.kill()
     assert len(steps) > 6 and steps == sorted(set(steps))
+
+
+def evaluate_while_rank_1_is_ended(pin, folder):
+    model, job = line_job([[1]] * 40, pin=pin)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+        if step.commit().step == 5:
+            job.step_done()
+            with torch.inference_mode():
+                model.weight.data.fill_(100)
+                meet(job)
+                if job.rank:
+                    signal.raise_signal(signal.SIGTERM)
+                while not (folder / "ended").exists():
+                    time.sleep(0.05)
+            os._exit(abs(model.weight.item() - 100) > 5)
+
+
+@pytest.mark.parametrize("pin", [(32, 1), (1, 1, "split")])
+def test_one_ranks_signal_is_saved_for_while_the_others_evaluate(launch, tmp_path, pin):  # noqa: F811
+    workers = [launch.start(rank, evaluate_while_rank_1_is_ended, pin, tmp_path) for rank in (0, 1)]
+    try:
+        workers[1].process.join(60)
+        assert saved_steps(tmp_path) == [5]
+        (tmp_path / "ended").touch()
+        workers[0].process.join(60)
+        assert workers[0].process.exitcode == 0
+    finally:
+        for worker in workers:
+            worker.kill()

@@ -22,7 +22,7 @@ from cotune.worker.context import Context
 from cotune.worker.core.handover import sources, uploaders
 from cotune.worker.core.round_messages import Source
 from cotune.worker.recovery.relay import Relay
-from cotune.worker.recovery.room import SharedPages
+from cotune.worker.recovery.room import Room, SharedPages
 from cotune.worker.recovery.shards import download_weight
 from cotune.worker.recovery.uploader import Allowance, upload_weight
 from cotune.worker.tasks import Tasks
@@ -206,3 +206,51 @@ def test_a_machine_holds_a_shard_once_and_no_worker_sees_anothers_writes():
 def test_a_shard_that_cannot_be_mapped_is_sent(monkeypatch, refused):
     monkeypatch.setattr(Segment, refused, refusing := mock.Mock(side_effect=PermissionError))
     assert restore_on_one_machine() == [CONTENTS[-1]] * 3 and refusing.called
+
+
+async def fetch_from_afar(read, room, pacer=None):
+    place = replace(places(PODS)[0], patience=0.1)
+    context = Context(place, None, None, Tasks(), None, None, None, None)
+    with (
+        contextlib.closing(Relay(context)) as giver,
+        contextlib.closing(Relay(context, room)) as taker,
+    ):
+        taker.start([Source(giver.listen(), far=True)], None, (), None)
+        giver.start([None], read, (), pacer)
+        return await taker.get(0)
+
+
+@pytest.mark.parametrize("is_same", [True, False])
+def test_a_shard_that_was_cut_short_goes_on_from_there_if_it_begins_alike(is_same):
+    class Pacer:
+        quantum, spent = 50_000, 0
+
+        async def spend(self, size):
+            self.spent += size
+            if self is first and self.spent > 3_000_000:
+                await asyncio.Future()
+
+    async def read(_):
+        return [content[:1000], content[1000:]]
+
+    async def cut_short():
+        fetching = asyncio.create_task(fetch_from_afar(read, room, first))
+        while first.spent <= 3_000_000:
+            await asyncio.sleep(0.05)
+        await asyncio.sleep(0.05)
+        fetching.cancel()
+
+    room, first, second, content = Room(), Pacer(), Pacer(), CONTENTS[-1]
+    asyncio.run(cut_short())
+    content = content if is_same else content[:2000] + b"other" + content[2005:]
+    assert bytes(asyncio.run(fetch_from_afar(read, room, second))) == content
+    assert (second.spent < 4_000_000) == is_same
+
+
+def test_a_source_whose_script_is_busy_is_not_out_of_reach(monkeypatch):
+    async def read(_):
+        await asyncio.sleep(1)
+        return [b"late"]
+
+    monkeypatch.setattr("cotune.worker.recovery.relay._SILENCE_S", 0.2)
+    assert bytes(asyncio.run(fetch_from_afar(read, Room()))) == b"late"

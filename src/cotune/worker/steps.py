@@ -386,6 +386,7 @@ class Generation:
             position=position,
             shards=None,
             revised=0,
+            revised_before=(carried.revised or carried.revised_before) if carried else 0,
             since=since,
             stashed=False,
         )

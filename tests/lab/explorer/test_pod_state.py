@@ -136,7 +136,6 @@ def test_a_new_lead_waits_too_though_it_does_not_know_the_pods_of_absent_ranks(m
     assert not given_up(world)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/a-cut-off-pod-sent-its-job-back.md")
 def test_a_dropped_worker_can_stand_for_its_pod_while_no_step_has_followed(monkeypatch):
     world = unsaved(monkeypatch, steps=300)
     cut_off(world, 3, 5, 6)

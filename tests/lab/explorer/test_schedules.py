@@ -8,8 +8,9 @@ from cotune.worker.core.life import Course, Exit, Launch, Signal, Standing
 from rigs.explorer import broken
 from rigs.explorer.exhaustive import Counterexample, visit
 from rigs.explorer.round_model import RoundModel
-from rigs.explorer.schedule import FAULTS, explore
+from rigs.explorer.schedule import FAULTS, explore, judge
 from rigs.explorer.switch_model import SwitchModel
+from rigs.explorer.world import World
 
 # The faults among which the seeds below were found. With one more, a seed draws another schedule.
 PINNED = """kill kill_all pre_empt pre_empt_all kill_under_torchrun pre_empt_with_no_store slow_down
@@ -22,7 +23,10 @@ def test_no_schedule_breaks_a_promise_or_hangs():
     outcomes = [explore(seed) for seed in range(150)]
     # In few does a worker ask twice to be saved, or a lead save for another group of its launch.
     outcomes.append(explore(27, ("split", "pre_empt"), workers=3))
-    outcomes += [explore(seed, ("pre_empt", "isolate"), workers=3) for seed in (62, 65)]
+    for seed in range(62, 300):
+        outcomes.append(explore(seed, ("pre_empt", "isolate"), workers=3))
+        if seed >= 65 and any(each.seen["Exit: asking: ask again"] for each in outcomes):
+            break
     assert [outcome[:2] for outcome in outcomes if outcome.breaches] == []
     seen = sum((outcome.seen for outcome in outcomes), Counter())
     assert all(
@@ -62,10 +66,17 @@ def test_pods_that_unite_from_a_checkpoint_then_save_one_state():
 
 
 def test_a_signal_in_a_hang_may_leave_the_step_in_a_stash_but_may_not_lose_it(monkeypatch):
-    schedule = 15, ("hang", "pre_empt", "pre_empt_all"), 3
-    assert explore(*schedule).breaches == []
+    def breaches():
+        world = World(0, [0, 0, 0], 20, checkpoint_every=600)
+        world.quorum, world.network.straggle = 1, 0
+        world.at(2, world.hangs.update, dict.fromkeys(range(3), 45))
+        world.at(4, lambda: world.ranks[0].pre_empt())
+        assert world.run()
+        return judge(world)
+
+    assert explore(15, ("hang", "pre_empt", "pre_empt_all"), 3).breaches == [] == breaches()
     monkeypatch.setattr("rigs.explorer.world.Worker._has_on_disk", lambda *_: False)
-    assert "lost work: rank 0 was let go with step 6 not saved" in explore(*schedule).breaches
+    assert "lost work: rank 0 was let go with step" in str(breaches())
 
 
 def test_a_side_that_was_ahead_does_not_overrule_a_generation_that_began_since():
@@ -74,6 +85,10 @@ def test_a_side_that_was_ahead_does_not_overrule_a_generation_that_began_since()
 
 def test_pods_that_are_cut_apart_and_signalled_leave_a_step_to_resume_from():
     assert explore(4600595, PINNED_LATER).breaches == []
+
+
+def test_a_worker_that_leaves_just_after_its_job_has_given_its_step_up_loses_nothing():
+    assert explore(4900392).breaches == []
 
 
 def test_so_they_do_in_their_first_streamed_step():
@@ -118,6 +133,13 @@ def test_no_schedule_breaks_a_promise_while_extra_workers_come_and_go():
     assert [outcome[:2] for outcome in outcomes if outcome.breaches] == []
     seen = sum((outcome.seen for outcome in outcomes), Counter())
     assert seen["generations: short of workers"] > 100 and seen["generations: rejoined"] > 40
+
+
+@pytest.mark.parametrize("has_rank_state", [False, True])
+def test_nor_does_one_with_rare_checkpoints_long_evaluations_and_firewalls(has_rank_state):
+    seeds = *range(20), *((46, 97) if has_rank_state else (49, 76, 111, 123))
+    outcomes = [explore(seed, has_rank_state=has_rank_state, is_patient=True) for seed in seeds]
+    assert [outcome[:2] for outcome in outcomes if outcome.breaches] == []
 
 
 def test_a_seed_gives_the_same_run_again():

@@ -105,7 +105,10 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
         return None
     wait_s = 0.0 if goes_back or is_level else _worth_s(job, request, max(front[1] - reach, 0))
     if job.holders.are_gone(request, job.generation):
-        if not wait_s or len(doors) >= spec.workers:
+        # A leader that is new may not have heard of the generation's steps.
+        saved = job.latest.unacknowledged or job.checkpoint
+        is_known = job.generation in (job.trace.position[0], saved and saved.generation)
+        if (not wait_s and (goes_back or is_known)) or len(doors) >= spec.workers:
             return None
         wait_s = _least_wait_s(job)  # For one whose door is not on file to speak up.
     return front if job.holders.may_answer(now, job.lease.silence(now) < wait_s) else None

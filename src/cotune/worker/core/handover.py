@@ -96,6 +96,8 @@ class Inventory:
         self._lagging = self._lagging_pods(self.stashed) if self.stashed else {}
         if self.stashed and not (self._stash_holders(self.stashed) and all(self._lagging.values())):
             self.stashed, self.lost = None, self.lost or (None if self._live else "pod-state")
+        if self.stashed and last and self.stashed.progress >= last.progress:
+            self.lost, self.lost_pods, self.without_state = None, set(), set()
 
     def _give_up(self, cause: LossCause) -> None:
         """The last step is neither saved nor trained on. All go back to a copy or a checkpoint."""

@@ -5,15 +5,17 @@ No other pod can stand in for one that is lost, so the job then goes back to a c
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from cotune.worker.core.round_messages import Held, Present, Spread, Stashed
 from cotune.worker.core.steering import SETTLING_BITS
 
-_LONGEST_WAIT_S = 60.0
+LONGEST_WAIT_S = 60.0
 
 
 def wait_s(checkpoint_every: float) -> float:
     """For a pod that is only silent: as long as going back would cost on average, up to a limit."""
-    return min(checkpoint_every / 2, _LONGEST_WAIT_S)
+    return min(checkpoint_every / 2, LONGEST_WAIT_S)
 
 
 def lost_pods(live: Mapping[int, Held], answers: Mapping[int, Present]) -> set[int]:
@@ -27,6 +29,13 @@ def lost_pods(live: Mapping[int, Held], answers: Mapping[int, Present]) -> set[i
     joined = {its.pod for rank, its in answers.items() if rank not in live}
     whole |= {answers[rank].pod for rank in live} - joined
     return {pod for its in live.values() for pod in its.pods} - whole
+
+
+def joinable_pods(answers: Mapping[int, Present]) -> set[int]:
+    """Those that have something of the last step or the one before, if only on disk."""
+    last = max((its.live.position[1] for its in answers.values() if its.live), default=0)
+    held = ((its.pod, it) for its in answers.values() for it in (its.live, its.stashed) if it)
+    return {pod for pod, it in held if it.position[1] >= last - 1}
 
 
 def stash_holders(best: Stashed, level: Mapping[int, Present]) -> set[int]:
@@ -70,4 +79,5 @@ def as_held(stashed: Stashed) -> Held:
     """Pods that stashed apart begin apart, and settle if they must."""
     spread = Spread(dict(stashed.shares), SETTLING_BITS) if stashed.shares else None
     position, pods, since = stashed.position, stashed.pods, stashed.progress[0]
-    return Held(position, bool(pods), (), since=since, stashed=True, spread=spread, pods=pods)
+    held = Held(position, bool(pods), (), since=since, stashed=True, spread=spread, pods=pods)
+    return replace(held, revised_before=stashed.revised if pods else 0)

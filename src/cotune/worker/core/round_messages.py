@@ -225,6 +225,8 @@ class Hello(Message, frozen=True):
     # As its last lead has told it since that generation.
     standby: StandBy | None = None
     pod: int | None = None
+    # It holds a streaming pod's state or a rank's own, which no new process could be given.
+    holds_part: bool = False
 
 
 class Ports(Struct, frozen=True, array_like=True):
@@ -279,6 +281,8 @@ class Held(Struct, frozen=True, array_like=True):
     pods: tuple[int, ...] = ()
     # Pods that are `apart` may hold what their scripts wrote, and are not compared till they unite.
     may_differ: bool = False
+    # As `revised`, for the generations that have only handed this step on.
+    revised_before: int = 0
 
     @property
     def progress(self) -> Position:
@@ -401,7 +405,7 @@ class Given(Message, frozen=True):
 
 
 class Leaving(Message, frozen=True):
-    """This process is about to be ended, or no longer is."""
+    """This process is about to be ended, or no longer is. From the lead: some process is."""
 
     is_so: bool = True
 
@@ -493,6 +497,8 @@ class RollCall(Message, frozen=True):
     call: int
     why: str
     committed: Position = (0, 0)
+    # Also offer the last step as a stash, as only stashes can be joined with some pod's.
+    wants_stashes: bool = False
 
 
 class Wanted(Message, frozen=True):
@@ -596,5 +602,9 @@ class Hung(Message, frozen=True):
     """If your script is still in its micro-batches, stay away until it is out of them."""
 
 
-_News = Setback | Ration | Spare | Released | Probe | Hung | StandBy
+class Hurry(Message, frozen=True):
+    """A worker that is being ended waits for this generation's save, so interrupt your script."""
+
+
+_News = Setback | Ration | Spare | Released | Probe | Hung | StandBy | Hurry | Leaving
 FromLead = RollCall | Wanted | Start | _News | Finished | Stop | Ping | Pong

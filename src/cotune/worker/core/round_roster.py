@@ -83,8 +83,10 @@ class Roster:
         self._starts: Mapping[int, Start] = {}
         # Those of the last group that have not hung up. One that does holds back at once.
         self._senders = set(range(workers))
-        # Those that have, and whose process may yet live: it may only have given this lead up.
+        # Those that have, or died. They may only have given this lead up, or have left a stash.
         self.strays: set[int] = set()
+        # By rank that has a new process, since when the last group's is away, if that may yet live.
+        self.predecessors: dict[int, float] = {}
         # Until when no group is gathered, unless one of these ranks answers.
         self._awaited: dict[int, float] = {}
         self._ration = Ration(1.0)
@@ -98,7 +100,7 @@ class Roster:
         self._pods: dict[int, int] = {}
         # Others cannot reach all the rest. By rank, until when a roll call waits for their answer.
         self._apart: dict[int, float] = {}
-        # By rank that has been set apart, when the job had last taken a step by then.
+        # By rank that has been set apart, since when it has been cut off.
         self._parted_at: dict[int, float] = {}
         # Those that have been blamed since they last connected.
         self._blamed: set[int] = set()
@@ -123,6 +125,10 @@ class Roster:
     @property
     def why(self) -> str:
         return self._call.why
+
+    @property
+    def wants_stashes(self) -> bool:
+        return self._call.wants_stashes
 
     @property
     def running(self) -> bool:
@@ -220,21 +226,19 @@ class Roster:
         return any(its.live and its.live.progress > reach for its in self._present.values())
 
     def set_apart(
-        self, now: float, ranks: Collection[int], together: Collection[int], stepped_at: float
+        self, now: float, ranks: Collection[int], together: Collection[int], since: float
     ) -> None:
         """Those that are `together` all reach each other, and `ranks` do not reach all of them."""
         self._apart = {rank: until for rank, until in self._apart.items() if rank not in together}
-        for rank in ranks:
-            self._apart.setdefault(rank, now + LOST_AFTER_S)
-            self._parted_at[rank] = stepped_at
+        for rank in set(ranks) - self._apart.keys():
+            self._apart[rank], self._parted_at[rank] = now + LOST_AFTER_S, since
         self.blame(now, self._starts.keys() & ranks)
 
     def give_up(self, now: float, rank: int, is_dead: bool) -> None:
         """Its process is known to be dead, or else out of reach."""
         self._sought.discard(rank)
         if is_dead:
-            self.strays.discard(rank)
-            self._senders.discard(rank)
+            self._note_hang_up(rank)
         if rank in self._lost_at:
             self._lost_at[rank] = min(self._lost_at[rank], now)
 
@@ -247,20 +251,30 @@ class Roster:
     def wait_for(self, now: float, pods: Collection[Collection[int]], seconds: float) -> bool:
         """Holds the next group back if each of these groups has a rank that may come back."""
         away = (self.unheard | self.strays) & self._lost_at.keys()
-        since = {rank: self._lost_at[rank] for rank in away}
+        since = {rank: self._lost_at[rank] for rank in away} | self.predecessors
         since |= {rank: self._parted_at[rank] for rank in self._apart.keys() & self.connected}
         silent = [since.keys() & ranks for ranks in pods]
         awaited = set().union(*silent) if all(silent) else ()
         self._awaited = {rank: since[rank] + seconds for rank in awaited}
         return self._is_waiting(now)
 
+    def stop_waiting(self) -> None:
+        self._awaited = {}
+
+    def note_newcomer(self, now: float, rank: int) -> bool:
+        """Call before its `hello`. Says whether its rank was in the last group."""
+        if is_so := rank in self._senders | self.strays:
+            self.predecessors.setdefault(rank, self._lost_at.get(rank, now))
+        return is_so
+
     def _is_waiting(self, now: float) -> bool:
         is_due = any(now < until for until in self._awaited.values())
-        if self._awaited and self.is_asked_to_save:  # Without them, the step can only be stashed.
+        if self._awaited and self._leaving:  # Without them, the step can only be stashed.
             is_due = self.save_can_wait(now)
         if not is_due:
             return False
         away = (self.unheard | self.strays) - {*self._present}
+        away |= self.predecessors.keys()
         return away | (self.apart & self.connected) >= self._awaited.keys()
 
     def awaited(self, now: float) -> Collection[int]:
@@ -296,11 +310,15 @@ class Roster:
             )
         if hello.fingerprint != self._fingerprint:
             return Stop(f"rank {hello.rank} has another model, settings or release than the lead")
-        if hello.process in self._retired:
+        if hello.process in self._retired and not self.may_reclaim(hello):
             return Stop(f"another process has taken over rank {hello.rank}")
         if self.launch.is_closed and not self._participates(hello):
             return TOO_LATE
         return None
+
+    def may_reclaim(self, hello: Hello) -> bool:
+        """A process that holds a part gets its rank back from one that has yet to hold any."""
+        return hello.rank in self.predecessors and hello.holds_part
 
     def hello(self, hello: Hello) -> Mail:
         """A process has connected, or connected again: tell it where the job stands."""
@@ -310,6 +328,11 @@ class Roster:
         if hello.pod is not None:
             self._pods[rank] = hello.pod
         stays = self._participates(hello)
+        if self.may_reclaim(hello):
+            self._retired.discard(hello.process)
+            self._processes[rank] = hello.process  # The other is a spare again, and not displaced.
+            self.strays.add(rank)
+            del self.predecessors[rank]
         self._senders |= {rank} if stays else set()
         self._lost_at.pop(rank, None)
         self._present.pop(rank, None)
@@ -342,6 +365,8 @@ class Roster:
         if present.call != self.call or self._starts:
             return
         self._present[rank] = present
+        if present.stashed:
+            self.stop_waiting()
         # A dead process's hello may arrive late, but only a live one answers.
         self._retired |= self._displaced.pop(rank, set()) - {self._processes[rank]}
         if present.last_generation and self.cause == "first":
@@ -366,10 +391,13 @@ class Roster:
         self._lost_at[rank] = now + LOST_AFTER_S * (not silent)
         self._silenced |= {rank} if silent else set()
         if not silent:
-            self.strays |= self._senders & {rank}
-            self._senders.discard(rank)
+            self._note_hang_up(rank)
         elif not self._starts and rank not in self._apart:  # It has held up a roll call.
             self.blame(now, [rank])
+
+    def _note_hang_up(self, rank: int) -> None:
+        self.strays |= self._senders & {rank}
+        self._senders.discard(rank)
 
     def blame(self, now: float, ranks: Collection[int], least_wait_s: float = 0.0) -> None:
         """One fault counts once, in however many ways it shows."""
@@ -396,7 +424,7 @@ class Roster:
         self._starts, self._senders, self.recovery = starts, set(starts), Recovery()
         self._awaited, self._blamed, self._sought = {}, self._blamed - starts.keys(), set()
         self.isolations += self._was_isolated
-        self.strays, self._silenced = set(), set()
+        self.strays, self._silenced, self.predecessors = set(), set(), {}
         self._apart = {rank: until for rank, until in self._apart.items() if rank not in starts}
         return [*(self.share(self._ration) if self._ration.share < 1 else ()), *starts.items()]
 
@@ -410,6 +438,10 @@ class Roster:
         self._call = RollCall(self.call + 1, why, self._committed)
         self._present = {}
         self._starts = {}
+        return self._to_all(self._call)
+
+    def ask_for_stashes(self) -> Mail:
+        self._call, self._present = RollCall(self.call + 1, self.why, self._committed, True), {}
         return self._to_all(self._call)
 
     def release(self, saved_step: int | None, unused: int = 0) -> Mail:

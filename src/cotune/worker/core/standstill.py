@@ -10,7 +10,7 @@ from cotune.worker.core.round_messages import Activity, Pong
 # A job stands still once it has taken no step for this long, and for so many of its longest.
 STILL_S, _STILL_STEPS = 10.0, 3
 # The same for a worker that is taken to hang. Before any step is known, it may be compiling.
-HUNG_S, _HUNG_STEPS, FIRST_STEP_S = 20.0, 10, 600.0
+HUNG_S, HUNG_STEPS, FIRST_STEP_S = 20.0, 10, 600.0
 # A link that is down for this long is cut, though its machines reach each other.
 DEAD_LINK_S = 30.0
 _RECENT_STEPS = 8
@@ -60,17 +60,22 @@ class Progress:
         return now - self.stepped_at > min(self._compute_s, default=0.0)
 
     def is_still(self, now: float) -> bool:
-        usual_s = max([self.step_s, *self._compute_s])
+        # The first few may all have met a fault or an evaluation.
+        usual_s = max([self.step_s * (len(self._step_s) >= _STILL_STEPS), *self._compute_s])
         return now - self.stepped_at > max(STILL_S, _STILL_STEPS * usual_s)
 
     def links_down(self, since: float) -> list[tuple[int, int]]:
         down = ((rank, peer, at) for rank, its in self._down.items() for peer, at in its.items())
         return [(rank, peer) for rank, peer, at in down if at <= since]
 
+    def busy_since(self, ranks: Collection[int]) -> float:
+        """With what these do now, as far as they have said."""
+        return max(self._doing[rank][1] for rank in ranks)
+
     def hung(self, now: float, participants: Collection[int]) -> set[int]:
         """Those that are in their micro-batches long after all others have finished theirs."""
-        usual_s = max(self._compute_s, default=FIRST_STEP_S / _HUNG_STEPS)
-        limit_s = max(HUNG_S, _HUNG_STEPS * usual_s)
+        usual_s = max(self._compute_s, default=FIRST_STEP_S / HUNG_STEPS)
+        limit_s = max(HUNG_S, HUNG_STEPS * usual_s)
         if now - self.stepped_at < limit_s or self._doing.keys() != set(participants):
             return set()
         busy = {rank: doing for rank, doing in self._doing.items() if doing[0] != "waiting"}

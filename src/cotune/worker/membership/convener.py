@@ -11,7 +11,7 @@ from cotune.worker.context import Context
 from cotune.worker.core.handover import Inventory
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.lead_work import Work
-from cotune.worker.core.pod_state import wait_s
+from cotune.worker.core.pod_state import joinable_pods, wait_s
 from cotune.worker.core.rendezvous import UNKNOWN_POD, Rendezvous, newest_of
 from cotune.worker.core.round_messages import Present, Start
 from cotune.worker.core.round_roster import Roster
@@ -98,6 +98,23 @@ class Convener:
 
         return [*filter(may_be_there, range(place.workers))]
 
+    def _seeks_parts(self, answers: dict[int, Present], held: Inventory) -> bool:
+        """Whether the job is yet to wait or ask for what it lacks of its last step."""
+        roster, ranks = self._roster, sorted(held.without_state)
+        must_go_back = roster.cause in ("diverged", "undone")
+        lacking = sorted(held.lost_pods - joinable_pods(answers))
+        if held.lost_pods and not lacking and not (roster.wants_stashes or must_go_back):
+            self._gathering.post(roster.ask_for_stashes())
+            self._perform(self._lead.end_generation(self._clock()))
+            return True
+        pods = lacking or sorted(held.lost_pods)
+        needed = [*map(self._ranks_of, pods), *([rank] for rank in ranks)]
+        if not roster.wait_for(self._clock(), needed, wait_s(self._placement.checkpoint_every)):
+            return False
+        whom = f"the streaming pods {pods}" if pods else f"ranks {ranks}"
+        _log.warning("waiting for %s, as going on without them means going back", whom)
+        return True
+
     def request(self) -> None:
         """Call whenever the answers may have changed, while no generation runs."""
         now, place = self._clock(), self._placement
@@ -105,6 +122,10 @@ class Convener:
         if self._roster.launch.state == "standing by":
             self.rendezvous = None
             return self._shutdown.give_way() if self._roster.leaving else None
+        live = (its.live.position[1] for its in self._roster.answers.values() if its.live)
+        newest = max(live, default=0)
+        if is_saved := 0 < newest <= self._lead.saved_step:  # Going back then costs nothing.
+            self._roster.stop_waiting()
         answers = self._roster.gathered(now)
         if not answers or place.rank not in answers or self.is_gathered():
             return
@@ -117,9 +138,8 @@ class Convener:
         lost = [self._ranks_of(pod) for pod in held.lost_pods]
         if self._roster.take_back(now, {rank for ranks in lost for rank in ranks}):
             return self.request()
-        if self._roster.wait_for(now, lost, wait_s(place.checkpoint_every)):
-            words = "waiting for the streaming pods %s, as going on without them means going back"
-            return _log.warning(words, sorted(held.lost_pods))
+        if not is_saved and self._seeks_parts(answers, held):
+            return
         spec, saving = self._steering.spec, self._roster.is_asked_to_save
         save = saving, self._roster.is_quorum(answers), self._shutdown.save_can_wait
         rendezvous = Rendezvous(
@@ -127,7 +147,6 @@ class Convener:
         )
         self.rendezvous, self.launch_id = rendezvous, rendezvous.launch
         self._lead.inherit(rendezvous.setbacks)
-        newest = max((its.live.position[1] for its in answers.values() if its.live), default=0)
         if held.without_state and newest > self._lead.checkpoint_step:
             words = "step %d can be neither saved nor trained on without the `state` of ranks %s"
             _log.warning(words, newest, sorted(held.without_state))
@@ -137,9 +156,8 @@ class Convener:
         elif rendezvous.saving and cause != "diverged":
             cause = "pre-empted"
         self._roster.note_cause(cause)
-        if rendezvous.saving and not (
-            any(rendezvous.held) or rendezvous.stashed or cause == "diverged"
-        ):
+        has_step = any(it and it[1] for it in (*rendezvous.held, rendezvous.stashed))
+        if rendezvous.saving and not (has_step or cause == "diverged"):
             # A generation would only give up what others may hold.
             return self._shutdown.release(None)
         token = rendezvous.launch << TOKEN_BITS

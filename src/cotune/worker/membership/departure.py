@@ -106,7 +106,9 @@ class Departure:
         live, tried = self._holdings.live, self._tried
         if not live or (tried and tried.progress == live.progress):
             return None
-        return live if live.position[1] > self._saved_step else None
+        # Other pods may have landed the next step, which they cannot resume without this one.
+        step = live.position[1] + self._holdings.has_sent_next(live)
+        return live if step > self._saved_step else None
 
     async def _stash(self, live: Held) -> None:
         step, path = live.position[1], self._holdings.stash.path

@@ -10,7 +10,8 @@ import msgspec
 from cotune.core.tickets import Address
 from cotune.transport import Channel, ChannelClosed
 from cotune.worker.context import Context
-from cotune.worker.core.heartbeat import Doubt, Naps, Pulse, Senses
+from cotune.worker.core.heartbeat import TICK_S, Doubt, Naps, Pulse, Senses
+from cotune.worker.core.pod_state import wait_s
 from cotune.worker.core.round_messages import (
     Finished,
     Given,
@@ -26,6 +27,7 @@ from cotune.worker.core.round_messages import (
     Uploaded,
 )
 from cotune.worker.core.round_roster import TOO_LATE, Mail, Roster
+from cotune.worker.membership.discovery import probe_door
 from cotune.worker.membership.liveness import Liveness
 
 # How long a lead that is done waits for the last ranks to hear of it.
@@ -65,6 +67,10 @@ class Gathering:
         self._pulses: dict[int, Pulse] = {}
         self._liveness: dict[int, Liveness] = {}
         self._doors: dict[int, Address] = {}
+        # Of the last group, as far as a new lead knows them.
+        self.earlier_doors: dict[int, Address] = {}
+        # By rank that another process wants, since when its holder has said nothing.
+        self._silent_since: dict[int, float] = {}
         self._naps = Naps(self._clock())
         # By rank, the last of the lead's naps since which it has answered; and its own, if it asks.
         self._vouched: dict[int, int] = {}
@@ -130,7 +136,7 @@ class Gathering:
         """`outdated` is for a process that gets no rank, and so cannot answer a roll call."""
         if hello.is_spare:
             await asyncio.sleep(self._takes_spares_at - self._clock())
-        if await self._is_held_by_another(hello):
+        if await self._is_held_by_another(hello) or await self._is_kept_for_another(hello):
             if hello.last_generation and self._roster.running:
                 taken = Stop(f"another process has taken over rank {hello.rank}")
                 return channel.send(msgspec.msgpack.encode(taken))
@@ -158,7 +164,7 @@ class Gathering:
             earlier.abort()
             self._liveness[rank].stop()
         if self._processes.get(rank) != hello.process:
-            self._doors.pop(rank, None)
+            self._note_new_process(hello)
         self._channels[rank], self._processes[rank] = channel, hello.process
         self._pulses[rank] = Pulse(lambda: self._hears(rank), channel.is_unanswered)
         self._liveness[rank] = Liveness(self._context, self._pulses[rank])
@@ -183,6 +189,28 @@ class Gathering:
                 self._drop(rank, why)
                 self.on_hang_up(rank)
 
+    def _note_new_process(self, hello: Hello) -> None:
+        rank = hello.rank
+        door = self._doors.pop(rank, self.earlier_doors.pop(rank, None))
+        may_live = (door or hello.is_spare) and not hello.last_generation
+        since = self._silent_since.pop(rank, self._clock())
+        if may_live and self._roster.note_newcomer(since, rank) and door:
+            self._context.tasks.start(self._look_for_predecessor(rank, door))
+
+    async def _look_for_predecessor(self, rank: int, door: Address) -> None:
+        place, predecessors = self._context.placement, self._roster.predecessors
+        while rank in predecessors and not self._closed:
+            is_vacant, new = await probe_door(place, door) == "vacant", self._doors.get(rank)
+            if new == door or (is_vacant and self.is_beside(door, rank)):
+                predecessors.pop(rank, None)
+                return None if self._closed else self._on_change()
+            await asyncio.sleep(TICK_S)
+
+    def is_beside(self, door: Address, *ranks: int) -> bool:
+        """The lead, or these. From any other machine, a refusal may be a firewall's."""
+        doors = (self._doors.get(rank) for rank in (self._own_rank, *ranks))
+        return any(each and each.host == door.host for each in doors)
+
     def _drop(self, rank: int, why: str, silent: bool = False) -> Channel:
         if not self._roster.launch.ending:
             _log.warning("lost touch with rank %d: %s", rank, why)
@@ -197,12 +225,24 @@ class Gathering:
         rank, holder = hello.rank, self._channels.get(hello.rank)
         if holder is None or self._processes[rank] == hello.process or self._roster.refusal(hello):
             return False
+        if self._roster.may_reclaim(hello):
+            return False
         settled = self._pings.setdefault(rank, asyncio.Event())
         self.ping([rank])
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(HOLDER_SILENT_S):
                 await settled.wait()
         return settled.is_set() and self._channels.get(rank) is holder
+
+    async def _is_kept_for_another(self, hello: Hello) -> bool:
+        """To end a generation in a rank's silence could leave its `state` a step apart."""
+        rank, place, door = hello.rank, self._context.placement, self._doors.get(hello.rank)
+        is_rival = self._processes.get(rank) != hello.process and not self._roster.refusal(hello)
+        if not (door and is_rival and self._context.has_rank_state and self._roster.running):
+            return False
+        since = self._silent_since.setdefault(rank, self._clock())
+        has_time = self._clock() - since < wait_s(place.checkpoint_every)
+        return has_time and await probe_door(place, door) != "vacant"
 
     def _settle_ping(self, rank: int) -> None:
         if settled := self._pings.pop(rank, None):
@@ -212,6 +252,7 @@ class Gathering:
         if self._pulses[rank].is_faint:
             self._was_short = None
         self._pulses[rank].heard()
+        self._silent_since.pop(rank, None)
         match message:
             case Present():
                 self._doors[rank] = message.ports.door
@@ -221,6 +262,8 @@ class Gathering:
                 self._roster.recovery.hear(rank, message)
                 self._on_change()
             case Leaving(is_so):
+                if is_so and not self._roster.leaving:
+                    self.post([(other, message) for other in self._channels])
                 self._roster.note_leaving(self._clock(), rank, is_so)
                 self._on_arrival()
             case Uploaded():

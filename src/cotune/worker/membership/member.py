@@ -23,6 +23,7 @@ from cotune.worker.core.round_messages import (
     Held,
     Hello,
     Hung,
+    Hurry,
     Leaving,
     Ping,
     Pong,
@@ -44,6 +45,7 @@ from cotune.worker.membership.discovery import as_seen_from_here, probe_doors
 from cotune.worker.membership.liveness import Liveness
 from cotune.worker.membership.notice import Notice
 from cotune.worker.membership.succession import Succession
+from cotune.worker.recovery.offering import offer_as_stash
 from cotune.worker.recovery.saved_parts import SavedParts
 from cotune.worker.recovery.uploader import Uploader
 from cotune.worker.steps import Generation
@@ -93,10 +95,11 @@ class Member:
         self._naps, self._naps_cleared, self._cleared = Naps(self._clock()), 0, asyncio.Event()
         self._is_unsure = self._lacks_ranks = False
         self._departure: Departure | None = None
-        self._has_trained = False
+        self._has_trained, self._step_s = False, 0.0
         # A lead's own failure, for which this worker ends once another lead has saved its steps.
         self._inherited: Stop | None = None
         notice.on_change, notice.needs_step = self._on_notice, self._needs_step
+        self._is_hurried, notice.is_hurried = False, lambda: self._is_hurried
 
     @contextlib.asynccontextmanager
     async def serving(self) -> AsyncIterator[None]:
@@ -233,7 +236,10 @@ class Member:
         self._liveness = Liveness(self._context, self._pulse)
         call = self._call.call if self._call else 0
         last, launch = self._last_generation, self._start.launch if self._start else 0
-        self._send(replace(self._hello, last_generation=last, launch=launch, call=call))
+        hello = replace(self._hello, last_generation=last, launch=launch, call=call)
+        if live := self._holdings.live:
+            hello = replace(hello, holds_part=bool(live.pods) or self._context.has_rank_state)
+        self._send(hello)
         for uploaded in self._uploader.reports:
             self._send(uploaded)
         if self._is_leaving and not self._is_let_go:
@@ -276,6 +282,11 @@ class Member:
                 case Ping(nap, is_short):
                     self._lacks_ranks = is_short
                     self._send(self._pong(nap))
+                case Hurry() if self._generation and self._generation.training:
+                    self._is_hurried = True
+                    self._notice.on_hurry()
+                case Leaving():
+                    self._holdings.signal_heard_at = self._clock()
                 case Probe():
                     self._context.tasks.start(self._probe(order))
                 case Hung() if self._standing.allows("hang") and is_in_step(self._context.trainer):
@@ -345,9 +356,15 @@ class Member:
             if not (call and self._present and self._present.call == call.call):
                 await self._leave_generation(call)
                 self._doubting.set()
+                if call and call.wants_stashes:
+                    await self._offer_stash(call)
             if call and call is self._call and not self._is_let_go:
                 self._present = self._present or self._answer(call)
                 self._send(self._present)
+
+    async def _offer_stash(self, call: RollCall) -> None:
+        if (live := self._holdings.live) and live.has_outlived(self._setback.steps):
+            await offer_as_stash(self._context, live, self._step_s, lambda: call == self._call)
 
     def _answer(self, call: RollCall) -> Present:
         self._generation = Generation(self._context, self._doubting.set, self._stands)
@@ -384,7 +401,8 @@ class Member:
         if generation := self._generation:
             await generation.wind_down(call.committed if call else None)
             generation.close()
-        self._generation = None
+            self._step_s = generation.usual_step.seconds or self._step_s
+        self._generation, self._is_hurried = None, False
 
     def _begin(self, start: Start) -> None:
         generation = self._generation

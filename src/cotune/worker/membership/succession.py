@@ -14,6 +14,7 @@ from cotune.transport import Channel
 from cotune.worker.context import Context
 from cotune.worker.core.heartbeat import Senses
 from cotune.worker.core.life import Exit, Standing
+from cotune.worker.core.pod_state import LONGEST_WAIT_S
 from cotune.worker.core.probation import wait_after
 from cotune.worker.core.round_messages import Hello, Proxy, Start, Whereabouts
 from cotune.worker.membership.discovery import Door
@@ -27,7 +28,7 @@ _LONGEST_PAUSE_S = 1.0
 # How often a lead that lacks some ranks looks for another lead, and so tells rank 0 of itself.
 _LOOK_AROUND_S = 1.0
 # How long a worker whose rank a new process has taken stays away, to save what it holds.
-_APART_S = 30.0
+_APART_S = LONGEST_WAIT_S + 30.0
 # How long one that has held up its job lets the others find another lead.
 _ABSTAINS_S = 10.0
 # For this long after a lead has fallen silent, its machine is hardly waited for.

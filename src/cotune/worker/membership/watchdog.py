@@ -8,7 +8,7 @@ from itertools import islice
 from cotune.core.messages import Standstill
 from cotune.worker.context import Context
 from cotune.worker.core.heartbeat import TICK_S, Doubt
-from cotune.worker.core.pod_state import wait_s
+from cotune.worker.core.pod_state import LONGEST_WAIT_S, wait_s
 from cotune.worker.core.probation import FIRST_WAIT_S
 from cotune.worker.core.rendezvous import Rendezvous
 from cotune.worker.core.round_messages import Hung, Pong, Probed, Start
@@ -58,6 +58,7 @@ class Watchdog:
         self._outages, self._micro_batches = Outages(), 1
         self._lags_s: dict[int, float] = {}
         self._sites = _known_sites(last) if last else {}
+        gathering.earlier_doors = last.heirs | last.near_lead if last else {}
         if last and roster.may_lose_some:
             for rank in last.near_lead.keys() - {self._placement.rank}:
                 self._tasks.start(self._see_if_gone_too(rank))
@@ -67,6 +68,8 @@ class Watchdog:
         self._surveyed = roster.call, set[int]()
         self._surveys, self._pause_s = 0, _FIRST_PAUSE_S
         self._survey_at = self._ping_at = self._clock()
+        # When the last group was last seen to be in touch, with all its links up.
+        self._whole_at = self._clock()
         # The job would do better under another lead.
         self.is_outnumbered = False
 
@@ -86,11 +89,13 @@ class Watchdog:
         self._holders = {rank for rank, progress in held.items() if progress == newest}
         self._note_sites()
         self._progress.forget()
+        self._whole_at = self._clock()
         self._pause_s, self._survey_at = _FIRST_PAUSE_S, self._clock() + _FIRST_PAUSE_S
         self.is_outnumbered, self._outages, self._lags_s = False, Outages(), {}
 
     def step(self, step_s: float, compute_s: float, accumulation: int) -> None:
         self._holders, self._micro_batches = set(), accumulation * self._placement.workers
+        self._whole_at = self._clock()
         self._progress.step(self._clock(), step_s, compute_s)
 
     def _hear(self, rank: int, message: Pong | Probed) -> None:
@@ -118,6 +123,10 @@ class Watchdog:
         now, roster = self._clock(), self._roster
         if roster.launch.is_ending:
             return
+        is_cut = self._progress.links_down(now) if roster.running else roster.apart
+        group = roster.unheard | roster.strays | {*roster.participants}
+        if not is_cut and roster.connected >= group:
+            self._whole_at = now
         roster.probation.lapse(self._gathering.out(roster.probation.waiting))
         self._gathering.ping(roster.probation.waiting)
         if roster.running and roster.may_lose_some and not roster.is_asked_to_save:
@@ -133,7 +142,8 @@ class Watchdog:
             asked = islice((rank for rank in roster.participants if rank not in far_slower), others)
             self._gathering.ping((*far_slower, *asked))
         self._advance_survey(now)
-        if (hung := self.hung) and self._is_enough(set(roster.participants) - hung):
+        hung = self.hung
+        if hung and self._is_enough({*roster.participants} - hung, self._progress.busy_since(hung)):
             _log.warning("ranks %s hang in their micro-batches, and are set aside", listed(hung))
             self._progress.forget()
             roster.blame(now, hung)
@@ -192,18 +202,22 @@ class Watchdog:
         await asyncio.sleep(_LAUNCHER_S)
         while rank in roster.strays - roster.connected and not roster.launch.is_ending:
             if await probe_door(self._placement, self._sites[rank].door) == "vacant":
-                return self._give_up(rank, is_dead=True)
+                return self._give_up(rank, is_vacant=True)
             await asyncio.sleep(_PING_S)
 
     async def _see_if_gone_too(self, rank: int) -> None:
         await asyncio.sleep(_LAUNCHER_S)
         reply = await probe_door(self._placement, self._sites[rank].door, _NEAR_LEAD_S)
         if reply != "listening":
-            self._give_up(rank, is_dead=reply == "vacant")
+            self._give_up(rank, is_vacant=reply == "vacant")
 
-    def _give_up(self, rank: int, is_dead: bool) -> None:
+    def _give_up(self, rank: int, is_vacant: bool) -> None:
         if not (rank in self._roster.connected or self._roster.launch.is_ending):
+            is_dead = is_vacant and self._gathering.is_beside(self._sites[rank].door)
             self._roster.give_up(self._clock(), rank, is_dead)
+            calm_s = self._clock() - self._holdings.signal_heard_at - self._placement.grace
+            if is_dead and calm_s > LONGEST_WAIT_S:  # So it has left no stash.
+                self._roster.strays.discard(rank)
             self._review()
 
     def _note_sites(self) -> None:
@@ -262,20 +276,20 @@ class Watchdog:
         self.is_outnumbered = is_better and self._is_enough(best)
         apart = (connected & survey.ranks) - kept
         if not (dropped := apart & inside):
-            roster.set_apart(now, apart, kept, self._progress.stepped_at)
+            roster.set_apart(now, apart, kept, self._whole_at)
         elif (self._is_cut(survey.began) or len(kept) > len(inside)) and self._is_enough(kept):
-            roster.set_apart(now, apart, kept, self._progress.stepped_at)
+            roster.set_apart(now, apart, kept, self._whole_at)
             why = f"ranks {listed(dropped)} cannot reach all of the others, and are set aside"
             self._end_generation(why)
         elif self._is_cut(survey.began) and roster.joiners:  # No commit will come to let them in.
             self._end_generation(f"ranks {listed(roster.joiners)} have joined")
 
-    def _is_enough(self, ranks: Collection[int]) -> bool:
+    def _is_enough(self, ranks: Collection[int], since: float | None = None) -> bool:
         """Whether the job should go on with these alone, sooner than wait for the others."""
         now, live = self._clock(), self._holdings.live
         pods = {self._sites[rank].pod for rank in ranks}
         would_go_back = bool(live and not pods.issuperset(live.pods))
-        has_waited = now - self._progress.stepped_at > wait_s(self._placement.checkpoint_every)
+        has_waited = now - (since or self._whole_at) > wait_s(self._placement.checkpoint_every)
         has_state = not self._holders or not self._holders.isdisjoint(ranks)
         return self._roster.suffice(now, ranks) and has_state and (has_waited or not would_go_back)
 

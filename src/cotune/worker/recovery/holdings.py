@@ -5,6 +5,7 @@ import contextlib
 import logging
 from collections.abc import Sequence
 from io import BytesIO
+from math import inf
 from tempfile import TemporaryFile
 from typing import IO, NamedTuple
 
@@ -49,6 +50,8 @@ class Holdings:
         # Of the last step that it applied, until a generation has opened since.
         self.digests: Digests | None = None
         self._was_written = False
+        # When some worker was last about to be ended, and so perhaps to leave a stash.
+        self.signal_heard_at = -inf
         self.backups: dict[int, OwnPart] = {}
         # In the vote tree of the last generation.
         self.neighbours: Sequence[int | None] = ()
@@ -58,6 +61,10 @@ class Holdings:
         """A script that clamps writes in every step, and the last write has just passed a vote."""
         needs_match, self._was_written = was_written and not self._was_written, was_written
         self.digests = Digests(position, applied.digest, applied.pod_digest, needs_match)
+
+    def has_sent_next(self, live: Held) -> bool:
+        generation, step = live.position
+        return bool(self.sent and self.sent[0] == (generation, step + 1))
 
     def keep(self, part: OwnPart) -> None:
         self.backups = newest_by_rank([*self.backups.values(), part])

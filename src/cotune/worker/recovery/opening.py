@@ -175,11 +175,7 @@ class Opening:
         if not (live := steady()):
             return None
 
-        # With these, one machine's stash will do for ranks that split the data themselves.
-        kept = {rank: part.content for rank, part in self._holdings.backups.items()}
-        has_backups = len(kept) == self._placement.workers
-
-        trainer, staging = self._trainer, Staging()
+        trainer, staging, kept = self._trainer, Staging(), self._backups
 
         async def make(index: int) -> Blob | None:
             if steady() is not live:
@@ -193,6 +189,35 @@ class Opening:
                 shard = await self._make(index, live.position, kept, of_pod=bool(live.pods))
             return shard if steady() is live else None
 
+        async def make_update() -> bytes | None:
+            update = await self._update(live) if steady() is live else None
+            return update if steady() is live else None
+
+        state = await self._label(live)
+        if not await self._holdings.stash.keep(state, isinstance(trainer, HasOwnPart), make):
+            return None
+        if self._holdings.has_sent_next(live):  # It goes last, as few have one.
+            await self._holdings.stash.add_update(state, make_update)
+        return live
+
+    async def offer_as_stash(self, live: Held) -> None:
+        """Between generations. It stays in memory, so no disk is needed. May raise `Unsavable`."""
+        state, kept = await self._label(live), self._backups
+        made = [
+            await self._make(index, live.position, kept, of_pod=bool(live.pods))
+            for index in range(state.shards)
+        ]
+        update = await self._update(live)
+        self._holdings.stash.offer(state, made, update, isinstance(self._trainer, HasOwnPart))
+
+    @property
+    def _backups(self) -> dict[int, bytes]:
+        """With these, one machine's stash will do for ranks that split the data themselves."""
+        return {rank: part.content for rank, part in self._holdings.backups.items()}
+
+    async def _label(self, live: Held) -> Stashed:
+        """Readies the trainer for a stash, too."""
+        trainer, has_backups = self._trainer, len(self._backups) == self._placement.workers
         self._holdings.unlanded = None
         digest = await self._trainer.resume()
         # One in doubt is refused only at the shared shards, and so leaves its generators.
@@ -202,29 +227,22 @@ class Opening:
             await trainer.vouch()
         if live.apart:
             await self.record_pod_weights(live.position)
-        pod, own_shard = self._placement.pod, isinstance(self._trainer, HasOwnPart)
-        variant = live.revised, live.updated, pod if live.apart else None, self._holdings.stash.life
+        pod = self._placement.pod if live.apart else None
+        revised = live.revised or (live.revised_before if live.pods else 0)
+        variant = revised, live.updated, pod, self._holdings.stash.life
         state = Stashed(live.position, live.progress, self._trainer.shards, *variant, has_backups)
         shares = tuple(live.spread.shares.items()) if live.spread and live.pods else ()
         state = replace(state, digest=digest, pods=live.pods, shares=shares)
         if live.pods and (applied := self._holdings.digests):
             state = replace(state, pod_digest=applied.of_pod)
-        if not await self._holdings.stash.keep(state, own_shard, make):
-            return None
-        await self._stash_update(state, lambda: steady() is live)
-        return live
+        return state
 
-    async def _stash_update(self, state: Stashed, is_steady: Callable[[], bool]) -> None:
-        """Of the next step, which other pods may have landed. It goes last, as few have."""
-        trainer, sent, (generation, step) = self._trainer, self._holdings.sent, state.position
-        if not (isinstance(trainer, HasPodShard) and sent and sent[0] == (generation, step + 1)):
-            return
-
-        async def make() -> bytes | None:
-            update = await trainer.unlanded_update(sent[1]) if is_steady() else None
-            return update if is_steady() else None
-
-        await self._holdings.stash.add_update(state, make)
+    async def _update(self, live: Held) -> bytes:
+        """Of the next step, which other pods may have landed."""
+        trainer, sent = self._trainer, self._holdings.sent
+        if isinstance(trainer, HasPodShard) and sent and self._holdings.has_sent_next(live):
+            return await trainer.unlanded_update(sent[1])
+        return b""
 
     async def record_pod_weights(self, position: Position) -> None:
         """So that `cotune check` knows them again, should a generation start from them."""

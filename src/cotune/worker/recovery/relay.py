@@ -9,8 +9,9 @@ import asyncio
 import contextlib
 import socket
 from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
-from itertools import groupby
+from itertools import accumulate, groupby
 
+import xxhash
 from msgspec import Struct
 
 from cotune.core.entries import Shard
@@ -37,6 +38,8 @@ _RETRY_S = 0.5
 _FAR = " across the spine"
 # Before the rank of a caller that could open a segment.
 _FOR = " for "
+# Before the length and hash of what the caller has of that shard, or of an earlier one.
+_AFTER = " after "
 
 # Gives a shard in parts, so that it need not be copied.
 Read = Callable[[int], Awaitable[Sequence[Blob]]]
@@ -45,6 +48,8 @@ Read = Callable[[int], Awaitable[Sequence[Blob]]]
 class _Header(Struct, array_like=True):
     size: int
     segment: Handle | None = None
+    # The shard begins with what the caller has, so only the rest follows.
+    resumes: bool = False
 
 
 class Relay:
@@ -56,6 +61,8 @@ class Relay:
         self._loop = asyncio.get_running_loop()
         self._listener: Listener | None = None
         self._started = asyncio.Event()
+        # When a source last took a call but had no shard yet, as its script may be evaluating.
+        self._busy_at = self._loop.time()
         self._turn = asyncio.Semaphore(_SHARDS_AT_ONCE)
         # One write over the spine at a time, or all gifts would find the same room.
         self._writing = asyncio.Lock()
@@ -133,14 +140,14 @@ class Relay:
         source = self._sources[index]
         if is_slice(index, self._slices) and self._stored and not self._placement.is_far_from_store:
             source = None
-        deadline = self._loop.time() + self._placement.patience
+        began = self._loop.time()
         while source:
             with contextlib.suppress(OSError):
                 return [await self._take(source, index)]
             # Across the spine, the grant has room for only one download in each pod.
             if self._stored and not self._placement.is_far_from_store:
                 break
-            if self._loop.time() > deadline:
+            if self._loop.time() - max(began, self._busy_at) > self._placement.patience:
                 who, patience = f"the worker at {source.relay}", self._placement.patience
                 raise CotuneError(f"{who}, with shard {index}, was out of reach for {patience:g} s")
             await asyncio.sleep(_RETRY_S)
@@ -149,25 +156,38 @@ class Relay:
 
     async def _take(self, source: Source, index: int) -> Blob:
         ticket, rank = self._placement.ticket, self._may_map and f"{_FOR}{self._placement.rank}"
-        identity = f"{index}{_FAR if source.far else rank or ''}"
+        is_kept = source.far and not is_slice(index, self._slices)
+        known = self._room.arrived.get(index, memoryview(b"")) if is_kept else None
+        after = f"{_AFTER}{len(known)} {await _hash([known])}" if known else ""
+        identity = f"{index}{after}{_FAR if source.far else rank or ''}"
         session = await dial(source.relay, identity, ticket.key, HANDSHAKE_TIMEOUT_S, ticket.dscp)
         with session.socket:
-            data = await self._receive(Wire(session, LARGE_BYTES), index)
+            data = await self._receive(Wire(session, LARGE_BYTES), index, known)
         if self._stored and not await is_intact(self._stored[index], data):
             raise ConnectionError("the source has another shard")
         return data
 
-    async def _receive(self, wire: Wire, index: int) -> memoryview:
+    async def _receive(self, wire: Wire, index: int, known: memoryview | None) -> memoryview:
+        """`known` is what it has told the source of; None if it is to keep nothing."""
         wire.silence_s = _SILENCE_S
-        if (header := await wire.receive(_Header)).segment:
+        try:
+            header = await wire.receive(_Header)
+        except TimeoutError:
+            self._busy_at = self._loop.time()
+            raise
+        if header.segment:
             try:
                 return SharedPages.of(Segment.open(header.segment), header.size)
             except OSError:
                 self._may_map = False
                 raise
         rest = data = await self.room_for(index, header.size)
+        if header.resumes and known:
+            data[: len(known)], rest = known, data[len(known) :]
         while rest:
             rest = rest[await wire.receive(None, rest) :]
+            if known is not None:
+                self._room.arrived[index] = data[: len(data) - len(rest)]
         return data
 
     def _on_caller(self, session: Session) -> None:
@@ -178,6 +198,7 @@ class Relay:
     async def _give(self, session: Session) -> None:
         await self._started.wait()
         number, _, rank = session.identity.removesuffix(_FAR).partition(_FOR)
+        number, _, known = number.partition(_AFTER)
         if not (number.isdecimal() and int(number) < len(self._sources)):
             return
         index, is_far = int(number), session.identity.endswith(_FAR)
@@ -185,9 +206,13 @@ class Relay:
         async with self._passing if passes_on and not is_far else contextlib.nullcontext():
             parts = await self._parts(index)
             segment = self._segment_with(index, parts) if rank in map(str, self._machine) else None
+            size, rest = sum(map(len, parts)), await _rest(parts, known) if known else None
+            parts = parts if rest is None else rest
             with contextlib.suppress(OSError):
                 wire = Wire(session)
-                await wire.send(_Header(sum(map(len, parts)), segment.handle if segment else None))
+                await wire.send(
+                    _Header(size, segment.handle if segment else None, rest is not None)
+                )
                 if is_far and self._pacer:
                     await self._send_paced(wire, session.socket, parts)
                 elif not segment:
@@ -203,6 +228,24 @@ class Relay:
                 await pacer.spend(frame_size(sum(map(len, pieces))))
             await wire.write(memoryview(b"".join(pieces)))
         await meter.drain(sock)
+
+
+async def _hash(parts: Sequence[Blob]) -> str:
+    hashed = xxhash.xxh3_128()
+    await asyncio.to_thread(lambda: [*map(hashed.update, parts)])
+    return hashed.hexdigest()
+
+
+async def _rest(parts: Sequence[Blob], known: str) -> list[memoryview] | None:
+    """What follows the bytes of that length and hash; None unless it begins with those."""
+    length, _, digest = known.partition(" ")
+    starts = accumulate(map(len, parts), initial=0)
+    cuts = [
+        (memoryview(it), max(int(length) - at, 0)) for it, at in zip(parts, starts, strict=False)
+    ]
+    if await _hash([part[:cut] for part, cut in cuts]) != digest:
+        return None
+    return [part[cut:] for part, cut in cuts]
 
 
 async def _send(wire: Wire, parts: Sequence[Blob]) -> None:

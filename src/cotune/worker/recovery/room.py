@@ -30,6 +30,8 @@ class Room:
 
     def __init__(self, has_company: Callable[[], bool] = bool) -> None:
         self._has_company = has_company
+        # By shard, what has crossed the spine. A later generation need not fetch those bytes again.
+        self.arrived: dict[int, memoryview] = {}
         self._free = np.empty(0, np.uint8)
 
     async def prepare(self, size: int) -> None:
@@ -49,4 +51,4 @@ class Room:
         return taken.data
 
     def clear(self) -> None:
-        self._free = np.empty(0, np.uint8)
+        self._free, self.arrived = np.empty(0, np.uint8), {}

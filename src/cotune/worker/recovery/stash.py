@@ -294,6 +294,10 @@ class Stash:
         await folder.remove(is_outdated)
         return True
 
+    def offer(self, state: Stashed, shards: list[bytes], update: bytes, own_shard: bool) -> None:
+        """As if it had been found."""
+        self.found, self.shards, self.update, self.has_own_part = state, shards, update, own_shard
+
     async def add_update(self, state: Stashed, make: Callable[[], Awaitable[Blob | None]]) -> None:
         assert self._folder
         try:

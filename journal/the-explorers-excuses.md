@@ -1,0 +1,48 @@
+# The explorer's excuses
+
+A model that read the judges found that they excused any streaming job which went back within a second of any fault (K16). With checkpoints at most 12 s apart, no schedule met a long wait either.
+
+## What is gone
+
+| excuse | now |
+| --- | --- |
+| a streaming job goes back near any fault, or begins behind a live worker | workers must have been out of touch for the promised time |
+| pods are split between memory and disk; a holder is replaced, hung or giving way | each counts as a holder |
+| a stash for a signal, if it was later taken up, lagged, or the job has `state` | only as P15 says |
+| a pause of any worker lets a signal's save run out of time | only that of a pod, or of a rank that no other can stand in for |
+| any divergence in the run excuses any unsaved step | only weights that have gone bad |
+| a replaced worker ends unsaved | judged |
+| after a relaunch: stale steps, and an end that is never recorded | judged |
+| an eviction beside any other fault | judged beside those that cannot hinder a save |
+
+Probes of a process straggle again. `both_sides_go_on` still has six workers: with three, none of 1,000 schedules showed two sides, nor did nine cuts made for that.
+`--patient` schedules take a checkpoint only every 600 s. They add evaluations of up to 150 s, and firewalls that reject.
+
+## What stays
+
+The judges name these promises.
+
+| | the promise |
+| --- | --- |
+| B4, P11 | A job never goes behind an acknowledged checkpoint, even one that then diverges or holds an undone trial. |
+| P9 | A launch that hears no leader trains on, and the relaunch's steps count. |
+| P13 | No step is saved whose loss was not finite. |
+| P15 | A step is only stashed if the store refuses it or is out of reach, or a pod or irreplaceable rank is hung, paused or cut off. A hang takes 20 s to find. |
+| C25 | A rank that raises saves its last step only if that is whole. |
+| W6, W10 | A signal saves, unless the weights have gone bad or nothing can be written in time. |
+| W11 | A lost worker costs one step. |
+| W13, W21, W22, W23, W26 | Which workers may end with an error. |
+| W15 | A job goes back if a rank with `state` is killed. |
+| W24 | Silent holders are waited for, for 8 s at least. |
+| W27 | No step vouches for a save on a signal. |
+| X28, X29 | A pod's last worker costs the steps since the checkpoint. One that is away is waited for up to 60 s, or half of `checkpoint_every`. |
+
+They are still coarser than those words. Any worker's absence counts as the pod's, faults under 3 s apart count as one, and a network that holds up many messages counts as cut.
+A rank with `state` that stays paused for a minute after its launcher has replaced it counts as killed.
+
+## What they found
+
+Besides [steps given up without proof](bugs/steps-were-given-up-without-proof.md) and [a busy source](bugs/a-states-transfer-began-anew.md), the first 550 patient schedules showed two bugs. Both are fixed, and their seeds are tests.
+
+- A leader that had heard of no step of a generation did not wait for a holder whose address was not on file. It now waits 8 s.
+- One early step that met an evaluation passed for the usual step, so `status` gave no reason for a later standstill.

@@ -1,0 +1,25 @@
+"""When, and for how long, faults have kept a job's workers out of touch."""
+
+from math import inf
+
+# In which a worker finds its lead again and answers. Faults that are closer count as one.
+REJOINING_S = 3.0
+
+
+class Absences:
+    def __init__(self) -> None:
+        self._began = self.last_at = self._pending_at = -inf
+        # Of those on which the job may have acted, without the ledger having said so yet.
+        self._longest_s = -inf
+
+    def note(self, now: float, is_any_away: bool, is_ledger_away: bool) -> None:
+        if now - self._pending_at > REJOINING_S:
+            self._longest_s = -inf
+        if is_any_away:
+            self._began = self._began if now - self.last_at <= REJOINING_S else now
+            self.last_at, self._longest_s = now, max(self._longest_s, now - self._began)
+        if is_any_away or is_ledger_away:
+            self._pending_at = now
+
+    def have_lasted(self, seconds: float) -> bool:
+        return self._longest_s + REJOINING_S >= seconds
