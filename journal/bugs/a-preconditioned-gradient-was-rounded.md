@@ -9,8 +9,10 @@ Only the optimizer's type was judged, once. The watch for edits ran only at a ru
 The watch now runs at every lossy step, and also sees a step by hand. What it finds is a `Doubt`. The lead takes all but 32 bits out of what its job calls harmless, and asks for a new generation, so the controller
 moves the job by a saved version. A controller of 0.5.0 obeys that too. A worker cannot change its codec by itself, as that would mix a round. A job that may edit, and has no option, opens at 32 bits.
 
+The controller keeps a doubt for later launches of the same recipe. Its test also showed that a relaunch with fewer settings made the tuner raise an `IndexError`, if a step was reported before the next pass. That is fixed too.
+
 An edit that begins in mid-run still meets two rounded steps, or more while no controller answers. One that turns the gradient by under 5% of its energy is not seen.
 
 Cost: such a job sends 32 bits, unpacked. Every `Session` and trainer on a slow link sends its first few steps so, and samples 256 values of each tensor four times in each lossy step, which runs its optimizer uncompiled. That time was not measured.
 
-Tests: `test_a_script_that_preconditions_its_gradient_gets_exact_sums`, `test_a_script_that_may_edit_its_gradient_takes_its_first_step_exactly`, `test_a_step_by_hand_is_an_edit_and_a_step_left_out_is_not`.
+Tests: `test_a_doubt_outlasts_its_launch_unless_the_owner_overrules_it`, `test_a_script_that_preconditions_its_gradient_gets_exact_sums`, `test_a_script_that_may_edit_its_gradient_takes_its_first_step_exactly`, `test_a_step_by_hand_is_an_edit_and_a_step_left_out_is_not`.

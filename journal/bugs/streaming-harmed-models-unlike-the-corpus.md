@@ -21,7 +21,7 @@ Those are the first 100 steps of real training on two emulated pods, at one seed
 
 Live, at the finder's three seeds, the classifier now ends 0.4 to 0.7% below DDP. The heads end 1.2 to 1.5% above, after 13 to 17 streamed steps.
 
-A model just under a limit keeps whatever harm it has there. Each launch, and each new lead, judges anew, and so may stream for a few dozen steps again. Only the lead's pod is watched for idle tensors and statistics.
+A model just under a limit keeps whatever harm it has there. The controller keeps a doubt for later launches of the same recipe. Only the lead's pod is watched for idle tensors and statistics.
 
 Cost: such a job sends 16 bits, packed, for 0.35. The watching was not timed.
 

@@ -14,6 +14,7 @@ from torch.utils.data import DataLoader
 
 from cotune.controller.core.work import Pin
 from cotune.core.configuration import FINE_BOUND, SAFE_BITS, SAFE_BOUND, Setting
+from cotune.core.harm import Doubt
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.measurements import LinkSample, Measurement, Parts, Signals, Transfer
 from cotune.torch import Job
@@ -381,6 +382,16 @@ def test_a_script_that_may_edit_its_gradient_takes_its_first_step_exactly():
     spec = replace(declared(max_steps=100), opens_as_written=True)
     first, *_, last = Run(spec, CONGESTED_S).train(8)
     assert (first.bits, last.bits) == (32, 16)
+
+
+@pytest.mark.parametrize(("word", "bits"), [({}, 32), ({"min_bits": 16}, 16)])
+def test_a_doubt_outlasts_its_launch_unless_the_owner_overrules_it(word, bits):
+    run = Run(declared(max_steps=100).doubted(Doubt.EDITS), CONGESTED_S)
+    run.train(4)
+    run.job.spec = declared(max_steps=100, **word)
+    run.job.request("lost-worker", after=1)
+    run.world.settle()
+    assert min(each.bits for each in run.train(8)) == bits
 
 
 def test_a_script_that_counts_its_steps_gets_its_own_batch_back():

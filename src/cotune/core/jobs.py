@@ -1,6 +1,7 @@
 """What a job and the network tell the controller about themselves."""
 
 from collections.abc import Callable, Iterable
+from functools import reduce
 from math import inf
 from typing import Literal
 
@@ -88,8 +89,9 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     averages: bool = False
     # Only its first steps can show whether its script bears any rounding, so it opens as written.
     opens_as_written: bool = False
-    # Each `Doubt` that this launch has raised.
+    # Each `Doubt` that it has raised; and all that its owner's options do not overrule.
     doubts: tuple[str, ...] = ()
+    heeded: tuple[str, ...] = ()
 
     @property
     def workers(self) -> int:
@@ -204,6 +206,12 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         harmless = tuple(it for it in self.harmless if it.bits >= least and not it.streams)
         doubts = (*self.doubts, doubt.value)
         return replace(self, harmless=harmless, finite=True, averages=False, doubts=doubts)
+
+    def after(self, earlier: "JobSpec | None") -> "JobSpec":
+        """A new launch or lead would take lossy steps before it raised the same doubts again."""
+        known = earlier.doubts if earlier and earlier.recipe == self.recipe else ()
+        new = (it for it in Doubt if it in known and it in self.heeded and it not in self.doubts)
+        return reduce(JobSpec.doubted, new, self)
 
     def as_one_model(self) -> "JobSpec":
         return self._at_full_bits(lambda setting: setting.streams)

@@ -129,6 +129,7 @@ def make_spec(
     offered = limits.offered(is_finite)
     rungs = sorted({setting.bits for setting in offered if not setting.streams}, reverse=True)
     budget = options.max_samples, options.max_steps, options.epochs
+    heeded = limits.heeded - ({Doubt.FALLING_RATE} if is_finite else set())
     spec = JobSpec(
         name=name,
         offered=offered,
@@ -150,12 +151,12 @@ def make_spec(
         safe_bound=safe_bound(optimizer),
         target_is_held_out=options.held_out_target is not None,
         averages=averages,
+        heeded=tuple(it.value for it in Doubt if it in heeded),
     )
     spec = limits.vouch(spec)
     learner.state.average.is_wanted = averages
     if launch.workers > 1 and options.mode == "full":
-        foreseen = {Doubt.FALLING_RATE} if is_finite else set()
-        learner.updater.premises.heeded = limits.heeded - foreseen
+        learner.updater.premises.heeded = heeded
     if pod or share_memory(gradients.parameters) or have_extremes(gradients.parameters):
         spec = spec.as_one_model()
     has_terms = codes and (options.tolerance or options.extra_training)

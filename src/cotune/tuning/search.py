@@ -139,6 +139,8 @@ class SearchPolicy:
     def assess(self, job: str, only: Sequence[Setting] = ()) -> Sequence[Assessment]:
         if job not in self._beliefs or self._planner is None or job not in self._planner.board.row:
             return []
+        if (board := self._planner.board).seats[board.row[job]] is not self._seats[job]:
+            return []  # It has come back with other options since the last pass.
         return assess(self._beliefs[job], self._planner, only, self._network)
 
     def _capacity(self, now: float) -> Reals:

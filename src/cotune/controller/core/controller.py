@@ -429,7 +429,7 @@ class Controller:
             fault = f"the cluster already has {MAX_LIVE_JOBS} jobs"
         if fault:
             return Reason("refused", fault)
-        job.requested(request)
+        job.requested(replace(request, spec=request.spec.after(job.latest.spec)))
         self._launching.add(job)
         return None
 

@@ -7,7 +7,7 @@ from cotune.core.harm import Doubt
 
 @dataclass
 class Premises:
-    """They last as long as the launch. Only the lead's count, so workers need not agree."""
+    """Only the lead's count, so workers need not agree."""
 
     # Those that the owner's options do not overrule.
     heeded: frozenset[Doubt] = frozenset()
