@@ -57,3 +57,14 @@ def test_a_refused_call_frees_a_grant_only_on_a_machine_of_the_new_group(host, i
     with mock.patch.object(controller_link, "knock", return_value="vacant"):
         asyncio.run(try_it())
     assert (lead.vacated.called, lead.unanswered.called) == (is_proof, not is_proof)
+
+
+def test_a_busy_worker_has_time_to_give_its_recipe(monkeypatch):
+    async def greet(*_):
+        await asyncio.sleep(1.2)
+        return "its recipe"
+
+    monkeypatch.setattr("cotune.worker.membership.discovery.call_door", mock.AsyncMock())
+    monkeypatch.setattr("cotune.worker.membership.discovery._greet", greet)
+    door = Address("127.0.0.1", 1)
+    assert asyncio.run(vacancy.knock(TICKET, door, asks_recipe=True)) == "its recipe"

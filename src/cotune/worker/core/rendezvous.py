@@ -57,7 +57,8 @@ class Rendezvous:
             answers = {rank: its for rank, its in answers.items() if rank not in left_out}
             inventory = inventory.of(answers)
         self.answers, self._inventory, self.lost = answers, inventory, inventory.lost
-        self.participants = (lead, *(rank for rank in answers if rank != lead))
+        led = (rank for rank in answers if rank != lead)
+        self.participants = (lead, *sorted(led, key=lambda rank: answers[rank].is_unfinished))
         known = [answers[r].pod if r in answers else pod for r, pod in enumerate(pods)]
         # One that has never come is counted in the pods of those that do its work.
         stand_ins = cycle(answers[rank].pod for rank in sorted(answers))

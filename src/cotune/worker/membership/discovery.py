@@ -31,7 +31,7 @@ from cotune.worker.core.survey import PROBE_S
 from cotune.worker.placement import Placement
 
 # A program that is not cotune may never answer, nor may a lost machine.
-_PROBE_S, _SUSPECT_S = 1.0, 0.3
+_PROBE_S, _SUSPECT_S, _RECIPE_S = 1.0, 0.3, 5.0
 # Rank 0 is nearly always on its first port, and the others may be other jobs'.
 _HEAD_START_S = 0.2
 
@@ -146,7 +146,8 @@ async def call_door(ticket: Ticket, door: Address) -> Channel:
 
 async def try_door(ticket: Ticket, door: Address, asks_recipe: bool = False) -> Whereabouts:
     """Raises `OSError` unless one of the job's workers answers there."""
-    async with asyncio.timeout(_PROBE_S):
+    # A busy worker that was taken for silent would have to save for a launch that cannot load that.
+    async with asyncio.timeout(_RECIPE_S if asks_recipe else _PROBE_S):
         channel = await call_door(ticket, door)
         return await _greet(channel, Whereabouts(0, door, "waits", asks_recipe=asks_recipe))
 

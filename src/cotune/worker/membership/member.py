@@ -49,7 +49,7 @@ from cotune.worker.recovery.offering import offer_as_stash
 from cotune.worker.recovery.saved_parts import SavedParts
 from cotune.worker.recovery.uploader import Uploader
 from cotune.worker.steps import Generation
-from cotune.worker.trainer import is_in_step
+from cotune.worker.trainer import ChecksState, is_in_step
 
 _LOOK_AGAIN_S = 1.0
 # For a lead that has failed to close its door.
@@ -368,7 +368,7 @@ class Member:
 
     def _answer(self, call: RollCall) -> Present:
         self._generation = Generation(self._context, self._doubting.set, self._stands)
-        holdings, start = self._holdings, self._start
+        holdings, start, trainer = self._holdings, self._start, self._context.trainer
         unlanded = holdings.unlanded.stamp if holdings.unlanded else None
         rank, kept = self._placement.rank, holdings.backups
         return Present(
@@ -394,6 +394,7 @@ class Member:
             has_stashed_update=bool(holdings.stash.update),
             opening=holdings.opening,
             has_start=holdings.has_start,
+            is_unfinished=isinstance(trainer, ChecksState) and bool(trainer.doubt),
         )
 
     async def _leave_generation(self, call: RollCall | None) -> None:

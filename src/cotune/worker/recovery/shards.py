@@ -49,6 +49,7 @@ class Shards:
         parts: SavedParts,
     ) -> None:
         self._participants, self._checkpoint = plan.ranks, start.checkpoint
+        self._is_apart = start.is_apart
         self._saved_parts: bytes | None = None
         self._placement, self._trainer = context.placement, context.trainer
         self._pacer, self.uploader = pacer, uploader
@@ -109,7 +110,10 @@ class Shards:
 
     @property
     def needs_other_lead(self) -> bool:
-        """Some ranks could make the shards, but none of them may upload unless it leads."""
+        """Some ranks could make the shards, but none may upload unless it heads its pod."""
+        pods = [pod.ranks for pod in self._plan.pods.values() if self._is_apart]
+        if any(self._finished(pod) and self._maker_in(pod) in self._unfinished for pod in pods):
+            return True
         return bool(self._finished(self._participants)) and not self._uploaders(False, ())
 
     def _finished(self, ranks: Iterable[int]) -> list[int]:
@@ -159,8 +163,10 @@ class Shards:
     async def snapshot(self, position: Position, apart: bool, chosen: Sequence[int]) -> None:
         """Take this rank's shards now, and upload them behind the steps that follow."""
         trainer, rank, ranks = self._trainer, self._placement.rank, self._uploaders(apart, chosen)
+        if self._unfinished and self.needs_other_lead:
+            return
         if not ranks:
-            if self._checks and not self.needs_other_lead:
+            if self._checks:
                 self.uploader.report(Uploaded(*position, 0, None, self._checks.doubt))
             return
         makers = self._makers(ranks)
