@@ -1,6 +1,6 @@
 # Accelerate's last checkpoint held what the script had made of its model
 
-Ids: connectors/1, 3, 12. State: fixed under Accelerate. A `Session` that merges after its last `step_done()`, and then asks for another step, is open.
+Ids: connectors/1, 3, 12. State: fixed.
 
 A model found these, testing from outside. A merge or an average before `end_training()` left no checkpoint, or one that could not load. A larger budget lost the last epoch's `scheduler.step()`.
 

@@ -10,6 +10,7 @@ A model found these, testing from outside.
 | A stage's Lookahead pulled the model back to random weights | weights are loaded after the script has built its objects | such a stage is refused, with the remedy |
 | After a resize, 111 of 480 rows were missed | the saved generators overwrote what `resplit_state` gave | after a resize, the reader is loaded last |
 | Two ranks read the same batches after an export | a missing rank was lent rank 0's reader | refused |
+| `keep=["scheduler"]` was refused for an object in `shared` | it was taken for a `Job`'s own | only that one is refused |
 
 Writing the new weights into a stale copy was rejected. A copy of a zero bias cannot be told from a moment, so the result would be half right.
 A copy is known by a sample of 256 values of each weight, in any precision. One that was flattened with others, or quantized, is not seen.
@@ -19,4 +20,4 @@ and must then come back. The job sees the same in both cases, so the manual asks
 
 Cost: a stage that builds a fresh average, and does not `keep` it, must now load the exported model first. The time was not measured.
 
-Tests: `tests/pytorch/test_whose_state.py`, and the last of `test_module_notes.py`.
+Tests: `tests/pytorch/test_whose_state.py`, and the last two of `test_module_notes.py`, of which one is expected to fail.

@@ -88,3 +88,12 @@ def test_a_new_stage_keeps_the_buffers_that_its_script_computes(tmp_path):
     (model := Table()).table += 7
     run(session_of(model, 1, resume=tmp_path, stage="long"), 0)
     assert (model.table[0], model.filled) == (7, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a random buffer")
+def test_a_relaunch_does_not_overrule_a_buffer_that_its_script_has_changed(tmp_path):
+    run(session := session_of(Table(), 1), 0)
+    session.export(tmp_path)
+    (model := Table()).table += 7
+    session_of(model, 2, resume=tmp_path)
+    assert model.table[0] == 7

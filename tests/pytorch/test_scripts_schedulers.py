@@ -127,3 +127,19 @@ def test_own_steps_counts_the_batches_that_max_steps_does(steps, tmp_path):
     rates(4, 80, stop=20)
     course = {samples: 1 - samples / 320 for samples in range(80, 320, 8)}
     assert rates(8, steps, resume=tmp_path) == pytest.approx(course)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job cannot see that function")
+def test_a_rate_by_hand_over_the_loaders_length_keeps_its_course(tmp_path):
+    def rates(batch, stop=None, **options):
+        model, loader = Line(), DataLoader(torch.ones(ROWS), batch)
+        optimizer = torch.optim.SGD(model.parameters(), 1)
+        job = Session(model, optimizer, Resumable(loader), epochs=1, **options)
+
+        def before():
+            optimizer.param_groups[0]["lr"] = max(0, 1 - job.own_steps / len(loader))
+
+        return run(job, optimizer, bool, stop, tmp_path, before)
+
+    rates(4, stop=10)
+    assert rates(8, resume=tmp_path)[40] == pytest.approx(2 / 3)

@@ -22,6 +22,7 @@ def trained(kind, folder, is_tuned, after_step=int):
 
     from cotune.transformers import Trainer
 
+    kind, _, syncs = kind.partition(" ")
     words = Tokenizer(models.WordLevel({word: n for n, word in enumerate(WORDS)}, "pad"))
     words.pre_tokenizer = pre_tokenizers.Whitespace()
     tokenizer = transformers.PreTrainedTokenizerFast(
@@ -53,6 +54,7 @@ def trained(kind, folder, is_tuned, after_step=int):
         save_strategy="no",
         report_to=[],
         disable_tqdm=True,
+        **{"sync_ref_model": True, "ref_model_sync_steps": 1} if syncs else {},
     )
     parts = {"train_dataset": Dataset.from_dict(rows), "processing_class": tokenizer}
     parts |= {"ref_model": model()} if kind == "DPO" else {}
@@ -80,7 +82,7 @@ def launched(kind, folder, is_tuned, after_step=int):
     return as_torchrun(lambda _: trained(kind, folder, is_tuned, after_step), folder)
 
 
-@pytest.mark.parametrize("kind", ["SFT", "DPO"])
+@pytest.mark.parametrize("kind", ["SFT", "DPO", "DPO that syncs"])
 def test_it_equals_stock_through_a_kill(issue_ticket, tmp_path, kind):
     launcher = on_cluster(issue_ticket, tmp_path)
     stock, _ = launcher.run(launched, kind, tmp_path, False)[0]

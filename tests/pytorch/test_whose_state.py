@@ -61,3 +61,15 @@ def test_no_rank_takes_anothers_reader():
     saved = OwnData(Reader(0), Worker(0, 2)).state_dict()
     with pytest.raises(InputError, match="lacks rank 1's reader"):
         OwnData(Reader(1), Worker(1, 2)).load_state_dict(saved)
+
+
+def test_a_stage_keeps_a_shared_object_by_any_name(tmp_path):
+    def begin(**options):
+        optimizer = torch.optim.SGD((model := nn.Linear(1, 1)).parameters())
+        shared = {"scheduler": torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer)}
+        return Session(model, optimizer, max_steps=1, shared=shared, **options), shared["scheduler"]
+
+    first, scheduler = begin()
+    scheduler.step(0.5)
+    first.export(tmp_path)
+    assert begin(resume=tmp_path, stage="next", keep=["scheduler"])[1].best == 0.5

@@ -241,6 +241,10 @@ class Session(Generic[Batch]):
         if self.step and not self.step.committed:
             end = "update" if self.script_steps else "commit"
             raise CotuneError(f"the last step was left without step.{end}()")
+        if self.boundary.is_done and self.progress.finished and self.holding.has_other_model:
+            self.boundary.is_done = False
+            with self.holding.to_the_end():  # No launch could load the model as it is now.
+                return self.next_step(ends)
         self.drop_copy()
         learner = self._learner
         learner.buffers.catch_up()

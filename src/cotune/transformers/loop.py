@@ -15,6 +15,7 @@ from cotune.accelerate.data import follow_accelerate, share_generators, shuffles
 from cotune.core.errors import InputError
 from cotune.torch import Step, StepResult
 from cotune.torch.adapter import TrainerAdapter, has_own_hook, refuse
+from cotune.torch.checkpoint.own_state import REFERENCE
 from cotune.torch.data.sameness import OTHER_DATA
 from cotune.torch.holding import Copies
 from cotune.torch.loader_processes import Evaluations
@@ -52,6 +53,8 @@ class Loop:
         shared: dict[str, Any] = {**options.get("shared", {}), "trainer": self._trainer_state}
         if isinstance(scheduler, ReduceLROnPlateau | GreedyLR):  # An evaluation steps these.
             shared["scheduler"], scheduler = scheduler, None
+        if getattr(args, "sync_ref_model", False) and getattr(trainer, "ref_model", None):
+            shared[REFERENCE] = trainer.ref_model  # TRL moves it towards the trained one.
         self._evaluations = Evaluations(args.process_index)
         loader, sharded = unprepare(prepared)
         if sharded:  # Or else the job deals from one order.

@@ -14,7 +14,13 @@ from cotune.core.errors import InputError
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.average import Average
 from cotune.torch.checkpoint.compiled import named_like
-from cotune.torch.checkpoint.own_state import OWN_EXTRA_BYTES, OwnState, data_of_all, first_part
+from cotune.torch.checkpoint.own_state import (
+    OWN_EXTRA_BYTES,
+    REFERENCE,
+    OwnState,
+    data_of_all,
+    first_part,
+)
 from cotune.torch.checkpoint.own_state import Stateful as Stateful
 from cotune.torch.checkpoint.own_state import refuse_differing_state as refuse_differing_state
 from cotune.torch.checkpoint.pod_shards import PodShards
@@ -156,7 +162,7 @@ class TrainingState:
         # A fault cut a settling short here, so the script saw other weights than some ranks' did.
         self.saw_unsettled = False
         names = {name.removeprefix("shared "): name for name in (*parts, *extra)}
-        if unknown := set(keep) - (names.keys() - {"scheduler"}):
+        if unknown := set(keep) - {name for name, it in names.items() if it != "scheduler"}:
             raise InputError(
                 f"keep names {min(unknown)!r}, but takes only 'optimizer', 'scaler' and the "
                 "names in `state` and `shared`"
@@ -260,7 +266,9 @@ class TrainingState:
         told = snapshots.unpack([recipe])[0]
         if self._recipe.begins_stage(told["recipe"]):
             return
-        self._require_parts([*told["names"], *(f"shared {name}" for name in told["names"])])
+        self._require_parts(
+            [*told["names"], *(f"shared {name}" for name in (*told["names"], REFERENCE))]
+        )
         if told["shapes"] != self._shapes:
             raise InputError("the checkpoint does not fit the model: its weights have other shapes")
         workers = told.get("workers") or told["recipe"]["place"][1]
@@ -315,6 +323,8 @@ class TrainingState:
         tree["parts"] = {f"shared {name}": its for name, its in tree["parts"].items()} | tree[
             "parts"
         ]
+        if reference := self._parts.get(name := f"shared {REFERENCE}"):
+            tree["parts"].setdefault(name, reference.state_dict())
         recipe = first_part(own_parts, progress.step).get("own", {}).get("recipe", {})
         if self._recipe.begins_stage(recipe):
             return self._begin_stage(tree, own_parts, recipe, unlanded)

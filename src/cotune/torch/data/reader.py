@@ -16,6 +16,7 @@ from cotune.torch.data.contract import DataOrder, OtherOrder
 from cotune.torch.data.copying import copy_batch, may_reuse_memory
 from cotune.torch.data.loading import Loading, Processes, counting
 from cotune.torch.data.order import Draws, Loaded, Order
+from cotune.torch.data.own_counts import OwnCounts
 from cotune.torch.data.refit import Refit
 from cotune.torch.data.stateful import (
     Cursor,
@@ -46,6 +47,7 @@ class Reader:
         held = parts_of(loader, "loader")
         self.data = data = anatomy.data_parts(loader)
         self._lasting = lasting.LastingLoaders(held)
+        self._counts = OwnCounts(data.values())
 
         seeks = resumes_by_state(loader)
         self.stateful = StatefulLoader(loader, generators) if seeks else None
@@ -102,7 +104,7 @@ class Reader:
     def saved(self, draws: Draws | None) -> dict[str, Any]:
         """Its fields of a bookmark."""
         fields: dict[str, Any] = {
-            "attributes": self._unsaved.changes(),
+            "attributes": self._unsaved.changes() | self._counts.saved(),
             "lasting": self._lasting.openings,
             "states": self.parts.capture(),
             "states_at_opening": self._at_opening,
@@ -124,6 +126,7 @@ class Reader:
     def begin(self, epoch: int) -> States:
         """Returns the generators that `set_epoch` moved, as it found them. A new one's is empty."""
         before, self._at_opening = self._generators.capture(), self.parts.capture()
+        self._counts.begin()
         told = self.told
         if epoch == self.opened_by_trainer:  # A declared dataset hears it as it would at a resume.
             told = [it for it in told if self.data_order == "epoch" and not anatomy.gives_order(it)]
@@ -156,6 +159,7 @@ class Reader:
             raise refuse_mid_epoch(f"lacks the state of rank {layout.rank}'s loader")
         self._require_processes(epoch, mark, layout)
         draws, tape = self._replay([epoch], done, mark, layout, refit=refit)
+        self._counts.restore(mark.attributes, epoch + 1)
         self._restore(mark, has_its_order and mark.layout.batch_size == layout.batch_size)
         if mark.layout == layout and not self.data_order:
             self._unsaved.refuse_lost(mark.attributes)
@@ -163,6 +167,14 @@ class Reader:
 
     def come_to(self, epoch: int, mark: Bookmark, layout: Layout, has_its_order: bool) -> bool:
         """Leaves the loader as it was before that epoch. True if it had to read it for that."""
+        has_read = self._come_to(epoch, mark, layout, has_its_order)
+        if mark.draws and mark.draws.epoch == epoch:
+            self._counts.reopen(mark.attributes, epoch)
+        else:
+            self._counts.restore(mark.attributes, epoch)
+        return has_read
+
+    def _come_to(self, epoch: int, mark: Bookmark, layout: Layout, has_its_order: bool) -> bool:
         self.admit(mark)
         if self._epoch == (epoch - 1 if epoch else None):
             self._restore(mark, has_its_order)
@@ -312,6 +324,7 @@ class Reader:
             draws, self._epoch = deepcopy(mark.draws), None
             self.resume_processes(epoch, mark, layout)
             self._tell_again(epoch, states, draws.told, mark.generators | own)
+            self._counts.reopen(mark.attributes, epoch)
             draws.epoch = epoch
             if self.stateful and any(map(self.stateful.holds_place, mark.cursors.values())):
                 number = max(number for number in mark.cursors if number <= done)
