@@ -46,3 +46,22 @@ Besides [steps given up without proof](bugs/steps-were-given-up-without-proof.md
 
 - A leader that had heard of no step of a generation did not wait for a holder whose address was not on file. It now waits 8 s.
 - One early step that met an evaluation passed for the usual step, so `status` gave no reason for a later standstill.
+
+## The campaign
+
+The seeds were fixed beforehand, and each ran once.
+
+| seeds | options | failed |
+| --- | --- | --- |
+| 5300000 to 5300799 | none | 5300254 |
+| 5300800 to 5301299 | `--patient` | 5300824, 5301245 |
+| 5301300 to 5301499 | `--patient --rank-state` | |
+| 5301500 to 5301699 | `--rank-state` | |
+| 5301700 to 5301849 | `--grows` | |
+| 5301850 to 5301999 | `--machines` | 5301893 |
+
+In all four, a relaunch resumed from a signalled worker's stash while that worker still waited to save, and so ended it. No step was lost.
+In the first and last the store was cut off, which P15 allows, but the judge accepts that only once the grace is over. The other two break P15, and stay open.
+The relaunch would have to wait for a save of the step that it already has, which was not built.
+
+Seeds 4900392 and 4400283 pass. The first was not traced, and changes to the workers may have shifted its schedule.

@@ -4,6 +4,7 @@ import pytest
 
 from cotune.history.events import Regrouped
 from rigs.explorer.model import StreamingModel
+from rigs.explorer.schedule import Faults, judge
 from tests.lab.explorer.test_stories import calm, cut_off, finish, no_trials  # noqa: F401
 from tests.lab.explorer.test_ways_out import given_up, unsaved
 
@@ -49,3 +50,16 @@ def test_a_replacement_that_rounds_differently_costs_the_others_no_step(monkeypa
     if lost := given_up(world):
         assert lost[0].cause == "unsound"
         pytest.fail("the job failed unsaved")
+
+
+@fails("a relaunch that finds the stash begins at once, so the save can no longer be made")
+def test_a_signals_step_reaches_the_store_though_a_relaunch_takes_its_stash_up():
+    world = unsaved(steps=40)
+    world.pods = [0, 0]
+    world.at(3, world.kill, 0, 100)
+    world.at(3.5, lambda: world.ranks[1].pre_empt())
+    world.at(4, Faults(world).fire, "relaunch")
+    assert world.run() and not given_up(world)
+    if breaches := judge(world):
+        assert all("was let go" in each for each in breaches)
+        pytest.fail("it was only stashed")
