@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from benchmarks.audit import streams
-from benchmarks.audit.plan import JobPlan
+from benchmarks.audit import streams, work
+from benchmarks.audit.plan import PODS, JobPlan
 from benchmarks.audit.record import JobRecord, Record
 from benchmarks.audit.samples import CORNER, corner_of, mean_corner
 
@@ -34,3 +34,19 @@ def test_only_a_later_step_shows_that_weights_were_not_settled(streamed_on_at, w
     events = [*step_from("first", 1, 10, after="last"), *step_from("last", 2, streamed_on_at)]
     job = JobRecord(Record(events), JobPlan("a", (0, 1), {}))
     assert [how for _, how in streams.origins_of(job, 1, "last", weights, 20)] == [verdict]
+
+
+@pytest.mark.parametrize(
+    ("action", "seconds", "is_excused"),
+    [
+        *[(it, 2, False) for it in ("pause", "replace", "cut", "split", "reject")],
+        *[("orphan", 9, False), ("kill", 2, True), ("pause", 9, True), ("cut", 5, True)],
+    ],
+)
+def test_only_a_dead_or_long_silent_pod_excuses_going_back(action, seconds, is_excused):
+    fault = {"action": action, "at": 11, "seconds": seconds, "host": PODS[1], "worker": ("a", 1)}
+    signal = {"kind": "signal", "job": "a", "rank": 1, "process": (10, 1)}
+    fault |= signal if action in ("kill", "pause", "replace") else {"kind": "fault"}
+    events = [*step_from("first", 1, 10, "last"), fault, *step_from("first", 1, 21, "last")]
+    job = JobRecord(Record(events), JobPlan("a", (0, 1), {}))
+    assert any(work.no_step_done_again(job)) != is_excused

@@ -12,7 +12,7 @@ from zlib import crc32
 import numpy as np
 import torch
 
-from benchmarks.audit.plan import TOO_LATE, JobPlan, log, now
+from benchmarks.audit.plan import EVALUATION_S, TOO_LATE, JobPlan, Plan, log, now
 from benchmarks.audit.samples import (
     MICRO_BATCH,
     SIDE,
@@ -62,7 +62,7 @@ class Trail:
         self.value = state["value"]
 
 
-def work(plan: JobPlan, rank: int, ends: float, group: int, out: Path, environment: dict) -> None:
+def work(plan: JobPlan, rank: int, run: Plan, group: int, out: Path, environment: dict) -> None:
     """One process. The kernel counts its bytes by its group ID."""
     os.environ.update(environment)
     os.setgid(group)
@@ -72,17 +72,17 @@ def work(plan: JobPlan, rank: int, ends: float, group: int, out: Path, environme
     note = partial(log, out, writer, job=plan.name, rank=rank, process=os.getpid())
     note("start")
     try:
-        train(plan, rank, ends, note)
+        train(plan, rank, run, note)
     except Exception as error:
         note("error", text=f"{type(error).__name__}: {error}")
         if TOO_LATE not in str(error):
             raise
 
 
-def train(plan: JobPlan, rank: int, ends: float, note) -> None:
+def train(plan: JobPlan, rank: int, run: Plan, note) -> None:
     torch.set_num_threads(1)
     model = torch.nn.Linear(SIDE, SIDE, bias=False)
-    torch.nn.init.zeros_(model.weight)
+    torch.nn.init.constant_(model.weight, rank)  # The job must begin from rank 0's.
     model.scales = 0.5 ** (torch.arange(plan.ballast) % 7).view(-1, 1, 1)
     model.ballast = torch.nn.Parameter(model.scales * model.weight.data) if plan.ballast else None
     optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
@@ -93,6 +93,8 @@ def train(plan: JobPlan, rank: int, ends: float, note) -> None:
     shared = {"bookmark": bookmark, "common": trails["common"]}
     state = {"own": trails["own"]} if plan.has_state else {}
     job = Job(model, optimizer, loader, state=state, shared=shared, **options)
+    evaluates = run.at(plan.evaluates)
+    evaluates = evaluates if rank == 0 and now() < evaluates else math.inf
 
     for step in job.steps():
         began, before = now(), latest_of(job, model)
@@ -114,7 +116,12 @@ def train(plan: JobPlan, rank: int, ends: float, note) -> None:
             bookmark.step += 1
             for trail in trails.values():
                 trail.add(result)
-        if now() > ends:
+        if result.applied and evaluates < now() < evaluates + EVALUATION_S:
+            job.step_done()
+            note("evaluates", step=result.step)
+            while now() < evaluates + EVALUATION_S:
+                time.sleep(COMPUTE_S)
+        if now() > run.at(plan.ends):
             job.stop(reached_target=plan.outcome == "reached")
     end = model_in(weights_of(model), latest_of(job, model))
     note("finish", step=bookmark.step, outcome=job.outcome, **end)

@@ -35,13 +35,18 @@ CUTS = {
     "deafen": range(plans.HOSTS),
     "orphan": CONTROLLERS,
     "split": PODS,
+    "reject": PODS,
 }
 FIREWALL = """table inet audit
 delete table inet audit
 table inet audit {
     set deaf { type ipv4_addr; }
     set mute { type ipv4_addr; }
-    chain arriving { type filter hook input priority 0; ip saddr @deaf drop; }
+    set refused { type ipv4_addr; }
+    chain arriving {
+        type filter hook input priority 0; ip saddr @deaf drop;
+        ip saddr @refused meta l4proto tcp reject with tcp reset;
+    }
     chain leaving { type filter hook postrouting priority 0; ip daddr @mute drop; }
     # After the drop, since TCP retries at once what its own host refuses to send.
     chain counting { type filter hook postrouting priority 1; }
@@ -86,7 +91,7 @@ class Host:
         """Cuts this host off; for `deafen`, one way."""
         hosts = CUTS[fault.action]
         others = ",".join(self.plan.addresses[host] for host in hosts if host != self.number)
-        sets = ["deaf"] if fault.action == "deafen" else ["deaf", "mute"]
+        sets = {"deafen": ["deaf"], "reject": ["refused"]}.get(fault.action, ["deaf", "mute"])
         with self._cutting:
             nft("\n".join(f"add element inet audit {name} {{ {others} }}" for name in sets))
             struck(fault.action)
@@ -285,7 +290,7 @@ class PodHost(Host):
             "COTUNE_STASH": str(self.folder / "stash"),
             "COTUNE_TICKET": str(self.folder / name),
         }
-        arguments = job, rank, self.plan.at(job.ends), FIRST_GROUP + index, self.out, environment
+        arguments = job, rank, self.plan, FIRST_GROUP + index, self.out, environment
         process = self._context.Process(target=work, args=arguments, daemon=True)
         process.start()
         self._workers[name, rank] = process

@@ -24,6 +24,8 @@ FULL_FROM, FULL_UNTIL = 0.5, 0.58
 # A disk is lost only if its kin are all serving, as the docs require, within this long.
 DISK_PATIENCE_S = 8.0
 PATIENCE_S = 90.0
+# Longer than any wait for a streaming pod.
+EVALUATION_S = 70.0
 TOO_LATE = "the job has already finished"
 _BOOTED = float(os.environ.get("AUDIT_BOOTED") or time.time() - time.monotonic())
 
@@ -45,6 +47,8 @@ class JobPlan(NamedTuple):
     has_state: bool = False
     # So many scaled copies of the weights, which only an exact sum keeps in proportion.
     ballast: int = 0
+    # When rank 0 begins a long evaluation.
+    evaluates: float = math.inf
 
 
 TUNED = {"max_accumulation": 4, "target_loss": 1.0, "stop_at_target": False}
@@ -65,9 +69,9 @@ JOBS = (
     ),
     JobPlan("three", (0, 0, 1, 2), {"pin": (8, 1, "split")}, outcome="finished"),
     JobPlan("thin", (1, 1, 2, 2), {"pin": (0.5, 1, "split")}, outcome="finished"),
-    JobPlan("hasty", (1, 2, 0), {"pin": (1, 1, "late")}, outcome="finished"),
+    JobPlan("hasty", (1, 2, 0), {"pin": (1, 1, "late")}, outcome="finished", evaluates=0.2),
     # It goes into streaming and out of it, and waits for all its ranks.
-    JobPlan("varied", (2, 0), TUNED | {"quorum": 1}, has_state=True),
+    JobPlan("varied", (2, 0), TUNED | {"quorum": 1}, has_state=True, evaluates=0.6),
     # A step takes seconds at its grant, which therefore binds on a crowded machine too.
     JobPlan("heavy", (1, 2), ONE_MODEL | {"mode": "rate-only"}, ballast=8),
     JobPlan("coded", (1, 1, 2, 2), {"min_bits": 2.7}, outcome="finished"),
@@ -118,6 +122,7 @@ class Plan:
         faults = [*self._on_nodes(draw, CONTROLLERS), *self._on_nodes(draw, STORES)]
         faults += [*self._on_workers(draw), *self._on_leader(draw)]
         faults += [*self._outages(draw), *self._on_jobs(draw), *self._on_full_disks(draw)]
+        faults += self._rejections(draw)
         return sorted(faults, key=lambda fault: fault.at)
 
     def _on_nodes(self, draw: random.Random, kin: tuple[int, ...]) -> Iterator[Fault]:
@@ -164,6 +169,12 @@ class Plan:
             host = PODS[job.pods[rank]]
             yield Fault(at, draw.uniform(*OUTAGE_S), action, (host,), worker=(job.name, rank))
             at += OUTAGE_S[1] * (action in ("split", "cut"))
+
+    def _rejections(self, draw: random.Random) -> Iterator[Fault]:
+        """A firewall answers the other pods with resets, as a host with no worker would."""
+        at = self.start + WARM_UP_S
+        while (at := at + draw.uniform(30, 60)) < self.at(1) - 2 * CALM_S:
+            yield Fault(at, draw.uniform(1, LONGEST_FAULT_S), "reject", (draw.choice(PODS),))
 
     def _on_jobs(self, draw: random.Random) -> Iterator[Fault]:
         at = self.start + WARM_UP_S

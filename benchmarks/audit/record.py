@@ -12,6 +12,9 @@ from benchmarks.audit.plan import PODS, JobPlan
 # The losses are added in fp32.
 LOSS_TOLERANCE = 1e-6
 CLOCKS_AGREE_S = 0.1
+PARTITIONS = "cut", "split", "reject"
+# The manual says "about" 8 s and 4 s.
+DROPS_PAUSED_S, DROPS_CUT_OFF_S = 7.0, 3.5
 
 
 @dataclass
@@ -209,6 +212,12 @@ class JobRecord:
         return [each for each in self.explained_rounds if each.streams]
 
     @cached_property
+    def longest_step(self) -> float:
+        """The root mean square of a streaming pod's update, where it had the fewest samples."""
+        rounds = self.streamed_rounds
+        return min(len(it.samples) * share for it in rounds for share in it.shares.values()) ** -0.5
+
+    @cached_property
     def rounds_at(self) -> dict[int, list[Round]]:
         """By step."""
         found = defaultdict(list)
@@ -228,23 +237,25 @@ class JobRecord:
             found[sent["step"]].append(sent)
         return found
 
-    def was_lost(self, last: dict, until: float, healed_after: float = -math.inf) -> bool:
-        """Its process was killed, silent or cut off; or told to go while nothing could be saved."""
-        host = PODS[self.pod_of(last)]
+    def has_died(self, last: dict, until: float) -> bool:
+        """Its process was killed, or lost power."""
+        kills = (it for it in self.of("signal", action="kill") if it["at"] < until)
+        cuts = self._power_cuts[PODS[self.pod_of(last)]]
+        return process_of(last) in map(process_of, kills) or any(
+            last["at"] < up and down < until for down, up in cuts
+        )
 
-        def during(event: dict) -> bool:
-            end = event["at"] + event["seconds"]
-            return event["at"] < until and last["at"] - CLOCKS_AGREE_S < end
-
-        signals = (each for each in self.of("signal") if process_of(each) == process_of(last))
-        actions = {each["action"] for each in signals if during(each)}
-        faults = list(filter(during, self.record.of("fault")))
-        cuts = (f for f in faults if f["action"] in ("cut", "split", "orphan"))
-        return bool(
-            actions - {"term"}
-            or ("term" in actions and any(fault["action"] == "fill" for fault in faults))
-            or any(f["host"] == host and f["at"] + f["seconds"] > healed_after for f in cuts)
-            or any(last["at"] < up and down < until for down, up in self._power_cuts[host])
+    def was_silent(self, last: dict, until: float, healed_after: float) -> bool:
+        """It was paused or cut off for long enough to be dropped (architecture.md, "Faults")."""
+        signals = (it for it in self.of("signal") if process_of(it) == process_of(last))
+        pauses = [it for it in signals if it["action"] in ("pause", "replace")]
+        faults = self.record.of("fault", host=PODS[self.pod_of(last)])
+        cuts = [it for it in faults if it["action"] in PARTITIONS]
+        healed_after = max(healed_after, last["at"] - CLOCKS_AGREE_S)
+        return any(
+            min(end, until) - start >= least and end > healed_after
+            for events, least in ((pauses, DROPS_PAUSED_S), (cuts, DROPS_CUT_OFF_S))
+            for start, end in _spells(events)
         )
 
     @cached_property
@@ -288,6 +299,17 @@ def setting_in(stored: list) -> list:
 
 def process_of(event: dict) -> tuple[int, int]:
     return event["rank"], event["process"]
+
+
+def _spells(faults: list[dict]) -> list[tuple[float, float]]:
+    """When they began and ended. Those that follow each other at once are one."""
+    spells = []
+    for fault in faults:
+        start, end = fault["at"], fault["at"] + fault["seconds"]
+        if spells and start < spells[-1][1] + CLOCKS_AGREE_S:
+            start, end = spells[-1][0], max(end, spells.pop()[1])
+        spells.append((start, end))
+    return spells
 
 
 def _explain(sends: list[dict], got: dict) -> bool:

@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from benchmarks.audit import spoilers
-from benchmarks.audit.plan import CONTROLLERS, JOBS
+from benchmarks.audit.plan import CONTROLLERS, JOBS, PODS
 from benchmarks.audit.promises import OF_EACH_JOB, OF_THE_CLUSTER, rate_windows
 from benchmarks.audit.record import JobRecord, Record, Round
 from benchmarks.audit.streams import transitions
@@ -88,6 +88,8 @@ def _participants(job: JobRecord, each: Round) -> str:
 def _victim(fault: dict) -> str:
     if fault["worker"]:
         return {None: "job", 0: "rank 0"}.get(fault["worker"][1], "worker")
+    if fault["host"] in PODS:
+        return "pod"
     return (
         "leader" if fault["leader"] else "controller" if fault["host"] in CONTROLLERS else "store"
     )

@@ -26,6 +26,7 @@ SETTLED = 0.25
 LEAST_SHARE = 0.25
 # An average spans one in so many of the steps, and at most so many.
 AVERAGED_PART, MOST_AVERAGED = 16, 128
+_MOST_DEVIATIONS = 4
 
 
 def one_model_between_steps(job: JobRecord):
@@ -46,10 +47,9 @@ def averages_follow(job: JobRecord):
     ends = job.of("finish")
     for each in job.explained_rounds:
         if (shown := {got.get("average") for got in each.gots}) != {None}:
-            # A last commit also settles the latest weights, so the record lacks where it aimed.
-            is_last = any(end["weights"] == each.got["after"] for end in ends)
+            end = next((end for end in ends if end["weights"] == each.got["after"]), None)
             may_average = each.streams and "target_loss" in job.plan.options
-            holds = may_average and len(shown) == 1 and (is_last or _has_followed(job, each))
+            holds = may_average and len(shown) == 1 and _has_followed(job, each, end)
             yield unless(holds, f"{each} showed the averages {shown}")
     for event in (*job.of("export"), *ends):
         if runs := job.rounds_at[event["step"]]:
@@ -59,53 +59,44 @@ def averages_follow(job: JobRecord):
             yield unless(event.get("average") in shown, f"not one of {shown} is in {event}")
 
 
-def _has_followed(job: JobRecord, each: Round) -> bool:
+def _has_followed(job: JobRecord, each: Round, end: dict | None) -> bool:
     gain = max(AVERAGED_PART / (each.step + AVERAGED_PART - 1), 1 / MOST_AVERAGED)
+    if end and end["outcome"] == "reached":  # It ends with the very model that was judged.
+        gain = 0.0
+    # A last commit also settles the latest weights, so the record has only about where it aimed.
+    slack = gain * _MOST_DEVIATIONS * max(_left(each, pod) for pod in each.by_pod) if end else 0.0
     average, latest = corner_in(each.got, "average"), corner_in(each.got, "latest")
     # A launch may have shown the script only the latest weights, and yet kept the average.
     gots = (it.got for it in job.rounds_at[each.step - 1] if it.streams)
     starts = (corner_in(got, "average" if "average" in got else "latest") for got in gots)
-    return any(abs(start + gain * (latest - start) - average).max() < EXACT for start in starts)
+    errors = (abs(start + gain * (latest - start) - average).max() for start in starts)
+    return any(error < EXACT + slack for error in errors)
 
 
 def pods_count_each_sample_once(job: JobRecord):
-    """From one step to the next, the mean of the pods moves by that of the gradients."""
+    """From one step to the next, the mean of the pods moves by that of the gradients.
+
+    Where they have settled between, `pods_keep_their_work` holds them to that rounding instead.
+    """
     for each in job.streamed_rounds:
-        ends = {pod: job.attempts(each.step + 1, each.got["after"], pod) for pod in each.by_pod}
-        ends = {
-            pod: next((sent for sent in sends if sent["at"] > each.began), None)
-            for pod, sends in ends.items()
-        }
-        if all(sent and not _holds_agreed(sent) for sent in ends.values()):
-            mean = sum(each.shares[pod] * corner_in(sent, "own") for pod, sent in ends.items())
-            error = abs(mean - right_mean(job, each)).max()
-            yield unless(error < EXACT, f"after {each} the pods' mean is off by {error:.3g}")
+        # A late landing leaves the agreed weights as they were, so a later run may show them too.
+        runs = (it.began for it in job.rounds_at[each.step] if it.got["after"] == each.got["after"])
+        until = min((began for began in runs if began > each.began), default=np.inf)
+        tries = {pod: job.attempts(each.step + 1, each.got["after"], pod) for pod in each.by_pod}
+        tries = {p: [it for it in its if each.began < it["at"] < until] for p, its in tries.items()}
+        # An aborted try must leave no trace, so the last begins where the first did.
+        for turn in (0, -1) if all(tries.values()) else ():
+            ends = {pod: sends[turn] for pod, sends in tries.items()}
+            if not any(map(_holds_agreed, ends.values())):
+                mean = sum(each.shares[pod] * corner_in(sent, "own") for pod, sent in ends.items())
+                error = abs(mean - right_mean(each)).max()
+                yield unless(error < EXACT, f"after {each} the pods' mean is off by {error:.3g}")
 
 
-def right_mean(job: JobRecord, each: Round) -> np.ndarray:
+def right_mean(each: Round) -> np.ndarray:
     """What the mean of the pods' own weights must be after a step."""
-    firsts = {pod: _attempts_in(job, each, pod)[0] for pod in each.by_pod}
-    start = sum(each.shares[pod] * corner_in(sent, "own") for pod, sent in firsts.items())
+    start = sum(each.shares[pod] * corner_in(its[0], "own") for pod, its in each.by_pod.items())
     return start - mean_corner(each.samples)
-
-
-def _attempts_in(job: JobRecord, each: Round, pod: int) -> list[dict]:
-    """A pod's at the step, since it last took the agreed weights for its own."""
-    sends = job.attempts(each.step, each.sends[0]["before"], pod)
-    # A late landing leaves the agreed weights as they were, so an earlier run may show them too.
-    runs = (
-        it.began for it in job.rounds_at[each.step - 1] if it.got["after"] == sends[0]["before"]
-    )
-    until = max(it["at"] for it in each.by_pod[pod])
-    since = max((began for began in runs if began < until), default=0)
-    sends = [sent for sent in sends if since < sent["at"] <= until]
-    # A pod that has updated shows other weights from then on, until it starts afresh.
-    fresh = [
-        index
-        for index, sent in enumerate(sends)
-        if _holds_agreed(sent) and not (index and _holds_agreed(sends[index - 1]))
-    ]
-    return sends[max(fresh, default=0) :]
 
 
 def _holds_agreed(sent: dict) -> bool:
@@ -119,7 +110,7 @@ def pods_stay_close(job: JobRecord):
     bits = min(each.got["setting"][0] for each in rounds)
     bits *= 1 if "pin" in job.plan.options else LEAST_SHARE
     # A step adds this to the mean square, and one bit a value takes over half of it away.
-    step = 1 / min(len(each.samples) * share for each in rounds for share in each.shares.values())
+    step = job.longest_step**2
     for each in rounds:
         furthest = max(sends[0]["distance"] for sends in each.by_pod.values())
         text = f"in {each} a pod is {furthest / step:.1f} steps from the agreed weights"
@@ -148,7 +139,7 @@ def _transitions(job: JobRecord) -> Iterator[tuple[str | None, str]]:
         last, how = origins[-1]
         if how == "agreed":
             pods = set(last.by_pod) & set(each.by_pod)
-            if not each.streams or any(_holds_agreed(_attempts_in(job, each, p)[0]) for p in pods):
+            if not each.streams or any(_holds_agreed(each.by_pod[p][0]) for p in pods):
                 yield None, f"{each} dropped what a pod had not landed"
         elif how != "summed":
             yield how, ""
@@ -173,8 +164,10 @@ def _how_it_follows(job: JobRecord, each: Round, digest: str, corner: np.ndarray
     if is_agreed and any(sent["at"] > each.began - CLOCKS_AGREE_S for sent in following):
         return "agreed"
     left = max(_left(each, pod) for pod in each.by_pod)
-    error = np.sqrt(np.square(corner - right_mean(job, each)).mean())
-    if error <= SETTLED * left:
+    error = corner - right_mean(each)
+    # streaming.md: no value loses more than half of its tensor's step.
+    is_rounding = abs(error).max() <= job.longest_step / 2 + EXACT
+    if is_rounding and np.sqrt(np.square(error).mean()) <= SETTLED * left:
         return "settled"
     return "agreed" if is_agreed else None
 

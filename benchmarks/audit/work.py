@@ -6,7 +6,8 @@ from itertools import pairwise
 
 import numpy as np
 
-from benchmarks.audit.record import CLOCKS_AGREE_S, JobRecord, Round, process_of, unless
+from benchmarks.audit.plan import PODS
+from benchmarks.audit.record import CLOCKS_AGREE_S, PARTITIONS, JobRecord, Round, process_of, unless
 from benchmarks.audit.samples import SIDE, corner_in, digest, gradient_of
 from benchmarks.audit.streams import origins_of
 
@@ -30,11 +31,20 @@ def one_configuration_a_round(job: JobRecord):
 
 
 def right_sum(job: JobRecord):
-    """Exact at 32 and 16 bits, and within the codec's error down to 1 bit."""
+    """Exact at 32 and 16 bits, and within the codec's error down to 1 bit. Below, only fair."""
     for summed in job.explained_rounds:
-        if (bits := summed.got["setting"][0]) >= 1 and not summed.streams:
-            holds = _is_sum(summed, bits)
+        if not summed.streams:
+            bits = summed.got["setting"][0]
+            holds = _is_sum(summed, bits) if bits >= 1 else _is_even(summed)
             yield unless(holds, f"a wrong sum at {bits:g} bits: {summed.gots}")
+
+
+def _is_even(summed: Round) -> bool:
+    """No promise bounds one such sum. But all ranks have one share in it, to within its noise."""
+    own = {sent["rank"]: len(sent["samples"]) for sent in summed.sends if sent["samples"]}
+    shares = [got["own_share"] for got in summed.gots if got["rank"] in own]
+    noise = summed.got["norm"] / SIDE**2 / min(own.values()) ** 0.5
+    return noise > 0 and all(abs(share - np.mean(shares)) < 5 * noise for share in shares)
 
 
 def _is_sum(summed: Round, bits: float) -> bool:
@@ -99,30 +109,33 @@ def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | No
     behind = (it for it in job.entries if it.kind == "generation" and it.resumes < last.step)
     gone = min((it.seen for it in behind if since < it.absent and it.seen < until), default=until)
     healed_after = min(gone, following.began) - _RETURN_S
-    left = [got for got in last.gots if not job.was_lost(got, gone, healed_after)]
+    alive = [sent for sent in last.sends if not job.has_died(sent, gone)]
+    left = [sent for sent in alive if not job.was_silent(sent, gone, healed_after)]
+    cuts = (f for f in job.record.of("fault") if f["host"] in PODS and f["action"] in PARTITIONS)
+    is_parted = len(last.gots) < len(last.sends) and any(since < it["at"] < until for it in cuts)
     bad = (sent for sent in job.of("sent") if since < sent["at"] < until and np.isnan(sent["loss"]))
     if max(Counter(sent["rank"] for sent in bad).values(), default=0) >= _DIVERGED_STEPS:
-        return "divergence"
-    if not left:
-        return "all holders lost"
-    if job.plan.has_state and len(left) < len(job.plan.pods):
-        return "a rank's state lacks the step"
+        return "divergence"  # architecture.md: the loss is not finite in 4 steps in a row.
+    is_gone = {*map(process_of, last.gots)}.isdisjoint(map(process_of, left))
+    if is_gone and (not left or last.step == following.step):
+        return "all holders lost"  # contract.md: while any is left, that costs one step.
+    if job.plan.has_state and (len(alive) < len(job.plan.pods) or is_parted):
+        return "a rank's state lacks the step"  # workers.md: one is killed, or cut a step behind.
     if last.streams and last.by_pod.keys() - {*map(job.pod_of, left)}:
-        return "a streaming pod was lost"
-    cuts = (f for f in job.record.of("fault") if f["worker"] and f["action"] in ("cut", "split"))
-    is_unheard = len(last.gots) < len(last.sends) and last.got["step"] == following.got["step"]
-    if is_unheard and any(since < cut["at"] < until for cut in cuts):
-        return "one side heard the commit"
+        return "a streaming pod was lost"  # streaming.md: its last worker is dead, or long silent.
+    if is_parted and last.step == following.step:
+        return "one side heard the commit"  # architecture.md: going on without some costs a step.
     for new in job.entries:
         if new.undoes and since < new.seen and new.absent < until:
-            return "trial undone"
+            return "trial undone"  # architecture.md: it goes back to a copy or its checkpoint.
     return None
 
 
 def one_side_goes_on(job: JobRecord):
     """Between two steps that a process took with no restore, no round went on without it.
 
-    But for rounds whose workers were all killed before it stepped again: it has taken over.
+    But for rounds whose workers were all killed before it stepped again: it has taken over,
+    which promise 4 allows from any step that is not behind a checkpoint.
     """
     rounds = sorted(job.explained_rounds, key=lambda each: each.began)
     starts, offered = [each.began for each in rounds], defaultdict(set)
