@@ -58,3 +58,7 @@ Those bits bought no better loss, so the grid is now one step. That saves 1.3 to
 
 The worst cost is the last row's 0.1%. Pods that wait to go back to one model settle at every step, and a whole grid would then drop every update of under half the usual size. So it starts at a quarter,
 and grows with the root of the steps since the last settling, up to the sixteenth. That was reasoned, and not measured.
+
+## The finer grid again
+
+The coarser grid had needed a test's limit raised from 0.1 of a step to 0.25. The limit is back, and so is the grid of a quarter of a step. That costs the 1.3 to 2.5 bits a value that were measured above. The fleets' figures were taken with the coarser grid, and were not measured again.

@@ -63,6 +63,12 @@ def in_background(work, *arguments) -> Thread:
     return thread
 
 
+def _send(how: int, processes: list) -> None:
+    for process in processes:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process.pid, how)
+
+
 class Host:
     def __init__(self, plan: Plan, number: int, folder: Path, out: Path):
         self.plan, self.number, self.folder, self.out = plan, number, folder, out
@@ -203,6 +209,7 @@ class NodeHost(Host):
 class PodHost(Host):
     def run(self) -> None:
         self._pod, self._workers, self._busy = PODS.index(self.number), {}, {}
+        self._started = {}
         self.note("boot")
         # Forking from a server that has imported torch saves seconds at each restart.
         self._context = multiprocessing.get_context("forkserver")
@@ -225,18 +232,21 @@ class PodHost(Host):
 
     def _strike_worker(self, worker: tuple[str, int], fault: Fault, struck) -> None:
         how = {"kill": signal.SIGKILL, "term": signal.SIGTERM}.get(fault.action, signal.SIGSTOP)
-        with self._busy[worker], contextlib.suppress(ProcessLookupError):
-            if not (process := self._workers[worker]).is_alive():
+        with self._busy[worker]:
+            # A spare may still wait beside the process that it was to replace.
+            processes = [each for each in self._started[worker] if each.is_alive()]
+            if not processes:
                 return
-            os.kill(process.pid, how)
+            _send(how, processes)
             struck(fault.action)
-            facts = {"process": process.pid, "action": fault.action, "seconds": fault.seconds}
-            self.note("signal", job=worker[0], rank=worker[1], **facts)
+            for process in processes:
+                facts = {"process": process.pid, "action": fault.action, "seconds": fault.seconds}
+                self.note("signal", job=worker[0], rank=worker[1], **facts)
             if fault.action == "replace":
-                self._start(*worker)
+                self._start(*worker, beside=processes)
             time.sleep(fault.seconds)
             if how == signal.SIGSTOP:
-                os.kill(process.pid, signal.SIGCONT)
+                _send(signal.SIGCONT, processes)
 
     def _launch(self, job: plans.JobPlan) -> None:
         # A ticket needs every store, so those that must not be late are issued before any fault.
@@ -276,7 +286,7 @@ class PodHost(Host):
     def _copy_of(self, job: plans.JobPlan) -> int:
         return int(now() > self.plan.at(job.copied))
 
-    def _start(self, name: str, rank: int) -> None:
+    def _start(self, name: str, rank: int, beside=()) -> None:
         from benchmarks.audit.client import work
 
         index = [job.name for job in JOBS].index(name)
@@ -293,6 +303,7 @@ class PodHost(Host):
         arguments = job, rank, self.plan, FIRST_GROUP + index, self.out, environment
         process = self._context.Process(target=work, args=arguments, daemon=True)
         process.start()
+        self._started[name, rank] = [*beside, process]
         self._workers[name, rank] = process
         self.note("launch", job=name, rank=rank, process=process.pid, copy=self._copy_of(job))
 

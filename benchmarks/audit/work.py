@@ -40,11 +40,12 @@ def right_sum(job: JobRecord):
 
 
 def _is_even(summed: Round) -> bool:
-    """No promise bounds one such sum. But all ranks have one share in it, to within its noise."""
+    """No promise bounds one such sum. But it holds every rank, and those of a pod equally."""
     own = {sent["rank"]: len(sent["samples"]) for sent in summed.sends if sent["samples"]}
-    shares = [got["own_share"] for got in summed.gots if got["rank"] in own]
-    noise = summed.got["norm"] / SIDE**2 / min(own.values()) ** 0.5
-    return noise > 0 and all(abs(share - np.mean(shares)) < 5 * noise for share in shares)
+    noise, by_pod = summed.got["norm"] / SIDE**2 / min(own.values()) ** 0.5, defaultdict(list)
+    for got in filter(lambda got: got["rank"] in own, summed.gots):
+        by_pod[summed.pods[got["rank"]]].append(got["own_share"])
+    return all(min(its) > 0 and np.ptp(its) < 8 * noise for its in by_pod.values())
 
 
 def _is_sum(summed: Round, bits: float) -> bool:

@@ -65,16 +65,8 @@ def test_each_grid_follows_its_tensors_steps_since_the_last_settling():
     for seed in range(64):
         sizes.observe(zeros, step(seed) * np.float32(1 if seed < 32 else 7))
     heir.load(sizes.state())
-    assert heir.grids(4) == pytest.approx(5 * STEPS * (SIZES > 0), rel=0.3)
+    assert heir.grids(4) == pytest.approx(5 * STEPS * (SIZES > 0) / 4, rel=0.3)
     assert heir.grids(8) == pytest.approx(sizes.grids(4) / 16)
-
-
-@pytest.mark.parametrize(("steps", "grid"), [(1, 0.25), (4, 0.5), (16, 1), (100, 1)])
-def test_a_settling_soon_after_the_last_has_a_finer_grid(steps, grid):
-    sizes, ones = settling.StepSizes(STARTS, SIZES), np.ones(VALUES, np.float32)
-    for _ in range(steps):
-        sizes.observe(0 * ones, ones)
-    assert sizes.grids(4) == pytest.approx(grid * (SIZES > 0))
 
 
 CLAIMS_A_PETABYTE = zstandard.FRAME_HEADER + b"\xc0\0" + (1 << 50).to_bytes(8, "little")

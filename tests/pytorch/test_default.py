@@ -117,14 +117,14 @@ def bits_of_each_step(kind):
     strain = [1e-3, 1e3][int(os.environ["RANK"])]
     bit_rate.BitRate.observe = lambda rate, *_: setattr(rate, "strain", strain)
     torch.manual_seed(0)
-    model, steps, code = nn.Linear(256, 256, bias=False), [], Stream.code
+    model, steps, code = nn.Linear(512, 512, bias=False), [], Stream.code
 
     def noted(stream, shard, gradient, on_time, late, *rest, **options):
         pieces = code(stream, shard, gradient, on_time, late, *rest, **options)
-        steps.append((on_time + late, sum(8 * len(it.payload) for it in pieces) / 256**2))
+        steps.append((on_time + late, sum(8 * len(it.payload) for it in pieces) / 512**2))
         return pieces
 
-    Stream.code, loader = noted, DataLoader(torch.randn(4000, 256), 8, shuffle=True)
+    Stream.code, loader = noted, DataLoader(torch.randn(4000, 512), 8, shuffle=True)
     optimizer = getattr(torch.optim, kind)(model.parameters(), 1)
     job = Job(model, optimizer, loader, max_steps=12, tolerance=0.02)
     for step in job.steps():
@@ -143,7 +143,7 @@ def test_all_pods_turn_to_factors_once_the_link_holds_one_up_unless_they_whiten(
     slow_link("ticket", "job", "--out", ticket)
     for steps in launcher.run(bits_of_each_step, kind):
         first, *_, last = (sent / asked for asked, sent in steps)
-        assert first > 0.95 and (last > 0.95 if kind == "Muon" else 0.1 < last <= 0.5)
+        assert first > 0.95 and (last > 0.95 if kind == "Muon" else 0.1 < last < 0.45)
 
 
 def floors_in_bits():

@@ -6,6 +6,7 @@ import re
 import signal
 import time
 from itertools import islice
+from pathlib import Path
 from unittest.mock import patch
 
 import numpy as np
@@ -128,13 +129,25 @@ def signal_inside_a_step(done):
         time.sleep(60)
 
 
+def signal_in_a_race(done):
+    """Rank 1 is signalled with rank 0, wherever it then is."""
+    path = Path(os.environ["COTUNE_HISTORY"]).with_name("rank 1")
+    if done == 1 and os.environ["RANK"] == "1":
+        path.write_text(str(os.getpid()))
+    if done == 9 and os.environ["RANK"] == "0":
+        os.kill(int(path.read_text()), signal.SIGTERM)
+    signal_only_rank_0(done)
+
+
 def signal_only_rank_0(done):
     if done == 9 and os.environ["RANK"] == "0":
         os.kill(os.getpid(), signal.SIGTERM)
         time.sleep(60)
 
 
-@pytest.mark.parametrize(("ended", "inside"), [(2, signal_inside_a_step), (1, signal_only_rank_0)])
+@pytest.mark.parametrize(
+    ("ended", "inside"), [(2, signal_inside_a_step), (2, signal_in_a_race), (1, signal_only_rank_0)]
+)
 def test_a_save_from_inside_a_step_has_the_reader_as_it_was_before(
     issue_ticket, tmp_path, ended, inside
 ):

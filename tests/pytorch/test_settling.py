@@ -28,7 +28,7 @@ def script(_):
 
 @pytest.mark.parametrize("bits", [0.25, 0.03])
 @pytest.mark.parametrize("settlings", [1, 4])
-def test_a_settling_drops_under_a_quarter_of_each_tensors_own_step(bits, settlings):
+def test_a_settling_drops_under_a_tenth_of_each_tensors_own_step(bits, settlings):
     exact, job = (
         trained(emulated(script, SUMMED), 80),
         emulated(script, Setting(bits, 1, landing="split")),
@@ -36,4 +36,4 @@ def test_a_settling_drops_under_a_quarter_of_each_tensors_own_step(bits, settlin
     for _ in range(settlings):
         trained(job, 80 // settlings)
     for ours, theirs, step in zip(job.model, exact, SCALES.values(), strict=True):
-        assert (ours - theirs).square().mean().sqrt() < 0.25 * step * settlings**0.5
+        assert (ours - theirs).square().mean().sqrt() < 0.1 * step * settlings**0.5

@@ -24,6 +24,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from cotune.core.tickets import derive_key
+from cotune.transport import tcp
 
 # On a line, any other word is a signal's number.
 _GOODBYE, _DESERTION, _DEATH = 0, 254, 255
@@ -32,7 +33,7 @@ _LEFT = 256
 _NONCE_BYTES, _TAG_BYTES, _NUMBER_BYTES = 12, 16, 4
 _GREETING_S, _CONNECT_S = 30.0, 300.0
 # A machine that is gone closes nothing. It is given up after half an hour, as by the process group.
-_KEEPALIVE = {socket.TCP_KEEPIDLE: 30, socket.TCP_KEEPINTVL: 30, socket.TCP_KEEPCNT: 60}
+_KEEPALIVE = {"idle_s": 30, "every_s": 30, "probes": 60}
 # A wait for the process group is lengthened by this share of itself, within these bounds.
 _LOOK_SHARE, _LOOK_S = 0.05, (0.00005, 0.02)
 
@@ -54,9 +55,7 @@ class Peers:
         self._pid, (self._lines, self._seal) = os.getpid(), _connect(host, secret)
         for line in self._lines:
             line.settimeout(None)
-            line.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            for option, value in _KEEPALIVE.items():
-                line.setsockopt(socket.IPPROTO_TCP, option, value)
+            tcp.keep_alive(line, **_KEEPALIVE)
             line.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._thread = Thread(target=self._listen, name="cotune-signals", daemon=True)
         self._thread.start()

@@ -24,7 +24,6 @@ _HEADER = struct.Struct("!I")
 _READ_BYTES = 1 << 12
 # The kernel ends a connection whose other machine has answered nothing for about a minute.
 _PATIENCE_S = 60
-_KEEPALIVE = {"TCP_KEEPIDLE": 30, "TCP_KEEPINTVL": 10, "TCP_KEEPCNT": 3}
 
 _log = logging.getLogger(__name__)
 
@@ -68,10 +67,7 @@ class Channel:
     @classmethod
     async def open(cls, session: Session) -> Self:
         tcp.tune(session.socket, _PATIENCE_S)
-        session.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        for name, value in _KEEPALIVE.items():
-            if hasattr(socket, name):
-                session.socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+        tcp.keep_alive(session.socket, idle_s=30, every_s=10, probes=3)
         loop, reader = asyncio.get_running_loop(), asyncio.StreamReader()
         stream = _Stream(reader, session.socket)
         transport, _ = await loop.create_connection(lambda: stream, sock=session.socket)

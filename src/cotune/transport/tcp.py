@@ -77,6 +77,14 @@ def tune(sock: socket.socket, patience_s: int = _PATIENCE_S) -> None:
             sock.setsockopt(socket.IPPROTO_TCP, option, value)
 
 
+def keep_alive(sock: socket.socket, idle_s: int, every_s: int, probes: int) -> None:
+    """So that an end that only reads learns that the other is gone."""
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in ("IDLE", idle_s), ("INTVL", every_s), ("CNT", probes):
+        if option := getattr(socket, f"TCP_KEEP{name}", None):
+            sock.setsockopt(socket.IPPROTO_TCP, option, value)
+
+
 def block_for(sock: socket.socket, seconds: float) -> None:
     """A call without MSG_DONTWAIT then waits so long at most, and returns what it has moved."""
     sock.setblocking(True)

@@ -23,7 +23,7 @@ def test_half_a_bit_learns_about_as_fast_as_fp32():
             job.step()
         losses[bits][seed] = workload.held_out_loss(job.model)
     gaps = losses[0.5] - losses[32]
-    assert losses[32].mean() < 2.7 and gaps.mean() < 0.08 and gaps.max() < 0.10
+    assert losses[32].mean() < 2.7 and gaps.max() < 0.08
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,7 @@
 """The coder of a settling, after which the pods drop what is left of their pseudo-gradients.
 
 So it keeps to a bound, where a step's coder keeps to a budget: each value is rounded to a grid that
-is at most its tensor's own step, and Zstandard codes the levels. Weights are one flat array,
+is a fraction of its tensor's own step, and Zstandard codes the levels. Weights are one flat array,
 in which tensors begin at `starts`. journal/settling.md has the reasons.
 """
 
@@ -21,9 +21,7 @@ Ints: TypeAlias = NDArray[np.int64]
 # One step in so many is measured, by up to so many values of a tensor and about so many in all.
 _EVERY, _FEWEST, _MOST, _IN_ALL = 8, 4, 256, 1 << 16
 # At so many bits the grid is one step. Each further bit halves it.
-_BITS_OF_A_STEP = 4
-# After fewer steps it is finer, or frequent settlings would round most small updates away.
-_STEPS_FOR_A_WHOLE_GRID = 16
+_BITS_OF_A_STEP = 2
 # So many values stay in the cache over a few passes.
 _CHUNK = 1 << 15
 # The level of a value that is off the grid or not finite, and so goes as it is.
@@ -66,7 +64,6 @@ class StepSizes:
     def grids(self, bits: float) -> Floats:
         """By tensor. It is 0 if no update was seen, and any distance then goes exact."""
         steps = np.sqrt(self._squares / max(self._measured, 1))
-        steps *= min(self._steps / _STEPS_FOR_A_WHOLE_GRID, 1) ** 0.5
         return np.asarray(steps * 2.0 ** (_BITS_OF_A_STEP - bits), np.float32)
 
     def state(self) -> tuple[bytes, int, int]:

@@ -34,7 +34,7 @@ from cotune.worker.trainer import Blob
 _SHARDS_AT_ONCE = 6
 # A source that is silent for this long may be waiting for its own, or may be gone for good.
 _SILENCE_S = 120.0
-_RETRY_S = 0.5
+_RETRY_S, _PROBE_S = 0.5, 4
 _FAR = " across the spine"
 # Before the rank of a caller that could open a segment.
 _FOR = " for "
@@ -162,6 +162,8 @@ class Relay:
         identity = f"{index}{after}{_FAR if source.far else rank or ''}"
         session = await dial(source.relay, identity, ticket.key, HANDSHAKE_TIMEOUT_S, ticket.dscp)
         with session.socket:
+            # A firewall may have reset only the giver's end.
+            tcp.keep_alive(session.socket, _PROBE_S, _PROBE_S, int(_SILENCE_S / _PROBE_S))
             data = await self._receive(Wire(session, LARGE_BYTES), index, known)
         if self._stored and not await is_intact(self._stored[index], data):
             raise ConnectionError("the source has another shard")
