@@ -39,8 +39,9 @@ def test_only_a_later_step_shows_that_weights_were_not_settled(streamed_on_at, w
 @pytest.mark.parametrize(
     ("action", "seconds", "is_excused"),
     [
-        *[(it, 2, False) for it in ("pause", "replace", "cut", "split", "reject")],
+        *[(it, 2, False) for it in ("pause", "replace", "cut", "split")],
         *[("orphan", 9, False), ("kill", 2, True), ("pause", 9, True), ("cut", 5, True)],
+        *[("reject", 0.5, False), ("reject", 2, True)],
     ],
 )
 def test_only_a_dead_or_long_silent_pod_excuses_going_back(action, seconds, is_excused):

@@ -12,7 +12,15 @@ from zlib import crc32
 import numpy as np
 import torch
 
-from benchmarks.audit.plan import EVALUATION_S, TOO_LATE, JobPlan, Plan, log, now
+from benchmarks.audit.plan import (
+    CHECKPOINT_EVERY_S,
+    EVALUATION_S,
+    TOO_LATE,
+    JobPlan,
+    Plan,
+    log,
+    now,
+)
 from benchmarks.audit.samples import (
     MICRO_BATCH,
     SIDE,
@@ -88,7 +96,8 @@ def train(plan: JobPlan, rank: int, run: Plan, note) -> None:
     optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
     loader = torch.utils.data.DataLoader(range(10**8), batch_size=MICRO_BATCH)
     bookmark = Bookmark(note)
-    options = {"lr_scaling": "none", "checkpoint_every": 2, "iid_data": True, **plan.options}
+    options = {"lr_scaling": "none", "checkpoint_every": CHECKPOINT_EVERY_S, "iid_data": True}
+    options |= plan.options
     trails = {"own": Trail(rank), "common": Trail(None)}
     shared = {"bookmark": bookmark, "common": trails["common"]}
     state = {"own": trails["own"]} if plan.has_state else {}
@@ -122,6 +131,7 @@ def train(plan: JobPlan, rank: int, run: Plan, note) -> None:
             while now() < evaluates + EVALUATION_S:
                 time.sleep(COMPUTE_S)
         if now() > run.at(plan.ends):
+            note("stop", step=bookmark.step)
             job.stop(reached_target=plan.outcome == "reached")
     end = model_in(weights_of(model), latest_of(job, model))
     note("finish", step=bookmark.step, outcome=job.outcome, **end)

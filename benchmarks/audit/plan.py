@@ -14,6 +14,7 @@ CONTROLLERS, STORES, PODS, OPERATOR = (0, 1, 2), (3, 4, 5), (6, 7, 8), 9
 HOSTS = OPERATOR + 1
 FLEET_CAP = 1e6
 CONTROL_INTERVAL_S = 1.0
+CHECKPOINT_EVERY_S = 2.0
 # No fault begins this soon after the start of the run, or before the end of what it strikes.
 WARM_UP_S, CALM_S = 12.0, 10.0
 LONGEST_FAULT_S = 5.0

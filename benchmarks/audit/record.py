@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from functools import cache, cached_property, partial
 from itertools import pairwise, product
 
-from benchmarks.audit.plan import PODS, JobPlan
+from benchmarks.audit.plan import CHECKPOINT_EVERY_S, PODS, JobPlan
 
 # The losses are added in fp32.
 LOSS_TOLERANCE = 1e-6
@@ -15,6 +15,8 @@ CLOCKS_AGREE_S = 0.1
 PARTITIONS = "cut", "split", "reject"
 # The manual says "about" 8 s and 4 s.
 DROPS_PAUSED_S, DROPS_CUT_OFF_S = 7.0, 3.5
+# Resets show at once, and a streaming pod is then waited for half of the time between saves.
+DROPS_REJECTED_S = CHECKPOINT_EVERY_S / 2
 
 
 @dataclass
@@ -251,10 +253,12 @@ class JobRecord:
         pauses = [it for it in signals if it["action"] in ("pause", "replace")]
         faults = self.record.of("fault", host=PODS[self.pod_of(last)])
         cuts = [it for it in faults if it["action"] in PARTITIONS]
+        resets = [it for it in cuts if it["action"] == "reject"]
+        kinds = (pauses, DROPS_PAUSED_S), (cuts, DROPS_CUT_OFF_S), (resets, DROPS_REJECTED_S)
         healed_after = max(healed_after, last["at"] - CLOCKS_AGREE_S)
         return any(
             min(end, until) - start >= least and end > healed_after
-            for events, least in ((pauses, DROPS_PAUSED_S), (cuts, DROPS_CUT_OFF_S))
+            for events, least in kinds
             for start, end in _spells(events)
         )
 

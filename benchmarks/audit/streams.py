@@ -14,6 +14,7 @@ from benchmarks.audit.record import (
     CLOCKS_AGREE_S,
     JobRecord,
     Round,
+    process_of,
     unless,
 )
 from benchmarks.audit.samples import corner_in, mean_corner
@@ -47,9 +48,12 @@ def averages_follow(job: JobRecord):
     ends = job.of("finish")
     for each in job.explained_rounds:
         if (shown := {got.get("average") for got in each.gots}) != {None}:
-            end = next((end for end in ends if end["weights"] == each.got["after"]), None)
+            # A job may go back after what was to be its last step.
+            stops = job.of("stop", step=each.step - 1)
+            is_last = any(end["weights"] == each.got["after"] for end in ends)
+            is_last |= not {*map(process_of, stops)}.isdisjoint(map(process_of, each.sends))
             may_average = each.streams and "target_loss" in job.plan.options
-            holds = may_average and len(shown) == 1 and _has_followed(job, each, end)
+            holds = may_average and len(shown) == 1 and _has_followed(job, each, is_last)
             yield unless(holds, f"{each} showed the averages {shown}")
     for event in (*job.of("export"), *ends):
         if runs := job.rounds_at[event["step"]]:
@@ -59,12 +63,12 @@ def averages_follow(job: JobRecord):
             yield unless(event.get("average") in shown, f"not one of {shown} is in {event}")
 
 
-def _has_followed(job: JobRecord, each: Round, end: dict | None) -> bool:
+def _has_followed(job: JobRecord, each: Round, is_last: bool) -> bool:
     gain = max(AVERAGED_PART / (each.step + AVERAGED_PART - 1), 1 / MOST_AVERAGED)
-    if end and end["outcome"] == "reached":  # It ends with the very model that was judged.
+    if is_last and job.plan.outcome == "reached":  # It ends with the very model that was judged.
         gain = 0.0
     # A last commit also settles the latest weights, so the record has only about where it aimed.
-    slack = gain * _MOST_DEVIATIONS * max(_left(each, pod) for pod in each.by_pod) if end else 0.0
+    slack = gain * _MOST_DEVIATIONS * max(_left(each, pod) for pod in each.by_pod) * is_last
     average, latest = corner_in(each.got, "average"), corner_in(each.got, "latest")
     # A launch may have shown the script only the latest weights, and yet kept the average.
     gots = (it.got for it in job.rounds_at[each.step - 1] if it.streams)
