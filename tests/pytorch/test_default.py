@@ -10,6 +10,7 @@ import torch
 from torch import nn
 from torch.utils.data import DataLoader
 
+from cotune.cluster import create_cluster
 from cotune.codecs.streaming import Stream
 from cotune.core.configuration import SAFE_BITS, Setting
 from cotune.torch import Job, Resumable, Session
@@ -54,8 +55,7 @@ def slow_link(tmp_path):
         command = [sys.executable, "-m", "cotune", *words, "--cluster", tmp_path / "cluster"]
         return subprocess.check_output(command, text=True)
 
-    cotune("up", "--detach")
-    cotune("down")
+    create_cluster(tmp_path / "cluster")  # In this process, which then holds its ports.
     file = tmp_path / "cluster" / "cluster.toml"
     file.write_text(file.read_text().replace("\nspine", '\nfleet_cap = "1.5 Mb/s"\nspine'))
     try:
