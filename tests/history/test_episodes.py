@@ -109,3 +109,20 @@ def test_one_return_after_two_losses_heals_neither():
         found.add("a", hold)
     (episode,) = found.in_order()
     assert episode.held == {"a": 7} and [each.may_last for each in episode.outages] == [True] * 2
+
+
+def test_a_start_that_an_outage_delayed_is_time_lost_to_faults(tmp_path):
+    content, outcome = run(tmp_path, 2, fault(0, "kill", "controller:all", 30))
+    (job,), (episode,) = content.jobs, content.faults
+    assert job.totals.faults_s == episode.held["a"] == outcome.jobs[0].totals.faults_s > 25
+    assert job.totals.seconds == pytest.approx(job.ended - job.began, abs=3)
+
+
+def test_faults_are_listed_by_time_though_an_episode_surrounds_another(tmp_path):
+    faults = fault(10, "kill", "controller:all"), fault(15, "kill", "store:0", 1), kill(20, 1, 5)
+    page = render(run(tmp_path, 2, *faults, deadline=100)[0]).partition('id="faults"')[2]
+    rows = [page.index(f"<td>kill {each}") for each in ("controller", "store", "worker")]
+    assert rows == sorted(rows)
+    assert (
+        "With 1 more, as one episode" in page and "part of the episode that began at 0:10" in page
+    )

@@ -1,6 +1,8 @@
 """What a report shows. Times are those of its history, or of the leader's clock."""
 
 from collections.abc import Sequence
+from itertools import groupby
+from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -8,7 +10,7 @@ from msgspec import Struct
 
 from cotune.core.accounts import Totals
 from cotune.core.configuration import Configuration, Setting
-from cotune.history.results.holds import Episode
+from cotune.history.results.holds import Episode, Outage
 
 
 class Figure(NamedTuple):
@@ -105,3 +107,10 @@ class Content(Struct, frozen=True, kw_only=True):
     # What the history lacks.
     gaps: Sequence[str] = ()
     live: Live | None = None
+
+    @property
+    def faults_by_time(self) -> list[tuple[Episode, list[Outage]]]:
+        """An episode comes in parts if other faults fell between its own."""
+        rows = [(episode, fault) for episode in self.faults for fault in episode.outages]
+        rows.sort(key=lambda row: row[1].at)
+        return [(key, [fault for _, fault in part]) for key, part in groupby(rows, itemgetter(0))]

@@ -6,6 +6,7 @@ from itertools import pairwise
 from math import inf
 from operator import attrgetter
 
+from cotune.core.accounts import Totals
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
 from cotune.core.odometer import in_own_steps
@@ -48,7 +49,7 @@ def content_of(events: Sequence[Event]) -> Content:
         ended=run.ended,
         figures=list(_figures(run, outcome, is_run)),
         links=_links(run),
-        jobs=[_job(job, is_run) for job in run.jobs.values()],
+        jobs=[_job(run.jobs[job.name], job.totals, is_run) for job in outcome.jobs],
         decisions=sorted(decisions, key=attrgetter("at")),
         faults=episodes(run, outcome.regroups),
         violations=[str(violation) for violation in outcome.violations],
@@ -124,7 +125,7 @@ def _links(run: Timeline) -> list[LinkContent]:
     ]
 
 
-def _job(job: JobTimeline, is_run: bool) -> JobContent:
+def _job(job: JobTimeline, totals: Totals, is_run: bool) -> JobContent:
     steps, account = ((event.at, event.measurement) for event in job.steps), job.account
     unknown = "unfinished" if is_run else "end unknown"
     state = job.ending.outcome if job.ending else "finished" if job.left_at < inf else unknown
@@ -137,7 +138,7 @@ def _job(job: JobTimeline, is_run: bool) -> JobContent:
         ended=ended,
         state="reached" if job.reached and state == unknown else state,
         failure=job.ending.why if job.ending else None,
-        totals=account.totals,
+        totals=totals,
         own=quote.own.setting if quote else None,
         advised=account.advised,
         target_loss=job.target_loss,

@@ -5,11 +5,13 @@ from collections.abc import Sequence
 from statistics import geometric_mean
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from cotune.core.accounts import Totals, fleet_totals
 from cotune.history.check import Violation, check
 from cotune.history.events import Event
 from cotune.history.results.herding import Herding, herding
+from cotune.history.results.holds import late_starts
 from cotune.history.results.links import (
     LinkLoad,
     free_capacity_used,
@@ -74,7 +76,8 @@ class Results(Struct, frozen=True, kw_only=True):
 def results(events: Sequence[Event]) -> Results:
     """`events` are in order of time."""
     run, verdict = Timeline.of(events), check(events)
-    jobs = [_job_result(job) for job in run.jobs.values()]
+    late_s = dict(late_starts(run))
+    jobs = [_job_result(job, late_s.get(name, 0.0)) for name, job in run.jobs.items()]
     times = [job.time_to_loss_s for job in jobs if job.time_to_loss_s is not None]
     finished = bool(times) and len(times) == len(jobs)
     worker_seconds = sum(job.workers * (job.ended - job.submitted) for job in run.jobs.values())
@@ -106,7 +109,7 @@ def results(events: Sequence[Event]) -> Results:
     )
 
 
-def _job_result(job: JobTimeline) -> JobResult:
+def _job_result(job: JobTimeline, late_s: float) -> JobResult:
     return JobResult(
         name=job.name,
         reached=job.reached,
@@ -117,7 +120,7 @@ def _job_result(job: JobTimeline) -> JobResult:
         steps=len(job.steps),
         own_steps=job.own_steps,
         repeated_bad_trials=_repeated_bad_trials(job),
-        totals=job.account.totals,
+        totals=replace(job.account.totals, faults_s=job.account.totals.faults_s + late_s),
     )
 
 

@@ -124,7 +124,7 @@ class _Downtime(NamedTuple):
 
 def episodes(run: Timeline, regroups: Sequence[Regroup]) -> list[Episode]:
     faults = _faults(run)
-    found, downtimes = Episodes(faults), [*_leaderless(run, faults), *_storeless(faults)]
+    found, downtimes = Episodes(faults), _downtimes(run, faults)
     for job in run.jobs.values():
         restarts = [each for each in regroups if each.job == job.name]
         suspects = _Suspects(job, [it for it in faults if it.job == job.name], downtimes, restarts)
@@ -139,12 +139,23 @@ def episodes(run: Timeline, regroups: Sequence[Regroup]) -> list[Episode]:
         for hold in _waits(job, suspects.faults, holds):
             if struck := suspects.of(hold):
                 found.add(job.name, hold, struck)
-        # A job takes time to start anyway, so only the time inside a fault counts.
-        first = job.steps[0].at - job.steps[0].measurement.step_s if job.steps else job.ended
-        if struck := suspects.of(Hold(job.submitted, first, "" if job.steps else "overdue")):
-            began, ended = min(it.at for it in struck), max(it.end for it in struck)
-            found.add(job.name, Hold(max(began, job.submitted), min(ended, first)), struck)
+        if late := suspects.of_start():
+            found.add(job.name, *late)
     return found.in_order()
+
+
+def late_starts(run: Timeline) -> Iterator[tuple[str, float]]:
+    """Each job that faults kept from its first step, and for how long. No account has that."""
+    downtimes = _downtimes(run, faults := _faults(run))
+    for name, job in run.jobs.items():
+        if late := _Suspects(
+            job, [it for it in faults if it.job == name], downtimes, []
+        ).of_start():
+            yield name, max(late[0].ended - late[0].began, 0.0)
+
+
+def _downtimes(run: Timeline, faults: list[Outage]) -> list[_Downtime]:
+    return [*_leaderless(run, faults), *_storeless(faults)]
 
 
 class _Suspects(NamedTuple):
@@ -183,6 +194,15 @@ class _Suspects(NamedTuple):
             if is_awaited and ended > needed_at and len(away) < self.job.workers:
                 found += faults
         return found
+
+    def of_start(self) -> tuple[Hold, list[Outage]] | None:
+        """A job takes time to start anyway, so only the time inside a fault counts."""
+        job = self.job
+        first = job.steps[0].at - job.steps[0].measurement.step_s if job.steps else job.ended
+        if not (struck := self.of(Hold(job.submitted, first, "" if job.steps else "overdue"))):
+            return None
+        began, ended = min(it.at for it in struck), max(it.end for it in struck)
+        return Hold(max(began, job.submitted), min(ended, first)), struck
 
     def _last_step(self, hold: Hold) -> tuple[float, float]:
         """When the last step before the hold's end began, and ended."""
