@@ -1,7 +1,7 @@
 """Has a gateway pay from its grant for what its channels send: roll calls, pings and reports.
 
-These cannot wait for a pacer, as silence gets a worker dropped. So they leave at once, and data
-yields to them afterwards. What is sent between two generations is owed to the next.
+Only a backlog of reports can wait, as silence gets a worker dropped. The rest leave at once, and
+data yields to them afterwards. What is sent between two generations is owed to the next.
 """
 
 from contextvars import ContextVar
@@ -11,17 +11,17 @@ from cotune.transport.pacer import Pacer
 
 class ControlTraffic:
     def __init__(self) -> None:
-        self._pacer: Pacer | None = None
+        self.pacer: Pacer | None = None
         self._owed = 0
 
     def add(self, sent_bytes: int) -> None:
         self._owed += sent_bytes
-        if self._pacer and self._owed:
-            self._pacer.charge(self._owed)
+        if self.pacer and self._owed:
+            self.pacer.charge(self._owed)
             self._owed = 0
 
     def pay_with(self, pacer: Pacer | None) -> None:
-        self._pacer = pacer
+        self.pacer = pacer
         self.add(0)
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import sys
 import time
 from collections.abc import Callable, Iterable
 
@@ -12,10 +13,12 @@ from msgspec.structs import replace
 from cotune.core.messages import Report, Update
 from cotune.core.tickets import Address, Ticket
 from cotune.transport import Channel
+from cotune.transport.control_traffic import CONTROL_TRAFFIC
 from cotune.transport.uplink import Uplink
 from cotune.worker.context import Context
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.lead_work import Knock, Work
+from cotune.worker.core.report_queue import ReportQueue
 from cotune.worker.membership.discovery import seen_from
 from cotune.worker.membership.proxy import act_as_proxy
 from cotune.worker.membership.vacancy import is_on_machine_of, knock
@@ -59,6 +62,8 @@ class ControllerLink:
         self._clock = asyncio.get_running_loop().time
         self._uplink = Uplink.of_job(self._ticket, self._on_leader, self._on_update)
         self._cut_off_at = -math.inf
+        self._queue, self._traffic = ReportQueue(), CONTROL_TRAFFIC.get(None)
+        self._timer: asyncio.TimerHandle | None = None
         # To a new launch that passes this lead's reports on; and the task that does so for another.
         self._proxy: Channel | None = None
         self._proxying: asyncio.Task[None] | None = None
@@ -72,6 +77,24 @@ class ControllerLink:
         return bool(self._ticket.controllers) and not (self._uplink.connected or self._proxy)
 
     def send(self, report: Report) -> None:
+        """No save, restart or end waits behind a backlog."""
+        pacer, now = self._traffic and self._traffic.pacer, self._clock()
+        may_wait = pacer and report.phase == "running" and not (report.checkpoint or report.entry)
+        self._queue.add(now, report, pacer.quantum if pacer and may_wait else sys.maxsize)
+        self._send_due(now, at_once=not may_wait)
+
+    def _send_due(self, now: float, at_once: bool = False) -> None:
+        pacer = self._traffic and self._traffic.pacer
+        rate = pacer.bucket.rate if pacer and not at_once else math.inf
+        for report in self._queue.take(now, rate):
+            self._write(report)
+        if self._timer:
+            self._timer.cancel()
+        if (due_at := self._queue.due_at) < math.inf:
+            loop = asyncio.get_running_loop()
+            self._timer = loop.call_at(due_at, lambda: self._send_due(max(due_at, loop.time())))
+
+    def _write(self, report: Report) -> None:
         report = replace(report, epoch=_EPOCH)
         if self._proxy and not self._uplink.connected:
             return self._proxy.send(msgspec.msgpack.encode(report))
@@ -103,6 +126,7 @@ class ControllerLink:
         self._calls.start(self._knock(at))
 
     async def close(self) -> None:
+        self._send_due(self._clock(), at_once=True)
         if self._proxy:
             self._proxy.close()
         await self._calls.stop()
