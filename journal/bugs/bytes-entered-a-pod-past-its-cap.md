@@ -16,6 +16,6 @@ Cost: a gradient of one chunk on four pods took 1.18 s where it took 0.77, at 4 
 mergers rotate; a script's `send`, which on P pods gets 1/(P-1) of the ceiling; and an export from an unlisted host, which keeps to the lowest cap.
 Four store messages gain a field, which 0.5.0 ignores.
 
-Still unpaced: the upload of a `fork` that runs on a host of unknown pod.
+The uploads of `fork` had the same mistake, and the same fix. A leader's records never wait.
 
 Tests: tests/cluster/store/test_caps.py, tests/collective/test_inflow.py, `test_pods_that_send_to_one_share_its_ceiling`.

@@ -57,3 +57,12 @@ async def test_a_download_keeps_to_the_cap_of_a_pod_with_no_node(tmp_path, where
         began = time.monotonic()
         assert await store_of(cluster, **where).get(shard) == data
         assert len(data) / (time.monotonic() - began) < CAP
+
+
+@synchronous
+async def test_so_does_the_upload_of_a_fork_on_a_host_of_unknown_pod(tmp_path):
+    async with in_process(cluster := capped(tmp_path, (0, 0, 0), 1)) as nodes:
+        await serving(nodes)
+        began = time.monotonic()
+        await store_of(cluster).put(1, 1, data := os.urandom(300_000))
+        assert len(data) / (time.monotonic() - began) < CAP

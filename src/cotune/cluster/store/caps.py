@@ -8,6 +8,7 @@ from math import inf
 from cotune.cluster.schema import PodTable
 from cotune.cluster.store.peers import Peers
 from cotune.core.configuration import Grant
+from cotune.core.tickets import ELSEWHERE
 from cotune.transport.pacer import Pacer
 
 # On a link that tenants keep full, a pod's nodes together take this much of its `min_share`.
@@ -51,7 +52,7 @@ class Caps:
         for each in crossed:
             senders = inside if each == own else max(1, nodes.total() - nodes[each])
             self._over[each].obey(Grant(self._caps[each] / senders, 0.0))
-        pacer = self._to[pod]
+        pacer = self._to[pod if is_known else ELSEWHERE]
         pacer.lanes = {self._over[each].bucket for each in crossed}
         ceiling = pacer.bucket.rate = min((lane.rate for lane in pacer.lanes), default=inf)
         through = [links[own]] if own in links else links.values()
@@ -60,13 +61,14 @@ class Caps:
 
     def coming_from(self, pod: int) -> Pacer | None:
         """For callers that stand in for the nodes of their pod. They get what those would."""
+        pod = pod if pod in self._links else ELSEWHERE
         own, nodes, rate = self._peers.membership.own.pod, self._nodes, inf
         if own is not None and own in self._caps:
             theirs = max(1, nodes[pod]) / max(1, nodes.total() - nodes[own])
             rate = self._caps[own] * theirs / max(1, nodes[own])
-        if pod in self._caps:
-            rate = min(rate, self._caps[pod] / max(1, nodes.total() - nodes[pod]))
-        if rate == inf or pod not in self._links:
+        for each in self._caps if pod == ELSEWHERE else self._caps.keys() & {pod}:
+            rate = min(rate, self._caps[each] / max(1, nodes.total() - nodes[each]))
+        if rate == inf:
             return None
         self._from[pod].obey(Grant(rate, 0.0))
         return self._from[pod]

@@ -82,7 +82,7 @@ class Transfers:
                     await self._await_mirror(described, activity.progress)
                 if not await self._find_same_bytes(described, draft, turn):
                     pod = request.unbooked_from
-                    pacer = None if pod is None else self._caps.coming_from(pod)
+                    pacer = None if pod is None or is_record else self._caps.coming_from(pod)
                     await self._receive(wire, described, draft, activity, is_record, pacer)
                 await disk.keep(draft, described)
 

@@ -293,9 +293,10 @@ class Nodes:
 
     def lacks_booking(self, node: Member) -> bool:
         """A capped link lies between them, and jobs book none for a pod that has its own nodes."""
-        is_capped = not self._known.directory.capped.isdisjoint((self.pod, node.pod))
+        capped = self._known.directory.capped
+        is_capped = bool(capped if self.pod == ELSEWHERE else capped & {self.pod, node.pod})
         is_booked = self._pacer and self.pod not in near_pods(self._access.pods)
-        return is_capped and not is_booked and self.pod != ELSEWHERE and node.is_far_from(self.pod)
+        return is_capped and not is_booked and node.may_meet_tenants(self.pod)
 
     def _object(self, upload: Upload) -> Object:
         return Object(self._bucket, upload.key, upload.stamp, len(upload.data), upload.digest)
