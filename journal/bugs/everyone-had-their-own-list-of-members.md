@@ -19,6 +19,6 @@ Peers end an override, and not the node itself. One that could call out but not 
 Nodes of 0.5.0 drop the count, so the old gossip is still sent, and is believed of a member that has never had a count.
 
 Cost: a field in `members.json`, and the list in each trade. `export`, `fork` and `adopt` first ask the nodes, for at most 1 s. An add or drain can cost a failover.
-Overridden nodes that still run behind a cut may be a majority of their own, and then miss a revocation. Time was not measured.
+Time was not measured.
 
 Tests: `tests/cluster/test_members.py`, `test_launcher.py`.

@@ -6,14 +6,15 @@ from math import inf
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from cotune.cluster import status
-from cotune.cluster.calls import Excuse, NodeReport, Unreachable
+from cotune.cluster.calls import Excuse, NodeReport, TellMembers, Unreachable
 from cotune.cluster.metrics import NodeMetrics
 from cotune.cluster.room import Room
 from cotune.cluster.store.disk import Disk
 from cotune.core.tickets import Address
-from cotune.storage.checkpoints.nodes.directory import Member
+from cotune.storage.checkpoints.nodes.directory import Member, State
 from rigs.cluster import Rig
 from tests.cluster.store.helping import in_process, synchronous, until
 
@@ -89,3 +90,13 @@ async def test_a_restart_between_two_polls_is_silence_and_an_override_is_not(tmp
         assert last == await polled() > 9 * 10**8
         await nodes[0].answer(Excuse((2,)))
         assert await polled() == 9 * 10**8
+
+
+@synchronous
+async def test_a_node_that_is_being_drained_offers_none(tmp_path, monkeypatch):
+    monkeypatch.setattr(Disk, "spare_bytes", 9 * 10**8)
+    async with in_process(cluster := Rig(tmp_path, "store", 4).cluster) as nodes:
+        leaving = replace(cluster.store_members[3], state=State.DRAINING)
+        await nodes[3].answer(TellMembers((leaving,)))
+        await (metrics := NodeMetrics(cluster)).refresh()
+    assert metrics.spare_store_bytes() == 9 * 10**8

@@ -33,10 +33,7 @@ class NodeMetrics(Collector):
 
     async def refresh(self) -> None:
         cluster, self._reports = await as_it_runs(self._cluster)
-        members, stores = (
-            cluster.store_members,
-            (it for it in cluster.counted if it.kind == "store"),
-        )
+        members, stores = cluster.store_members, {*cluster.counted} & {*cluster.staying}
         reports = {members[node.number]: self._reports[node] for node in stores}
         missed = {n for its in reports.values() for n in getattr(its, "lately_missed", ())}
         said = {each: getattr(its, "spare_bytes", None) for each, its in reports.items()}

@@ -81,6 +81,12 @@ class Cluster:
         overridden = {Node("store", each.number) for each in self.told if each.is_overridden}
         return [node for node in self.supervised if node not in overridden]
 
+    @property
+    def staying(self) -> list[Node]:
+        """The store nodes that are not being drained."""
+        leaving = {each.number for each in self.told if each.state != State.ACTIVE}
+        return [node for node in self.nodes_of("store") if node.number not in leaving]
+
     def nodes_of(self, kind: Kind) -> list[Node]:
         return [node for node in self.nodes if node.kind == kind]
 

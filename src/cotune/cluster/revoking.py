@@ -157,9 +157,11 @@ class Register(Revocations):
         # A pod that is lost may take most store nodes with it.
         informed = {node for node, report in answers.items() if report.knows_revoked}
         replicas_answer = "controller" not in _short_kinds(cluster, informed)
-        is_certain = kind not in short and (self.is_informed or kind == "store")
-        if is_certain or (kind == "store" and replicas_answer):
-            self.current, self._certain_at = True, max(began, self._certain_at)
+        self.current |= kind not in short and (self.is_informed or kind == "store")
+        self.current |= kind == "store" and replicas_answer
+        # Most store nodes prove nothing, as they may not know that they have been overridden.
+        if replicas_answer or {self._node, *answers}.issuperset(cluster.nodes_of("store")):
+            self._certain_at = max(began, self._certain_at)
 
     def _known_cluster(self) -> Cluster:
         return self._cluster.with_stores(self._membership.members)

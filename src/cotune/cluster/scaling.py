@@ -95,8 +95,7 @@ async def drain(cluster: Cluster, name: str, is_lost: bool, say: Callable[[str],
 
 
 def _staying(cluster: Cluster, drained: Node) -> list[Node]:
-    leaving = {drained.number} | {it.number for it in cluster.told if it.state != State.ACTIVE}
-    return [node for node in cluster.nodes_of("store") if node.number not in leaving]
+    return [node for node in cluster.staying if node != drained]
 
 
 def _unfinished(node: Node, reports: dict[Node, NodeReport | Unreachable], is_lost: bool) -> str:

@@ -58,6 +58,7 @@ async def test_a_lone_node_with_room_for_less_than_a_shard_is_done_without(tmp_p
         assert files_of(cluster, shard).keys() == {0, 1}
         assert await store.standing(Manifest(1, 2, (shard,))) == (True, True)
         assert "disk is full" in nodes[2]._describe().detail
+        assert not nodes[2]._peers.directory.safe_pair(cluster.store_members[:2])
 
 
 @pytest.mark.parametrize("pods", [(0, 0, 1), (0, 0, 1, 1)])

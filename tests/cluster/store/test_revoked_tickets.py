@@ -61,3 +61,16 @@ async def test_a_cut_off_node_takes_a_save_but_asks_first_once_it_can(tmp_path, 
         with pytest.raises(StoreError):
             await store_of(cluster, patience=0).put(1, 3, b"too late")
         assert (await Store(cluster.store_access("job")).contents()).keys == (shard.key, saved.key)
+
+
+@synchronous
+async def test_most_store_nodes_may_have_been_overridden_and_prove_nothing(tmp_path, monkeypatch):
+    async def reports(_, nodes, *__):
+        silent = Unreachable("it is cut off")
+        return [NodeReport(state="serving") if node in pod else silent for node in nodes]
+
+    monkeypatch.setattr(revoking, "gather_reports", reports)
+    pod = (rig := Rig(tmp_path, "store", 5)).nodes[2:]
+    (register := Register(rig.cluster, pod[0])).current = True
+    with pytest.raises(ConnectionError, match="too few"):
+        await register.confirm("job:leaked")

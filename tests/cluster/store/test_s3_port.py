@@ -181,3 +181,21 @@ async def test_stalled_puts_hold_up_no_other_job_and_end_with_their_ticket(tmp_p
         monkeypatch.setattr(s3_requests, "SILENCE_S", 0.1)
         async with half_a_put(cluster, "two", "a") as answer:
             assert b"400" in await answer.readuntil(b"RequestTimeout")
+
+
+@synchronous
+async def test_a_delete_that_is_refused_for_doubt_deletes_nothing(tmp_path):
+    async with in_process(cluster := Rig(tmp_path, "store").cluster, [0, 1]):
+        shard = await store_of(cluster).put(1, 1, b"weights")
+        assert (await s3(cluster, "DELETE", shard.key))[0] == 503
+        assert len(files_of(cluster, shard)) == 2
+
+
+@synchronous
+async def test_the_same_bytes_put_again_outrank_a_failed_put_that_turns_up_later(cluster):
+    await s3(cluster, "PUT", "again", b"mine")
+    [first] = await (nodes := store_of(cluster)._backend).current("again")
+    await s3(cluster, "PUT", "again", b"mine")
+    between = f"{int(first.stamp, 16) + 1:016x}"
+    await nodes.put(Upload("again", b"failed", xxh3_128_hexdigest(b"failed"), stamp=between))
+    assert await s3(cluster, "GET", "again") == (200, b"mine")

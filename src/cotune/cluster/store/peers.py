@@ -52,13 +52,12 @@ class Standing(Struct, frozen=True):
     overridden: frozenset[int] = frozenset()
     covered: frozenset[int] = frozenset()
     review: Review = Review()
-    # It has lately found no room for an upload, or failed to write one.
-    is_full: bool = False
+    # It has lately failed to write an upload.
     fails_writes: bool = False
 
     @property
     def is_unfit(self) -> bool:
-        return self.is_full or self.fails_writes or self.spare_bytes < FULL_BYTES
+        return self.fails_writes or self.spare_bytes < FULL_BYTES
 
 
 class GetNews(Request):
@@ -160,7 +159,6 @@ class Peers:
             overridden=self.membership.overridden,
             covered=self._covered,
             review=self.review,
-            is_full=self._disk.is_full,
             fails_writes=bool(self._disk.health.trouble),
         )
 

@@ -115,10 +115,12 @@ class S3Port:
             raise Refusal(403, "AccessDenied", why)
         earlier = [each for each in await store.current(upload.key) if each.key == upload.key]
         last = _newest(earlier).get(upload.key)
-        upload.stamp = last.stamp if last and last.digest == upload.digest else _stamp_after(last)
+        is_shard = upload.key.endswith(upload.digest)
+        same = [each for each in earlier if is_shard and each.digest == upload.digest]
+        upload.stamp = last.stamp if last and last in same else _stamp_after(last)
         await self._revocations.confirm(identity)
         await store.put(upload)
-        if replaced := [each for each in earlier if each.digest != upload.digest]:
+        if replaced := [each for each in earlier if each not in same]:
             await store.delete_objects(replaced)
 
     @contextlib.asynccontextmanager

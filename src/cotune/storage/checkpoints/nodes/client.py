@@ -219,11 +219,13 @@ class Nodes:
         """If it `is_always_confirmed`, one pod cannot say that a key is gone already."""
         doomed, (listed, doubt) = set(keys), await self._objects("")
         objects = [each for each in listed if each.key in doomed]
+        if doubt and is_always_confirmed:
+            raise Failure(doubt)
         if objects or is_always_confirmed:
             await self.delete_objects(objects)
         unseen = doomed.difference(each.key for each in objects)
         # Only S3 has keys that end so.
-        if doubt and (is_always_confirmed or not all(key.endswith(SYNCED) for key in unseen)):
+        if doubt and not all(key.endswith(SYNCED) for key in unseen):
             raise Failure(doubt)
 
     async def delete_objects(self, objects: list[Object]) -> None:
