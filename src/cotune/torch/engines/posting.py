@@ -27,6 +27,7 @@ from cotune.torch.streaming.streamed import Streamed
 from cotune.torch.update.summed import apply_sum
 from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker.core.handover import shard_count
+from cotune.worker.recovery.room import LARGE_BYTES
 from cotune.worker.trainer import (
     ANY_STEP,
     Applied,
@@ -108,7 +109,9 @@ class PostingTrainer:
         self.is_set_up = self.has_checkpoint = False
         self.start = AgreedStart(learner)
         large = shard_count(learner.workers, self.gradient.nbytes)
-        self._shared_shards = large + (large > 1)  # The header then has one of its own.
+        # The header gets one of its own, as its shard is the only one that no other pod mirrors.
+        may_mirror = learner.workers > 1 and self.state_bytes - _SLACK_BYTES >= LARGE_BYTES
+        self._shared_shards = large + (large > 1 or may_mirror)
         self.shards = self._shared_shards + 1
         self.elastic, self._assignment = learner.batches.elastic, learner.assignment
         self.has_rank_state = bool(learner.state.extra.objects) or learner.batches.is_irreplaceable
