@@ -1,10 +1,10 @@
 # The etcd that is fetched lacks later security fixes
 
-Ids: K45. State: open.
+Ids: K45, later K2. State: open.
 
 A model noted this from etcd's releases. With no etcd on `PATH`, 3.4.16 is fetched from conda-forge, and serves between hosts too.
 
-conda-forge was searched four times more, last with `micromamba search etcd`: of its 21 builds, as our mirror lists them, 3.4.16 is the newest. Debian 12 has 3.4.23, which is taken from `PATH` if it is installed, but
+conda-forge was searched five times more, last with `micromamba search etcd`: of its 21 builds, as our mirror lists them, 3.4.16 is the newest. Debian 12 has 3.4.23, which is taken from `PATH` if it is installed, but
 installing it needs root and differs by distribution. To refuse the old one between hosts would leave such a host with no cluster.
 Only holders of the cluster's certificates get past etcd's TLS handshake.
 

@@ -1,6 +1,6 @@
 # The leader's memory was still growing after 49 minutes
 
-Ids: K42. State: open.
+Ids: K42, later K14. State: open.
 
 A model saw this in a run of 400 jobs: the leader and its etcd went from 453 to 494 MB in 40 minutes, mostly in Python. Several changes
 before 86c6fda were aimed at it, and the run was not repeated.
@@ -37,6 +37,9 @@ could not yet file, as the benchmark makes buckets late. With 400 jobs [that que
 Last, a real cluster ended 7,335 jobs of three steps in 12 minutes, 60 at a time. Each left 1.6 kB in the ledger. The leader grew by 3.5 kB a job over the first 4,000, and by 6.5 kB over all of them.
 The difference came in one jump of 20 MB, which was not traced. A backlog of records to file would explain it, and launches then all went ahead of those; a quarter of the collectors now keep to the order.
 The archive's totals are one running sum, where each status used to add up a kept copy of every job's.
+
+A later search for a leak ran two replicas on real sockets under `tracemalloc`, with a ledger in memory and no store. Over the second 200 of 400 jobs, each left 1.2 kB, nearly all of it its archived record.
+With `ended_jobs_kept = 5` each left 0.14 kB, of which the largest part was its name's hash, in a list of at most 4,096. So no leak was found.
 
 To hold nothing, the leader would have to read the archive on demand, and the ledger's checksum would have to leave it out. That was not built: an ended job also keeps a checkpoint, so the store fills long before the leader does.
 

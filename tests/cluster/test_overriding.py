@@ -4,13 +4,14 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from cotune.cluster import backup, create_cluster
+from cotune.cluster import backup, calls, create_cluster
 from cotune.cluster.calls import NodeReport, Unreachable
 from cotune.cluster.copies import LedgerCopies
+from cotune.cluster.ledger_supervisor import LedgerSupervisor
 from cotune.cluster.model import Node
 from cotune.cluster.status import can_go_on_without
-from cotune.core.errors import InputError
-from cotune.storage.rejoin import Phase, Position, Standing
+from cotune.core.errors import CotuneError, InputError
+from cotune.storage.rejoin import Halt, Join, Phase, Position, Standing
 
 
 @pytest.mark.parametrize(("full", "may"), [(1, True), (2, False)])
@@ -40,3 +41,22 @@ def test_a_restore_outranks_every_replica_whatever_the_clock_or_is_refused(tmp_p
     monkeypatch.setattr(backup, "gather_reports", AsyncMock(return_value=reports))
     asyncio.run(backup.restore(cluster, [here], file, discard=True, lost=[gone]))
     assert ours.promised > theirs.promised
+
+
+@pytest.mark.parametrize(
+    ("own", "theirs", "decision"),
+    [(Phase.STOPPED, Phase.SERVING, Join(1, 2)), (Phase.STRANDED, Phase.STOPPED, Halt())],
+)
+def test_a_replica_behind_a_slow_spine_is_not_missing(tmp_path, monkeypatch, own, theirs, decision):
+    async def call(cluster, node, request, timeout):
+        if timeout < 4 * 0.5:  # With its handshakes, a report takes four round trips.
+            raise CotuneError("timed out")
+        return NodeReport(state="waiting", ledger=Standing(theirs, 1))
+
+    async def run():
+        supervisor = LedgerSupervisor(create_cluster(tmp_path), 0)
+        supervisor._enter(own)
+        return [await supervisor._decide() for _ in range(2)]
+
+    monkeypatch.setattr(calls, "call", call)
+    assert decision in asyncio.run(run())

@@ -73,3 +73,13 @@ def test_a_replica_with_no_room_seeds_only_if_it_is_fresher_and_not_excused():
     assert rejoin.decide(1, [cramped(5), *others], None) == Promise(4, claim=True)
     assert rejoin.decide(1, [cramped(6), *others], None) == Wait("others", (0,))
     assert rejoin.decide(1, [cramped(6), *others], None, excused=[0]) == Promise(4, claim=True)
+
+
+def test_a_quorum_stops_for_a_restored_copy_though_a_replica_is_missing():
+    """Or it would stop when that one came back, and lose all that it had saved meanwhile."""
+    others = [*[Standing(Phase.SERVING, 1)] * 3, None]
+    restored = Standing(Phase.STOPPED, 1000, Position(1000, 5))
+    assert rejoin.decide(1, [restored, *others], None) == Halt()
+    assert rejoin.decide(1, [stopped(1000, 5), *others], None) == Wait("nothing-to-do")
+    others[0] = stopped(1, 9)
+    assert rejoin.decide(1, [restored, *others], None) == Wait("missing", (4,))

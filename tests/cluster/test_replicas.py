@@ -1,14 +1,18 @@
 """Real etcd members under their supervisors, with a leader that keeps writing."""
 
 import asyncio
+import contextlib
+import shutil
 
 import pytest
+from aetcd import rpc
 
 from cotune.cluster import admin, health
 from cotune.cluster.backup import back_up, restore
-from cotune.cluster.copies import LedgerCopies
+from cotune.cluster.copies import LedgerCopies, revision_of
 from cotune.core.errors import CotuneError, InputError
 from cotune.storage.ledger import Ledger, LedgerUnavailable
+from cotune.storage.ledger.members import Members, Point
 from rigs.cluster import Rig, eventually
 from rigs.scribe import lost_writes, saved_writes
 from rigs.soak import soak_ledger
@@ -28,11 +32,55 @@ async def read(rig, timeout=60):
         await ledger.close()
 
 
+@contextlib.asynccontextmanager
+async def members_of(rig):
+    members = Members(rig.cluster.ledger)
+    try:
+        yield members
+    finally:
+        await members.close()
+
+
 def test_a_write_survives_on_the_one_good_disk_that_has_it(rig):
     soak, writes = asyncio.run(soak_ledger(rig, ["lagging"], seed=1))
     assert soak.faults["kill"] == 3
     assert soak.faults["wipe"] + soak.faults["roll_back"] == 1
     assert writes > 0
+
+
+def test_a_members_database_alone_has_each_revision_that_it_reports(rig, tmp_path):
+    """etcd promises that only of its log, which a cold restart does not read."""
+
+    async def run():
+        await rig.start()
+        async with members_of(rig) as members:
+            for member, process in 3 * list(zip(members.all, rig.processes, strict=True)):
+                put = await members.ask(lambda it: it.kv.Put(rpc.PutRequest(key=b"probe")))
+                await member.hold(point := Point.of(put))
+                process.pause()
+                copy = shutil.copy(LedgerCopies(process.disk).database, tmp_path / "db")
+                process.resume()
+                assert await revision_of(copy, rig.cluster.file.etcd) >= point.revision
+
+    asyncio.run(run())
+
+
+def test_etcd_has_no_quota_and_an_earlier_ones_alarm_ends_at_a_restart(rig):
+    """Under that alarm no leader can be elected, so none could delete anything."""
+
+    async def run():
+        await rig.start()
+        async with members_of(rig) as members:
+            alarm = rpc.AlarmRequest(action="ACTIVATE", memberID=1, alarm="NOSPACE")
+            await members.ask(lambda it: it.maintenance.Alarm(alarm))
+        for process in rig.processes:
+            process.kill()
+        before = saved_writes(rig.cluster.folder)
+        await rig.start()
+        await eventually(lambda: asyncio.sleep(0, saved_writes(rig.cluster.folder) != before))
+
+    asyncio.run(run())
+    assert "--quota-backend-bytes=-1" in rig[0].family[-1].cmdline()
 
 
 def test_safety_waits_for_a_missing_replica_until_the_operator_overrides(rig):

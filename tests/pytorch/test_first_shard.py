@@ -1,6 +1,5 @@
 """Only one pod makes a checkpoint's first shard, so all that is in it crosses the spine."""
 
-
 import torch
 from torch.utils.data import DataLoader
 

@@ -29,7 +29,8 @@ _SETTINGS = {
     "max-wals": 1,
     "max-txn-ops": 1 << 18,
     "max-request-bytes": MAX_REQUEST_BYTES,
-    "quota-backend-bytes": 8 << 30,
+    # None. Past one, etcd refuses every put for good, and so the leader that could make room.
+    "quota-backend-bytes": -1,
     "client-cert-auth": "true",
     "peer-client-cert-auth": "true",
     # The certificate proves membership; the address that a peer calls from proves nothing.

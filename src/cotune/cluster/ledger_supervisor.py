@@ -5,6 +5,7 @@ import contextlib
 import secrets
 import time
 from collections.abc import AsyncIterator, Coroutine, Sequence
+from functools import partial
 from typing import Any
 
 import grpc
@@ -12,7 +13,14 @@ import msgspec
 import structlog
 from aetcd import rpc
 
-from cotune.cluster.calls import Excuse, NodeReport, Request, Unreachable, gather_reports
+from cotune.cluster.calls import (
+    REPORT_TIMEOUT_S,
+    Excuse,
+    NodeReport,
+    Request,
+    Unreachable,
+    gather_reports,
+)
 from cotune.cluster.children import Child
 from cotune.cluster.copies import LedgerCopies
 from cotune.cluster.etcd import Etcd, await_snapshot
@@ -33,6 +41,8 @@ _CHECK_S = 0.5
 _STRANDED_AFTER_S = 2.5
 # While all is well, the others are asked only this often.
 _CALM_S = 3.0
+# A report takes four round trips, so on a congested spine all others can seem to be missing.
+_SLOW_REPORT_S = 3.0
 _FIRST_RETRY_S = 0.1
 _LONGEST_RETRY_S = 5.0
 _OVERRIDE_LASTS_S = 30.0
@@ -103,7 +113,10 @@ class LedgerSupervisor:
                     await asyncio.sleep(_CHECK_S if self._wait.why != "others" else POLL_S)
 
     async def _decide(self) -> rejoin.Decision:
-        self._reports = await gather_reports(self._cluster, self._cluster.nodes_of("controller"))
+        is_stuck = self._wait.why == "missing" or self._phase is Phase.STRANDED
+        timeout = _SLOW_REPORT_S if is_stuck else REPORT_TIMEOUT_S
+        nodes = self._cluster.nodes_of("controller")
+        self._reports = await gather_reports(self._cluster, nodes, timeout)
         reports = [each.ledger if isinstance(each, NodeReport) else None for each in self._reports]
         reports[self._replica] = self._report()
         excused = self._excused if time.monotonic() < self._excused_until else ()
@@ -134,6 +147,7 @@ class LedgerSupervisor:
         async with self._etcd.seed(folder, self._epoch) as etcd:
             await _while_alive(etcd, self._await_quorum())
             await _while_alive(etcd, self._check_copy())
+            await _while_alive(etcd, self._members.ask(lambda _: self._disarm()))
             if self._copies.may_be_behind:
                 await _while_alive(etcd, self._begin_era())
             self._copies.seal(folder, self._epoch)
@@ -148,6 +162,12 @@ class LedgerSupervisor:
             await read_checked(alone)
         finally:
             await alone.close()
+
+    async def _disarm(self) -> None:
+        """Releases up to 0.5.0 had a quota, whose alarm stays in every copy and backup."""
+        call = partial(self._own.maintenance.Alarm, timeout=_STRANDED_AFTER_S)
+        for it in (await call(rpc.AlarmRequest(action="GET", alarm="NOSPACE"))).alarms:
+            await call(rpc.AlarmRequest(action="DEACTIVATE", memberID=it.memberID, alarm=it.alarm))
 
     async def _begin_era(self) -> None:
         """No leader is elected before this, as the other members have yet to join."""

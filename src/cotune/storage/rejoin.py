@@ -90,10 +90,13 @@ def decide(
     assert own is not None
     present = {number: report for number, report in enumerate(reports) if report is not None}
     missing = tuple(sorted(set(range(len(reports))) - present.keys() - set(excused)))
+    # A restored copy will replace whatever an older epoch saves, so none may run meanwhile.
+    least = max((r.position.epoch for r in present.values() if r.position), default=0)
     if own.phase is not Phase.STOPPED:
-        return Halt() if _must_stop(own, present.values(), missing) else Wait("nothing-to-do")
+        must_stop = own.epoch < least or _must_stop(own, present.values(), missing)
+        return Halt() if must_stop else Wait("nothing-to-do")
     serving = [(r.epoch, number) for number, r in present.items() if r.phase is Phase.SERVING]
-    if serving and max(serving)[0] >= own.epoch:
+    if serving and max(serving)[0] >= max(own.epoch, least):
         return Join(*max(serving))
     if missing:
         return Wait("missing", missing)
