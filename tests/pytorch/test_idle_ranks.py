@@ -32,7 +32,7 @@ LOADERS = {
 }
 
 
-def samples_by_step(kind, idle_in):
+def samples_by_step(kind, idle_in, has_buffer=False):
     steps = []
 
     def loss_of(model, batch):
@@ -42,6 +42,7 @@ def samples_by_step(kind, idle_in):
     def script(rank):
         torch.manual_seed(rank)
         model, loader = Line(), LOADERS[kind](torch.Generator().manual_seed(1))
+        model.register_buffer("scale", torch.ones(1) if has_buffer else None)
         options = {"sharded": False, "data_order": "epoch"}
         return Script(model, torch.optim.SGD(model.parameters()), loader, loss_of, **options)
 
@@ -58,3 +59,9 @@ def samples_by_step(kind, idle_in):
 @pytest.mark.parametrize("kind", LOADERS)
 def test_every_step_has_the_samples_of_a_run_with_no_slow_rank(kind, idle_in):
     assert samples_by_step(kind, idle_in) == samples_by_step(kind, ())
+
+
+@pytest.mark.xfail(strict=True, reason="the rank that gives the buffers gives the next order too")
+def test_so_it_has_if_ranks_are_seeded_apart_and_the_model_has_a_buffer():
+    with_idle, without = (samples_by_step("seeded by rank", it, True) for it in (range(3, 8), ()))
+    assert with_idle == without
