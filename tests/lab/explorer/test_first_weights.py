@@ -2,9 +2,9 @@
 
 import pytest
 
-from cotune.history.events import GenerationEntered
+from cotune.history.events import GenerationAsked, GenerationEntered
 from tests.lab.explorer.test_stories import finish, no_trials  # noqa: F401
-from tests.lab.explorer.test_ways_out import unsaved, when
+from tests.lab.explorer.test_ways_out import pause, unsaved, when
 
 
 def starts(world):
@@ -33,3 +33,13 @@ def test_a_job_that_loses_rank_0s_pod_begins_again_without_waiting_for_it(monkey
     events = starts(world)
     assert {event.digest for event in events} == {7}
     assert {event.rank for event in events if event.generation > 1} == {2, 3}
+
+
+def test_a_replaced_lead_learns_the_pods_of_absent_ranks_and_so_keeps_the_jobs_placing():
+    world = unsaved(steps=200)
+    for rank in (2, 3):
+        world.at(3, world.kill, rank, 20)
+    world.at(6, world.kill, 0, 0)
+    world.at(6, lambda: pause(world, world.ranks[1], 1))
+    finish(world)
+    assert {len(event.spec.pod_sizes) for event in world.of(GenerationAsked)} == {2}

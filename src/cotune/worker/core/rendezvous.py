@@ -59,7 +59,9 @@ class Rendezvous:
         self.answers, self._inventory, self.lost = answers, inventory, inventory.lost
         led = (rank for rank in answers if rank != lead)
         self.participants = (lead, *sorted(led, key=lambda rank: answers[rank].is_unfinished))
-        known = [answers[r].pod if r in answers else pod for r, pod in enumerate(pods)]
+        told = [(its.last_generation, its.last_pods) for its in answers.values() if its.last_pods]
+        last = max(told)[1] if told and UNKNOWN_POD in pods else pods
+        known = [answers[r].pod if r in answers else pod for r, pod in enumerate(last)]
         # One that has never come is counted in the pods of those that do its work.
         stand_ins = cycle(answers[rank].pod for rank in sorted(answers))
         self.pods = tuple(next(stand_ins) if pod == UNKNOWN_POD else pod for pod in known)

@@ -396,6 +396,8 @@ class Present(Message, frozen=True):
     opening: Held | None = None
     # As in `Holdings`.
     has_start: bool = False
+    # By rank, as of its last generation. Only heirs tell them, for a lead that is a new process.
+    last_pods: tuple[int, ...] = ()
     # Its script may not be done with the step, so it had better not head its pod in a save.
     is_unfinished: bool = False
 

@@ -394,6 +394,7 @@ class Member:
             has_stashed_update=bool(holdings.stash.update),
             opening=holdings.opening,
             has_start=holdings.has_start,
+            last_pods=self._succession.bequeathed_pods,
             is_unfinished=isinstance(trainer, ChecksState) and bool(trainer.doubt),
         )
 

@@ -95,6 +95,10 @@ class Succession:
     def lead_door(self) -> Address | None:
         return self._followed[1] if self._followed else None
 
+    @property
+    def bequeathed_pods(self) -> tuple[int, ...]:
+        return self._start.pods if self._start and self._placement.rank in self._start.heirs else ()
+
     def started(self, start: Start) -> None:
         self._start = start
         if self._inquiry:
