@@ -132,6 +132,8 @@ def script(options, habits, folder, epochs=4, stop=None):
                     accelerator.save_state(folder / "state")
                 if counter.steps == stop:
                     preempt()
+            if "skips inside" in habits and getattr(accelerator, "is_catching_up", False):
+                continue
             if f"breaks at {number}" in habits or f"ends at {counter.steps}" in habits:
                 break
         if f"ends at {counter.steps}" in habits or f"leaves at {counter.steps}" in habits:

@@ -72,3 +72,10 @@ def test_a_rank_that_exits_alone_does_not_wait_for_one_in_a_collective(tmp_path)
     finally:
         for worker in workers:
             worker.kill()
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="an epoch's rest is not padded")
+def test_a_job_may_be_resized_where_its_epochs_rest_does_not_divide(runs):
+    runs.stop(BUDGET, ["is quiet"], 4)
+    runs.launcher.workers = runs.launcher.environment["WORLD_SIZE"] = 3
+    assert runs.run(BUDGET, ["is quiet"])

@@ -70,6 +70,7 @@ def test_an_unbroken_job_has_stocks_rows_and_first_weights(runs, habits):
         (BUDGET, ["unsaved scheduler"], 6),
         ({}, ["breaks at 4", "seeds by rank"], 4),
         (BUDGET, ["breaks at 4"], "evaluation 1"),
+        (BUDGET, ["breaks at 4", "skips inside"], "evaluation 1"),
     ],
     ids=str,
 )

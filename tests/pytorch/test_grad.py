@@ -151,3 +151,12 @@ def test_a_kept_gradient_never_changes(kind, keeper):
                 step.backward(loss_of(model, number), count=1)
             keep(step.commit())
     assert [held.tolist() == was for held, was in kept] == [True] * STEPS
+
+
+def test_a_forward_pass_may_be_compiled_after_the_backward_pass():
+    def in_pass(model, loss, _):
+        loss.backward()
+        with torch.no_grad():
+            torch.compile(model, backend="eager")(torch.ones(8))
+
+    assert session(in_pass) == pytest.approx(plain(), abs=1e-6)

@@ -97,3 +97,30 @@ def test_a_relaunch_does_not_overrule_a_buffer_that_its_script_has_changed(tmp_p
     (model := Table()).table += 7
     session_of(model, 2, resume=tmp_path)
     assert model.table[0] == 7
+
+
+@pytest.mark.parametrize("in_place", [False, True])
+def test_the_length_of_a_cache_that_is_no_buffer_is_not_restored(tmp_path, in_place):
+    class Cached(Table):
+        def forward(self, length):
+            if length > self.filled:
+                self.cache = self.cache if in_place else {}
+                self.cache["ones"] = torch.ones(length)
+            return super().forward(length) * self.cache["ones"].sum()
+
+    first, again = Cached(), Cached()
+    first.cache, again.cache = {}, {}
+    run(session := session_of(first, 2), 2)
+    session.export(tmp_path)
+    run(session_of(again, 3, resume=tmp_path), 2)
+    assert again.cache
+
+
+def test_a_frozen_twin_of_a_weight_is_no_stale_copy(tmp_path):
+    for options in {}, {"resume": tmp_path, "stage": "all"}:
+        torch.manual_seed(0)
+        model = Table()
+        model.twin = nn.Parameter(model.weight.detach().clone(), bool(options))
+        run(session := session_of(model, 2, **options), 2)
+        session.export(tmp_path)
+    assert session.outcome == "finished"

@@ -143,3 +143,50 @@ def test_a_rate_by_hand_over_the_loaders_length_keeps_its_course(tmp_path):
 
     rates(4, stop=10)
     assert rates(8, resume=tmp_path)[40] == pytest.approx(2 / 3)
+
+
+@pytest.mark.parametrize("follower", ["cut", "by epoch", "by step"])
+def test_a_warm_up_that_is_no_longer_stepped_is_not_run_again(follower, tmp_path):
+    def rates(batch, stop=None, **options):
+        model, loader = Line(), DataLoader(torch.ones(ROWS), batch)
+        optimizer = torch.optim.SGD(model.parameters(), 1)
+        length = 3 * len(loader) if follower == "by step" else 3
+        then = stock.CosineAnnealingLR(optimizer, length)
+        warm = stock.LinearLR(optimizer, 0.1, 1, 3 * len(loader))
+        shared = {"warm": warm, "then": then}
+        job = Session(model, optimizer, Resumable(loader), epochs=6, shared=shared, **options)
+
+        def after(step):
+            for _ in range(step.schedule_steps):
+                if warm.last_epoch < warm.total_iters:
+                    warm.step()
+                elif follower == "by step":
+                    then.step()
+            if follower == "by epoch" and then.last_epoch < job.progress.epoch - 3:
+                then.step()
+            if step.result.step == 100:
+                optimizer.param_groups[0]["lr"] *= 0.5
+
+        return run(job, optimizer, after, stop, tmp_path)
+
+    rates(4, stop=130)
+    resumed, unbroken = rates(8, resume=tmp_path), rates(4)
+    assert resumed == pytest.approx({at: unbroken[at] for at in range(520, 720, 8)})
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="nothing shows yet what it will count")
+def test_a_decay_that_has_yet_to_begin_may_be_fitted_to_another_batch(tmp_path):
+    for batch, options in (4, {}), (8, {"resume": tmp_path}):
+        model, loader = Line(), DataLoader(torch.ones(ROWS), batch)
+        optimizer = torch.optim.SGD(model.parameters(), 1)
+        shared = {"late": stock.LinearLR(optimizer, 1, 0, len(loader) // 5)}
+        job = Session(model, optimizer, Resumable(loader), epochs=1, shared=shared, **options)
+        assert run(job, optimizer, bool, 4, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.5.0 saved no function's length")
+def test_a_function_is_fitted_though_the_checkpoint_does_not_know_it(tmp_path, monkeypatch):
+    with monkeypatch.context() as released:
+        released.setattr("cotune.torch.update.rates.Rates.find_schedulers", lambda *_: None)
+        launch("function", 4, stop=25, folder=tmp_path)
+    assert all(launch("function", 8, resume=tmp_path).values())

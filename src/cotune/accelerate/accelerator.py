@@ -45,7 +45,9 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
     @property
     def is_catching_up(self) -> bool:
         """A relaunch is running code that an earlier launch has run, with other weights."""
-        return bool(self._loop and self._loop.catch_up)
+        if past := self._loop and self._loop.catch_up:
+            past.was_asked = True
+        return bool(past)
 
     def prepare_model(
         self, model: Any, device_placement: bool | None = None, evaluation_mode: bool = False

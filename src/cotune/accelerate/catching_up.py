@@ -16,14 +16,15 @@ _SKIP = (
     "evaluation, save or early stop, and after any scheduler's step"
 )
 
-Word = Literal["", "left", "closed"]
+Word = Literal["", "left", "ended", "closed"]
 
 
 class Place:
     """Where in the script a checkpoint is, beyond what its progress says.
 
     One at an epoch's end is from before the code that closes the epoch, unless it is "closed".
-    One in mid-epoch is from inside the loop over batches, unless the script has "left" that.
+    One in mid-epoch is from inside the loop over batches, unless the script has "left" that,
+    or has left it and then "ended".
     """
 
     job: TrainerAdapter
@@ -71,7 +72,7 @@ class CatchUp:
         self.batches = job.batches_done if self.epoch == job.progress.epoch else None
         self.given = 0
         # Since the loader was last read.
-        self.has_muted_a_save = False
+        self.has_muted_a_save = self.was_asked = False
         job.holding.hold_everything()
         for each, state in first_states:
             each.load_state_dict(state)

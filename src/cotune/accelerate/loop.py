@@ -149,8 +149,10 @@ class Loop:
             self._arrive(job)
         elif job.is_running:
             self._come_back(job, epoch)
+        # A script that skips what is past may have skipped its `break` too.
+        has_left = past and past.was_left and past.was_asked and self._place.word == "left"
         self.loader.begin()
-        while job.is_running and job.progress.epoch <= epoch:
+        while job.is_running and job.progress.epoch <= epoch and not has_left:
             if step := job.next_step():
                 self._refuse_lost_changes(job)
                 yield from self._batches(job, step)
@@ -313,8 +315,8 @@ class Loop:
                     raise past.refuse_end("its training")
                 self._arrive(job)
             self.end_update()
-            if self._place.word == "left" and job.progress.epoch + 1 != job.goal.epochs:
-                self._place.say("")  # That `break` ended the training, and a longer one goes on.
+            if self._place.word == "left":  # Only in the last epoch can that `break` be each one's.
+                self._place.say("ended" if job.progress.epoch + 1 == job.goal.epochs else "")
             if self._open_step:  # Apart from the save, so that the copy follows a settling.
                 with job.holding.to_the_end():
                     job.buffers.begin()  # As in `_drop`.
@@ -359,7 +361,7 @@ class Loop:
         at_exit(self._finish_at_exit)
         self._progress, self.has_resumed = job.progress, bool(job.progress.step)
         if self.has_resumed:
-            have_left = gather_object([self._place.word == "left"])
+            have_left = gather_object([self._place.word in ("left", "ended")])
             job.catch_up = CatchUp(self._place, first, all(have_left))
             self._replays = not self._knows_end or self._has_unsaved_scheduler(objects)
             if self._replays and job.rank == 0:
@@ -412,6 +414,7 @@ class Loop:
         past.given, past.has_muted_a_save = 0, False
         for batch in islice(as_stock(), most if self._replays else 0):
             past.given, past.has_muted_a_save = past.given + 1, False
+            past.was_asked = False
             is_last = self.loader.end_of_dataloader
             self._accelerator.sync_gradients = past.given % own == 0 or is_last
             yield batch
@@ -440,6 +443,8 @@ class Loop:
         if self.job and (hasattr(sys, "last_value") or self._unstepped):
             return self._after_error(self.job)
         if self._weight:  # The others may be in this batch, so it leaves as any worker does.
+            if self._place.word == "left":
+                self._place.say("ended")
             return None
         try:
             self.finish()

@@ -73,6 +73,10 @@ class Recipe:
         facts = shapes, known, rates, self.schedule.own_batch, size, max_grad_norm
         return xxhash.xxh3_64_hexdigest(as_text((*facts, *self.stages[-1:])).encode())
 
+    def is_saved_whole(self, scheduler: str) -> bool:
+        """Of the script's, by name. No state dict holds a function."""
+        return not any(_functions(scheduler, self._schedulers[_label(scheduler)]))
+
     def begins_stage(self, saved: Mapping[str, Any]) -> bool:
         """Whether the checkpoint is from before this launch's stage."""
         stages, own = saved.get("stages", []), self.stages[-1:]

@@ -29,8 +29,9 @@ def refusing_stale_copies(
         size: [(old, new) for it, old in alike if not torch.equal(old, new := _sample(it))]
         for size, alike in before.items()
     }
+    own = set(map(id, weights))
     for name, tree in holders().items():
-        for held in tensors_in(tree):
+        for held in (it for it in tensors_in(tree) if id(it) not in own):
             sample = _sample(held)
             for pair in replaced.get(held.numel(), ()):
                 is_old, is_new = (torch.equal(sample, it.to(held.dtype).double()) for it in pair)

@@ -285,13 +285,20 @@ class TrainingState:
         is_other_pace = bool(schedule.by_worker) and workers not in (0, self._recipe.workers)
         return is_other_pace or batch not in (0, schedule.own_batch)
 
-    def _refittable(self, progress: Progress, saved: Mapping[str, Any]) -> Collection[str]:
-        """The script's schedulers that it may have written anew for another batch."""
+    def _admit(
+        self, recipe: Any, other_batch: bool, progress: Progress, saved: Mapping[str, Any]
+    ) -> bool:
+        """True if the schedulers must run again, as the script has fitted them to another batch."""
         schedule = self._recipe.schedule
         if schedule.scheduler is not None:
-            return ()
-        states = {name: saved[f"shared {name}"] for name in schedule.scripts.named}
-        return schedule.scripts.counts(progress, states)
+            return self._recipe.admit(recipe, other_batch)
+        scripts = schedule.scripts
+        states = {name: saved[f"shared {name}"] for name in scripts.named}
+        if not scripts.take_turns(progress, states):
+            return self._recipe.admit(recipe, other_batch, scripts.counts(progress, states))
+        # They get their saved lengths back, and go on counting the old batches.
+        self._recipe.admit(recipe, other_batch, filter(self._recipe.is_saved_whole, states))
+        return False
 
     def _refit(self, progress: Progress) -> None:
         schedule, workers = self._recipe.schedule, self._recipe.workers
@@ -312,6 +319,7 @@ class TrainingState:
         """`max_steps` is in this launch's batches, and so is a rate that `own_steps` gives."""
         schedule, progress = self._recipe.schedule, self.progress
         has_own_count = schedule.lr or schedule.scripts.has_unknown
+        has_own_count = has_own_count or schedule.scripts.take_turns(progress)
         if not (has_own_count or schedule.follow(progress)):
             progress.recount(schedule.own_batch, schedule.batch_is_in_samples)
 
@@ -353,8 +361,7 @@ class TrainingState:
         self._load("model", parts.pop("model"), saved)
         self.pod_shards.land(unlanded, tree.get("latest"))
         self.average.load(tree)
-        refittable = self._refittable(progress, saved)
-        refitted = "recipe" in own and self._recipe.admit(own["recipe"], other_batch, refittable)
+        refitted = "recipe" in own and self._admit(own["recipe"], other_batch, progress, saved)
         for name, part in parts.items():
             is_counting = self.awaits_script and progress.step == self.progress.step
             if not (is_counting and name in self.scripts_objects()):

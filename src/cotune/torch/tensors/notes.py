@@ -9,6 +9,7 @@ from typing import Any
 
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _NormBase
+from torch.utils._pytree import tree_leaves
 
 _ABSENT = object()
 _Attributes = dict[str, Any]
@@ -58,7 +59,8 @@ class Notes:
         for path in sorted(self._first.keys() & self._modules.keys()):
             held = vars(self._modules[path])
             notes = {name: held[name] for name in sorted(self._first[path]) if name in held}
-            found[path] = notes if all(map(_is_number, notes.values())) else None
+            is_whole = all(map(_is_number, notes.values())) and not _has_cache(held)
+            found[path] = notes if is_whole else None
         return found
 
     def load(self, saved: Mapping[str, _Attributes | None], without: Collection[str]) -> None:
@@ -96,8 +98,15 @@ def _set(module: nn.Module, attributes: _Attributes) -> None:
             vars(module)[name] = value
 
 
+def _has_cache(attributes: _Attributes) -> bool:
+    """No checkpoint holds it, so none may hold its length."""
+    own = (it for name, it in attributes.items() if name not in ("_parameters", "_buffers"))
+    held = tree_leaves([it for it in own if isinstance(it, tuple | list | dict)])
+    return any(isinstance(it, Tensor) and it.ndim for it in held)
+
+
 def _is_note(value: object) -> bool:
-    return value is _ABSENT or isinstance(value, Tensor) or _is_number(value)
+    return value is _ABSENT or isinstance(value, Tensor | tuple | list | dict) or _is_number(value)
 
 
 def _is_number(value: object) -> bool:

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from typing import Any, ClassVar
 
+import torch
 from torch import Tensor
 
 from cotune.core.errors import CotuneError
@@ -16,14 +17,12 @@ TWO_GRADIENTS = (
 class _Wire(Tensor):
     why: ClassVar[str]
 
-    @classmethod
-    def __torch_function__(cls, *_: Any, **__: Any) -> Any:
-        raise CotuneError(cls.why)
+    # The compiler reads its shape and type.
+    __torch_function__ = torch._C._disabled_torch_function_impl  # type: ignore[assignment]
 
     @classmethod
     def __torch_dispatch__(cls, *_: Any, **__: Any) -> Any:
-        """Only a backward pass gets this far."""
-        raise CotuneError(TWO_GRADIENTS)
+        raise CotuneError(cls.why if torch._C._current_graph_task_id() < 0 else TWO_GRADIENTS)
 
 
 class NotYet(_Wire):

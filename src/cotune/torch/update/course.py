@@ -54,7 +54,7 @@ class Course:
     @property
     def steps_left(self) -> float:
         """A step past these is an error."""
-        return min(map(_steps_left, self.moving), default=math.inf)
+        return min(map(steps_left, self.moving), default=math.inf)
 
     def replay(self, counts: Sequence[int], cuts: Cuts) -> Cuts:
         """Drops a checkpoint's schedulers for the script's own, each after its count of steps.
@@ -80,7 +80,7 @@ class Course:
     def _step(self, counts: Iterable[int]) -> None:
         with warnings.catch_warnings(action="ignore"):  # That the optimizer has not stepped.
             for each, count in zip(self.moving, counts, strict=True):
-                for _ in range(int(min(count, _steps_left(each)))):
+                for _ in range(int(min(count, steps_left(each)))):
                     each.step()
 
     @property
@@ -123,12 +123,12 @@ def _phase(scheduler: SequentialLR, ahead: int = 0) -> int:
     return bisect_right(scheduler._milestones, scheduler.last_epoch + ahead)
 
 
-def _steps_left(scheduler: object) -> float:
+def steps_left(scheduler: object) -> float:
     if isinstance(scheduler, SequentialLR):
         to_last = max(max(scheduler._milestones, default=0) - scheduler.last_epoch, 0)
-        return to_last + _steps_left(scheduler._schedulers[-1])
+        return to_last + steps_left(scheduler._schedulers[-1])
     if type(scheduler) is ChainedScheduler:
-        return min(map(_steps_left, scheduler._schedulers))
+        return min(map(steps_left, scheduler._schedulers))
     if isinstance(scheduler, OneCycleLR):
         return max(scheduler.total_steps - scheduler.last_epoch, 0)
     return math.inf

@@ -6,6 +6,8 @@ from typing import Any, Protocol
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
+from cotune.torch.update.course import steps_left
+
 
 class Passed(Protocol):
     """As in `Progress`."""
@@ -33,24 +35,36 @@ class ScriptsSchedulers:
         )
 
     def counts(self, passed: Passed, saved: Mapping[str, Any] | None = None) -> dict[str, int]:
-        """The steps made by those that move with the batches, and not by epochs or by a metric.
+        """The steps made by those that have moved with every batch.
 
         `saved` stands in for their states, by name.
         """
-        counts = {
+        counts = self._counts(saved)
+        moving = {name: it for name, it in counts.items() if self._moves(name, it, passed)}
+        # One that has made no step may be the phase that follows a warm-up.
+        return {name: 0 for name, count in counts.items() if moving and not count} | moving
+
+    def take_turns(self, passed: Passed, saved: Mapping[str, Any] | None = None) -> bool:
+        """Some count follows neither the batches nor the epochs, so only the script knows it."""
+        return any(
+            count and abs(self._calls(name, count, passed) - passed.epoch) > 1
+            for name, count in self._counts(saved).items()
+            if not self._moves(name, count, passed)
+        )
+
+    def _counts(self, saved: Mapping[str, Any] | None) -> dict[str, int]:
+        return {
             name: _count(vars(it) if saved is None else saved[name]) - self._first[name]
             for name, it in self.named.items()
             if not isinstance(it, ReduceLROnPlateau)
         }
 
-        def moves(name: str) -> bool:
-            pace = passed.schedule_workers if self.named[name] in self._by_worker else 1
-            calls = counts[name] / (pace or 1)
-            return calls >= passed.own_steps or (calls > 0 and abs(calls - passed.epoch) > 1)
+    def _moves(self, name: str, count: int, passed: Passed) -> bool:
+        has_ended = not steps_left(self.named[name])
+        return has_ended or self._calls(name, count, passed) >= passed.own_steps
 
-        moving = {name: count for name, count in counts.items() if moves(name)}
-        # One that has made no step may be the phase that follows a warm-up.
-        return {name: 0 for name, count in counts.items() if moving and not count} | moving
+    def _calls(self, name: str, count: int, passed: Passed) -> float:
+        return count / ((self.named[name] in self._by_worker and passed.schedule_workers) or 1)
 
 
 def _count(state: Mapping[str, Any]) -> int:
