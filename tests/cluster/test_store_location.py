@@ -52,7 +52,7 @@ def test_a_store_is_across_the_spine_unless_it_is_known_not_to_be(
     ticket = cluster.ticket("job")
     assert [pod for pod in (0, 1) if is_paced(ticket, pod)] == paced_pods
     assert uploaders(Plan([0, 0, 1, 1], 1000), ticket.near_pods) == uploading_ranks
-    assert [pod for pod in (0, 1) if cluster.fleet.links_used([pod]) != {pod}] == paced_pods
+    assert [pod for pod in (0, 1) if cluster.fleet.links_used([pod])] == paced_pods
 
 
 def test_so_it_is_by_a_ticket_of_an_earlier_release(tmp_path):
