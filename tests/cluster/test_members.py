@@ -6,6 +6,7 @@ import shutil
 from unittest.mock import AsyncMock
 
 import pytest
+import tomlkit
 from msgspec.structs import replace
 
 from cotune.cluster import Node, admin, create_cluster, find_cluster, health, scaling, status
@@ -152,3 +153,22 @@ async def test_replicas_and_their_host_follow_a_store_that_is_replaced_elsewhere
             replica.kill()
         with pytest.raises(CotuneError, match="store:3, store:4, store:5 still run"):
             await admin.require_stopped(desk)
+
+
+@synchronous
+async def test_a_repeated_add_does_not_pass_over_another_pod(tmp_path):
+    async with in_process(cluster := Rig(tmp_path, "store", pods=(0, 0, 0)).cluster):
+        cluster, node = await scaling.add_store(cluster, "127.0.0.9", None, 0)
+        with pytest.raises(InputError, match="another pod"):
+            await scaling.add_store(cluster, "127.0.0.9", cluster.table(node).port, 1)
+
+
+@synchronous
+async def test_a_drain_succeeds_with_a_file_that_lacks_a_new_pod(tmp_path):
+    cluster, said = Rig(tmp_path, "store", pods=(0, 0, 0, 1)).cluster, []
+    document = tomlkit.parse((path := tmp_path / "cluster.toml").read_text())
+    del document["stores"][3], document["pods"][1]
+    path.write_text(tomlkit.dumps(document))
+    async with in_process(cluster):
+        await scaling.drain(find_cluster(tmp_path), "store:0", False, said.append)
+    assert "removed = true" in said[-1]

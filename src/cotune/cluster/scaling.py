@@ -44,6 +44,9 @@ async def add_store(
     if not any(each.address == table.address and not each.removed for each in tables):
         tables = (*tables, table)
     number = max(n for n, each in enumerate(tables) if each.address == table.address)
+    earlier = next((each.pod for each in cluster.store_members if each.number == number), None)
+    if None not in (pod, earlier) and pod != earlier:
+        raise InputError(f"store:{number} is there already, in another pod; edit {FILE_NAME}")
     _check_pods(cluster, tables, number)
     _write_stores(cluster, tables)
     return find_cluster(cluster.folder), Node("store", number)
@@ -91,7 +94,10 @@ async def drain(cluster: Cluster, name: str, is_lost: bool, say: Callable[[str],
         await asyncio.sleep(_POLL_S)
     tables = list(cluster.file.stores)
     tables[node.number] = tables[node.number].model_copy(update={"removed": True})
-    _write_stores(cluster, tuple(tables))
+    try:
+        _write_stores(cluster, tuple(tables))
+    except InputError as error:
+        say(f"{error}\nCopy a newer {FILE_NAME} here, and give {node} `removed = true` in it.")
 
 
 def _staying(cluster: Cluster, drained: Node) -> list[Node]:
