@@ -37,6 +37,8 @@ The judges name these promises.
 | W27 | No step vouches for a save on a signal. |
 | X28, X29 | A pod's last worker costs the steps since the checkpoint. One that is away is waited for up to 60 s, or half of `checkpoint_every`. |
 
+One excuse has no promise: [a stash while a rank that got no signal evaluates](bugs/one-ranks-signal-left-only-a-stash.md), which is an open bug.
+
 They are still coarser than those words. Any worker's absence counts as the pod's, faults under 3 s apart count as one, and a network that holds up many messages counts as cut.
 A rank with `state` that stays paused for a minute after its launcher has replaced it counts as killed.
 
@@ -49,7 +51,7 @@ Besides [steps given up without proof](bugs/steps-were-given-up-without-proof.md
 
 ## The campaign
 
-The seeds were fixed beforehand, and each ran once.
+The seeds were fixed beforehand, and each ran once. Ranks that got no signal were then still interrupted for a save.
 
 | seeds | options | failed |
 | --- | --- | --- |

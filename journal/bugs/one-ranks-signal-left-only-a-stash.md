@@ -1,15 +1,17 @@
-# One rank's signal left only a stash while the others evaluated
+# One rank's signal leaves only a stash while the others are busy
 
-**Ids:** a part of cluster/4. **State:** fixed for scripts that have called `step_done()`. A model found it.
+**Ids:** a part of cluster/4. **State:** open. A model found it.
 
-**Cause.** Only a signalled rank's script was interrupted, and a save needs every rank.
+**Cause.** Only a signalled rank's script is interrupted, and a save needs every rank. The step is kept if that rank comes back on its machine, or if the others hold all of it.
 
-**Fix.** While a signalled worker waits for a save, the lead tells the others so. Each interrupts its script with SIGURG, lends the copy of `step_done()` to the save, and lets the script go on.
-A script with its own handler for that signal is left alone. A held script could keep another from its next step, so a save that has not opened ends once no signal waits for it.
-A second launch can wait, and so interrupts nobody.
+**What was tried.** The lead told the others that a save waited. Each interrupted its script with SIGURG, lent the copy of `step_done()` to the save, and let the script go on (`bb86968e`).
+Another model broke that in two ways, each worse than a stash, so it was removed.
 
-**What is left.** A rank that got no signal is not interrupted inside a step or a collective, or without a copy. The step is then only stashed, and is kept if the signalled rank comes back on its machine.
+- An evaluation with a collective deadlocked: the signalled rank waited in native code for the one that was held.
+- Streaming pods settled while the script had other weights in. It then copied its unsettled ones back, and 64 of 3,840 samples were in no weight.
 
-**Cost.** The evaluation stands still for the save, and a streaming job's weights settle in the middle of it. Neither was measured.
+By reading, the second can also strike a signalled rank whose own handler returns. That was not tried.
 
-**Test.** `test_one_ranks_signal_is_saved_for_while_the_others_evaluate`.
+The explorer excuses such a stash for now, though no promise does. It still requires that no step is lost.
+
+**Test,** expected to fail: `test_one_ranks_signal_is_saved_for_while_the_others_evaluate`.

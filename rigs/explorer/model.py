@@ -75,10 +75,6 @@ class Model(Toy):
         await self._evaluate()
         return await super().resume()
 
-    def interrupt(self) -> None:
-        """For another worker's signal."""
-        self.evaluates_until = min(self.evaluates_until, self._world.loop.time() + INTERRUPTED_S)
-
     def crash(self) -> None:
         """The script raises in its next step."""
         self._crashes = True

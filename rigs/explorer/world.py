@@ -77,7 +77,6 @@ class Worker:
             self.misread = memory.misread
             self.process.on_death.append(memory.free)
         self._world, self._notice = world, Notice(self._on_released)
-        self._notice.on_hurry = self.model.interrupt
         self._stays, self._signalled_at = False, 0.0
         self.unsaved, self.away_s = 0, 0.0
         self._disk = world.disks.setdefault(Path(str(rank)), {})
@@ -151,6 +150,12 @@ class Worker:
         # P15: a streaming pod, or a rank for which no other can stand in, is out of touch.
         has_parts = world.streamed_by or world.has_rank_state or not world.elastic
         may_stash |= bool(has_parts) and world.absences.last_at >= self._signalled_at - REJOINING_S
+        # No promise allows this: journal/bugs/one-ranks-signal-left-only-a-stash.md is open.
+        may_stash |= any(
+            min(it.model.evaluates_until, it.model.interrupted_at, it.ended_at)
+            > self._signalled_at + GRACE_S / 2
+            for it in world.workers
+        )
         may_stash |= applied == self._inherited  # That stash was judged when it was left.
         if applied and applied[1] > world.saved_step and not world.may_not_save(applied):
             self.unsaved = 0 if may_stash and self._has_on_disk(applied[1]) else applied[1]

@@ -129,7 +129,7 @@ def test_racing_launches_give_up_no_step_whose_holders_are_in_reach():
 
 
 def test_no_schedule_breaks_a_promise_while_extra_workers_come_and_go():
-    outcomes = [explore(seed, grows=True) for seed in range(40)]
+    outcomes = [explore(seed, grows=True) for seed in range(48)]
     assert [outcome[:2] for outcome in outcomes if outcome.breaches] == []
     seen = sum((outcome.seen for outcome in outcomes), Counter())
     assert seen["generations: short of workers"] > 100 and seen["generations: rejoined"] > 40

@@ -15,8 +15,6 @@ from typing import Any
 
 # torchrun passes on all of these.
 SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT
-# It is ignored by default, so one that comes late does no harm.
-_SUMMONS = signal.SIGURG
 _ALL_SIGNALS = tuple(map(int, signal.valid_signals()))
 # A script that has stayed away from the job for this long is interrupted where it is.
 _PATIENCE_S = 3.0
@@ -33,7 +31,7 @@ class Preemption:
     """`on_signal`, and `on_overdue` from time to time, run in the handler on the main thread.
 
     `when_safe` makes a call that may raise, as soon as that thread can bear it. `on_delivery` comes
-    just before the signal takes its course. `on_summons` runs on that thread after a `summon`.
+    just before the signal takes its course.
     """
 
     def __init__(
@@ -44,9 +42,8 @@ class Preemption:
         on_deadline: Callable[[], None],
         when_safe: Callable[[Callable[[], None]], None] = operator.call,
         on_delivery: Callable[[], object] = bool,
-        on_summons: Callable[[], object] = bool,
     ) -> None:
-        self._on_delivery, self._on_summons = on_delivery, on_summons
+        self._on_delivery = on_delivery
         self._grace_s, self._on_signal = grace_s, on_signal
         self._on_overdue, self._on_deadline = on_overdue, on_deadline
         self._when_safe, self._pid = when_safe, os.getpid()
@@ -70,13 +67,6 @@ class Preemption:
             handler = getsignal(number)
             if handler not in (self._handle, signal.SIG_IGN, None):
                 self._theirs[number] = signal.signal(number, self._handle)
-        if getsignal(_SUMMONS) == signal.SIG_DFL:
-            self._theirs[_SUMMONS] = signal.signal(_SUMMONS, self._handle)
-
-    def summon(self, away_since: float) -> None:
-        """From any thread."""
-        if getsignal(_SUMMONS) == self._handle and self.is_overdue(away_since, may_lag=False):
-            signal.pthread_kill(self._main or 0, _SUMMONS)
 
     def disarm(self) -> None:
         if threading.current_thread() is threading.main_thread():
@@ -173,10 +163,6 @@ class Preemption:
             self._delivering = False
 
     def _handle(self, number: int, frame: FrameType | None) -> None:
-        if number == _SUMMONS:
-            if os.getpid() == self._pid:
-                self._on_summons()
-            return
         reminded, self._reminded = self._reminded, False
         if self._delivering:  # The script's handler is calling the one that it found.
             return

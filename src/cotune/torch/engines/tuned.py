@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-import queue
 import sys
 import threading
 import time
@@ -10,8 +9,6 @@ from asyncio import Future
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any, TypeVar
-
-import torch
 
 from cotune.core.configuration import Setting
 from cotune.core.errors import CotuneError, Unsound
@@ -39,7 +36,7 @@ from cotune.torch.peers import Peers, Phase
 from cotune.torch.rate_limiter import RateLimiter
 from cotune.torch.tensors.hashes import Glimpse
 from cotune.torch.tensors.thread_pool import mend_thread_pool
-from cotune.torch.tools import at_exit, swapped
+from cotune.torch.tools import at_exit
 from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker import run_worker
 from cotune.worker.core.life import Custody, Script
@@ -49,7 +46,7 @@ from cotune.worker.trainer import Contribution
 
 T = TypeVar("T")
 
-CLOSING_S, _POLL_S = 5.0, 0.1
+CLOSING_S = 5.0
 # A script may raise because another worker has died, just before torchrun ends this one.
 SIGNAL_LAG_S = 0.5
 # Each socket call waits this long for a busy Python thread. At Python's default of 5 ms, an
@@ -87,7 +84,7 @@ class Tuned(Engine):
         )
         learner.batches.keeps_marks, RateLimiter.current = True, trainer.limiter
         self._requests, self._streamed = trainer.requests, trainer.streamed
-        self._unserved: Request | Released | None = None
+        self._unserved: Request | None = None
         self._computing: Compute | None = None
         # Of the weights that the script was given last. A streamed step takes only a glimpse.
         self._digest: int | None = None
@@ -114,9 +111,7 @@ class Tuned(Engine):
             on_deadline=self._release,
             when_safe=self._loop.outside,
             on_delivery=peers.close if peers else bool,
-            on_summons=self._join_save,
         )
-        notice.on_hurry = lambda: self._preemption.summon(self._left_at)
         sys.setswitchinterval(min(sys.getswitchinterval(), SWITCH_INTERVAL_S))
         mend_thread_pool()
         self._loop.start()
@@ -426,29 +421,6 @@ class Tuned(Engine):
                 if self._save():
                     self._script.on("deliver")
                     self._let_go()
-
-    def _join_save(self) -> None:
-        """For another rank's signal. Only a script that is done with its step is held up for it."""
-        is_idle = self._script.state == "away" and self._custody.state == "whole"
-        if not (is_idle and self._notice.is_hurried()) or self._preemption.pending:
-            return
-        if not (self._boundary.is_open and self._holding.has_copy) or self._doubt():
-            return
-        with torch.inference_mode(False), self._with_copied_weights():
-            if self._other_state() or self._groups_now() != self._groups:
-                return
-            with swapped(self._trainer, is_interrupted=True), self._serving():
-                self._serve_while_hurried()
-
-    def _serve_while_hurried(self) -> None:
-        """A signal of its own waits for that save too, and is then delivered by a reminder."""
-        while self._notice.is_hurried() and not isinstance(self._unserved, Ended | Released):
-            self._loop.hand_over()
-            with contextlib.suppress(queue.Empty):
-                if isinstance(request := self._requests.get(timeout=_POLL_S), Call):
-                    self._serve(request)
-                else:
-                    self._unserved = request
 
     @contextlib.contextmanager
     def _with_copied_weights(self) -> Iterator[None]:

@@ -606,9 +606,5 @@ class Hung(Message, frozen=True):
     """If your script is still in its micro-batches, stay away until it is out of them."""
 
 
-class Hurry(Message, frozen=True):
-    """A worker that is being ended waits for this generation's save, so interrupt your script."""
-
-
-_News = Setback | Ration | Spare | Released | Probe | Hung | StandBy | Hurry | Leaving
+_News = Setback | Ration | Spare | Released | Probe | Hung | StandBy | Leaving
 FromLead = RollCall | Wanted | Start | _News | Finished | Stop | Ping | Pong

@@ -29,7 +29,6 @@ from cotune.worker.core.round_health import NON_FINITE_LIMIT, Health
 from cotune.worker.core.round_messages import (
     Cut,
     Hello,
-    Hurry,
     Objection,
     Orders,
     Proxy,
@@ -128,7 +127,7 @@ class JobLead:
         self._reached, self._last_step = False, 0
         # Only ranks whose scripts are not done with the step may upload, and this is one of them.
         self.blocks_upload = False
-        self._wants_proof = self._is_empty = self._has_hurried = self._has_opened = False
+        self._wants_proof = self._is_empty = False
         # The ranks that keep a generation which only saves from opening.
         self._fetching = (
             self._convener.rendezvous.awaited if self._convener.rendezvous else set[int]()
@@ -210,7 +209,7 @@ class JobLead:
                 self._shutdown.end_job(Stop(why, is_unsound=True))
             return Objection(vote.stamp, why)
         if opening and (self._saving or course.is_trained):
-            self._fetching, self._has_opened = set(), True
+            self._fetching = set()
             unsaved = self._placement.keeps_checkpoints and step > self._lead.checkpoint_step
             following = self._lead.announce(step + 1)
             chosen = tuple(self._gateways) if self._uploads.is_left_to_gateways else ()
@@ -486,17 +485,7 @@ class JobLead:
             self._watchdog.tick(doubt, self._steering.far_slower)
             self._gathering.probe(doubt)
             self._gathering.post(roster.ration(self._controller.share()))
-            self._hurry_save()
             self._review()
-
-    def _hurry_save(self) -> None:
-        if not (self.running and self._saving):
-            return
-        if self._roster.leaving:
-            self._has_hurried = True
-            self._gathering.post([(rank, Hurry()) for rank in self._roster.participants])
-        elif self._has_hurried and not self._has_opened:  # A script may wait for one that is held.
-            self._end_generation("rejoined", "no signal waits for the save any more")
 
     def _perform(self, work: Iterable[ledger_side.Work]) -> None:
         for item in work:

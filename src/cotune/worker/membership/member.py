@@ -23,7 +23,6 @@ from cotune.worker.core.round_messages import (
     Held,
     Hello,
     Hung,
-    Hurry,
     Leaving,
     Ping,
     Pong,
@@ -99,7 +98,6 @@ class Member:
         # A lead's own failure, for which this worker ends once another lead has saved its steps.
         self._inherited: Stop | None = None
         notice.on_change, notice.needs_step = self._on_notice, self._needs_step
-        self._is_hurried, notice.is_hurried = False, lambda: self._is_hurried
 
     @contextlib.asynccontextmanager
     async def serving(self) -> AsyncIterator[None]:
@@ -282,9 +280,6 @@ class Member:
                 case Ping(nap, is_short):
                     self._lacks_ranks = is_short
                     self._send(self._pong(nap))
-                case Hurry() if self._generation and self._generation.training:
-                    self._is_hurried = True
-                    self._notice.on_hurry()
                 case Leaving():
                     self._holdings.signal_heard_at = self._clock()
                 case Probe():
@@ -404,7 +399,7 @@ class Member:
             await generation.wind_down(call.committed if call else None)
             generation.close()
             self._step_s = generation.usual_step.seconds or self._step_s
-        self._generation, self._is_hurried = None, False
+        self._generation = None
 
     def _begin(self, start: Start) -> None:
         generation = self._generation

@@ -18,10 +18,6 @@ class Notice:
         self.on_change: Callable[[], None] = lambda: None
         # From any thread: the job wants a step of the trainer, and so cannot be saved just now.
         self.needs_step: Callable[[], bool] = lambda: False
-        # Another worker is being ended. It is called again and again while the save waits.
-        self.on_hurry: Callable[[], None] = lambda: None
-        # From any thread: that save may still read the trainer's state.
-        self.is_hurried: Callable[[], bool] = lambda: False
         self._on_released = on_released
 
     @property

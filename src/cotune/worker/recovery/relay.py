@@ -163,7 +163,7 @@ class Relay:
         session = await dial(source.relay, identity, ticket.key, HANDSHAKE_TIMEOUT_S, ticket.dscp)
         with session.socket:
             # A firewall may have reset only the giver's end.
-            tcp.keep_alive(session.socket, _PROBE_S, _PROBE_S, int(_SILENCE_S / _PROBE_S))
+            tcp.keep_alive(session.socket, _PROBE_S, _PROBE_S, max(1, int(_SILENCE_S / _PROBE_S)))
             data = await self._receive(Wire(session, LARGE_BYTES), index, known)
         if self._stored and not await is_intact(self._stored[index], data):
             raise ConnectionError("the source has another shard")
