@@ -9,6 +9,8 @@ from torch.nn.utils import clip_grad_norm_
 from torch.utils.data import DataLoader
 
 from cotune.core.harm import Doubt
+from cotune.history.events import RoundApplied
+from cotune.history.files import read_history
 from cotune.torch import Job, Resumable, Session
 from tests.pytorch.emulating import Script, emulated, trained
 from tests.pytorch.launching import Launcher
@@ -137,3 +139,19 @@ def test_statistics_that_each_step_upsets_end_streaming(offset):
         return Script(model, *given, sharded=True)
 
     assert doubts_after(60, script) == (Doubt.SWINGING_STATISTICS,) * (offset > 10)
+
+
+def let_an_exact_rate_fall():
+    model = nn.Linear(1, 1)
+    given = torch.optim.SGD(model.parameters()), DataLoader(torch.ones(40, 1))
+    for step in (job := Job(model, *given, target_loss=-99.0, lr=lambda n: 0.5**n)).steps():
+        for batch in step:
+            step.backward(model(batch).sum(), count=1)
+        if step.commit().step == 6:
+            job.stop()
+
+
+def test_a_falling_rate_asks_no_controller_while_there_is_no_setting_to_leave(tmp_path):
+    Launcher(tmp_path, "cotune").run(let_an_exact_rate_fall)
+    rounds = (it for it in read_history(tmp_path / "history") if isinstance(it, RoundApplied))
+    assert {each.stamp.generation for each in rounds} == {1}

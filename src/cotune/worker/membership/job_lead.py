@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
+from cotune.core import harm
 from cotune.core.configuration import Setting
 from cotune.core.entries import Ending, Manifest, outcome_of
 from cotune.core.jobs import StartCause
@@ -273,10 +274,13 @@ class JobLead:
                 self._course.regroup("rejoined", "the optimizer needs one model")
         for doubt in (it for it in applied.doubts if it not in steering.spec.doubts):
             steering.spec = steering.spec.doubted(doubt)
-            if not steering.spec.permits(setting, None):
+        told = (self._convener.rendezvous or steering).spec.doubts
+        for doubt in (it for it in applied.doubts if it not in told):
+            if must_leave := not steering.spec.permits(setting, None):
                 _log.warning("unless it is pinned, the job leaves %s, as %s", setting, doubt)
-            if self.running and not applied.finished:
-                self._course.regroup("rejoined", doubt.value)  # So that the tuner hears of it.
+            # It waits for a controller. But the tuner must hear of an edit before it rounds a step.
+            if self.running and not applied.finished and (must_leave or doubt is harm.Doubt.EDITS):
+                self._course.regroup("rejoined", doubt.value)
         if self.running and applied.finished:
             self._course.on("finish")
             self._roster.probation.pardon(now, range(self._placement.workers))  # All get the end.

@@ -1,0 +1,31 @@
+# What the fixes to lossy settings left
+
+These are the checks after [the match changed its units](bugs/a-switch-changed-the-length-of-adams-steps.md), [rows were pooled by column](bugs/pooled-moments-froze-quiet-columns.md), and [jobs began to stop streaming](bugs/streaming-harmed-models-unlike-the-corpus.md). No constant changed after them.
+
+## The corpus
+
+Real training on two emulated pods at 0.35 bits, in percent above exact training, at two seeds: `benchmarks/final_loss.py --way streamed`.
+
+| | deliveries | denoiser | lstm-lm | ratings | student | tiny-lm |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 0.0 | -0.2 | 0.9 | 0.3 | 0.8 | -0.4 |
+| now | -0.7 | 0.0 | 0.9 | 0.2 | **2.6** | 0.0 |
+| its limit | 2.5 | 4.1 | 2.0 | 2.2 | 5.2 | 2.0 |
+
+So `student` is worse, as [an early trial](streaming-coder.md) had suggested. The other seen models, and more pods, were not run.
+
+## The headline fleet (K4)
+
+It needs 32 cores, and was not run. Emulated in the same way at seeds 59 and 60, its six models ended 0.0 to 1.1% high, with `next-item` the worst. That does not show that a live run stays within 2%.
+
+## Two tables (K3)
+
+On twelve emulated seeds, 0.5.0 ended 0.4 ± 1.0% below exact training, and 6.0% above at worst. It now ends 1.5 ± 0.7% below, and 1.2% above at worst.
+Live, the finder's four seeds ended at 4.1, -2.2, 2.4 and -2.3%. So the mean is within the tolerance, and single runs are not.
+
+## Which jobs no longer stream
+
+- Of 27 models of the corpus, watched for their first 100 or 150 steps, only `mixer-cloth` stops. Its clips read 0.155. Whether streaming harmed it was not measured.
+- The tester's clipped classifier, task heads and uncentred BatchNorm stop. Its job with a `LambdaLR` never begins.
+- Of the earlier tester's twelve scripts, four stream throughout. The other eight sum, as an unshuffled loader has needed `iid_data=True` since 0.5.0. Seven of them ran with that too, streamed over nine tenths of their steps, and passed.
+  Without it they now sum at 16 bits, and one on three pods then overran its timeout of 120 s.
