@@ -1,4 +1,4 @@
-"""Each of these has a line in docs/known-issues.md."""
+"""Each of these has a line in the README."""
 
 import pytest
 
