@@ -8,7 +8,7 @@ from cotune.worker.core.life import Course, Exit, Launch, Signal, Standing
 from rigs.explorer import broken
 from rigs.explorer.exhaustive import Counterexample, visit
 from rigs.explorer.round_model import RoundModel
-from rigs.explorer.schedule import FAULTS, explore, judge
+from rigs.explorer.schedule import FAULTS, Faults, Outcome, explore, judge
 from rigs.explorer.switch_model import SwitchModel
 from rigs.explorer.world import World
 
@@ -19,14 +19,23 @@ doubtful_writes lost_reports full_store slow_store bad_batch diverge""".split() 
 PINNED_LATER = [*PINNED[:16], "sever", "flap", "flicker", "flood", "crawl", "hang", *PINNED[16:]]
 
 
+def comes_late(seed):
+    """A rank that is a step ahead gets back in touch while the others save theirs."""
+    world = World(seed, [0, 0, 0, 1], 30, checkpoint_every=600)
+    world.network.latency, world.network.straggle, world.cluster.upload_s = 0.002, 0, 6
+    world.at(3 + seed / 20, world.network.cut, blocks := world.between({3}, {0, 1, 2}))
+    world.at(6, Faults(world).pre_empt_all)
+    world.at(9, world.network.heal, blocks)
+    assert world.run()
+    return Outcome(seed, judge(world), world.transitions)
+
+
 def test_no_schedule_breaks_a_promise_or_hangs():
     outcomes = [explore(seed) for seed in range(150)]
     # In few does a worker ask twice to be saved, or a lead save for another group of its launch.
     outcomes.append(explore(27, ("split", "pre_empt"), workers=3))
-    for seed in range(62, 300):
-        outcomes.append(explore(seed, ("pre_empt", "isolate"), workers=3))
-        if seed >= 65 and any(each.seen["Exit: asking: ask again"] for each in outcomes):
-            break
+    outcomes += [explore(seed, ("pre_empt", "isolate"), workers=3) for seed in (62, 65, 115, 161)]
+    outcomes += map(comes_late, range(4))
     assert [outcome[:2] for outcome in outcomes if outcome.breaches] == []
     seen = sum((outcome.seen for outcome in outcomes), Counter())
     assert all(
