@@ -49,7 +49,7 @@ def averages_follow(job: JobRecord):
     for each in job.explained_rounds:
         if (shown := {got.get("average") for got in each.gots}) != {None}:
             # A job may go back after what was to be its last step.
-            stops = job.of("stop", step=each.step - 1)
+            stops = (it for it in job.of("stop", step=each.step - 1) if it["at"] < each.got["at"])
             is_last = any(end["weights"] == each.got["after"] for end in ends)
             is_last |= not {*map(process_of, stops)}.isdisjoint(map(process_of, each.sends))
             may_average = each.streams and "target_loss" in job.plan.options
