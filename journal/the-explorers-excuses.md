@@ -39,7 +39,8 @@ The judges name these promises.
 
 One excuse has no promise: [a stash while a rank that got no signal evaluates](bugs/one-ranks-signal-left-only-a-stash.md), which is an open bug.
 
-They are still coarser than those words. Any worker's absence counts as the pod's, faults under 3 s apart count as one, and a network that holds up many messages counts as cut.
+They are still coarser than those words. In a wait, any worker's absence counts as the pod's, and a network that holds up many messages counts as cut. A fault counts until 3 s after its end, where that used to be 1 s.
+No story bounds the wait of a replacement for a silent rank 0 any more. One sound schedule of `stashes_of_pods_mixed` has 170 s, not 150.
 A rank with `state` that stays paused for a minute after its launcher has replaced it counts as killed.
 
 ## What they found

@@ -13,4 +13,6 @@
 **Cost.** A dead pod on another machine holds its job for up to 60 s, unless it is replaced there. So does the rest of an earlier launch that lacks a pod or a rank's `state`, to a relaunch.
 In simulation, a kill that cost under 2 s now costs a minute. To join a stash, each live worker holds one more whole state and loads it; that was not measured.
 
+**Open.** A new lead also waits that minute for a pod that died with the old lead on its own machine. By reading, it probes before `Gathering.is_beside` knows its own address.
+
 **Tests.** tests/lab/explorer/test_giving_up.py, and the explorer's `--patient` schedules.

@@ -66,9 +66,13 @@ class Network:
             self.carry(*journey)
 
     @property
+    def is_cut(self) -> bool:
+        return bool(self._cuts)
+
+    @property
     def is_bad(self) -> bool:
         """It is cut, or holds up many messages for a second."""
-        return bool(self._cuts) or self.latency * self.straggle >= 0.01
+        return self.is_cut or self.latency * self.straggle >= 0.01
 
     def is_open(self, source: Hashable, target: Hashable) -> bool:
         return source == target or not any(blocks(source, target) for blocks in self._cuts)
@@ -112,9 +116,13 @@ class Network:
         handle: Callable[[Channel], Awaitable[None]],
         **_: object,
     ) -> Server:
-        address = address if address.port else Address(address.host, len(self._servers))
+        address = address if address.port else Address(address.host, self._free_port(address.host))
         self._servers[address] = Server(address, handle)
         return self._servers[address]
+
+    def _free_port(self, host: str) -> int:
+        """The lowest on the lead's host are those of rank 0."""
+        return len(self._servers) + 100 * (host == "lead")
 
     async def connect(self, address: Address, identity: str, key: bytes, dscp: int = 0) -> Channel:
         await asyncio.sleep(self.delay())

@@ -94,7 +94,7 @@ class Worker:
             pod=UNKNOWN_POD if self.mistake == "unknown pod" else world.pods[rank],
             lead=Address("lead", 1 + launch),
             spare_ports=tuple(1 + launch + n * SPARE_PORTS_APART for n in range(1, 8)),
-            host=f"worker {rank}",
+            host=world.hosts.get(rank, f"worker {rank}"),
             history=Path("in memory"),
             checkpoint_every=world.checkpoint_every,
             patience=PATIENCE_S,
@@ -147,9 +147,11 @@ class Worker:
 
     def _note_unsaved(self, may_stash: bool) -> None:
         applied, world = self.model.applied, self._world
+        step = applied[1] if applied else 0
         # P15: a streaming pod, or a rank for which no other can stand in, is out of touch.
-        has_parts = world.streamed_by or world.has_rank_state or not world.elastic
-        may_stash |= bool(has_parts) and world.absences.last_at >= self._signalled_at - REJOINING_S
+        streams = not world.streamed_by.keys().isdisjoint((step, step + 1))
+        away_at = max(world.rank_away_at, world.pod_away_at if streams else -math.inf)
+        may_stash |= away_at >= self._signalled_at - REJOINING_S
         # No promise allows this: journal/bugs/one-ranks-signal-left-only-a-stash.md is open.
         may_stash |= any(
             min(it.model.evaluates_until, it.model.interrupted_at, it.ended_at)
@@ -221,6 +223,8 @@ class World:
         self.workers: list[Worker] = []
         self.ranks: dict[int, Worker] = {}
         self.launch = 0
+        # By rank, an address that it shares with another.
+        self.hosts: dict[int, str] = {}
         self.faults: set[str] = set()
         self.restarts_failed = self.streams = self.has_rank_state = False
         # What the job says that it has. This sets the numbers of gateways and shards.
@@ -246,7 +250,10 @@ class World:
         self.evaluations: dict[int, float] = {}
         # When a fault last stood in the way of a checkpoint.
         self.hindered_at = -1.0
-        self.absences = Absences()
+        # Of any kind; and only by a pause or the network.
+        self.absences, self.silences = Absences(), Absences()
+        # When a whole pod was last out of touch, and a rank for which no other can stand in.
+        self.pod_away_at = self.rank_away_at = -math.inf
         # By step, the shares for which some pod has updated.
         self.shares: dict[int, list[dict[int, float]]] = defaultdict(list)
         # By step, the pods that last took it, if they streamed; and in which generation.
@@ -391,7 +398,7 @@ class World:
         if is_behind and (self.lacks_part_of(last) or self.has_waited_for_part_of(last)):
             self.cluster.went_back.add(begun.generation)
         # W24: silent holders are waited for, but in a new launch perhaps only for 8 s.
-        if event.entry.kind != "generation" or self.absences.have_lasted(HOLDER_AWAITED_S):
+        if event.entry.kind != "generation" or self.silences.have_lasted(HOLDER_AWAITED_S):
             return
         for worker in self.workers:
             held = worker.model.applied if worker.process.alive else None
@@ -424,6 +431,15 @@ class World:
         is_away |= any(it.has_stashed for it in self.ranks.values()) or self.network.is_bad
         lacks_ledger = bool(not cluster.leader or cluster.doubt or cluster.loss)
         self.absences.note(now, is_away, lacks_ledger)
+        is_silent = self.network.is_bad or not all(it.process.running for it in live)
+        self.silences.note(now, is_silent, lacks_ledger)
+        away = {it.rank for it in live if it.model.is_in_step or not it.process.running}
+        away |= {rank for rank, it in self.ranks.items() if it.has_stashed}
+        there = {self.pods[it.rank] for it in live if it.rank not in away and it.model.has_joined}
+        if self.network.is_cut or {self.pods[rank] for rank in away} - there:
+            self.pod_away_at = now
+        if (self.network.is_cut or away) and (self.has_rank_state or not self.elastic):
+            self.rank_away_at = now
         if lacks_ledger or cluster.store_is_full or self.network.is_bad:
             self.hindered_at = now
 

@@ -112,3 +112,25 @@ def test_one_ranks_signal_is_saved_for_while_the_others_evaluate(launch, tmp_pat
     finally:
         for worker in workers:
             worker.kill()
+
+
+def take_a_long_step_while_rank_1_is_ended():
+    model, job = line_job([[1]] * 40)
+    for number, step in enumerate(job.steps(), 1):
+        if number == 6:
+            meet(job)
+            if job.rank:
+                signal.raise_signal(signal.SIGTERM)
+            time.sleep(50)
+        for batch in step:
+            step.backward(model(batch), count=1)
+        step.commit()
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/one-ranks-signal-left-only-a-stash.md")
+def test_so_it_is_while_they_are_in_a_long_step(launch, tmp_path):  # noqa: F811
+    workers = [launch.start(rank, take_a_long_step_while_rank_1_is_ended) for rank in (0, 1)]
+    workers[1].process.join(60)
+    for worker in workers:
+        worker.kill()
+    assert saved_steps(tmp_path) == [5]

@@ -196,6 +196,15 @@ def test_a_streaming_pod_that_died_with_the_lead_is_waited_for_unless_that_is_pr
     assert longest_wait(world) < 2 + (0 if is_proved else 60)
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/steps-were-given-up-without-proof.md")
+def test_a_refusal_from_the_new_leads_own_machine_proves_it(monkeypatch):
+    streaming(monkeypatch)
+    world = in_pods([0, 1, 1], 40, checkpoint_every=600)
+    world.streams, world.hosts = True, {1: "lead"}
+    world.at(3, world.kill, 0, 1000)
+    assert world.run() and judge(world) == [] and longest_wait(world) < 2
+
+
 def test_the_wait_grows_with_each_failure():
     world = calm(steps=500, step_s=1)
     for began in range(3, 400, 100):
