@@ -195,6 +195,14 @@ def test_what_the_script_writes_is_kept(resumes, setting):
     np.testing.assert_allclose(trained(job, 1)[0].bias.detach(), 5, atol=0.01)
 
 
+@pytest.mark.xfail(strict=True, reason="only an average is held still, and none has begun")
+def test_a_job_that_meets_its_target_in_its_first_step_ends_with_that_model():
+    (judged,) = path(job := job_of(), 1)
+    for pod in job.pods:
+        pod.script.job.stop(reached_target=True)
+    assert (weights(trained(job, 1)) == judged).all()
+
+
 def rising(folder, dies_at=(), after_step=lambda step: None):
     """Every step raises each weight by 1. Rank 3 dies as its machine averages, in these steps."""
     update.LEAST_VALUES, rank, seen = 0, int(os.environ["RANK"]), SimpleNamespace(shown={}, step=0)
