@@ -6,7 +6,7 @@ A model found these as a tester of this round's fixes. It only read the last thr
 
 | how it showed | cause | fix |
 | --- | --- | --- |
-| A revoked ticket deleted its checkpoint at three overridden nodes of five, which had power again before their uplink | `revoke` no longer counted them, but they counted each other | A ticket's delete needs most replicas, or every store node |
+| A revoked ticket deleted its checkpoint at three overridden nodes of five, which had power again before their uplink | `revoke` no longer counted them, but they counted each other | A ticket's delete needs most replicas, or all store nodes but one, from every pod |
 | That delete got 503, and took effect | The listing's doubt was raised after the deletion | It is raised before |
 | A drain filled two small disks and hung, as no older checkpoint gave way | A draining node gives no figure for its room, which passed for infinite | It is left out |
 | `drain` moved everything, and then failed | Its host's file lacked a new pod, and so could not take that pod's node | It succeeds, and says what to edit |
@@ -16,6 +16,6 @@ A model found these as a tester of this round's fixes. It only read the last thr
 
 A delete that fails midway may still take effect, as at any S3 service.
 
-Cost: with most replicas and one store node away, the S3 port takes no put or delete. Each large shard tries a full lone node first. Time was not measured.
+Cost: with most replicas and two store nodes, or a pod, away, the S3 port takes no put or delete. Each large shard tries a full lone node first. Time was not measured.
 
 Tests: `tests/cluster/test_room.py` and `test_members.py`; and `test_revoked_tickets.py`, `test_s3_port.py` and `test_bad_disks.py` in `tests/cluster/store`.

@@ -159,8 +159,10 @@ class Register(Revocations):
         replicas_answer = "controller" not in _short_kinds(cluster, informed)
         self.current |= kind not in short and (self.is_informed or kind == "store")
         self.current |= kind == "store" and replicas_answer
-        # Most store nodes prove nothing, as they may not know that they have been overridden.
-        if replicas_answer or {self._node, *answers}.issuperset(cluster.nodes_of("store")):
+        # Two silent nodes, or a silent pod, may have gone on with these overridden.
+        pods = {node: cluster.store_members[node.number].pod for node in cluster.nodes_of("store")}
+        heard = [pod for node, pod in pods.items() if node in (self._node, *answers)]
+        if replicas_answer or (len(pods) - len(heard) <= 1 and {*heard} == {*pods.values()}):
             self._certain_at = max(began, self._certain_at)
 
     def _known_cluster(self) -> Cluster:
