@@ -41,6 +41,14 @@ class _Layout:
         self.most_symbols = 9 * self.count + 32 * len(self.sides) + 64
 
 
+class _Fit(NamedTuple):
+    """The bound that a spec's rate has led to, in so many steps."""
+
+    spec: CodecSpec
+    bound: float
+    steps: int
+
+
 class _Memory(NamedTuple):
     """What a sender carries from one step to the next. Only `state` is ever written again."""
 
@@ -51,8 +59,7 @@ class _Memory(NamedTuple):
     # Of the last step that was not all zeros.
     energy: float
     swing: rule.Swing
-    # The spec that the bound was last fitted to, if that has a rate.
-    fitted: tuple[CodecSpec, float] | None
+    fitted: _Fit | None
     # By tensor.
     ranks: Floats
     tightness: Floats
@@ -92,9 +99,8 @@ class Sender:
         self, values: Floats, step: int, likeness: rule.Likeness, pods: int, sent: Floats = NOWHERE
     ) -> bytes:
         """`values` are the sum over so many `pods`. `sent` gets what its `sections` decode to."""
-        self.abandon()
         self.sealed = sealed = payload.seal(
-            *self._code(values, step, likeness, sent), self._layout.key, pods
+            *self._code_enough(values, step, likeness, sent), self._layout.key, pods
         )
         self.usage = self.usage._replace(values=len(values), sent_bytes=len(sealed))
         return sealed
@@ -115,8 +121,28 @@ class Sender:
             if self._has_spiked and self._spare is not None:
                 scale_last_step(self._spare, self._memory.state, share)
 
-    def _code(
+    def _code_enough(
         self, values: Floats, step: int, likeness: rule.Likeness, sent: Floats
+    ) -> tuple[Tag, Payload]:
+        spec, bound, steps = self._fit()
+        is_checked = spec.form is Form.BOLD and spec.bits and steps < rule.CHECKED_STEPS
+        for narrowing in rule.NARROWINGS:
+            self.abandon()
+            coded = self._code(values, step, likeness, sent, _Fit(spec, bound * narrowing, steps))
+            if not (is_checked and self._is_lopsided(values)):
+                break
+        return coded
+
+    def _is_lopsided(self, values: Floats) -> bool:
+        if not (self._memory and self._next):
+            return False
+        sample, states = self._layout.sample, (self._memory.state, self._next.state)
+        before, after = (residuals(each.take(sample.places)) for each in states)
+        held_back = sample.share(after - self._memory.share * before, values.take(sample.places))
+        return rule.is_lopsided(1 - held_back, self._spec.expected_bits)
+
+    def _code(
+        self, values: Floats, step: int, likeness: rule.Likeness, sent: Floats, fit: _Fit
     ) -> tuple[Tag, Payload]:
         spec, layout, tensors = self._spec, self._layout, len(self._layout.sides)
         if not spec.noise_share:
@@ -124,7 +150,7 @@ class Sender:
         memory = self._memory = self._memory or self._first_memory()
         if self._spare is None:
             self._spare = np.empty_like(memory.state)
-        seed, bound = xxh32_intdigest(struct.pack("<4q", *self._identity, step)), self._bound()
+        seed, bound = xxh32_intdigest(struct.pack("<4q", *self._identity, step)), fit.bound
         energy = _energy(values) or memory.energy
         kept = rule.kept_share(spec.form, energy, memory.energy * memory.share**2)
         swing = rule.swung(memory.swing.lately, memory.steps, energy, memory.energy)
@@ -151,7 +177,8 @@ class Sender:
         fitted = None
         if spec.bits:
             sent_bits = 8 * (payload.HEAD_BYTES + len(body) + payload.CHECKSUM_BYTES) / layout.count
-            fitted = spec, rule.next_bound(spec.form, bound, sent_bits, spec.bits)
+            next_bound = rule.next_bound(spec.form, bound, sent_bits, spec.bits)
+            fitted = _Fit(spec, next_bound, fit.steps + 1)
         tightness = rule.tightened(spec.form, memory.tightness, bound, outcomes)
         ranks = np.where(measured["rows"], choices["rank"], memory.ranks)
         by_tensor = ranks, tightness, outcomes, sampled
@@ -159,10 +186,11 @@ class Sender:
         self.usage = Usage(0, 0, 0, float(outcomes["noise"].sum()), int(outcomes["sampled"].sum()))
         return Tag.CODED, body
 
-    def _bound(self) -> float:
-        if self._memory and self._memory.fitted and self._memory.fitted[0] == self._spec:
-            return self._memory.fitted[1]
-        return self._spec.bound or rule.first_bound(self._spec.form, self._spec.expected_bits)
+    def _fit(self) -> _Fit:
+        spec, fitted = self._spec, self._memory.fitted if self._memory else None
+        if fitted and fitted.spec == spec:
+            return fitted
+        return _Fit(spec, spec.bound or rule.first_bound(spec.form, spec.expected_bits), 0)
 
     def _first_memory(self) -> _Memory:
         state, ones = np.zeros(self._layout.count, np.uint32), np.ones_like(self._layout.fineness)

@@ -45,6 +45,9 @@ MERGED_BOUND_SHARE, MERGED_EXTRA_BITS = 0.5, 1.0
 
 # The bold form's zero reaches this share of its grid.
 BOLD_ZERO = 0.8
+# Until residuals have spread them, values of one size all fall within that zero, or all round up.
+# So in its first steps at a rate, such a payload is made again, on ever narrower bounds.
+CHECKED_STEPS, NARROWINGS, MOST_SENT_SHARE = 10, (1.0, 0.85, 0.7, 0.5), 1.15
 
 # The share of the residual that goes with each step. Half has less noise, and more delay.
 FEEDBACK = 0.5
@@ -282,6 +285,11 @@ def next_bound(form: Form, bound: float, sent_bits: float, bits: float) -> float
     """Half of the way to the bound that would have sent `bits`."""
     excess = np.clip((sent_bits - bits) / min(1, 3 * max(sent_bits, bits)), -1, 1)
     return float(np.clip(bound * 2 ** (excess / 2), FINEST_GRID / 2, WIDEST_BOUND[form]))
+
+
+def is_lopsided(sent_share: float, bits: float) -> bool:
+    """Of a step's own values, the best code for Gaussian ones would send 1 - 4**-bits."""
+    return bool(sent_share < 1 - 2**-bits or sent_share > MOST_SENT_SHARE)
 
 
 def _strengths(measured: Records) -> Floats:

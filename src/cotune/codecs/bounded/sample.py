@@ -18,6 +18,12 @@ class Sample:
         self.places = np.sort((sizes.cumsum() - sizes).repeat(counts) + within)
         self.starts, self._sizes = counts.cumsum() - counts, sizes
 
+    @np.errstate(all="ignore")
+    def share(self, part: Floats, whole: Floats) -> float:
+        """How much of `whole` is in `part`, given the samples of both. NaN if it is all zeros."""
+        weighted = (self._sizes / self.counts).repeat(self.counts) * whole
+        return float(weighted @ part / (weighted @ whole))
+
     def growth(self, values: Floats, last: Floats) -> tuple[Floats, Floats]:
         """By tensor, the geometric mean of its squares' growth; and the next `last`.
 
