@@ -195,7 +195,6 @@ def test_what_the_script_writes_is_kept(resumes, setting):
     np.testing.assert_allclose(trained(job, 1)[0].bias.detach(), 5, atol=0.01)
 
 
-@pytest.mark.xfail(strict=True, reason="only an average is held still, and none has begun")
 def test_a_job_that_meets_its_target_in_its_first_step_ends_with_that_model():
     (judged,) = path(job := job_of(), 1)
     for pod in job.pods:

@@ -151,7 +151,7 @@ class Streamed:
             weights.stop_sharing()  # So may the frozen parameters, which the hash covers.
         else:
             learner.check_agreement(tally, offer, len(learner.assignment.participants))
-        if tally.reached_by_latest and self._average.kept("average"):
+        if self._were_latest_judged(heard):
             self._average.drop("average")
             weights.average(0, {})
         if weights.is_updated:
@@ -384,6 +384,14 @@ class Streamed:
             return {}
         parameters = self._learner.gradients.parameters
         return dict(zip(parameters, self._weights.agreed.shaped, strict=True))
+
+    def _were_latest_judged(self, heard: Heard) -> bool:
+        """They met the target in the place of an average, or before one had begun."""
+        if self._average.kept("average"):
+            return bool(heard.tally.reached_by_latest)
+        has_average = self._started().averages or self._average.kept("latest")
+        is_due = not (has_average or heard.needs_latest or self._will_unite)
+        return bool(heard.tally.reached) and is_due
 
     def _move_average(self, heard: Heard, offer: Offer) -> None:
         average, weights = self._average, self._started()
