@@ -101,6 +101,8 @@ def script(options, habits, folder, epochs=4, stop=None):
     else:
         by_step, by_epoch = None, ExponentialLR(optimizer, 0.7)
     accelerator.register_for_checkpointing(counter, *filter(None, [by_epoch]))
+    if "names its best" in habits and options is not None:
+        accelerator.register_variables("record.best")
     if "loads" in habits:
         accelerator.load_state(folder / "state")
     for epoch in range(epochs):

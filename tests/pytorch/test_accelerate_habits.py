@@ -111,10 +111,11 @@ def test_the_past_can_neither_end_the_job_nor_replace_a_file(runs):
     runs.ends_as_stock({}, ["pickle", "is impatient", "skips"])
 
 
-@pytest.mark.xfail(strict=True, reason="no checkpoint holds a variable that is not registered")
 def test_a_best_loss_in_a_plain_variable_outlasts_a_relaunch(runs):
     runs.stop(BUDGET, ["unsaved best"], "evaluation 3")
-    runs.ends_as_stock(BUDGET, ["unsaved best"])
+    with pytest.raises(RuntimeError, match=r"register_variables\('record.best'\)"):
+        runs.run(BUDGET, ["unsaved best"])
+    runs.ends_as_stock(BUDGET, ["unsaved best", "names its best"])
 
 
 def test_a_break_between_micro_batches_drops_their_step(runs, issue_ticket, tmp_path):

@@ -49,6 +49,12 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
             past.was_asked = True
         return bool(past)
 
+    def register_variables(self, *names: str) -> None:
+        """Before the loop. A relaunch gives these, such as "best" or "self.best", their values."""
+        if self._loop:
+            refuse("register_variables in the loop", self._loop.job, "call it before that")
+            self._loop.variables.registered.update(names)
+
     def prepare_model(
         self, model: Any, device_placement: bool | None = None, evaluation_mode: bool = False
     ) -> Any:

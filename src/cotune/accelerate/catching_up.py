@@ -8,6 +8,7 @@ from contextlib import ExitStack, contextmanager
 from typing import Any, Literal
 
 from cotune.accelerate.own_saves import refusing_saves
+from cotune.accelerate.variables import Variables
 from cotune.core.errors import InputError
 from cotune.torch.adapter import TrainerAdapter
 
@@ -29,7 +30,8 @@ class Place:
 
     job: TrainerAdapter
 
-    def __init__(self) -> None:
+    def __init__(self, variables: Variables) -> None:
+        self.variables = variables
         self._word: Word = ""
         self._said_at = 0.0
 
@@ -73,6 +75,8 @@ class CatchUp:
         self.given = 0
         # Since the loader was last read.
         self.has_muted_a_save = self.was_asked = False
+        # It has come to that place, but may not go on.
+        self.refusal: InputError | None = None
         job.holding.hold_everything()
         for each, state in first_states:
             each.load_state_dict(state)
@@ -101,22 +105,17 @@ class CatchUp:
         yield
         self._guard.enter_context(refusing_saves(self._refuse_save))
 
-    def arrive(self) -> None:
-        self.close()
-        self._job.holding.put_back()
-        self._job.holding.release()
-
     def close(self) -> None:
         self._guard.close()
 
     def refuse_end(self, of_what: str) -> InputError:
-        return InputError(
+        return self.refusal or InputError(
             f"the script ended {of_what} before it had caught up with the checkpoint of step "
             f"{self._job.global_step}, as an early stop may on unchanging weights. {_SKIP}"
         )
 
     def _refuse_save(self, file: object) -> InputError:
-        return InputError(
+        return self.refusal or InputError(
             f"the script would write {file} while it catches up, where the model holds the later "
             f"weights of step {self._job.global_step}. {_SKIP}"
         )

@@ -28,6 +28,7 @@ from cotune.accelerate.data import (
     shuffles,
     unprepare,
 )
+from cotune.accelerate.variables import Variables
 from cotune.core.errors import CotuneError, InputError
 from cotune.torch import Step
 from cotune.torch.adapter import TrainerAdapter, refuse
@@ -54,8 +55,8 @@ class _Job(TrainerAdapter):
 
     def __init__(self, place: Place, prepared: list[object], *parts: Any, **options: Any) -> None:
         """Stock steps the `prepared` schedulers once for each worker."""
-        place.job, self._prepared = self, prepared
-        super().__init__(*parts, own={"place": place}, **options)
+        place.job, self._prepared, self._variables = self, prepared, place.variables
+        super().__init__(*parts, own={"place": place, "variables": place.variables}, **options)
         self.has_objects = bool(options["shared"] or options.get("state"))
         self._learner.ends_together = True
 
@@ -70,6 +71,11 @@ class _Job(TrainerAdapter):
     def export(self, folder: str | Path) -> None:
         if not self.catch_up:
             super().export(folder)
+
+    def step_done(self) -> None:
+        if not self.holding.has_copy:
+            self._variables.note()
+        super().step_done()
 
     def make_rates(self, *parts: Any) -> Rates:
         rates = Rates(*parts)
@@ -102,7 +108,8 @@ class Loop:
         self._weight: int | None = None
         self._unstepped: list[Optimizer] = []
         self._deferred: list[Callable[[], None]] = []
-        self._place = Place()
+        self.variables = Variables()
+        self._place = Place(self.variables)
         # The script has used `accumulate`; and this launch began from a checkpoint.
         self.accumulates = self.has_resumed = False
         # It holds a copy while the script is away from the loader, and then tells what has changed.
@@ -146,9 +153,11 @@ class Loop:
             yield from self._replay(past, as_stock, past.batches if epoch == past.epoch else None)
             if epoch < past.epoch:
                 return
-            self._arrive(job)
+            if not self._arrive(job):
+                raise past.refuse_end("an epoch")
         elif job.is_running:
             self._come_back(job, epoch)
+        self.variables.look()
         # A script that skips what is past may have skipped its `break` too.
         has_left = past and past.was_left and past.was_asked and self._place.word == "left"
         self.loader.begin()
@@ -176,7 +185,10 @@ class Loop:
         if past := job.catch_up:
             if epoch != past.epoch or not (past.is_at_place or self.loader.end_of_dataloader):
                 return
-            self._arrive(job)
+            if not self._arrive(job):  # No error gets out of here, so its next call is refused.
+                return
+        elif job.progress.position or not self._open_step:
+            self.variables.note()
         if self._open_step:
             job.buffers.undo()
             if job.progress.position:  # Its batches do not come again, so what they wrote stays.
@@ -311,9 +323,9 @@ class Loop:
         with self._ending_at_errors():
             if past := job.catch_up:
                 is_harmless = job.progress.finished and not past.has_muted_a_save
-                if not (is_harmless or past.is_over(self._passes)):
+                if past.refusal or not (is_harmless or past.is_over(self._passes)):
                     raise past.refuse_end("its training")
-                self._arrive(job)
+                self._arrive(job, goes_on=False)
             self.end_update()
             if self._place.word == "left":  # Only in the last epoch can that `break` be each one's.
                 self._place.say("ended" if job.progress.epoch + 1 == job.goal.epochs else "")
@@ -347,6 +359,7 @@ class Loop:
             sharded=sharded,
             **{"iid_data": shuffles(self.loader), **options, "shared": shared},
         )
+        self.variables.watch(objects, job.rates.own_batch)
         follow_accelerate(job, accelerator, self.loader, loader, "broadcast_buffers")
         job.fix(gradient_accumulation_steps=lambda: accelerator.gradient_accumulation_steps)
         is_uneven = (job.data.per_epoch or 1) % accelerator.gradient_accumulation_steps
@@ -405,6 +418,8 @@ class Loop:
         """The script has run its code for the step's batches, and will again if it was aborted."""
         if self._step and self._step.result.outcome == "aborted":
             job.holding.take_back_step()
+        else:
+            self.variables.note(after_step=True)
         self._step = None
 
     def _replay(
@@ -419,10 +434,17 @@ class Loop:
             self._accelerator.sync_gradients = past.given % own == 0 or is_last
             yield batch
 
-    def _arrive(self, job: _Job) -> None:
-        past, job.catch_up = job.catch_up, None
+    def _arrive(self, job: _Job, goes_on: bool = True) -> bool:
+        """False if that is refused. The script is then still catching up, and so writes no file."""
+        past = job.catch_up
         assert past
-        past.arrive()
+        job.holding.put_back()
+        past.refusal = self.variables.take_up(job.progress.epoch) if goes_on else None
+        if not past.refusal:
+            job.catch_up = None
+            past.close()
+            job.holding.release()
+        return not past.refusal
 
     @property
     def _may_be_torn(self) -> bool:

@@ -1,0 +1,240 @@
+"""The loop's own variables that catching up may not bring back, such as a best loss.
+
+A checkpoint notes them, so that a relaunch can compare. It writes only those that the script has
+registered, and a scheduler's. journal/bugs/a-best-loss-started-again.md says why.
+"""
+
+import ctypes
+import sys
+from collections import Counter, deque
+from collections.abc import Collection, Iterator
+from contextlib import suppress
+from functools import cache, reduce
+from logging import Logger
+from types import FrameType
+from typing import Any
+
+import numpy as np
+from accelerate import Accelerator
+from torch import Tensor, nn
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+from torch.utils.data import DataLoader, Dataset, Sampler
+
+from cotune.core.errors import InputError
+from cotune.torch import Session, script_code
+from cotune.torch.generators import held_by
+from cotune.torch.holding import copied
+
+# The function or module, its variable, and the attributes and keys that lead on from that.
+Path = tuple[Any, ...]
+
+# How many attributes are followed, and how many numbers one variable may hold.
+_DEPTH, _NUMBERS = 4, 1000
+_JOBS_OWN = Tensor, Optimizer, DataLoader, Dataset, Sampler, Accelerator, Session, Logger
+_TOO_LARGE = "<too large>"
+_UNCHANGED = None, None, False
+
+
+class Variables:
+    def __init__(self) -> None:
+        self.registered: set[str] = set()
+        # Those that are watched: as the loop began, and when they were last read.
+        self._first: dict[Path, Any] = {}
+        self._last: dict[Path, Any] = {}
+        # The script compares the first kind, and so may decide by them.
+        self._compared: set[Path] = set()
+        self._of_schedulers: set[Path] = set()
+        # The steps that changed it, less those that did not.
+        self._moves: Counter[Path] = Counter()
+        # The first value, that of the last whole step, and whether it is a counter.
+        # A loop that is given no batches misses those, as the manual says.
+        self._noted: dict[Path, tuple[Any, Any, bool]] = {}
+        # The global batch of this launch, and of the one that noted them.
+        self._batch = self._noted_batch = 0
+
+    def watch(self, saved: Collection[object], batch: int) -> None:
+        """What a loop carries from one round to the next was given a value before it."""
+        compared, seen = script_code.compared_in(script_code.codes()), set(map(id, saved))
+        for scope, (_, names) in _scopes().items():
+            for path, holder, value in _walk(scope, names, seen):
+                kind: Any = type(holder)
+                key = path[-1]
+                is_best = "best" in str(key).lower()
+                is_own = isinstance(holder, dict) or not _is_librarys(kind)
+                if isinstance(holder, LRScheduler):
+                    self._of_schedulers.add(path)
+                elif (is_own or is_best) and (key in compared or key in _compared_by(kind)):
+                    self._compared.add(path)
+                elif not (is_best or _name(path) in self.registered):
+                    continue
+                if is_best or _size(value) <= _NUMBERS:
+                    self._first[path] = _kept(value)
+        self._last, self._batch = dict(self._first), batch
+        if unknown := self.registered - {*map(_name, self._first)}:
+            raise InputError(
+                f"register_variables names {min(unknown)!r}, which the loop has not: give it a "
+                "number, None or a short list before the first batch is read"
+            )
+
+    def look(self) -> None:
+        """Before steps, so that what has changed since the last is not put down to them."""
+        scopes = _scopes() if self._first else {}
+        for path in self._first:
+            with suppress(LookupError, TypeError):  # Its function has returned, say.
+                self._last[path] = _kept(reduce(_item, path[1:], scopes[path[0]][1]))
+
+    def note(self, after_step: bool = False) -> None:
+        """A checkpoint may be of this place in the script."""
+        before, self._noted_batch = dict(self._last), self._batch
+        self.look()
+        for path, value in self._last.items():
+            self._moves[path] += after_step * (-1 if _is_same(value, before[path]) else 1)
+            counts = self._moves[path] > 0 and "best" not in _name(path).lower()
+            has_changed = not _is_same(value, first := self._first[path])
+            self._noted[path] = (first, value, counts) if has_changed else _UNCHANGED
+
+    def take_up(self, epochs: int) -> InputError | None:
+        """At the checkpoint's place. Gives a refusal, if the script would go on otherwise."""
+        self.look()
+        lost, decides = {}, False
+        for path, own_first in self._first.items():
+            noted = self._noted.get(path, _UNCHANGED)
+            first, value, counts = (own_first, own_first, False) if noted == _UNCHANGED else noted
+            if path not in self._noted or _is_same(value, self._last[path]):
+                continue
+            if path in self._of_schedulers:
+                count = (*path[:-1], "last_epoch")
+                made = self._noted.get(count, _UNCHANGED)[1] or 0
+                if self._batch == self._noted_batch or made <= epochs + 1:
+                    _write(path, value)
+                elif _is_same(self._last[count], self._first[count]):
+                    return InputError(
+                        f"with another global batch, {_name(path[:-1])} must count the past steps "
+                        "again, as it was not prepared: step it while accelerator.is_catching_up"
+                    )
+            elif _name(path) in self.registered and not _is_too_large(value):
+                _write(path, value)
+            # One with another first value is a clock, or was set on purpose.
+            elif _is_same(first, own_first) or _is_too_large(own_first):
+                lost[_name(path)] = value
+                matters = path in self._compared or (_is_too_large(value) and self.registered)
+                decides |= bool(matters and not counts)
+        return _refusal({it: lost[it] for it in sorted(lost)}) if decides else None
+
+    def state_dict(self) -> dict[str, Any]:
+        noted = [[list(path), *its] for path, its in self._noted.items()]
+        return {"noted": noted, "batch": self._noted_batch}
+
+    def load_state_dict(self, saved: Any, /) -> None:
+        """Up to 0.5.0 none was noted."""
+        noted, self._noted_batch = (saved["noted"], saved["batch"]) if saved else ((), 0)
+        self._noted = {tuple(path): (first, it, counts) for path, first, it, counts in noted}
+        self._moves = Counter(path for path, (*_, counts) in self._noted.items() if counts)
+
+
+def _refusal(lost: dict[str, Any]) -> InputError:
+    if large := [name for name, it in lost.items() if _is_too_large(it) and "best" in name.lower()]:
+        return InputError(
+            f"the script's {min(large)} is too large for the checkpoint to hold, so this launch "
+            "would end with another. Keep it in a file in place of that variable"
+        )
+    values = ", ".join(f"{name} was {it!r:.40}" for name, it in lost.items())
+    return InputError(
+        f"the script decides by variables that this launch has not brought back: at the checkpoint "
+        f"{values}. Add `accelerator.register_variables({', '.join(map(repr, lost))})` before "
+        "the loop"
+    )
+
+
+def _scopes() -> dict[str, tuple[FrameType, Any]]:
+    """From the outermost, whose names for an object last longest."""
+    found = {}
+    for frame in reversed([*script_code.frames()]):
+        found[f"module {frame.f_globals.get('__name__')}"] = frame, frame.f_globals
+        if (names := frame.f_locals) is not frame.f_globals:
+            found[frame.f_code.co_qualname] = frame, names
+    return found
+
+
+def _walk(scope: str, names: Any, seen: set[int]) -> Iterator[tuple[Path, object, object]]:
+    """Each path, with what holds its value, and that value."""
+    waiting = deque[tuple[Path, object, object]](
+        ((scope, name), {}, it) for name, it in names.items() if not name.startswith("__")
+    )
+    while waiting:
+        path, holder, value = waiting.popleft()
+        yield path, holder, value
+        if not (len(path) > _DEPTH or id(value) in seen or issubclass(type(value), _JOBS_OWN)):
+            seen.add(id(value))
+            waiting += (
+                ((*path, key), value, it) for key, it in held_by(value) if key != "_modules"
+            )
+
+
+def _is_librarys(kind: type) -> bool:
+    """So is any module of the model, whose numbers may go with a cache."""
+    is_installed = script_code.is_installed(str(kind.__module__))
+    return issubclass(kind, nn.Module) or (is_installed and "Namespace" not in kind.__name__)
+
+
+@cache
+def _compared_by(kind: Any) -> set[str]:
+    return script_code.compared_in(script_code.methods_of(kind))
+
+
+def _table(holder: Any) -> Any:
+    return (
+        holder if isinstance(holder, dict | list | tuple) else getattr(holder, "__dict__", holder)
+    )
+
+
+def _item(holder: Any, key: Any) -> Any:
+    return _table(holder)[key]
+
+
+def _write(path: Path, value: object) -> None:
+    if _is_too_large(value):
+        return
+    frame, names = _scopes()[path[0]]
+    table = _table(reduce(_item, path[1:-1], names))
+    if type(table.get(path[-1])) is type(value) is list:  # It may have other names.
+        table[path[-1]][:] = copied(value)
+    else:
+        table[path[-1]] = copied(value)
+    if sys.version_info < (3, 13):  # Until then `f_locals` was a copy.
+        ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(frame), 0)
+
+
+def _name(path: Path) -> str:
+    return ".".join(map(str, path[1:]))
+
+
+def _size(value: Any, depth: int = _DEPTH) -> int:
+    """In numbers. Anything that is not plain counts as too many."""
+    kind = type(value)
+    if kind in (int, float, bool, type(None)) or issubclass(kind, np.number):
+        return 1
+    if kind is str:
+        return 1 + len(value) // 8
+    if kind is Tensor and value.numel() == 1:
+        return 1
+    if kind in (list, tuple, dict) and depth and len(value) <= _NUMBERS:
+        items = [*value, *value.values()] if kind is dict else value
+        return sum(_size(it, depth - 1) for it in items)
+    return _NUMBERS + 1
+
+
+def _kept(value: object) -> Any:
+    """Of a large one, only enough to tell that it was replaced."""
+    if type(value) in (int, float, bool, type(None)):
+        return value
+    return copied(value) if _size(value) <= _NUMBERS else f"{_TOO_LARGE} {id(value)}"
+
+
+def _is_too_large(kept: object) -> bool:
+    return isinstance(kept, str) and kept.startswith(_TOO_LARGE)
+
+
+def _is_same(one: Any, other: Any) -> bool:
+    return bool(one == other or (one != one and other != other))

@@ -1,0 +1,132 @@
+"""A relaunch under Accelerate never goes on with another best loss, or a scheduler that lags."""
+
+import time
+from copy import deepcopy
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+from torch.optim import lr_scheduler as stock
+from torch.utils.data import DataLoader
+from tqdm import tqdm
+
+from cotune.core.errors import InputError
+from tests.pytorch.launching import Launcher
+
+pytest.importorskip("accelerate")
+
+from tests.pytorch.accelerate_scripts import make_accelerator
+
+lowest = None
+
+
+class Stopper:
+    def __init__(self):
+        self.low, self.waited = np.inf, 0
+
+    def improves(self, loss):
+        is_lower = loss < self.low
+        self.low, self.waited = (np.float32(loss), 0) if is_lower else (self.low, self.waited + 1)
+        return is_lower or self.waited == 4
+
+
+def train(kind, folder, resumes, names=(), skips=True, budget=True, breaks=False):
+    """The epochs after the third that it would save, and their rates. The second is the best."""
+    global lowest
+    options = {"pin": (32, 1)} | {"epochs": 6 if budget else None, "resume": resumes and folder}
+    accelerator = make_accelerator({name: it for name, it in options.items() if it})
+    model = torch.nn.Linear(1, 1, bias=False)
+    model.weight.data.zero_()
+    optimizer = torch.optim.SGD(model.parameters(), 1)
+    schedulers = {
+        "plateau": lambda: stock.ReduceLROnPlateau(optimizer, patience=2),
+        "phases": lambda: stock.SequentialLR(
+            optimizer, [stock.LinearLR(optimizer), stock.StepLR(optimizer, 2)], [1]
+        ),
+    }
+    scheduler = schedulers.get(kind, bool)()
+    model, prepared, loader = accelerator.prepare(model, optimizer, DataLoader(torch.ones(4, 1)))
+    least, lowest, stopper, losses = torch.tensor(np.inf), None, Stopper(), []
+    books, found = {"run": SimpleNamespace(top=-np.inf)}, {}
+    steps, logged_at, total, best_weights = 0, time.time(), 0.0, None
+    if kind == "in model":
+        model.best = np.inf
+    if names:
+        accelerator.register_variables(*names)
+    for epoch in range(6):
+        for number, rows in enumerate(tqdm(loader, mininterval=0)):
+            accelerator.backward(-model(rows).sum())
+            prepared.step()
+            steps, total = steps + 1, total + model.weight.item()
+            if steps > 999 or (breaks and number == 2):
+                break
+        if epoch == 2 and not resumes:
+            accelerator.job.export(folder)
+        if time.time() > logged_at:
+            logged_at = time.time()
+        if skips and accelerator.is_catching_up:
+            continue
+        loss, saves = abs(model.weight.item() - 7), False
+        if kind in ("local", "copy") and (saves := bool(loss < least)):
+            least = torch.tensor(loss)
+            best_weights = deepcopy(model) if kind == "copy" else best_weights
+        if kind == "global" and (saves := lowest is None or loss < lowest):
+            lowest = loss
+        if kind == "nested":
+            saves, books["run"].top = -loss > books["run"].top, max(-loss, books["run"].top)
+        if kind in ("in model", "late") and (saves := loss < getattr(model, "best", np.inf)):
+            model.best = loss
+        if kind == "list":
+            losses.append(loss)
+            saves = loss <= min(losses)
+        if kind == "object":
+            saves = stopper.improves(loss)
+        if scheduler:
+            scheduler.step(*[loss] * (kind == "plateau"))
+        found[epoch] = saves, optimizer.param_groups[0]["lr"]
+    accelerator.state.destroy_process_group = bool  # The next launch is in this process.
+    accelerator.end_training()
+    return [found[epoch] for epoch in range(2, 6)]
+
+
+NAMES = {
+    "local": ["least"],
+    "global": ["lowest"],
+    "nested": ["books.run.top"],
+    "in model": ["model.best"],
+    "list": ["losses"],
+    "object": ["stopper.low"],
+    "plateau": [],
+    "phases": [],
+    "only logs": [],
+}
+
+
+def relaunch_each(folder, habits):
+    for kind, names in NAMES.items():
+        unbroken = train(kind, folder / kind, False, **habits)
+        if names:
+            names = names + ["stopper.waited"] * (kind == "object" and "skips" in habits)
+            names = sorted(names + ["steps"] * (not habits))  # It was given no batches to count.
+            with pytest.raises(InputError, match=rf"register_variables\({str(names)[1:-1]}\)"):
+                train(kind, folder / kind, True, **habits)
+        assert train(kind, folder / kind, True, names, **habits) == unbroken, kind
+    train("copy", folder / "copy", False, ["least"], **habits)
+    with pytest.raises(InputError, match="best_weights is too large"):
+        train("copy", folder / "copy", True, ["least"], **habits)
+    with pytest.raises(InputError, match="names 'leest'"):
+        train("local", folder, False, ["leest"])
+
+
+@pytest.mark.parametrize(
+    "habits", [{}, {"skips": False, "budget": False}, {"breaks": True}], ids=str
+)
+def test_a_relaunch_decides_as_an_unbroken_run_or_names_the_line_to_add(tmp_path, habits):
+    Launcher(tmp_path, "cotune", 1).run(relaunch_each, tmp_path, habits)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any temporary")
+def test_so_it_does_by_a_variable_that_is_first_set_in_the_loop(tmp_path):
+    launcher, folder = Launcher(tmp_path, "cotune", 1), tmp_path / "export"
+    assert launcher.run(train, "late", folder, False) == launcher.run(train, "late", folder, True)
