@@ -15,9 +15,7 @@ A model found these from outside, by running scripts that 0.5.0 served against t
 Not fixed:
 
 - 5. Under Accelerate, a worker can be left with no batch at the end of an epoch that was resized. That needs padding in mid-epoch, which was not tried.
-- 9. If `max_steps` is fitted to a new batch, `own_steps` can suit a rate that rests on it, or one on a fixed number, but not both. The manual now says which.
-- 10. A checkpoint of 0.5.0 does not say what length a `LambdaLR` had. The changelog has the step to take.
-- 11. A scheduler with no step yet is refused if its length has changed.
+- 9 to 11 were [fixed later](a-rate-by-hand-left-its-course.md).
 - 12. Only the manual was wrong.
 
 Cost: none was measured.

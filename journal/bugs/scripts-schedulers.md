@@ -19,7 +19,7 @@ That test found one more bug. A job on a cluster loaded an export a second time 
 Under Accelerate each such launch raised. The export is now taken up as the job joins, as a checkpoint is.
 That change made `test_incomplete_metrics.py` fail: Lightning's tallies, saved again before training began, forgot which metrics had been left out. They now pass that on.
 
-The job cannot see these two cases:
+These two cases were [taken up later](a-rate-by-hand-left-its-course.md), with the rule about `max_steps`:
 
 - A plain function of `own_steps`, or a scheduler that is no `LRScheduler`, is not refitted if its length is `epochs * len(loader)` and the budget is `epochs`.
 - A checkpoint of 0.5.0 says nothing of these schedulers in its recipe, so the first relaunch from one is neither checked nor refitted.

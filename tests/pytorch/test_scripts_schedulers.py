@@ -1,5 +1,7 @@
 """A scheduler that the script steps keeps its course, just as one that a `Job` is given."""
 
+import math
+
 import pytest
 import torch
 from torch.optim import lr_scheduler as stock
@@ -129,7 +131,6 @@ def test_own_steps_counts_the_batches_that_max_steps_does(steps, tmp_path):
     assert rates(8, steps, resume=tmp_path) == pytest.approx(course)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job cannot see that function")
 def test_a_rate_by_hand_over_the_loaders_length_keeps_its_course(tmp_path):
     def rates(batch, stop=None, **options):
         model, loader = Line(), DataLoader(torch.ones(ROWS), batch)
@@ -174,7 +175,6 @@ def test_a_warm_up_that_is_no_longer_stepped_is_not_run_again(follower, tmp_path
     assert resumed == pytest.approx({at: unbroken[at] for at in range(520, 720, 8)})
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="nothing shows yet what it will count")
 def test_a_decay_that_has_yet_to_begin_may_be_fitted_to_another_batch(tmp_path):
     for batch, options in (4, {}), (8, {"resume": tmp_path}):
         model, loader = Line(), DataLoader(torch.ones(ROWS), batch)
@@ -184,9 +184,118 @@ def test_a_decay_that_has_yet_to_begin_may_be_fitted_to_another_batch(tmp_path):
         assert run(job, optimizer, bool, 4, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.5.0 saved no function's length")
 def test_a_function_is_fitted_though_the_checkpoint_does_not_know_it(tmp_path, monkeypatch):
     with monkeypatch.context() as released:
         released.setattr("cotune.torch.update.rates.Rates.find_schedulers", lambda *_: None)
         launch("function", 4, stop=25, folder=tmp_path)
     assert all(launch("function", 8, resume=tmp_path).values())
+
+
+SHAPES = {
+    "line": lambda share: 1 - share,
+    "cosine": lambda share: 0.5 + 0.5 * math.cos(math.pi * min(share, 1)),
+    "late decay": lambda share: min(1, 4 - 4 * share),
+    "long warm-up": lambda share: min(2 * share, 2 - 2 * share),
+}
+
+
+def by_hand(shape, batch, length, budget, folder, writes_last=False, stop=None, **options):
+    """A rate over two epochs, whose `length` in steps is fixed, or else follows the batch."""
+    model, loader = Line(), DataLoader(torch.ones(4 * ROWS), batch)
+    optimizer, steps = torch.optim.SGD(model.parameters(), 1), 2 * len(loader)
+    options |= {"epochs": 2} if budget == "epochs" else {"max_steps": steps}
+    job = Session(model, optimizer, Resumable(loader), resume=None if stop else folder, **options)
+
+    def write(*_):
+        optimizer.param_groups[0]["lr"] = SHAPES[shape](job.own_steps / (length or steps))
+
+    after, before = (write, bool) if writes_last else (bool, write)
+    return run(job, optimizer, after, stop, folder, before)
+
+
+def course_of(shape, batch):
+    course = {samples: SHAPES[shape](samples / 960) for samples in range(320, 960, batch)}
+    return pytest.approx(course, abs=0.01)
+
+
+@pytest.mark.parametrize("budget", ["epochs", "max_steps"])
+@pytest.mark.parametrize("length", [240, None])
+@pytest.mark.parametrize(
+    ("shape", "batch", "writes_last"),
+    [("line", 8, False), ("cosine", 2, False), ("cosine", 8, True)],
+)
+def test_a_falling_rate_shows_which_batches_it_counts(
+    shape, batch, writes_last, length, budget, tmp_path
+):
+    by_hand(shape, 4, length, budget, tmp_path, writes_last, stop=80)
+    assert by_hand(shape, batch, length, budget, tmp_path, writes_last) == course_of(shape, batch)
+
+
+@pytest.mark.parametrize("length", [240, None])
+@pytest.mark.parametrize(
+    ("shape", "budget"), [("late decay", "epochs"), ("long warm-up", "max_steps")]
+)
+def test_the_script_must_say_if_its_rate_does_not(shape, budget, length, tmp_path):
+    by_hand(shape, 4, length, budget, tmp_path, stop=80)
+    with pytest.raises(InputError, match="fitted_schedule=True"):
+        by_hand(shape, 8, length, budget, tmp_path)
+    told = by_hand(shape, 8, length, budget, tmp_path, fitted_schedule=not length)
+    assert told == course_of(shape, 8)
+
+
+def test_a_rate_that_neither_count_keeps_on_its_course_is_refused(tmp_path):
+    by_hand("line", 4, 240, "epochs", tmp_path, stop=80)
+    with pytest.raises(InputError, match="leaves its course"):
+        by_hand("line", 8, 999, "epochs", tmp_path)
+
+
+def test_the_script_must_say_if_an_unknown_function_is_level(tmp_path, monkeypatch):
+    late = SHAPES["late decay"]
+    monkeypatch.setitem(KINDS, "late", lambda it, n: stock.LambdaLR(it, lambda at: late(at / n)))
+    with monkeypatch.context() as released:
+        released.setattr("cotune.torch.update.rates.Rates.find_schedulers", lambda *_: None)
+        launch("late", 4, stop=26, folder=tmp_path)
+    with pytest.raises(InputError, match="fitted_schedule=True"):
+        launch("late", 8, resume=tmp_path)
+    rates = launch("late", 8, resume=tmp_path, fitted_schedule=True)
+    assert rates == pytest.approx({at: late(at / 360) for at in range(104, 360, 8)})
+
+
+def test_a_decay_that_had_yet_to_begin_runs_at_its_samples(tmp_path):
+    def rates(batch, stop=None, **options):
+        model, loader = Line(), DataLoader(torch.ones(ROWS), batch)
+        optimizer, steps = torch.optim.SGD(model.parameters(), 1), len(loader)
+        late, by_epoch = stock.LinearLR(optimizer, 1, 0, steps), stock.StepLR(optimizer, 1, 0.5)
+        shared = {"late": late, "by epoch": by_epoch}
+        job = Session(model, optimizer, Resumable(loader), epochs=3, shared=shared, **options)
+
+        def after(step):
+            for _ in range(step.schedule_steps * (job.own_steps > 2 * steps)):
+                late.step()
+            if by_epoch.last_epoch < job.progress.epoch:
+                by_epoch.step()
+
+        return run(job, optimizer, after, stop, tmp_path)
+
+    rates(4, stop=40)
+    unbroken = rates(4)
+    assert rates(8, resume=tmp_path) == pytest.approx(
+        {at: unbroken[at] for at in range(160, 360, 8)}
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a count for logs")
+def test_a_single_cut_by_hand_comes_at_its_sample(tmp_path):
+    def rates(batch, stop=None, **options):
+        model, loader = Line(), DataLoader(torch.ones(ROWS), batch)
+        optimizer = torch.optim.SGD(model.parameters(), 1)
+        job = Session(model, optimizer, Resumable(loader), epochs=2, **options)
+
+        def before():
+            if job.own_steps == len(loader):
+                optimizer.param_groups[0]["lr"] = 0.1
+
+        return run(job, optimizer, bool, stop, tmp_path, before)
+
+    rates(4, stop=10)
+    assert rates(8, resume=tmp_path)[ROWS - 8] == rates(2, resume=tmp_path)[ROWS] * 10 == 1

@@ -19,6 +19,7 @@ from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
 from cotune.core.harm import Terms
 from cotune.core.measurements import Signals
+from cotune.torch import script_code
 from cotune.torch.budget import StepBudget
 from cotune.torch.checkpoint.optimizer_part import OptimizerPart
 from cotune.torch.checkpoint.replicas import OWN_NAME, OptimizerReplica
@@ -30,6 +31,7 @@ from cotune.torch.tensors.buffers import Buffers, Offered, Value, refuse_differi
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.memory import is_sharded, local
 from cotune.torch.update.caution import noise_share, note_step
+from cotune.torch.update.hand_rate import HandRate, refuse_doubt
 from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.statistics import Statistics
 from cotune.torch.update.tally import Tally, digits_agree, spread
@@ -101,6 +103,7 @@ class Learner(Generic[Batch]):
     _was_spoiled: bool = False
     _large_state: dict[str, int] = field(default_factory=dict)
     _budget: StepBudget = field(init=False)
+    _hand_rate: HandRate = field(init=False)
     replica: OptimizerReplica = field(init=False)
     # The step after which the generation began.
     _opened_at: int = 0
@@ -115,6 +118,7 @@ class Learner(Generic[Batch]):
             optimizer, self.state.optimizer_state, self.workers, self.state.slices.place
         )
         self.state.own[OWN_NAME] = self.replica
+        self.state.own["rate by hand"] = self._hand_rate = HandRate(self.updater.schedule)
         weights = *self.gradients.parameters, *self.gradients.frozen
         self.loss_scale.has_fp16 = any(each.dtype == torch.float16 for each in weights)
         self._forget_statistics()
@@ -161,10 +165,7 @@ class Learner(Generic[Batch]):
         self.buffers.catch_up()
         left, stream = self.state.progress, self.state.load(shards)
         progress = self.state.progress
-        if self._budget.counts_own_batches:
-            self.state.count_as_budget()
-        max_steps = self._budget.in_batches_of(progress.schedule_batch)
-        self.goal = replace(self.goal, max_steps=max_steps)
+        self._count_budget()
         if progress.step and not progress.scales_means:
             self.loss_scale.adapt_to_means(progress.samples_seen / progress.step / self.workers)
             progress.scales_means = True
@@ -173,6 +174,8 @@ class Learner(Generic[Batch]):
             stays_reached = progress.target_claimed and progress.claimed_loss <= self._target
             progress.target_claimed = stays_reached
         progress.finished = stays_reached or self.goal.met(progress)
+        if self._hand_rate.is_new_batch and not progress.finished:
+            self._require_known_count()
         if not (progress.finished or stream):
             self.state.average.show("latest")
         if self.leads and progress.step:
@@ -189,6 +192,25 @@ class Learner(Generic[Batch]):
         self._step_is_open = self._awaits_word = False
         self.forget()
         return stream
+
+    def _count_budget(self) -> None:
+        max_steps = self._budget.in_batches_of(self.state.progress.schedule_batch)
+        self.goal = replace(self.goal, max_steps=max_steps)
+
+    def _require_known_count(self) -> None:
+        """After a resize, `own_steps` counts the old batches unless something shows otherwise."""
+        progress, rates, by_hand = self.state.progress, self.updater.schedule, self._hand_rate
+        is_open = rates.is_fitted is None and progress.schedule_batch
+        if is_open and by_hand.can_tell(progress):
+            return
+        if is_open and progress.schedule_batch != rates.own_batch:
+            is_unseen = by_hand.is_written or self.state.doubts_function
+            if self._budget.counts_own_batches:
+                if is_unseen or (not rates.is_known and script_code.has_threshold("own_steps")):
+                    raise refuse_doubt()
+            elif is_unseen and script_code.measures_a_loader():
+                raise refuse_doubt()
+        by_hand.settle()
 
     def _drop_judgement(self) -> None:
         """The script has not judged the weights that the model holds now."""
@@ -269,6 +291,7 @@ class Learner(Generic[Batch]):
         setting: Setting,
     ) -> Contribution:
         tally, offer = self.account(count, loss, micro_batches, samples)
+        self._hand_rate.before_update(self.state.progress)
         compute_s = self.resizer.compute_s = time.perf_counter() - started
         # Before the exchange, so that a codec's residual is never in another step's scale.
         self.gradients.end(unscale=1 / self.loss_scale.value)
@@ -368,6 +391,8 @@ class Learner(Generic[Batch]):
             self.loss_scale.update(overflowed=bool(result.non_finite_ranks))
         accumulation = setting.accumulation * self.updater.share
         if result.applied or (self.counts_skipped and tally.micro_batches):
+            if self._hand_rate.conclude(progress):
+                self._count_budget()
             self.updater.count(progress, tally, accumulation)
         if result.applied:
             progress.rate_batch = float(self.updater.ramped(progress, setting))

@@ -69,6 +69,7 @@ class Options:
     resume: str | Path | None = None
     stage: str | None = None
     keep: Collection[str] = ()
+    fitted_schedule: bool | None = None
 
     @classmethod
     def of(cls, given: Mapping[str, Any]) -> "Options":
@@ -81,7 +82,8 @@ class Options:
         require_mode(self.mode)
         require_positive(int, **{name: getattr(self, name) for name in _WHOLE})
         require_positive(float, **{name: getattr(self, name) for name in _REAL})
-        for name in "iid_data", "average_weights":
+        said = ["fitted_schedule"] * (self.fitted_schedule is not None)
+        for name in "iid_data", "average_weights", *said:
             if not isinstance(value := getattr(self, name), bool):
                 raise InputError(f"{name} is True or False, not {value!r}")
         if not (self.stage is None or (self.stage and isinstance(self.stage, str))):

@@ -114,6 +114,7 @@ class Session(Generic[Batch]):
             optimizer, options.lr_scaling, own_batch, bool(opened.batch_size)
         )
         self.rates.find_schedulers({**script.objects, **(options.shared or {})})
+        self.rates.is_fitted = options.fitted_schedule
         recipe = Recipe(self.rates, opened.identity, self.rank, self.workers, options.stage)
         self._learner = learner = make_learner(script, opened, recipe)
         self.data, self.gradients, self.buffers = opened.source, learner.gradients, learner.buffers
@@ -192,7 +193,7 @@ class Session(Generic[Batch]):
     @property
     def own_steps(self) -> int:
         """The updates that your own batch would have made so far. Set your rate by this."""
-        self._learner.updater.schedule.is_followed = True
+        self.rates.is_followed = self.rates.count_was_read = True
         return self.progress.own_steps
 
     @contextmanager

@@ -118,7 +118,7 @@ class SessionStep(Generic[Batch]):
             raise CotuneError("this step is already committed")
         if self.has_more:
             raise CotuneError("end the step after the loop over its micro-batches, not inside")
-        learner, own_steps = self._learner, self._learner.state.progress.own_steps
+        learner, counted = self._learner, self._learner.state.progress.first_batches
         self.committed, self._awaits_loss = True, False
         self._begin()
         self._engine.end_backward()
@@ -136,7 +136,7 @@ class SessionStep(Generic[Batch]):
                 with self.gradients.forbidding_unsummed(has_gradients := True):
                     yield True
         self.result = result or replace(learner.skipped_step(self.setting, ()), outcome="aborted")
-        if result and learner.state.progress.own_steps > own_steps:
+        if result and learner.state.progress.first_batches > counted:
             self._schedule_steps = learner.updater.schedule.steps_due
         self._on_commit(self.result)
         if not has_gradients:

@@ -77,6 +77,10 @@ class Recipe:
         """Of the script's, by name. No state dict holds a function."""
         return not any(_functions(scheduler, self._schedulers[_label(scheduler)]))
 
+    def lacks_functions(self, saved: Mapping[str, Any], scheduler: str) -> bool:
+        """Up to 0.5.0 a checkpoint's recipe said nothing of the script's own schedulers."""
+        return not (self.is_saved_whole(scheduler) or _label(scheduler) in _facts_in(saved)[0])
+
     def begins_stage(self, saved: Mapping[str, Any]) -> bool:
         """Whether the checkpoint is from before this launch's stage."""
         stages, own = saved.get("stages", []), self.stages[-1:]

@@ -30,6 +30,7 @@ from cotune.torch.checkpoint.spikes import SpikeDetector
 from cotune.torch.checkpoint.stale_copies import refusing_stale_copies
 from cotune.torch.checkpoint.trees import with_factories
 from cotune.torch.tensors.hashes import Hashed, Spread
+from cotune.torch.update.scripts_schedulers import was_refitted
 from cotune.torch.update.several import members
 from cotune.worker.core.outliers import Baseline
 from cotune.worker.trainer import Blob
@@ -107,12 +108,17 @@ class Progress(msgspec.Struct):
         """The updates that the owner's own loop would have made on the same data."""
         return int(round(self.batches_seen, 4))
 
+    @property
+    def first_batches(self) -> float:
+        """No `recount` moves this."""
+        return self.in_first_batches(self.batches_seen)
+
     def in_first_batches(self, batches: float) -> float:
         return round(batches * self.first_scale + self.first_offset, 4)
 
     def recount(self, batch: int, is_in_samples: bool) -> None:
         """From now on the schedule counts such batches."""
-        counted = self.in_first_batches(self.batches_seen)
+        counted = self.first_batches
         if self.schedule_batch not in (0, batch):
             self.first_scale *= batch / self.schedule_batch
             self.batches_seen *= self.schedule_batch / batch
@@ -161,6 +167,8 @@ class TrainingState:
         self.refusal: InputError | None = None
         # A fault cut a settling short here, so the script saw other weights than some ranks' did.
         self.saw_unsettled = False
+        # The last load could not tell whether a scheduler's function was fitted to another batch.
+        self.doubts_function = False
         names = {name.removeprefix("shared "): name for name in (*parts, *extra)}
         if unknown := set(keep) - {name for name, it in names.items() if it != "scheduler"}:
             raise InputError(
@@ -289,13 +297,21 @@ class TrainingState:
         self, recipe: Any, other_batch: bool, progress: Progress, saved: Mapping[str, Any]
     ) -> bool:
         """True if the schedulers must run again, as the script has fitted them to another batch."""
-        schedule = self._recipe.schedule
+        schedule, self.doubts_function = self._recipe.schedule, False
         if schedule.scheduler is not None:
             return self._recipe.admit(recipe, other_batch)
         scripts = schedule.scripts
         states = {name: saved[f"shared {name}"] for name in scripts.named}
         if not scripts.take_turns(progress, states):
-            return self._recipe.admit(recipe, other_batch, scripts.counts(progress, states))
+            moving = scripts.counts(progress, states)
+            if self._recipe.admit(recipe, other_batch, [*moving, *scripts.unstarted(states)]):
+                return True
+            if not other_batch or scripts.has_unknown or schedule.is_fitted is not None:
+                return bool(other_batch and schedule.is_fitted and not scripts.has_unknown)
+            unknown = (name for name in moving if self._recipe.lacks_functions(recipe, name))
+            found = [was_refitted(scripts.named[name], states[name]) for name in unknown]
+            self.doubts_function = None in found
+            return any(found)
         # They get their saved lengths back, and go on counting the old batches.
         self._recipe.admit(recipe, other_batch, filter(self._recipe.is_saved_whole, states))
         return False
@@ -308,20 +324,17 @@ class TrainingState:
             progress.schedule_workers,
         )
         progress.recount(schedule.own_batch, schedule.batch_is_in_samples)
+        if not counts:  # The rates stay as they were saved.
+            late = [schedule.scripts.named[name] for name in schedule.scripts.unstarted()]
+            schedule.course.restart(late)
+            progress.schedule_workers = workers if {*schedule.by_worker} <= {*late} else had
+            return
         for at, scheduler in enumerate(schedule.course.moving):
             ratio = progress.own_steps / (steps or 1)
             if scheduler in schedule.by_worker:
                 ratio, progress.schedule_workers = ratio * workers / (had or workers), workers
             counts[at] = round(counts[at] * ratio)
         progress.rate_cuts = schedule.course.replay(counts, progress.rate_cuts)
-
-    def count_as_budget(self) -> None:
-        """`max_steps` is in this launch's batches, and so is a rate that `own_steps` gives."""
-        schedule, progress = self._recipe.schedule, self.progress
-        has_own_count = schedule.lr or schedule.scripts.has_unknown
-        has_own_count = has_own_count or schedule.scripts.take_turns(progress)
-        if not (has_own_count or schedule.follow(progress)):
-            progress.recount(schedule.own_batch, schedule.batch_is_in_samples)
 
     def load(self, shards: Sequence[Blob]) -> Any:
         tree, own_parts = self.slices.unpack(shards)

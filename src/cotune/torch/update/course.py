@@ -63,8 +63,7 @@ class Course:
         """
         groups = rated_groups(self._optimizer)
         cuts, rates = self.with_cuts(cuts), deepcopy([group["lr"] for group in groups])
-        for each in self.moving:
-            each.load_state_dict(deepcopy(self._states[each]))
+        self.restart(self.moving)
         swap_options(self._optimizer, deepcopy(self._options))
         pairs = zip_longest(cuts, self._first_cuts, fillvalue=1.0)
         later = [cut / (first or 1) for cut, first in pairs]
@@ -76,6 +75,11 @@ class Course:
             group["lr"] = group["lr"] * cut + floors.get(at, 0.0) * (1 - cut) if is_known else rate
         self._step(min(count, 1) for count in counts)
         return cuts
+
+    def restart(self, schedulers: Iterable[LRScheduler]) -> None:
+        """As the script has built them."""
+        for each in schedulers:
+            each.load_state_dict(deepcopy(self._states[each]))
 
     def _step(self, counts: Iterable[int]) -> None:
         with warnings.catch_warnings(action="ignore"):  # That the optimizer has not stepped.

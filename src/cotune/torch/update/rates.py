@@ -29,6 +29,8 @@ class Rates:
     lr: Callable[[int], float] | None = None
     # Those of the script's that make a step for every worker, as Accelerate's prepared ones do.
     by_worker: Collection[object] = ()
+    # The script's word on whether its lengths in steps follow the batch.
+    is_fitted: bool | None = None
 
     def __init__(
         self, optimizer: Optimizer, scaling: Scaling, own_batch: int, batch_is_in_samples: bool
@@ -43,7 +45,7 @@ class Rates:
         # In the last update some rate was lower than before; and its step itself changed one.
         self.has_fallen = self.was_written_in_step = False
         # The script has asked how many of its own batches have passed.
-        self.is_followed = False
+        self.is_followed = self.count_was_read = False
         # A scheduler's, for the last update.
         self.steps_due = 0
         # Each group's rate in the last update; and as the job left it, with its value at the time.
@@ -76,7 +78,37 @@ class Rates:
     @property
     def is_set_by_script(self) -> bool:
         """Before an update: its rate may come from a count that the job does not keep."""
-        return not self.is_followed and self._used not in ((), self._rates())
+        return not self.is_followed and self._used not in ((), self.present)
+
+    @property
+    def is_known(self) -> bool:
+        """The job has been given some schedule."""
+        return any((self.scheduler, self.lr, self.scripts.named, self.scripts.has_unknown))
+
+    @property
+    def may_be_by_hand(self) -> bool:
+        return self.count_was_read and not self.is_known
+
+    @property
+    def is_by_hand(self) -> bool:
+        """Before an update."""
+        return self.may_be_by_hand and self._is_rewritten
+
+    @property
+    def _is_rewritten(self) -> bool:
+        return any(
+            group["lr"] is not left or float(left) != value
+            for group, (left, value) in zip(self._groups, self._left, strict=False)
+        )
+
+    @property
+    def present(self) -> tuple[float, ...]:
+        return tuple(float(group["lr"]) for group in self._groups)
+
+    def overrule(self, rates: tuple[float, ...]) -> None:
+        for group, rate in zip(self._groups, rates, strict=True):
+            group["lr"] = group["lr"] * 0 + rate  # It may be a tensor.
+        self._leave_rates()
 
     def set_rates(self, samples_seen: int) -> None:
         """Before an update."""
@@ -149,11 +181,8 @@ class Rates:
                     group["lr"] = base
             self._leave_rates()
 
-    def _rates(self) -> tuple[float, ...]:
-        return tuple(float(group["lr"]) for group in self._groups)
-
     def _leave_rates(self) -> None:
         for group in self._groups:
-            if type(group["lr"]) is float:
+            if type(group["lr"]) in (float, int):
                 group["lr"] *= 1.0  # A new object, so that writing the same value shows too.
         self._left = tuple((group["lr"], float(group["lr"])) for group in self._groups)

@@ -70,13 +70,6 @@ class Schedule(Rates):
         is_given = self.scheduler is not None or not (self.lr is None or self._lr_ignores_samples)
         return not is_given or self._is_rewritten
 
-    @property
-    def _is_rewritten(self) -> bool:
-        return any(
-            group["lr"] is not left or float(left) != value
-            for group, (left, value) in zip(self._groups, self._left, strict=False)
-        )
-
     def set_rates(self, samples_seen: int) -> None:
         if getattr(self.scheduler, "last_epoch", None) != self._position:
             raise CotuneError("remove scheduler.step(), as the job steps the scheduler itself")

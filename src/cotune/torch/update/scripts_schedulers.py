@@ -1,10 +1,11 @@
 """The schedulers among the objects in `shared` and `state`, which the script steps by itself."""
 
+import math
 from collections.abc import Collection, Mapping
 from typing import Any, Protocol
 
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.optim.lr_scheduler import LambdaLR, LRScheduler, ReduceLROnPlateau
 
 from cotune.torch.update.course import steps_left
 
@@ -44,6 +45,9 @@ class ScriptsSchedulers:
         # One that has made no step may be the phase that follows a warm-up.
         return {name: 0 for name, count in counts.items() if moving and not count} | moving
 
+    def unstarted(self, saved: Mapping[str, Any] | None = None) -> list[str]:
+        return [name for name, count in self._counts(saved).items() if not count]
+
     def take_turns(self, passed: Passed, saved: Mapping[str, Any] | None = None) -> bool:
         """Some count follows neither the batches nor the epochs, so only the script knows it."""
         return any(
@@ -65,6 +69,18 @@ class ScriptsSchedulers:
 
     def _calls(self, name: str, count: int, passed: Passed) -> float:
         return count / ((self.named[name] in self._by_worker and passed.schedule_workers) or 1)
+
+
+def was_refitted(scheduler: object, saved: Mapping[str, Any]) -> bool | None:
+    """By its functions' values at the saved step. None if only later steps could tell."""
+    parts = zip(getattr(scheduler, "_schedulers", ()), saved.get("_schedulers", ()), strict=False)
+    found = {was_refitted(*each) for each in parts}
+    if isinstance(scheduler, LambdaLR):
+        step, rates = saved["last_epoch"], (saved["base_lrs"], saved["_last_lr"])
+        for function, base, rate in zip(scheduler.lr_lambdas, *rates, strict=False):
+            before, now = function(max(step - 1, 0)), function(step)
+            found.add(not math.isclose(base * now, rate) or (False if now < before else None))
+    return any(found) or (None if None in found else False)
 
 
 def _count(state: Mapping[str, Any]) -> int:

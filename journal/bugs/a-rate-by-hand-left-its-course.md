@@ -1,0 +1,25 @@
+# After a resize, a rate that the script computed left its course
+
+Ids: library2/9, 10 and 11; the rest of session/3. State: fixed, but for what the end says.
+
+A model found these, testing from outside.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| With a fitted `max_steps`, a rate over a fixed number of steps went back from 0.0051 to 0.0075 | an unreleased fix took `max_steps` as a sign that all lengths were fitted | that guess is gone |
+| A rate over `len(loader)` ran at twice its speed | `own_steps` counted the old batches | the rate itself shows which count it needs |
+| From a checkpoint of 0.5.0, a fitted `LambdaLR` trained on at a rate of 0 | that recipe does not know the function | its value at the saved step is compared with the saved rate |
+| A late decay was refused when fitted | only a scheduler that had moved could be refitted | one with no step has no past to overrule, so the script's own stands |
+
+A checkpoint holds the last three rates, if the script wrote each and has read `own_steps`. After a resize it is first given the old count. If its rate then leaves the line through those,
+that one step takes the line's rate, and the count is converted. If the next rate is still off, the job is refused.
+
+That proves nothing while the rate is level, or warms up: two scripts can be alike up to the resize, and differ after it. They are refused before any step, until they pass `fitted_schedule`.
+Refusing all of them would have stopped sound scripts of 0.5.0, so it takes a sign that some length may follow the batch: a fitted `max_steps`, or a call of `len` on a loader.
+
+Still open, with a test that is expected to fail for the first: a rate that is written only now and then, whose `own_steps` looks like one for logs; a level one with neither sign; and a checkpoint of 0.5.0, which has no rates to go by.
+All count the old batches, as in 0.5.0, unless they pass that option.
+
+Cost: a sound script whose rate is level or rising at a resize may need the option. One step's rate is extrapolated. The time was not measured.
+
+Tests: `tests/pytorch/test_scripts_schedulers.py`.
