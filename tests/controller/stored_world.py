@@ -12,6 +12,7 @@ from cotune.controller.core.controller import Controller
 from cotune.controller.core.status import job_status
 from cotune.controller.core.work import Delete, Reserve, Seed
 from cotune.core.entries import Manifest
+from cotune.storage.checkpoints.wholeness import with_life
 from cotune.torch.checkpoint import snapshots
 from tests.controller.core.world import World, fleet_of
 from tests.storage.test_store import run
@@ -91,12 +92,13 @@ class StoredWorld(World):
         await self.rest()
         return runner
 
-    async def upload(self, name, generation, step, own_step=None):
+    async def upload(self, name, generation, step, own_step=None, life=None):
         """A snapshot that differs from every other."""
         progress = {"batches_seen": float(own_step or step), "loss_sum": float("nan")}
         weights = torch.tensor([next(self.tokens)])
         shards = snapshots.pack({"progress": progress, "parts": {"model": {"w": weights}}})
-        parts = shards, snapshots.bundle(step, {0: b"own"})
+        last = snapshots.bundle(step, {0: b"own"})
+        parts = shards, last if life is None else with_life(last, life)
         put = partial(self.store(name).put, generation, step)
         return Manifest(generation, step, tuple([await put(part) for part in parts]))
 

@@ -334,7 +334,11 @@ class Collector:
         wanted = (
             contents.snapshots.keys() - kept if thorough else filter(record.may_acknowledge, spared)
         )
-        strays = [await store.describe(each, contents.snapshots[each]) for each in sorted(wanted)]
+        strays = [
+            await store.describe(each, contents.snapshots[each], record.life if each[0] else 0)
+            for each in sorted(wanted)
+            if each[0] or not kept  # A fork's one seed has its source's life.
+        ]
         own_steps = await self._own_steps(store, record, findings.keys)
         findings = replace(findings, crossings=await self._crossings(job, record))
         return replace(findings, strays=tuple(filter(None, strays)), own_steps=own_steps)

@@ -89,6 +89,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     averages: bool = False
     # Only its first steps can show whether its script bears any rounding, so it opens as written.
     opens_as_written: bool = False
+    # To store nodes, which can then cap an upload that has to leave it. Workers of 0.5.0 do not.
+    names_its_pod: bool = False
     # Each `Doubt` that it has raised; and all that its owner's options do not overrule.
     doubts: tuple[str, ...] = ()
     heeded: tuple[str, ...] = ()
@@ -252,11 +254,12 @@ class FleetSpec(Struct, frozen=True):
     # Each store node's pod, if they are in several.
     store_node_pods: tuple[int, ...] = ()
 
-    def links_used(self, pods: Iterable[int]) -> set[int]:
+    def links_used(self, pods: Iterable[int], names_its_pod: bool = True) -> set[int]:
         """The pods whose links carry the rounds or the checkpoints of workers in these."""
         ends = set(pods)
         if self.store_node_pods:
             ends.update(() if ends <= near_pods(self.store_node_pods) else self.store_node_pods)
         elif self.store_pod is not None:
             ends.add(self.store_pod)
-        return ends if len(ends) > 1 else set()
+        may_stray = self.store_node_pods and not names_its_pod
+        return ends if len(ends) > 1 or may_stray else set()

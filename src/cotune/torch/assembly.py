@@ -135,6 +135,7 @@ def make_spec(
         offered=offered,
         default=limits.default,
         finite=is_finite,
+        names_its_pod=True,
         length=limits.length(*budget, learner.batches.per_epoch),
         gradient_bytes=gradients.local.nbytes * gradients.pod_shards,
         even_shares=bool(pod),

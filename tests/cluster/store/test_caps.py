@@ -4,9 +4,10 @@ import os
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from cotune.cluster import create_cluster, find_cluster
-from cotune.storage.checkpoints import hedging
+from cotune.storage.checkpoints import Store, hedging
 from tests.cluster.store.helping import in_process, store_of, synchronous, until
 from tests.cluster.store.test_placing import TWO_PODS, Counting
 
@@ -65,4 +66,19 @@ async def test_so_does_the_upload_of_a_fork_on_a_host_of_unknown_pod(tmp_path):
         await serving(nodes)
         began = time.monotonic()
         await store_of(cluster).put(1, 1, data := os.urandom(300_000))
+        assert len(data) / (time.monotonic() - began) < CAP
+
+
+@pytest.mark.parametrize("way", ["up", "down"])
+@synchronous
+async def test_so_does_a_ticket_from_before_its_pod_had_nodes(tmp_path, way):
+    async with in_process(cluster := capped(tmp_path, TWO_PODS, 1), (0, 1)) as nodes:
+        await serving(nodes)
+        for node in nodes.values():
+            node._membership.override([2, 3])
+        shard = await store_of(cluster, pod=0).put(1, 1, data := os.urandom(500_000))
+        access = cluster.ticket("job").store
+        old = replace(access, endpoints=access.endpoints[:2], pod=0, pods=())
+        store, began = Store(old, Counting(), pod=1), time.monotonic()
+        await (store.put(1, 2, data) if way == "up" else store.get(shard))
         assert len(data) / (time.monotonic() - began) < CAP

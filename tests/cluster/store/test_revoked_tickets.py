@@ -74,3 +74,15 @@ async def test_most_store_nodes_may_have_been_overridden_and_prove_nothing(tmp_p
     (register := Register(rig.cluster, pod[0])).current = True
     with pytest.raises(ConnectionError, match="too few"):
         await register.confirm("job:leaked")
+
+
+@pytest.mark.xfail(
+    strict=True, reason="journal/bugs/a-cut-off-node-takes-a-revoked-tickets-shards.md"
+)
+@synchronous
+async def test_a_node_that_cannot_know_of_a_revocation_takes_no_shard(tmp_path, monkeypatch):
+    monkeypatch.setattr(revoking, "_FRESH_S", 0)
+    async with store_that_hears(tmp_path, monkeypatch, news := [NOTHING]) as (cluster, _):
+        news.append(Unreachable("it is cut off"))
+        with pytest.raises(StoreError):
+            await store_of(cluster, patience=0).put(1, 2, b"after the revocation")

@@ -4,6 +4,7 @@ import asyncio
 import base64
 import contextlib
 import os
+from collections import Counter
 
 import aiohttp
 import pytest
@@ -12,8 +13,12 @@ from xxhash import xxh3_128_hexdigest
 
 from cotune.cluster.store import s3_port, s3_requests
 from cotune.cluster.store.disk import Disk
+from cotune.cluster.store.node import StoreNode
+from cotune.cluster.store.transfers import Transfers
 from cotune.storage.checkpoints.backend import Upload
 from cotune.storage.checkpoints.failures import Failure, Final
+from cotune.storage.checkpoints.hedging import Progress
+from cotune.storage.checkpoints.nodes.messages import List, Object, Priority, Put
 from cotune.transport.certificates import context
 from rigs.cluster import Rig
 from tests.cluster.store.helping import (
@@ -199,3 +204,40 @@ async def test_the_same_bytes_put_again_outrank_a_failed_put_that_turns_up_later
     between = f"{int(first.stamp, 16) + 1:016x}"
     await nodes.put(Upload("again", b"failed", xxh3_128_hexdigest(b"failed"), stamp=between))
     assert await s3(cluster, "GET", "again") == (200, b"mine")
+
+
+@synchronous
+async def test_a_key_that_is_put_again_on_other_nodes_is_never_absent(tmp_path, monkeypatch):
+    async with healed(tmp_path, count=4) as (cluster, nodes):
+        backend, lists = store_of(cluster)._backend, StoreNode._serve
+        members, digest = cluster.store_members, xxh3_128_hexdigest(b"notes")
+        versions = [
+            Object(backend._bucket, "notes", f"{number:016x}", 5, digest) for number in (1, 2, 3)
+        ]
+
+        async def put(version):
+            for number in ((0, 1), (2, 3))[version % 2]:
+                request = Put(number, versions[version], Priority.UPLOAD)
+                await backend.send(members[number], request, b"notes", Progress())
+            for node in nodes.values() if version else ():
+                await node._disk.delete({versions[version - 1].id: 1})
+
+        asked, puts = Counter(), {}
+
+        async def overtaken(node, wire, caller, request, activity):
+            """Each of two listings reaches the new holders before a put, and the old after it."""
+            if not isinstance(request, List):
+                return await lists(node, wire, caller, request, activity)
+            number, held = node._number, asked[node._number]
+            if held < 2 and number // 2 == held:
+                await until(lambda: all(asked[it] > held for it in nodes if it // 2 != held))
+                puts[held] = puts.get(held) or asyncio.create_task(put(held + 1))
+                await puts[held]
+            asked[number] += 1
+            return await lists(node, wire, caller, request, activity)
+
+        monkeypatch.setattr(Transfers, "copy", lambda *_: asyncio.Event().wait())
+        await put(0)
+        monkeypatch.setattr(StoreNode, "_serve", overtaken)
+        assert await s3(cluster, "GET", "notes") == (200, b"notes")
+        assert len(puts) == 2

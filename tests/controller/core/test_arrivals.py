@@ -1,6 +1,7 @@
 """Who is booked on a capped link, and how room is made there."""
 
 import pytest
+from msgspec.structs import replace
 
 from cotune.core.jobs import FleetSpec
 from cotune.tuning.policies import make_policy
@@ -53,3 +54,21 @@ def test_room_is_made_for_a_joiner_while_its_job_trains_on():
         assert job.lead.unbooked_pods == {1}
     run(world, 5)
     assert not job.lead.unbooked_pods and ceilings(other) == [50]
+
+
+def test_a_job_that_waits_for_a_link_is_not_cut_while_it_sends_nothing_there():
+    world = World(fleet_of(cap=100))
+    _, job = world.start("other"), world.start(pod_sizes={0: 2})
+    job.do(job.lead.ask_for_links(world.now, {0, 1}))
+    for _ in range(10):
+        run(world, 1)
+        assert ceilings(job) == [CAPACITY]
+
+
+@pytest.mark.parametrize(("is_new", "due"), [(False, [50, 50]), (True, [100, CAPACITY])])
+def test_a_job_whose_uploads_no_store_node_could_cap_keeps_its_share(is_new, due):
+    world = World(replace(fleet_of(cap=100), store_node_pods=(0, 0, 1, 1)))
+    told = {"names_its_pod": True} if is_new else {}
+    jobs = world.start("wide"), world.submit("narrow", pod_sizes={0: 2}, **told)
+    run(world, 6)
+    assert ceilings(*jobs) == due

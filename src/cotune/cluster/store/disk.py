@@ -129,6 +129,10 @@ class Disk:
         still = (it for it in theirs if it.key.startswith(prefix) and it.id not in self.deleted)
         return [*self.in_bucket(bucket, prefix), *still]
 
+    def lately_deleted(self, bucket: str, prefix: str) -> list[Object]:
+        theirs = (each for _, each in self._lately_given_up() if each.bucket == bucket)
+        return [it for it in theirs if it.key.startswith(prefix) and it.id in self.deleted]
+
     def _lately_given_up(self) -> deque[tuple[float, Object]]:
         while self._given_up and self._given_up[0][0] < time.monotonic() - _LONGEST_LISTING_S:
             self._given_up.popleft()
@@ -270,6 +274,7 @@ class Disk:
         new = {its: at for its, at in tombstones.items() if its not in self.deleted}
         self.deleted |= new
         doomed = [each for its in new if (each := self.held.get(its) or self.damaged.get(its))]
+        self._lately_given_up().extend((time.monotonic(), each) for each in doomed)
         for its in new:
             self._forget(its)
             self.damaged.pop(its, None)

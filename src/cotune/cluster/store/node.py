@@ -170,7 +170,9 @@ class StoreNode:
                 listed = self._disk.listed(bucket, prefix)
                 doubts = self._peers.is_healed, migration.is_under_way
                 deleted = frozenset(its for its in request.suspects if its in self._disk.deleted)
-                return Listing(self._peers.directory, listed, *doubts, deleted)
+                is_asked = request.with_lately_deleted
+                lately = self._disk.lately_deleted(bucket, prefix) if is_asked else []
+                return Listing(self._peers.directory, listed, *doubts, deleted, lately)
             case Put(object=described):
                 is_record = f"/{RECORDS}/" in described.key and described.size <= _MAX_RECORD_BYTES
                 await transfers.put(wire, request, activity, is_record and caller == KEEPER)

@@ -47,7 +47,7 @@ class Links:
     has committed under a lower one, so at no moment do the ceilings in force exceed the cap."""
 
     def __init__(self, fleet: FleetSpec) -> None:
-        self._links_used, self._store_pod = fleet.links_used, fleet.store_pod
+        self._fleet, self._store_pod = fleet, fleet.store_pod
         self.specs = {link.pod: link for link in fleet.links}
         self.caps = {link.pod: link.fleet_cap for link in fleet.links if link.fleet_cap is not None}
         self.sampled_at = {link.pod: -inf for link in fleet.links if link.monitored}
@@ -62,7 +62,7 @@ class Links:
 
     def count(self, job: Job) -> None:
         """Call whenever a job may have come to hold more. What it gives up can wait a recount."""
-        asked = self._links_used(job.request.spec.pod_sizes) if job.request else self._wanted(job)
+        asked = self._links_used(job.request.spec) if job.request else self._wanted(job)
         held = self._held(job)
         for pod, use in self._use.items():
             use.forget(job)
@@ -85,12 +85,12 @@ class Links:
         return max(newest + stranded, job.granted * rations.share / rations.due)
 
     def pods_booked(self, job: Job) -> set[int]:
-        pods = self._held(job).union(*(self._used(it.pods) for it in job.rations.silent))
-        return {pod for pod in pods if self.booked(job, pod)}
+        silent = (self._used(job.latest.spec, it.pods) for it in job.rations.silent)
+        return {pod for pod in self._held(job).union(*silent) if self.booked(job, pod)}
 
     def stranded(self, job: Job, pod: int) -> float:
-        silent = job.rations.silent
-        return sum(it.ceiling * it.share for it in silent if pod in self._used(it.pods))
+        silent, spec = job.rations.silent, job.latest.spec
+        return sum(it.ceiling * it.share for it in silent if pod in self._used(spec, it.pods))
 
     def capacity(self, spec: JobSpec) -> float:
         known = [self.specs[pod].capacity for pod in spec.pod_sizes if pod in self.specs]
@@ -111,7 +111,7 @@ class Links:
         if isfinite(least) and not grant.ceiling >= least:
             grant = replace(grant, ceiling=least)
         held = job.newest.grant.ceiling if job.newest else 0.0
-        if job.newest and any(self.is_stale(now, pod) for pod in self._used(spec.pod_sizes)):
+        if job.newest and any(self.is_stale(now, pod) for pod in self._used(spec, spec.pod_sizes)):
             grant = grant.lowered(_covering(job.newest.grant, stranded))
         kept = held if self._stays(job, spec) or not job.request else 0.0
         room = self.room(job, spec)
@@ -151,7 +151,7 @@ class Links:
             return True
         if not request.live and now < job.leaderless_until:
             return True
-        uploads = self._links_used(spec.pod_sizes) != spec.pod_sizes.keys()
+        uploads = self._links_used(spec) != spec.pod_sizes.keys()
         return request.unheard_pods + uploads > 1 and job.holders.waited_s(now) < HOLDING_BACK_S
 
     def unnoticed_exit_s(self, job: Job) -> float:
@@ -203,7 +203,8 @@ class Links:
                 share = self._share(pod)
                 for job in use.sharing:
                     fair = share + self.stranded(job, pod)
-                    if job.changeable and job.granted > fair * (1 + _ROUNDING):
+                    is_over = job.changeable and job.granted > fair * (1 + _ROUNDING)
+                    if is_over and pod not in self._wanted(job):
                         cuts[job] = min(fair, cuts.get(job, inf))
         return cuts
 
@@ -214,19 +215,23 @@ class Links:
         """The further capped links that it would use with the workers that wait to join it."""
         if not (job.joining and job.in_touch and job.holds_share and (spec := job.latest.spec)):
             return set()
-        used = self._links_used({*spec.pod_sizes, *job.joining})
+        used = self._fleet.links_used({*spec.pod_sizes, *job.joining})
         return (used - self._held(job)) & self.caps.keys()
 
-    def _used(self, pods: Collection[int]) -> set[int]:
+    def _links_used(self, spec: JobSpec) -> set[int]:
+        return self._fleet.links_used(spec.pod_sizes, spec.names_its_pod)
+
+    def _used(self, spec: JobSpec | None, pods: Collection[int]) -> set[int]:
         """A job's own links, and the store's if that is capped."""
-        return {pod for pod in self._links_used(pods) if pod in pods or pod in self.caps}
+        used = self._fleet.links_used(pods, bool(spec and spec.names_its_pod))
+        return {pod for pod in used if pod in pods or pod in self.caps}
 
     def _capped(self, spec: JobSpec) -> set[int]:
-        return self._links_used(spec.pod_sizes) & self.caps.keys()
+        return self._links_used(spec) & self.caps.keys()
 
     def _held(self, job: Job) -> set[int]:
         spec = job.latest.spec
-        return self._used(spec.pod_sizes) if spec and job.holds_share else set()
+        return self._used(spec, spec.pod_sizes) if spec and job.holds_share else set()
 
     def _stays(self, job: Job, spec: JobSpec) -> bool:
         """What is booked for it now covers a new generation."""
@@ -246,7 +251,7 @@ class Links:
         """On any link of a launch. Without a cap, its ceiling stays level with theirs."""
         if not (job.rations.silent and self._capped(spec)):
             return 0.0
-        return max(self.stranded(job, pod) for pod in self._used(spec.pod_sizes))
+        return max(self.stranded(job, pod) for pod in self._used(spec, spec.pod_sizes))
 
     def _leaves_too_much(self, job: Job) -> bool:
         spec, left = job.latest.spec, job.newest.grant.stranded if job.newest else 0.0

@@ -93,6 +93,7 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
             name=self.name,
             offered=offered,
             default=default,
+            names_its_pod=True,
             gradient_bytes=self.stand_in.gradient_bytes,
             costs=rung_costs(self.stand_in, rungs) if self.workers > 1 else (),
             cores=coding_cores(self.stand_in),

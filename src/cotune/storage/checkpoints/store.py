@@ -182,12 +182,14 @@ class Store:
 
         return await self._patiently("list checkpoints", attempt, patient)
 
-    async def describe(self, position: Position, keys: Iterable[str]) -> Manifest | None:
-        """The manifest of a snapshot that no record names. None unless it is whole."""
+    async def describe(
+        self, position: Position, keys: Iterable[str], life: int = 0
+    ) -> Manifest | None:
+        """The manifest of a snapshot that no record names. None unless whole, and this job's."""
         by_digest = {digest: key for key, digest in hashed(keys).items()}  # Trials leave twins.
         for _ in range(_READS_OF_A_STRAY):
             try:
-                if not (shards := await whole_shards(hashed(by_digest.values()), self._read)):
+                if not (shards := await whole_shards(hashed(by_digest.values()), self._read, life)):
                     return None
                 return Manifest(*position, shards, own_step=await self.own_step(shards[0]))
             except StoreError:
@@ -212,7 +214,7 @@ class Store:
         await self.delete((seen or await self.contents()).keys)
 
     async def require_empty(self) -> None:
-        """A snapshot does not say whose it is, so it would pass for a later job's of this name."""
+        """A snapshot of 0.5.0 does not say whose it is, so would pass for a later job's."""
 
         async def attempt() -> None:
             if not await self._backend.is_empty(self._folder):

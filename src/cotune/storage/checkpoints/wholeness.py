@@ -6,13 +6,13 @@ A job can write anything in its bucket, so each read is bounded, and only what i
 import asyncio
 import re
 from collections.abc import Awaitable, Callable, Iterable, Mapping
-from typing import Annotated, Any, NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 from msgspec import Meta, Raw, Struct
 
 from cotune.core.entries import Shard
-from cotune.storage.checkpoints.weights import HEADER, LAYOUT, OWN
+from cotune.storage.checkpoints.weights import ALIGNMENT, HEADER, LAYOUT, OWN
 
 # Bytes `start` to `stop` of an object.
 Reader = Callable[[str, int, int], Awaitable[bytes]]
@@ -20,6 +20,9 @@ Reader = Callable[[str, int, int], Awaitable[bytes]]
 # A streaming pod's shard names its tensors from `pod/STEP/POD` on. The state counts such shards.
 POD, POD_SHARDS = "pod/", "pod shards"
 
+# In the last shard's metadata. A deleted job's snapshot can come back with a store node.
+_LIFE = "life"
+_NOTES = "__metadata__"
 _LENGTH_BYTES = 8
 # Enough for 100,000 tensors in a shard.
 _MAX_LAYOUT_BYTES = 16_000_000
@@ -52,6 +55,7 @@ class _Layout(NamedTuple):
     size: int
     # The same in all shards that fit together, if they say.
     fit: str | None
+    life: int | None
 
 
 def pod_of(names: Iterable[str]) -> tuple[int, int] | None:
@@ -60,8 +64,22 @@ def pod_of(names: Iterable[str]) -> tuple[int, int] | None:
     return (int(found[1]), int(found[2])) if found else None
 
 
-async def whole_shards(digests: Mapping[str, str], read: Reader) -> tuple[Shard, ...] | None:
-    """None if some shards are missing or do not fit, or they are not from `cotune.torch`."""
+def with_life(last_shard: bytes, life: int) -> bytes:
+    """One that is not from `cotune.torch` stays as it is, since only a record can name it."""
+    start = _LENGTH_BYTES + int.from_bytes(last_shard[:_LENGTH_BYTES], "little")
+    try:
+        named = msgspec.json.decode(last_shard[_LENGTH_BYTES:start], type=dict[str, Raw])
+    except _MALFORMED:
+        return last_shard
+    text = msgspec.json.encode(named | {_NOTES: {_LIFE: str(life)}})
+    text += b" " * (-(_LENGTH_BYTES + len(text)) % ALIGNMENT)
+    return b"".join([len(text).to_bytes(_LENGTH_BYTES, "little"), text, last_shard[start:]])
+
+
+async def whole_shards(
+    digests: Mapping[str, str], read: Reader, life: int = 0
+) -> tuple[Shard, ...] | None:
+    """None if some are missing, do not fit, are of an earlier life, or not from `cotune.torch`."""
 
     async def read_layout(key: str) -> _Layout:
         async with turn:
@@ -74,7 +92,7 @@ async def whole_shards(digests: Mapping[str, str], read: Reader) -> tuple[Shard,
     of_pods: dict[int, list[Shard]] = {}
     try:
         layouts = dict(zip(digests, await asyncio.gather(*map(read_layout, digests)), strict=True))
-        for key, (spans, size, _) in layouts.items():
+        for key, (spans, size, *_) in layouts.items():
             is_own = spans and all(name.startswith(OWN) for name in spans)
             kind = first if HEADER in spans else own if is_own else shared
             if place := pod_of(spans):
@@ -88,6 +106,7 @@ async def whole_shards(digests: Mapping[str, str], read: Reader) -> tuple[Shard,
     # In format 1 no rank had a part of its own.
     is_whole = (1 + len(shared), len(own)) == (header.shards, int(header.format != 1))
     is_whole &= len(of_pods) == pods
+    is_whole &= all(each.life is None or each.life >= life for each in layouts.values())
     shared += (shards[0] for _, shards in sorted(of_pods.items()))
     fits = {layout.fit for layout in layouts.values()} - {None}
     return (headed, *shared, *own) if is_whole and len(fits) < 2 else None
@@ -108,13 +127,13 @@ async def _layout(key: str, read: Reader) -> _Layout:
     start = _LENGTH_BYTES + int.from_bytes(await read(key, 0, _LENGTH_BYTES), "little")
     text = await _read_at_most(_MAX_LAYOUT_BYTES, key, (_LENGTH_BYTES, start), read)
     named = msgspec.json.decode(text, type=dict[str, Raw])
-    notes: Any = msgspec.json.decode(named.pop("__metadata__", b"{}"), type=dict[str, str] | None)
+    notes = msgspec.json.decode(named.pop(_NOTES, b"{}"), type=dict[str, str] | None) or {}
     spans = {}
     for name, described in named.items():
         begin, end = msgspec.json.decode(described, type=_Tensor).data_offsets
         spans[name] = start + begin, start + end
     size = max((end for _, end in spans.values()), default=start)
-    return _Layout(spans, size, (notes or {}).get(LAYOUT))
+    return _Layout(spans, size, notes.get(LAYOUT), int(notes[_LIFE]) if _LIFE in notes else None)
 
 
 async def _header(key: str, layout: _Layout, read: Reader) -> _Header:

@@ -12,6 +12,7 @@ from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
 from cotune.core.entries import Shard
 from cotune.storage.checkpoints import Pacer, Store
+from cotune.storage.checkpoints.wholeness import with_life
 from cotune.worker.context import Context
 from cotune.worker.core.handover import mirror_of, uploaders
 from cotune.worker.core.round import TALLY_TYPE
@@ -49,7 +50,7 @@ class Shards:
         parts: SavedParts,
     ) -> None:
         self._participants, self._checkpoint = plan.ranks, start.checkpoint
-        self._is_apart = start.is_apart
+        self._is_apart, self._life = start.is_apart, start.life
         self._saved_parts: bytes | None = None
         self._placement, self._trainer = context.placement, context.trainer
         self._pacer, self.uploader = pacer, uploader
@@ -232,8 +233,8 @@ class Shards:
         self._gathered = {newest: parts}
         is_news, parts[part.rank] = part.rank not in parts, zlib.decompress(part.content)
         if is_news and len(parts) == len(self._participants):
-            last, own_step = self._trainer.bundle_all(parts | of_absent), self._trainer.own_step
-            self.uploader.add(newest, {self._trainer.shards - 1: last}, own_step)
+            last = with_life(self._trainer.bundle_all(parts | of_absent), self._life)
+            self.uploader.add(newest, {self._trainer.shards - 1: last}, self._trainer.own_step)
 
     def close(self) -> None:
         self.uploader.leave()

@@ -164,7 +164,7 @@ class Nodes:
         )
 
     async def names(self, prefix: str) -> tuple[list[str], str]:
-        objects, doubt = await self._objects(prefix)
+        objects, _, doubt = await self._objects(prefix)
         return sorted({each.key for each in objects}), doubt
 
     async def is_empty(self, prefix: str) -> bool:
@@ -206,18 +206,22 @@ class Nodes:
 
     async def current(self, prefix: str) -> list[Object]:
         """All that are acknowledged, and none that a node only lists as it missed a deletion."""
-        listed, _ = await self._objects(prefix)
-        ids, seen, gone = [each.id for each in listed], set[Object](), set[Object]()
+        listed, deleted_before, _ = await self._objects(prefix, ())
+        ids, gone = [each.id for each in listed], set[Object]()
         for start in range(0, len(ids) or 1, _IDS_AT_ONCE):
-            seen, doubt = await self._objects(prefix, ids[start : start + _IDS_AT_ONCE])
+            seen, deleted, doubt = await self._objects(prefix, ids[start : start + _IDS_AT_ONCE])
             if doubt:
                 raise Failure(doubt)
             gone |= listed - seen
-        return list(seen - gone)
+        found = list(seen - gone)
+        # What replaced one of these may lie on nodes that had answered already.
+        for key in {it.key for it in deleted - deleted_before}.difference(it.key for it in found):
+            found += (each for each in await self.current(key) if each.key == key)
+        return found
 
     async def delete(self, keys: Collection[str], is_always_confirmed: bool = False) -> None:
         """If it `is_always_confirmed`, one pod cannot say that a key is gone already."""
-        doomed, (listed, doubt) = set(keys), await self._objects("")
+        doomed, (listed, _, doubt) = set(keys), await self._objects("")
         objects = [each for each in listed if each.key in doomed]
         if doubt and is_always_confirmed:
             raise Failure(doubt)
@@ -242,18 +246,20 @@ class Nodes:
                 raise tries.failure()
 
     async def _objects(
-        self, prefix: str, suspects: Collection[bytes] = ()
-    ) -> tuple[set[Object], str]:
-        """Also says why some may be missing, if any may."""
-        tries = await self._round()
-        request = partial(messages.List, bucket=self._bucket, suspects=list(suspects))
+        self, prefix: str, suspects: Collection[bytes] | None = None
+    ) -> tuple[set[Object], set[Object], str]:
+        """Then, if any may be `suspects`, those just deleted; and why some may be missing."""
+        tries, asked = await self._round(), list(suspects or ())
+
+        def request(node: int) -> messages.List:
+            return messages.List(node, self._bucket, prefix, False, asked, suspects is not None)
 
         def shows_all(answers: dict[int, Listing]) -> bool:
             unhealed = [number for number, each in answers.items() if not each.is_healed]
             told = [each.directory for each in answers.values()]
             return bool(told) and _agreed(told).shows_all(answers, unhealed)
 
-        answers = await self._ask_all(tries, partial(request, prefix=prefix), Listing, shows_all)
+        answers = await self._ask_all(tries, request, Listing, shows_all)
         if not answers:
             raise tries.failure()
         members = merged(
@@ -268,7 +274,8 @@ class Nodes:
             doubt = "the store is still moving the checkpoints of an earlier release"
         listed = {each for answer in answers.values() for each in answer.objects}
         deleted = {its for answer in answers.values() for its in answer.deleted}
-        return {each for each in listed if not deleted or each.id not in deleted}, doubt
+        lately = {each for answer in answers.values() for each in answer.lately_deleted}
+        return {each for each in listed if not deleted or each.id not in deleted}, lately, doubt
 
     async def send(
         self, node: Member, request: messages.Put, data: Blob, progress: Progress
@@ -297,7 +304,8 @@ class Nodes:
         """A capped link lies between them, and jobs book none for a pod that has its own nodes."""
         capped = self._known.directory.capped
         is_capped = bool(capped if self.pod == ELSEWHERE else capped & {self.pod, node.pod})
-        is_booked = self._pacer and self.pod not in near_pods(self._access.pods)
+        today = tuple(each.pod for each in self._known.directory.present)  # A ticket may be old.
+        is_booked = self._pacer and self.pod not in near_pods(self._access.pods) | near_pods(today)
         return is_capped and not is_booked and node.may_meet_tenants(self.pod)
 
     def _object(self, upload: Upload) -> Object:
@@ -338,6 +346,7 @@ class Nodes:
 
         async def get(node: Member, progress: Progress) -> memoryview:
             pacer, wanted = self._pacer_to(node, progress), (self._bucket, key, start, stop, digest)
+            pacer = None if self.lacks_booking(node) else pacer  # Then the node keeps to its cap.
             way = node.may_meet_tenants(self.pod), pacer.floor if pacer else None
             request = messages.Get(node.number, *wanted, *way, self.pod)
             return await self._caller.get(node, request, allocate, progress, pacer)

@@ -108,6 +108,7 @@ class List(Request):
     only_held: bool = False
     # The IDs of objects that others have listed, and that it may know to be deleted.
     suspects: list[bytes] = []
+    with_lately_deleted: bool = False
 
 
 class Delete(Request):
@@ -144,6 +145,7 @@ class Listing(Struct, tag=True):
     is_migrating: bool = False
     # Of the suspects.
     deleted: frozenset[bytes] = frozenset()
+    lately_deleted: list[Object] = []
 
 
 class Deleted(Failure):
