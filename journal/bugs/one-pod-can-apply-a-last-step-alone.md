@@ -18,4 +18,9 @@ A script's objects no longer miss such a step. A job with `state` [keeps only st
 
 Tests: `test_a_worker_with_state_applies_each_step_that_the_job_keeps` and `test_a_step_that_one_pod_applied_alone_is_not_kept`. `test_a_step_that_one_side_of_a_partition_applied_is_not_done_again` is expected to fail.
 
-It is K9 of the later list. The audit [met it again](the-audit-excused-any-pause.md), where a pod applied such a step four seconds late, once a firewall's resets had ended. Nothing more was tried.
+It is K9 of the later list. The audit [met it again](the-audit-excused-any-pause.md), where a pod applied such a step four seconds late, once a firewall's resets had ended.
+
+Simulation shows that too. A fourth way was built for it: a worker that has lost touch with its lead asks before it applies a step, as after a pause. It was removed.
+It stopped none of the late steps, as the pod that was cut off had the lead, and it dropped steps that the others could have kept when a lead hung up. A late step leaves no more trace in the job than one that was applied just before the cut.
+
+Jobs with `state`, to which such a step can cost far more, [now wait for each other](pods-can-stash-different-steps.md). For the rest, a round trip in every step would cost more than the one step that it saves.

@@ -1,6 +1,6 @@
 # Pods can stash different steps
 
-Ids: none. State: fixed, but open for a job with `state`.
+Ids: none. State: fixed; for a job with `state`, only if the cut does not begin within a round trip of a step's end.
 
 A model found it with the explorer, at seed 4400283, and another in live training. A one-way cut leaves one streaming pod a step ahead of the other. All workers then get a signal before the cut heals, and each pod stashes the step that it holds.
 A relaunch needed the same step from every pod, so it went back to the checkpoint. So it did if only some pods had finished a settling. No acknowledged checkpoint was lost.
@@ -21,9 +21,24 @@ It also refused a lagging stash of a summed step, which a pod leaves if the cut 
 
 A pod used to stash nothing if it had no unsaved step, so the one step by which another was ahead was done again. It now also stashes if it has only sent its part of the next.
 
-A rank's `state` of the later step exists only where the script has seen that step end, so a job with `state` still goes back. Its lagging pod would have to take the step again alone, which was not built.
+A rank's `state` of the later step exists only where the script has seen that step end, so such a job cannot catch up. Its ranks now wait for each other before they apply a step (`worker/core/barrier.py`).
+Before, any cut between the quickest pod's vote and the slowest's parted them, and so did every one-way cut. The barrier has two passes, so that a one-way cut too must fall within them.
+
+| simulated, two pods of two | went back, of 120 cuts with a signal | a step, with up to 50 ms on every link |
+| --- | --- | --- |
+| summed in one trip | 88, now 0 | 0.39 s, now 0.54 |
+| summed in two | 42, now 0 | 0.43 s, now 0.58 |
+| streamed | 93, now 0 | 0.43 s, now 0.58 |
+
+The last message of the barrier can still be lost. These would close that gap, and were thought through but not built:
+
+| option | why not |
+| --- | --- |
+| each rank keeps the step before whole | it copies and hashes all `state` in every step, and a streaming pod's weights and optimizer too |
+| the lagging ranks take the step again alone, in the relaunch | a script with a collective in its step would hang at every launch |
+| a rank in doubt stashes, applies the step, and stashes again | a stash aborts the script's `commit`, so the step can no longer be applied |
 
 The manual of 0.4.0 promised that a step is only stashed if the store is at fault. That cannot hold now, as 0.4.0 kept the promise by saving without a silent pod's or rank's state. In simulation, with one of four workers
 away and its pod's other worker there, a step was acknowledged within 4.4 s of the signal after a pause or cut, and within 22 s after a hang.
 
-Tests: `tests/pytorch/test_lagging_stashes.py` and `test_a_signal_in_a_one_way_cut_costs_no_step`, whose case with `state` is expected to fail.
+Tests: `tests/pytorch/test_lagging_stashes.py` and `test_a_signal_in_a_one_way_cut_costs_no_step`. For `state`, `tests/lab/explorer/test_lone_steps.py`, whose last is expected to fail.

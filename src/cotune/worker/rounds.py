@@ -17,6 +17,7 @@ from cotune.core.labels import Label
 from cotune.history.events import GrantHeard, RoundAborted
 from cotune.transport.mesh import SILENT_TICKS, TICK_S
 from cotune.worker.context import Context
+from cotune.worker.core.barrier import PASSES, Barrier
 from cotune.worker.core.crossing import Parcel
 from cotune.worker.core.halting import Halting
 from cotune.worker.core.own_parts import OwnParts
@@ -24,6 +25,7 @@ from cotune.worker.core.reach import Reach
 from cotune.worker.core.round import TALLY_TYPE, Decide, Obey, Send, Work
 from cotune.worker.core.round_messages import (
     Aborted,
+    Arrived,
     Committed,
     Cut,
     Halted,
@@ -112,7 +114,8 @@ class Rounds:
         self._loop = asyncio.get_running_loop()
         self.clock = self._loop.time
         self._closed = self._holds_back = self._has_lapsed = False
-        # Set at any news of a halt, or of a link that is down.
+        self._barrier = Barrier(())
+        # Set at any news of that, of a halt, or of a link that is down.
         self._news = asyncio.Event()
         # The share of each grant that is this launch's.
         self.ration = 1.0
@@ -142,6 +145,7 @@ class Rounds:
         self.machine = Machine(plan, rank, self._send)
         self._neighbours = children if parent is None else (parent, *children)
         self.halting = Halting(self._neighbours, self.stamp.step)
+        self._barrier = Barrier(self._neighbours)
         self._reach, self._unmade = Reach(plan, rank), plan.peers(rank)
         self._overdue = self._loop.call_later(SILENT_TICKS * TICK_S, self._on_overdue)
         self.exchange.join(start.configuration.generation, plan, start.addresses)
@@ -168,7 +172,7 @@ class Rounds:
     @property
     def is_waiting(self) -> bool:
         """For other workers."""
-        has_voted = self._verdict and not self._verdict.done()
+        has_voted = (self._verdict and not self._verdict.done()) or not self._barrier.is_open
         # An attempt listens for other pods before the script has done its part.
         return bool(has_voted or (self._overdue and not self._spec and self.parcels.is_awaited))
 
@@ -232,6 +236,11 @@ class Rounds:
         if not self.halting.vote(self.stamp.step):
             await self._loop.create_future()
 
+    async def all_can_apply(self) -> None:
+        for _ in range(PASSES):
+            self._perform([*self._barrier.arrive()])
+            await self.until(lambda: self._barrier.is_open)
+
     def halt(self) -> None:
         self._spread(self.halting.halt())
 
@@ -239,7 +248,7 @@ class Rounds:
         self._spread(self.halting.note_applied(step))
 
     async def until(self, is_so: Callable[[], object]) -> None:
-        """For a condition on `halting` and `down`."""
+        """For a condition on `halting`, `down` or the barrier."""
         while not is_so():
             self._news.clear()
             await self._news.wait()
@@ -267,6 +276,8 @@ class Rounds:
                     self.worry()
                 case Halted():
                     self._spread(self.halting.receive(peer, decoded))
+                case Arrived():
+                    self._spread(self._barrier.receive(peer, decoded))
                 case LinksDown():
                     self._spread(self._reach.receive(peer, decoded))
                 case _:
@@ -313,6 +324,7 @@ class Rounds:
         self.machine.relink(peer)
         self._perform([*self._reach.link(peer), *self._parts.relink(peer)])
         self._perform([*self._pair.relink(peer), *self.halting.relink(peer)])
+        self._perform([*self._barrier.relink(peer)])
 
     def on_trouble(self, stamp: Stamp, peer: int, why: str) -> None:
         phase = "exchanging" if self._voter else "ready" if self._ballot else "computing"

@@ -286,6 +286,8 @@ class Generation:
             step = await summed_step(
                 self._context, rounds, self._plan, assignment, orders, self._digest
             )
+        if self._context.has_rank_state:  # Ranks that end a step apart would send the job back.
+            await rounds.all_can_apply()
         await self._stands()
         committed = self._clock()
         async with self._applying:

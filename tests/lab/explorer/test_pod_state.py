@@ -80,10 +80,7 @@ def test_a_pods_stash_may_lack_one_landing_or_a_settling_but_no_more(ahead, has_
     assert (held.stashed and held.lagging(held.stashed.position)) == lagging
 
 
-WITH_STATE = pytest.mark.xfail(strict=True, reason="journal/bugs/pods-can-stash-different-steps.md")
-
-
-@pytest.mark.parametrize("has_rank_state", [False, pytest.param(True, marks=WITH_STATE)])
+@pytest.mark.parametrize("has_rank_state", [False, True])
 def test_a_signal_in_a_one_way_cut_costs_no_step(monkeypatch, has_rank_state):
     world = unsaved(monkeypatch)
     world.has_rank_state, blocks = has_rank_state, world.between({0, 1}, {2, 3})
@@ -91,7 +88,8 @@ def test_a_signal_in_a_one_way_cut_costs_no_step(monkeypatch, has_rank_state):
     pre_empt_all(world, 6)
     world.at(40, world.network.heal, blocks)
     finish(world)
-    assert not given_up(world) and world.transitions["took up a stash that lagged"] == 2
+    lagged = world.transitions["took up a stash that lagged"]
+    assert not given_up(world) and lagged == (0 if has_rank_state else 2)
 
 
 def test_a_stash_of_a_summed_step_may_lack_the_first_streamed_one():

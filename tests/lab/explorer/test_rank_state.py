@@ -8,9 +8,8 @@ import pytest
 from cotune.core.entries import GivenUp
 from cotune.history.events import GenerationEntered, RoundApplied
 from cotune.worker.context import Context
-from cotune.worker.membership.job_lead import JobLead
 from rigs.explorer.network import CONTROLLER, STORE
-from rigs.explorer.rank_state import judge_rank_state
+from rigs.explorer.rank_state import StatefulModel, judge_rank_state
 from rigs.explorer.schedule import Faults, explore
 from tests.lab.explorer.test_stories import cut_off, entered, finish, no_trials  # noqa: F401
 from tests.lab.explorer.test_ways_out import given_up, kill_all, pause, unsaved, when
@@ -113,14 +112,14 @@ def test_a_step_that_one_pod_applied_alone_is_not_kept(monkeypatch):
     world = stateful()
     world.pods, world.network.latency, world.values = [0, 1], 0.05, 24_000_000
 
-    def decide(lead, vote, decide=JobLead.decide):
-        if (vote.stamp.generation, vote.stamp.step) == (1, 10):
+    def apply(model, commit, apply=StatefulModel.apply):
+        if (model.configuration.generation, model.state.step) == (1, 9):
             world.network.cut(blocks := lambda *ends: {*ends} == {0, 1})
             world.at(30, world.network.heal, blocks)
             Faults(world).pre_empt_all()
-        return decide(lead, vote)
+        return apply(model, commit)
 
-    monkeypatch.setattr(JobLead, "decide", decide)
+    monkeypatch.setattr(StatefulModel, "apply", apply)
     finish(world)
     assert sorted(it.model.state.step for it in world.workers[:2]) == [9, 10]
     assert entered(world) == [0, 0] and given_up(world)[0].cause == "rank-state"

@@ -165,8 +165,14 @@ class Halted(Message, frozen=True):
     applied: int
 
 
+class Arrived(Message, frozen=True):
+    """All on the sender's side of the tree have come to the `Barrier` so often."""
+
+    times: int
+
+
 _OfRounds = Ready | Objection | Committed | Aborted | InPod | Cut
-TreeMessage = _OfRounds | Worry | LinksDown | OwnPart | Note | Halted
+TreeMessage = _OfRounds | Worry | LinksDown | OwnPart | Note | Halted | Arrived
 
 
 # At a worker's door.
