@@ -69,6 +69,9 @@ class Holding:
         self._hashed, self._jobs_digest = Hashed(learner.gradients.parameters), 0
         # What has changed since the last commit, though there is no copy of it.
         self._lost = ""
+        # A trainer's, since the last commit; and which of them is under way, counted from 1.
+        self._before_hooks: list[Copies] = []
+        self.moment = 0
         # The parts that hold themselves back.
         self.frozen: list[str] = []
         learner.state.wrap_parts(self._wrap)
@@ -109,10 +112,28 @@ class Holding:
     @contextmanager
     def over(self, copies: Copies) -> Iterator[None]:
         """If the script raises in here, all stays held for the save that follows."""
-        before = self._holds()
+        before, outer = self._holds(), self.moment
         self.hold(copies)
+        if not outer:
+            self._note_moment()
         yield
-        self._held = before
+        self._held, self.moment = before, outer
+
+    def _note_moment(self) -> None:
+        """Without the weights, on which all ranks must agree anyway."""
+        held = self._held
+        names = (name for name in self.frozen if held.weights and name not in held.states)
+        states = held.states | {name: copied(self._now(name)) for name in names}
+        self._before_hooks.append(Copies(states, {}, held.options))
+        self.moment = len(self._before_hooks)
+
+    @contextmanager
+    def back_at(self, moment: int) -> Iterator[None]:
+        """A save in here is from before the hook in which another rank was stopped."""
+        before = self._holds()
+        earlier = self._before_hooks[moment - 1] if moment <= len(self._before_hooks) else Copies()
+        with swapped(self, _held=earlier.before(before)):
+            yield
 
     @contextmanager
     def set_aside(self) -> Iterator[None]:
@@ -348,6 +369,7 @@ class Holding:
         progress = self._learner.state.progress
         if progress is not self._progress or (progress.step != self._step and not self._is_final):
             self._progress, self._step = progress, progress.step
+            self._before_hooks, self.moment = [], 0
             self.release()
         return self._held
 

@@ -97,7 +97,7 @@ class Loop:
             self._trainer._load_scaler(self._checkpoint)
         held.enter_context(self.job.running())
         self._held = held
-        evaluate = self._trainer._evaluate
+        evaluate, save = self._trainer._evaluate, self._trainer._save_checkpoint
 
         def evaluate_held(*arguments: Any, **options: Any) -> Any:
             with self.job.holding.over_evaluation(in_step=False), self._evaluations.evaluating():
@@ -114,8 +114,14 @@ class Loop:
             with self.job.repeatable("on_save"):
                 return on_save(*arguments)
 
+        def save_held(*arguments: Any, **options: Any) -> Any:
+            with self._ending(), self.job.repeatable("save"):
+                return save(*arguments, **options)
+
         held.enter_context(swapped(handler, on_log=hear_log, on_save=hear_save))
-        held.enter_context(swapped(self._trainer, _evaluate=evaluate_held))
+        held.enter_context(
+            swapped(self._trainer, _evaluate=evaluate_held, _save_checkpoint=save_held)
+        )
         self.job.join(has_own_checkpoint=bool(self._checkpoint))
         self._trainer.state.max_steps = self.job.max_steps
 

@@ -388,6 +388,9 @@ class ChecksState(Protocol):
     is_interrupted: bool
     # Why that script may not be done with the step, or empty. If so, it gives only its own part.
     doubt: str
+    # From 1, the hook after that step in which it was stopped; and the earliest of any rank's.
+    moment: int
+    earliest_moment: int
 
     async def vouch(self) -> None:
         """Before its state is stored. Raises `Unsavable` if what it is to store has gone bad."""

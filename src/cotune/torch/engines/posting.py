@@ -123,6 +123,7 @@ class PostingTrainer:
         self.is_in_step = False
         # During a save: the script was stopped between two steps; and why it may not be done.
         self.is_interrupted, self.doubt = False, ""
+        self.moment = self.earliest_moment = 0
         self._is_fetching = self._keeps_optimizer = self._stays_apart = False
         self._stashed: tuple[Sequence[bytes], bytes] = (), b""
 

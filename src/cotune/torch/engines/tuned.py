@@ -394,7 +394,9 @@ class Tuned(Engine):
         """Where it can, as hashing a large model again would lengthen a snapshot's stall."""
         digest, self._digest = self._digest, None
         signs = self._few.signs_of_writes() if call.only_reads else None
-        result = call.work()
+        moment = self._trainer.earliest_moment * call.packs
+        with self._holding.back_at(moment) if moment else contextlib.nullcontext():
+            result = call.work()
         if call.work == self._learner.state.digest:
             self._digest = result
         elif call.only_reads and signs == self._few.signs_of_writes():  # A hook may have written.
@@ -465,6 +467,7 @@ class Tuned(Engine):
         if not self._preemption.pending:
             self._loop.tell(self._notice.give)
         trainer.is_interrupted, trainer.doubt = self._boundary.is_open, doubt
+        trainer.moment = self._holding.moment * self._boundary.is_open
         with self._serving():
             unserved: Request | None = None
             while not isinstance(unserved, Ended):
@@ -475,7 +478,7 @@ class Tuned(Engine):
                 else:
                     unserved = request
             self._unserved = unserved
-            trainer.is_interrupted, trainer.doubt = False, ""
+            trainer.is_interrupted, trainer.doubt, trainer.moment = False, "", 0
         if isinstance(unserved, Ended) and unserved.error:
             _log.error("the job ended before this worker could save it: %s", unserved.error)
         return True

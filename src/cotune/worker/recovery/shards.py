@@ -63,6 +63,8 @@ class Shards:
         self._parts, self._slices = parts, context.slices
         parts.allowance.follow(pacer and Weighted(pacer, self._weight))
         self._checks = self._trainer if isinstance(self._trainer, ChecksState) else None
+        if self._checks:
+            self._checks.earliest_moment = 0
         # The rank that is to make shard 0, if one has been chosen.
         self._first: int | None = None
         # Those whose scripts may not be done with the step. They make no shard.
@@ -100,14 +102,18 @@ class Shards:
         return bool(self._checks and self._checks.doubt)
 
     def tally(self) -> bytes:
-        """Beside that offer. Its sum tells all ranks which of them are unfinished."""
+        """Beside that offer. Its sum tells all ranks which of them are unfinished, or in a hook."""
         by_rank = np.zeros(self._placement.workers, TALLY_TYPE)
-        by_rank[self._placement.rank] = self.is_unfinished
+        moment = self._checks.moment if self._checks else 0
+        by_rank[self._placement.rank] = -1 if self.is_unfinished else moment
         return by_rank.tobytes()
 
     def choose(self, candidacy: bytes, tally: bytes) -> None:
         self._first = int(candidacy) if candidacy else None
-        self._unfinished = set(np.flatnonzero(np.frombuffer(tally, TALLY_TYPE)).tolist())
+        by_rank = np.frombuffer(tally, TALLY_TYPE)
+        self._unfinished = set(np.flatnonzero(by_rank < 0).tolist())
+        if self._checks:
+            self._checks.earliest_moment = int(min(by_rank[by_rank > 0], default=0))
 
     @property
     def needs_other_lead(self) -> bool:

@@ -1,0 +1,15 @@
+# One rank's hook was never finished
+
+Ids: clients3/1. State: fixed for a save; a stash still has it.
+
+A model found it, testing from outside. A signal stopped rank 0 as it wrote the model in `on_evaluate`, `on_save` or `on_validation_end`. The other ranks had left that hook, and one of them supplied the trainer's state. So the relaunch took the hook for done, and the file was never written. With dropout the weights left the unbroken run's too.
+
+Each rank now keeps its copies from before each hook until the next commit, without the weights. The round that opens a save tells all ranks the earliest hook in which any was stopped, and all save from before that. Hugging Face's own writing of a checkpoint counts as such a hook.
+
+Letting the stopped rank supply the state was not chosen. It may have no way to the store, and the others' random generators would still be of a later moment.
+
+A job with `state` still saves only if all ranks are stopped in one hook. A stash that is written before that round has no such agreement.
+
+Cost: up to four copies of the script's objects last until the next commit, and one more copy of the weights is made for each of Hugging Face's checkpoints. Not measured.
+
+Test: tests/pytorch/test_one_ranks_hooks.py, whose five cases failed before.

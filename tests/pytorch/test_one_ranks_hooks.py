@@ -1,0 +1,81 @@
+"""A signal stops rank 0 in a hook that the other has long left. A relaunch calls it again."""
+
+import os
+import signal
+import time
+from functools import partial
+
+import lightning.pytorch as pl
+import pytest
+import torch
+import transformers
+
+from cotune.lightning import Trainer
+from cotune.torch.engines import preemption
+from tests.pytorch.hosting import as_torchrun
+from tests.pytorch.test_holding import Averaged
+from tests.pytorch.test_lightning_like_stock import QUIET
+from tests.pytorch.test_trainer_exits import ended, launcher  # noqa: F401
+from tests.pytorch.test_transformers import build
+from tests.pytorch.toys import points
+
+STEP = 6
+
+
+class Writer:
+    """Every rank draws, so that one which did a hook twice, or never, ends with other numbers."""
+
+    def __init__(self, is_signalled):
+        self.is_signalled, self.written = is_signalled, {}
+
+    def write(self, step):
+        drawn = torch.rand(()).item()
+        if self.is_signalled and step == STEP and os.environ["RANK"] == "0":
+            preemption._PATIENT_SHARE = 0.1
+            time.sleep(0.5)
+            os.kill(os.getpid(), signal.SIGTERM)
+            while True:
+                time.sleep(0.1)
+        self.written |= {step: drawn} if step >= STEP else {}
+
+
+def lightning(hook, is_signalled, _):
+    class Module(Averaged):
+        def validation_step(self, batch, batch_idx):
+            pass
+
+    writer = Writer(is_signalled)
+    hooks = {hook: lambda _, trainer, __: writer.write(trainer.global_step)}
+    options = {"callbacks": [type("Hook", (pl.Callback,), hooks)()], "cotune": {"pin": (32, 1)}}
+    pl.seed_everything(0, verbose=False)
+    Trainer(**QUIET, **options, devices=2, max_epochs=3).fit(Module(), points(24), points(8))
+    return writer.written
+
+
+def hugging_face(hook, is_signalled, folder):
+    writer = Writer(is_signalled)
+    options = {f"{kind}_strategy": "steps" for kind in ("save", "eval")}
+    trainer, _ = build(folder, save_steps=STEP, eval_steps=STEP, **options)
+    trainer.add_callback(callback := transformers.TrainerCallback())
+    owner = trainer if hook == "save_model" else callback
+    setattr(owner, hook, lambda *_, **__: writer.write(trainer.state.global_step))
+    trainer._save_optimizer_and_scheduler = partial(os.makedirs, exist_ok=True)
+    trainer.train()
+    return writer.written
+
+
+@pytest.mark.parametrize(
+    ("script", "hook"),
+    [
+        (lightning, "on_validation_end"),
+        (lightning, "on_train_epoch_end"),
+        (hugging_face, "on_evaluate"),
+        (hugging_face, "on_step_end"),
+        (hugging_face, "save_model"),
+    ],
+)
+def test_all_ranks_resume_from_before_it(script, hook, launcher, tmp_path):  # noqa: F811
+    job, again = f"lone-{hook}".replace("_", "-"), partial(script, hook, False)
+    ended(launcher(job), partial(script, hook, True), tmp_path)
+    unbroken = launcher(None).run(as_torchrun, again, tmp_path)
+    assert STEP in unbroken[0] and launcher(job).run(as_torchrun, again, tmp_path) == unbroken
