@@ -686,3 +686,26 @@ async def test_a_forks_own_snapshot_can_be_adopted(make, says_whose):
     record = world.controller.record(world.now, "try")
     own = await world.upload("try", 1, 90, life=record.life if says_whose else None)
     assert (await world.survey("try")).locate("try", record, None, adopts=True).shards == own.shards
+
+
+@pytest.mark.parametrize("then", ["adopted", "left alone"])
+@with_store
+async def test_a_job_whose_end_was_lost_with_the_ledger_is_not_forgotten(make, then):
+    world, names = make(kept=1), ("a", "b", "c")
+    jobs = [await world.launch(name) for name in names]
+    for job in jobs:
+        await world.checkpoint(job, 10)
+    await wait(world, 60)
+    backup, world.is_cut_off = dict(world.ledger), True
+    last = [await world.checkpoint(job, 10) for job in jobs]
+    for job in jobs:
+        world.kill(job)
+    world.is_cut_off = False
+    await world.restore(backup)
+    if then == "left alone":
+        await wait(world, FORSAKEN_AFTER_S + 600)
+    for name in names:
+        await world.order(Adopt(name, None), surveys=True)
+    await world.train("later")
+    assert all(map(world.holds, last))
+    assert [(await world.resumes_from(it)).shards for it in names] == [it.shards for it in last]

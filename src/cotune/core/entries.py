@@ -66,6 +66,7 @@ class Ending(Struct, frozen=True, omit_defaults=True):
 
 # Ledgers hold these words.
 EXITED = Ending("failed", "its lead exited before the job's end")
+END_LOST = Ending("failed", "how it ended was lost with the ledger; it can be launched again")
 
 
 def outcome_of(target_loss: float | None, reached: bool) -> JobOutcome:

@@ -86,6 +86,17 @@ class SavedTrainerState:
         if not until_commit:
             self.is_frozen, self._latest = False, None
 
+    def callbacks_states(self) -> dict[str, object]:
+        """Of the script's own. Lightning's averages overwrite their first copy of the weights."""
+        own = (
+            it for it in self._trainer.callbacks if has_own_hook([it], "state_dict", "lightning")
+        )
+        states: dict[str, object] = {}
+        for callback in own:
+            with suppress(Exception):  # It may need what `on_train_start` will give it.
+                states[f"callback {callback.state_key}"] = callback.state_dict()
+        return states
+
     def state_dict(self) -> dict[str, Any]:
         """Each rank calls the hooks once for a checkpoint: they may meet in the process group."""
         if self._latest is None and self.has_begun:

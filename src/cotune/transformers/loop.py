@@ -124,6 +124,8 @@ class Loop:
         )
         self.job.join(has_own_checkpoint=bool(self._checkpoint))
         self._trainer.state.max_steps = self.job.max_steps
+        if not self._checkpoint:  # That has its own. Ratios are of steps as `global_step` counts.
+            self._trainer.state.compute_steps(self._trainer.args, self.job.max_steps)
 
     def run(self, ignore_keys: list[str] | None, start_time: float) -> None:
         trainer, job, trainer_state = self._trainer, self.job, self._trainer_state

@@ -13,11 +13,10 @@ from msgspec.structs import asdict, replace
 from cotune.controller.core.records import Doom, JobRecord
 from cotune.controller.core.thinning import older_of, thinned
 from cotune.core.configuration import FULL_BITS, Configuration, Grant, Position, Reason, Setting
-from cotune.core.entries import Ending, Entry, Manifest
+from cotune.core.entries import END_LOST, Entry, Manifest
 from cotune.core.errors import InputError
 
 _ADOPTED = Reason("adopted", "an operator took this checkpoint from the store")
-_END_LOST = Ending("failed", "how it ended was lost with the ledger; it can be launched again")
 
 # How far an unacknowledged snapshot has come. While it is `whole`, a launch can read it.
 Crossing = Literal["unknown", "whole", "done", "lost"]
@@ -190,7 +189,7 @@ class Findings(Struct, frozen=True):
         earlier = (each for each in record.checkpoints if each.position in self.positions)
         return replace(
             record,
-            entry=Entry(record.number + 1, "finish", last, chosen, _END_LOST),
+            entry=Entry(record.number + 1, "finish", last, chosen, END_LOST),
             checkpoints=thinned((*earlier, chosen)),
             confirmed=last,
             token=None,

@@ -27,7 +27,7 @@ from msgspec import Struct
 from cotune.controller.core.lease import Lapse, Rations
 from cotune.core.accounts import Account
 from cotune.core.configuration import Configuration, Position, Setting
-from cotune.core.entries import Ending, Entry, Manifest
+from cotune.core.entries import END_LOST, Ending, Entry, Manifest
 from cotune.core.errors import CotuneError
 from cotune.core.jobs import JobSpec
 from cotune.core.tickets import Address
@@ -166,6 +166,12 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     def is_stopped(self) -> bool:
         """As by a signal: nothing is lost, and it waits to be launched again."""
         return self.has_exited and self.is_saved and not self.cancelled
+
+    @property
+    def end_is_unknown(self) -> bool:
+        """For all that a restored ledger knows, it was only stopped."""
+        is_adopted = END_LOST in (self.entry and self.entry.ending, self.concluded)
+        return (is_adopted or self.ended_unheard) and not self.cancelled
 
     @property
     def is_forking(self) -> bool:

@@ -4,7 +4,7 @@ The latest stay whole. An older one is archived: one record, with its last check
 of them if it failed or was stopped, as its last may then be the ruined one. Only at the operator's
 command, or under `ended_jobs_kept`, is any forgotten and its checkpoints deleted. A job is neither,
 nor does it count among those kept, until this leader has compared it with the store. One that was
-only stopped may be archived, but is never forgotten unasked.
+only stopped, or may have been, can be archived, but is never forgotten unasked.
 """
 
 from collections import deque
@@ -152,7 +152,8 @@ class Retention:
         self.is_due = False
         ended = [job for job in jobs.values() if job.latest.has_ended and not job.is_catching_up]
         all_ages = {job.name: job.latest.age for job in ended}
-        ages = {job.name: job.latest.age for job in ended if not job.is_stopped}
+        over = (job for job in ended if not (job.is_stopped or job.latest.end_is_unknown))
+        ages = {job.name: job.latest.age for job in over}
         older = self._beyond(WHOLE_ENDED_JOBS, all_ages)
         older += self._beyond(self._most_kept, ages) if self._most_kept else ()
         for job in (jobs[name] for name in dict.fromkeys(older)):
@@ -174,7 +175,7 @@ class Retention:
                 self.forget(name, self._take(name))
 
     def _note_age(self, name: str, record: JobRecord) -> None:
-        if self._most_kept and not record.is_stopped:
+        if self._most_kept and not (record.is_stopped or record.end_is_unknown):
             self._ages[name] = record.age
 
     def _beyond(self, count: int, ages: Mapping[str, float]) -> list[str]:

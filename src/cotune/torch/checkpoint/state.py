@@ -159,6 +159,7 @@ class TrainingState:
         self.own: dict[str, Stateful] = {}
         self._parts, self._weights, self._rank = parts, Hashed(weights), rank
         self.extra = OwnState(extra, rank, recipe.workers)
+        self._callbacks_states = getattr(parts.get(TRAINERS), "callbacks_states", dict)
         # The script may have objects to update between a commit and the next step.
         self.has_scripts_objects = bool(self.scripts_objects())
         # It is still in a commit, so a peer's objects of the same step would count it twice.
@@ -420,6 +421,7 @@ class TrainingState:
     def _not_kept(self) -> dict[str, object]:
         """What holds tensors, and stays as a new stage's script has built it."""
         found: dict[str, object] = {n: it.state_dict() for n, it in self.scripts_objects().items()}
+        found |= {} if TRAINERS in self._kept else self._callbacks_states()
         attributes = map(vars, members(self._recipe.schedule.optimizer))
         found["optimizer"] = self._parts["optimizer"].state_dict(), *attributes
         return {name: it for name, it in found.items() if name not in self._kept}

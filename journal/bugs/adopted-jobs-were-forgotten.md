@@ -1,0 +1,13 @@
+# Adopted jobs were forgotten
+
+Ids: operator3/1. State: fixed.
+
+A model found it, testing from outside. With `ended_jobs_kept=2`, four jobs were signalled while the ledger was lost. After a restore, `cotune adopt` took up each one's last step, and within seconds two of them had no checkpoint left.
+
+An adoption records the job as failed, since nobody knows how it ended, and retention took that for an end. The same held for a job that a restored ledger ended with no word from its lead.
+
+Neither kind now counts under `ended_jobs_kept` until it has trained again, or is cancelled.
+
+Cost: such a job's checkpoints stay until then, or until `cotune delete`.
+
+Test: `test_a_job_whose_end_was_lost_with_the_ledger_is_not_forgotten`, which failed both ways before.
