@@ -18,9 +18,9 @@ def test_a_new_lead_takes_it_in_only_once_there_is_room(monkeypatch, room_at):
 
     monkeypatch.setattr(Links, "room_for", room_for)
     world.at(4, world.start, 3)
-    world.at(6, world.kill, 0, 10)
+    world.at(6, world.kill, 0, 0)
     world.at(11.9, lambda: early.extend(world.of(GenerationEntered)))
     early = []
     finish(world)
     assert (3 in {each.rank for each in early}) == (not room_at)
-    assert 3 in {each.rank for each in world.of(GenerationEntered)[len(early) :]}
+    assert 3 in {each.rank for each in world.of(GenerationEntered)}

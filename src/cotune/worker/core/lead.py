@@ -200,10 +200,6 @@ class Lead:
         )
         return self._follow_ledger(now) or self._report(now)
 
-    def succeed_on(self, pods: Iterable[int]) -> None:
-        """The last lead's generation had room on these. It must ask about any other."""
-        self._pods, self._room_for = frozenset(pods), frozenset()
-
     def ask_for_links(self, now: float, pods: Iterable[int]) -> list[Work]:
         """These have workers that could take part. Any that is new may need room under a cap."""
         before = self._joining

@@ -96,7 +96,7 @@ class Roster:
         # Ranks that are left out while the others suffice. Some have held the job up too often.
         self.probation = Probation()
         # Some are in pods on whose links the job has no room yet.
-        self.unbooked_pods = frozenset[int]()
+        self.unbooked_pods, self._has_started = frozenset[int](), False
         self._pods: dict[int, int] = {}
         # Others cannot reach all the rest. By rank, until when a roll call waits for their answer.
         self._apart: dict[int, float] = {}
@@ -167,7 +167,18 @@ class Roster:
     def _left_out(self) -> set[int]:
         pods = self._pods.items() if self.unbooked_pods else ()
         unbooked = (rank for rank, pod in pods if pod in self.unbooked_pods)
-        return {*self._apart, *self.probation.waiting, *unbooked}
+        return {*self._apart, *self.probation.waiting, *unbooked, *self._untried}
+
+    @property
+    def _untried(self) -> list[int]:
+        """Extra workers in new pods. A new lead can ask for room there only once its job trains."""
+        if self._has_started or len(self._regulars) == self._workers:
+            return []
+        entered = {rank: its.last_generation for rank, its in self._present.items()}
+        newest = max(entered.values(), default=0)
+        members = (rank for rank, its in entered.items() if its == newest or rank in self._regulars)
+        booked = set(map(self._pods.get, members))
+        return [rank for rank in entered if self._pods.get(rank) not in booked]
 
     @property
     def connected_pods(self) -> Iterator[int]:
@@ -421,6 +432,7 @@ class Roster:
     def start(self, starts: Mapping[int, Start], purpose: CourseEvent = "train") -> Mail:
         assert starts.keys() <= self._present.keys(), "a generation needs its workers' answers"
         self.course.on(purpose)
+        self._has_started = True
         self._starts, self._senders, self.recovery = starts, set(starts), Recovery()
         self._awaited, self._blamed, self._sought = {}, self._blamed - starts.keys(), set()
         self.isolations += self._was_isolated

@@ -77,9 +77,6 @@ class JobLead:
         ticket, workers, live = place.ticket, place.workers, context.holdings.live
         kind = Lead if ticket.controllers else SoloLead
         self._lead = kind(ticket.control_interval, place.keeps_checkpoints, context.winding_down_s)
-        if last and place.extras and ticket.controllers:
-            booked = {*last.participants, *range(workers - place.extras)}
-            self._lead.succeed_on(last.pods[rank] for rank in booked)
         self._controller = ControllerLink(context, self._lead, self._perform)
         self._roster = Roster(
             self._clock(),
