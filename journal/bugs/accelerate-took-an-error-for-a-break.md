@@ -17,7 +17,7 @@ A model found these from outside, as it tried to break [the new way to resume](.
 | A finished job of 0.5.0 skipped its last closing code when extended | Its place is judged by the saved end, and not by the new budget |
 | The refusal's advice made a script skip an unprepared scheduler | It now puts the line after that step |
 
-Still open: an error that is caught before `end_training` looks like a `break`. If one rank calls `sys.exit` while the others are in a collective, all wait for gloo's timeout.
+Still open: an error that is caught before `end_training` looks like a `break`.
 
 Cost: a relaunch after a `break` repeats its forward passes, even with a budget.
 

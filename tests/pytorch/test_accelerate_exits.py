@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file
 
+from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher
 
 pytest.importorskip("accelerate")
@@ -18,7 +19,7 @@ def runs(issue_ticket, tmp_path):
 
 
 def launch(runs, *arguments):
-    for worker in [runs.launcher.start(rank, *arguments) for rank in (0, 1)]:
+    for worker in [runs.launcher.start(rank, *arguments) for rank in range(runs.launcher.workers)]:
         worker.process.join()
 
 
@@ -29,8 +30,11 @@ def launch(runs, *arguments):
         (script, [], "error 4 on 1", True),
         (uncaught, [], "error 6", True),
         (uncaught, [], "done 4", True),
-        (script, ["is quiet"], "exit 4 on 1", False),
+        (script, ["is quiet"], "exit 4 on 1", True),
+        (script, [], "exit 4 on 1", True),
+        (uncaught, [], "exit 6 on 0", True),
         (tidy, [], "torn 4", False),
+        (script, ["leaves at 4", "averages"], None, True),
         (script, ["ends at 10"], None, True),
         (script, ["leaves at 4", "averages", "never ends"], None, True),
     ],
@@ -60,7 +64,13 @@ def test_a_script_that_keeps_its_iterator_writes_its_last_model(runs):
     np.testing.assert_equal(load_file(runs.files / "model.safetensors"), weights)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells `sys.exit` from the script's end")
+@pytest.mark.parametrize("workers", [2, 4])
+def test_a_streaming_job_is_saved_if_a_rank_exits_alone(issue_ticket, tmp_path, runs, workers):
+    runs.launcher, options = on_cluster(issue_ticket, tmp_path, workers), {"pin": (1, 2, "split")}
+    launch(runs, script, options, ["is quiet"], runs.files, 4, "exit 7 on 1")
+    assert runs.run(options, ["is quiet"])[0]["caught up"]
+
+
 def test_a_rank_that_exits_alone_does_not_wait_for_one_in_a_collective(tmp_path):
     launcher = Launcher(tmp_path, "cotune")
     workers = [launcher.start(rank, script, {}, [], tmp_path, 4, "exit 4 on 1") for rank in (0, 1)]
@@ -74,8 +84,9 @@ def test_a_rank_that_exits_alone_does_not_wait_for_one_in_a_collective(tmp_path)
             worker.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="an epoch's rest is not padded")
-def test_a_job_may_be_resized_where_its_epochs_rest_does_not_divide(runs):
-    runs.stop(BUDGET, ["is quiet"], 4)
+@pytest.mark.parametrize("step", [4, 5])
+def test_a_job_may_be_resized_where_its_epochs_rest_does_not_divide(runs, step):
+    runs.stop(BUDGET, [], step)
     runs.launcher.workers = runs.launcher.environment["WORLD_SIZE"] = 3
-    assert runs.run(BUDGET, ["is quiet"])
+    ours, stocks = runs.run(BUDGET, [])[0]["gathered"], runs.stock([])[0]["gathered"]
+    assert ours == {1: stocks[1][16 * (step - 3) :], 2: stocks[2], 3: stocks[3]}

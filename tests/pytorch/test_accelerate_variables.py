@@ -130,3 +130,30 @@ def test_a_relaunch_decides_as_an_unbroken_run_or_names_the_line_to_add(tmp_path
 def test_so_it_does_by_a_variable_that_is_first_set_in_the_loop(tmp_path):
     launcher, folder = Launcher(tmp_path, "cotune", 1), tmp_path / "export"
     assert launcher.run(train, "late", folder, False) == launcher.run(train, "late", folder, True)
+
+
+def count_to_the_end(folder, resumes, names=(), skipped=0):
+    options = {"pin": (32, 1), "max_steps": 8} | ({"resume": folder} if resumes else {})
+    accelerator, model, steps = make_accelerator(options), torch.nn.Linear(1, 1), 0
+    parts = model, torch.optim.SGD(model.parameters()), DataLoader(torch.ones(4, 1))
+    model, optimizer, loader = accelerator.prepare(*parts)
+    accelerator.register_variables(*names)
+    while steps < 8:
+        for rows in accelerator.skip_first_batches(loader, skipped):
+            accelerator.backward(model(rows).sum())
+            optimizer.step()
+            steps += 1
+        if steps == 4 and not resumes:
+            accelerator.job.export(folder)
+    accelerator.end_training()
+    return steps
+
+
+def test_a_loop_that_waits_for_steps_that_it_has_missed_does_not_spin_for_ever(tmp_path):
+    launcher, folder = Launcher(tmp_path, "cotune", 1), tmp_path / "export"
+    launcher.run(count_to_the_end, folder, False)
+    with pytest.raises(RuntimeError, match="still asks for batches"):
+        launcher.run(count_to_the_end, folder, True)
+    with pytest.raises(RuntimeError, match="skip_first_batches is not supported"):
+        launcher.run(count_to_the_end, folder, True, (), 2)
+    assert launcher.run(count_to_the_end, folder, True, ["steps"]) == [8]

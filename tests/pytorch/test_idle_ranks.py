@@ -32,11 +32,13 @@ LOADERS = {
 }
 
 
-def samples_by_step(kind, idle_in, has_buffer=False):
+def samples_by_step(kind, idle_in, has_buffer=False, writes=False):
     steps = []
 
     def loss_of(model, batch):
         steps[-1] += batch.tolist()
+        if writes:
+            model.scale += 1
         return model(batch), len(batch)
 
     def script(rank):
@@ -61,7 +63,12 @@ def test_every_step_has_the_samples_of_a_run_with_no_slow_rank(kind, idle_in):
     assert samples_by_step(kind, idle_in) == samples_by_step(kind, ())
 
 
-@pytest.mark.xfail(strict=True, reason="the rank that gives the buffers gives the next order too")
 def test_so_it_has_if_ranks_are_seeded_apart_and_the_model_has_a_buffer():
     with_idle, without = (samples_by_step("seeded by rank", it, True) for it in (range(3, 8), ()))
     assert with_idle == without
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="who gives buffers gives the order")
+def test_and_if_training_changes_that_buffer():
+    with_idle = samples_by_step("seeded by rank", range(3, 8), True, True)
+    assert with_idle == samples_by_step("seeded by rank", (), True, True)

@@ -23,6 +23,8 @@ from cotune.torch.adapter import (
 )
 from cotune.torch.tools import swapped
 
+_RESUMES = "a launch with the same ticket resumes by itself"
+
 
 class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
     """`cotune` holds options of `Session`, such as `{"epochs": 3}`."""
@@ -133,8 +135,14 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
                 super().save_model(*args, **kwargs)
 
     def load_state(self, *args: Any, **kwargs: Any) -> None:
-        refuse("load_state", self._loop, "a launch with the same ticket resumes by itself")
+        refuse("load_state", self._loop, _RESUMES)
         super().load_state(*args, **kwargs)
+
+    def skip_first_batches(self, dataloader: Any, num_batches: int = 0) -> Any:
+        if not (self._loop and dataloader is self._loop.loader):
+            return super().skip_first_batches(dataloader, num_batches)
+        refuse("skip_first_batches", num_batches, _RESUMES)
+        return dataloader
 
     def end_training(self) -> None:
         if self._loop:

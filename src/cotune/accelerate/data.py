@@ -1,9 +1,10 @@
 """Accelerate's batches from a plain loader, which a job can deal, skip in and resume."""
 
+import math
 from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from copy import copy
+from copy import copy, deepcopy
 from functools import partial
 from itertools import chain, cycle, islice, repeat, tee
 from typing import Any
@@ -99,6 +100,39 @@ def follow_accelerate(
     untold = prepared.dataset if hasattr(sampler, "set_epoch") else None
     parts = (it for it in direct_parts(loader) if it is not untold)
     job.reader.told = [it for it in parts if hasattr(it, "set_epoch")]
+
+
+def even_resized_epochs(job: TrainerAdapter, loader: object) -> None:
+    """An epoch's rest may not divide among other workers. It is filled as stock fills an epoch."""
+    whole, size = job.reader.as_epoch, job.data.batch_size or 1
+    samples = getattr(getattr(loader, "batch_sampler", None), "sampler", None)
+
+    def as_epoch(items: Iterator[Any]) -> Iterator[Any]:
+        if not (done := job.progress.position // size % job.workers):
+            return whole(items)
+        real = len(samples.sampler) / size if isinstance(samples, _Evened) else math.inf
+        return _in_rounds(whole(items), job.workers, done, real)
+
+    job.reader.as_epoch = as_epoch
+
+
+def _in_rounds(items: Iterator[Any], workers: int, done: int, real: float) -> Iterator[Any]:
+    """Rounds begin after `done` items. Those after the `real` ones only fill."""
+    first, given = [], 0
+    for item in items:
+        if given < workers:
+            first.append(deepcopy(item))
+        if given < real or (given - done) % workers:
+            given += 1
+            yield item
+    yield from islice(cycle(first), (done - given) % workers)
+
+
+def begin_epoch(prepared: Any, job: TrainerAdapter) -> None:
+    """`gather_for_metrics` drops the rows that fill the last round."""
+    prepared.begin()
+    if prepared.remainder >= 0 and job.data.batch_size:
+        prepared.remainder = (prepared.remainder - job.progress.position) % job.data.span(1)
 
 
 def as_dispatched(prepared: Any, items: Iterator[Any]) -> Iterator[Any]:

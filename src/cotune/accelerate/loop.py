@@ -22,6 +22,8 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from cotune.accelerate.catching_up import CatchUp, Place
 from cotune.accelerate.data import (
+    begin_epoch,
+    even_resized_epochs,
     follow_accelerate,
     note_place,
     share_generators,
@@ -42,6 +44,11 @@ _SAY_END = "say where the loop ends, as in Accelerator(cotune={'epochs': 3}) or 
 _NO_BACKWARD = (
     "call accelerator.backward for each training batch; to read that loader for any "
     "other purpose, do so under torch.no_grad()"
+)
+_EMPTY_PASSES = 100_000
+_SPINS = (
+    "the job has ended, but the loop still asks for batches. If it waits for a count of its own, "
+    "which missed the steps before the checkpoint, name that in accelerator.register_variables"
 )
 
 _log = logging.getLogger(__name__)
@@ -157,10 +164,13 @@ class Loop:
                 raise past.refuse_end("an epoch")
         elif job.is_running:
             self._come_back(job, epoch)
-        self.variables.look()
+        elif self.has_resumed and epoch > job.progress.epoch + _EMPTY_PASSES:
+            raise InputError(_SPINS)
+        if job.is_running:
+            self.variables.look()
         # A script that skips what is past may have skipped its `break` too.
         has_left = past and past.was_left and past.was_asked and self._place.word == "left"
-        self.loader.begin()
+        begin_epoch(self.loader, job)
         while job.is_running and job.progress.epoch <= epoch and not has_left:
             if step := job.next_step():
                 self._refuse_lost_changes(job)
@@ -314,6 +324,12 @@ class Loop:
             self._after_error(job)
             if not job.boundary.is_done:
                 self._running.__exit__(*sys.exc_info())
+        self._finish_for_good()
+
+    def _finish_for_good(self) -> None:
+        """A rank that waits for this one in a collective then fails at once, as under stock."""
+        if self.job and self.job.is_running:
+            self._accelerator.state.destroy_process_group()
         self.finish()
 
     def finish(self) -> None:
@@ -361,6 +377,8 @@ class Loop:
         )
         self.variables.watch(objects, job.rates.own_batch)
         follow_accelerate(job, accelerator, self.loader, loader, "broadcast_buffers")
+        if not sharded:
+            even_resized_epochs(job, loader)
         job.fix(gradient_accumulation_steps=lambda: accelerator.gradient_accumulation_steps)
         is_uneven = (job.data.per_epoch or 1) % accelerator.gradient_accumulation_steps
         spans = is_uneven and not accelerator.gradient_state.sync_with_dataloader
@@ -449,7 +467,9 @@ class Loop:
     @property
     def _may_be_torn(self) -> bool:
         """If an error has left the loop: it may have cut the script's work for a step short."""
-        return bool(self._step and self._step.committed)
+        result = getattr(self._step, "result", None)
+        is_taken_back = result and result.outcome == "aborted"
+        return bool(self._step and self._step.committed and not is_taken_back)
 
     def _after_error(self, job: _Job) -> None:
         """The job then saves only what it can trust."""
@@ -469,7 +489,7 @@ class Loop:
                 self._place.say("ended")
             return None
         try:
-            self.finish()
+            self._finish_for_good()
         except InputError as error:  # Python would only print it, and exit with 0.
             _log.error("%s", error)
             sys.stdout.flush()

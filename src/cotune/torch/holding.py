@@ -172,6 +172,7 @@ class Holding:
         self._holds()
         with swapped(self, _is_final=True), self.earlier_weights():
             yield
+        self._step = self._progress.step
 
     @property
     def has_other_model(self) -> bool:

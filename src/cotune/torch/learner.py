@@ -41,6 +41,7 @@ from cotune.worker.core.quotas import share_out
 from cotune.worker.trainer import Assignment, Blob, Commit, Contribution
 
 NO_BATCH = "the loader gave no batch"
+_ENDED_ALONE = "some ranks ended the training, or exited, while others went on"
 
 _log = logging.getLogger(__name__)
 
@@ -313,14 +314,18 @@ class Learner(Generic[Batch]):
 
     def _offers_when_idle(self) -> bool:
         """For the next epoch's order, unless that would keep a busy rank's buffers from all."""
-        return self.batches.is_used_up and not self.buffers.broadcastable()
+        is_first = self.state.progress.step == self._opened_at  # None is known to change yet.
+        changing = self.buffers.broadcastable() if is_first else self.buffers.dynamic
+        return self.batches.is_used_up and not changing
 
     def apply(self, commit: Commit, setting: Setting) -> Updating[tuple[StepResult, Signals]]:
         """Moves the model by the sum of all workers' gradients, or skips the step."""
         tally, offer = Tally.unpack(commit.tally, setting), Offer.unpack(commit.offer)
-        self.check_agreement(tally, offer, len(self.assignment.participants))
         result = self.skipped_step(setting, commit.non_finite_ranks)
         workers, average = len(self.assignment.participants), self.state.average
+        if self.some_have_ended(tally, workers):
+            return self.refuse_lone_end(result)
+        self.check_agreement(tally, offer, workers)
         if tally.micro_batches and not digits_agree(tally.written, workers):
             return self.redo_with_broadcast(result)
         average.notice_writes()
@@ -339,20 +344,31 @@ class Learner(Generic[Batch]):
 
     def redo_with_broadcast(self, skipped: StepResult) -> tuple[StepResult, Signals]:
         """Ranks began the step with different buffers, where DDP would have given the lead's."""
-        self.buffers.undo()
+        aborted = self._abort(skipped)
         self.buffers.begin_broadcasts()
+        return aborted
+
+    def refuse_lone_end(self, skipped: StepResult) -> tuple[StepResult, Signals]:
+        self.state.refusal = InputError(_ENDED_ALONE)
+        self.state.progress.finished = self.stop_requested = False
+        return self._abort(skipped)
+
+    def _abort(self, skipped: StepResult) -> tuple[StepResult, Signals]:
+        self.buffers.undo()
         self.batches.rewind()
         self._step_is_open = False
         signals = Signals(None, own_steps=self.state.progress.batches_seen)
         return replace(skipped, outcome="aborted", non_finite_ranks=()), signals
+
+    def some_have_ended(self, tally: Tally, workers: int) -> bool:
+        is_split = self.ends_together and 0 < tally.stop < workers
+        return is_split and not digits_agree(tally.fingerprint, workers)
 
     def check_agreement(self, tally: Tally, offer: Offer, workers: int) -> None:
         """Of the workers in this tally, on what they must hold alike but cannot send."""
         if len(tally.replica):
             self.replica.check_votes(tally.replica)
         if not digits_agree(tally.fingerprint, workers):
-            if self.ends_together and 0 < tally.stop < workers:
-                raise InputError("some ranks ended the training, or exited, while others went on")
             unsent = [
                 str(name)
                 for name, value in offer.buffers.items()

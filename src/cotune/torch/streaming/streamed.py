@@ -109,7 +109,8 @@ class Streamed:
     ) -> Updating[tuple[Contribution, list[Piece]]]:
         learner, gradients = self._learner, self._learner.gradients
         tally, offer = Tally.unpack(commit.tally, setting), Offer.unpack(commit.offer)
-        learner.check_agreement(tally, offer, len(sending.ranks))
+        if not learner.some_have_ended(tally, len(sending.ranks)):  # `land` takes that back.
+            learner.check_agreement(tally, offer, len(sending.ranks))
         self._is_alone, self._is_apart = len(sending.ranks) == 1, True
         gradients.take_pods_for_total()
         (weights := self._started()).share(self._sharding.group)
@@ -134,6 +135,8 @@ class Streamed:
         heard, offer = Heard(result.step, arrivals.tallies), Offer.unpack(arrivals.offer)
         tally, needs_one_model = heard.tally, heard.needs_one_model or self._will_unite
         was_to_unite, self._will_unite = self._will_unite, needs_one_model
+        if learner.some_have_ended(tally, len(learner.assignment.participants)):
+            return self._take_back(result, ends=True)
         if heard.is_void:
             return self._take_back(result)
         self._judge_clips(heard)
@@ -176,14 +179,17 @@ class Streamed:
         self.owes_settling = learner.has_ended or (was_to_unite and needs_one_model)
         return result, self._applied(signals)
 
-    def _take_back(self, skipped: StepResult) -> tuple[StepResult, Applied]:
+    def _take_back(self, skipped: StepResult, ends: bool = False) -> tuple[StepResult, Applied]:
         """Nothing lands, and the script does the step again."""
         weights = self._started()
         self._sharding.is_pending, self._was_void = False, True
         self._stream.recall()
         weights.show_agreed()
         self.take_update_back()
-        result, signals = self._learner.redo_with_broadcast(skipped)
+        learner = self._learner
+        result, signals = (learner.refuse_lone_end if ends else learner.redo_with_broadcast)(
+            skipped
+        )
         return result, self._applied(signals)
 
     def take_update_back(self) -> None:
