@@ -14,7 +14,7 @@ A model found these from outside, by running scripts that 0.5.0 served against t
 
 Not fixed:
 
-- 5. Under Accelerate, a worker can be left with no batch at the end of an epoch that was resized. That needs padding in mid-epoch, which was not tried.
+- 5 was [fixed later](accelerate-failed-at-uneven-ends.md).
 - 9 to 11 were [fixed later](a-rate-by-hand-left-its-course.md).
 - 12. Only the manual was wrong.
 

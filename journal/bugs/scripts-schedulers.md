@@ -19,6 +19,9 @@ That test found one more bug. A job on a cluster loaded an export a second time 
 Under Accelerate each such launch raised. The export is now taken up as the job joins, as a checkpoint is.
 That change made `test_incomplete_metrics.py` fail: Lightning's tallies, saved again before training began, forgot which metrics had been left out. They now pass that on.
 
+A model then found that this fix broke Lightning, which steps all but the job's own scheduler once for each of the first launch's batches. Refitting such a one ended at 65 times stock's rate,
+or was refused. As in 0.5.0, it now gets its saved length back (`test_a_second_scheduler_keeps_its_course_at_another_batch`). A fitted `LambdaLR` there is refused.
+
 These two cases were [taken up later](a-rate-by-hand-left-its-course.md), with the rule about `max_steps`:
 
 - A plain function of `own_steps`, or a scheduler that is no `LRScheduler`, is not refitted if its length is `epochs * len(loader)` and the budget is `epochs`.

@@ -13,11 +13,10 @@ A model found these, testing from outside.
 | `keep=["scheduler"]` was refused for an object in `shared` | it was taken for a `Job`'s own | only that one is refused |
 
 Writing the new weights into a stale copy was rejected. A copy of a zero bias cannot be told from a moment, so the result would be half right.
-A copy is known by a sample of 256 values of each weight, in any precision. One that was flattened with others, or quantized, is not seen.
+A copy is known by a sample of 256 values of each weight, in any precision. One that was flattened with others is known by a weight's first 16 values, and one in whole numbers by its correlation. One that is packed into fewer than 8 bits is not seen.
 
-One case that was read stays as it is: another `rope_theta` within a stage is overruled. A buffer that differs at a relaunch may have been drawn at random,
-and must then come back. The job sees the same in both cases, so the manual asks for a new stage.
+Another `rope_theta` within a stage has [its own file](a-changed-buffer-was-overruled.md).
 
 Cost: a stage that builds a fresh average, and does not `keep` it, must now load the exported model first. The time was not measured.
 
-Tests: `tests/pytorch/test_whose_state.py`, and the last two of `test_module_notes.py`, of which one is expected to fail.
+Tests: `tests/pytorch/test_whose_state.py`, and `test_module_notes.py`.

@@ -1,11 +1,13 @@
 """A module notes in a plain number what its buffer holds. The two must never part."""
 
 import math
+from contextlib import nullcontext
 
 import pytest
 import torch
 from torch import nn
 
+from cotune.core.errors import InputError
 from cotune.torch import Session
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.tensors.buffers import Buffers
@@ -90,13 +92,45 @@ def test_a_new_stage_keeps_the_buffers_that_its_script_computes(tmp_path):
     assert (model.table[0], model.filled) == (7, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a random buffer")
 def test_a_relaunch_does_not_overrule_a_buffer_that_its_script_has_changed(tmp_path):
     run(session := session_of(Table(), 1), 0)
     session.export(tmp_path)
     (model := Table()).table += 7
-    session_of(model, 2, resume=tmp_path)
+    with pytest.raises(InputError, match="the buffer table"):
+        session_of(model, 2, resume=tmp_path)
     assert model.table[0] == 7
+
+
+def frequencies(theta):
+    return theta ** -torch.linspace(0, 1, 8)
+
+
+BUFFERS = {
+    "frequencies": frequencies,
+    "few": lambda theta: frequencies(theta)[::2],
+    "scaled": lambda theta: frequencies(1e4) / theta,
+    "cosines": lambda theta: torch.outer(torch.arange(9.0), frequencies(theta)).cos(),
+    "random": lambda _: torch.randn(8, 8),
+    "random signs": lambda _: torch.cat([torch.ones(1), torch.randn(63).sign()]),
+    "random and sorted": lambda _: torch.rand(64).sort().values,
+    "random order": lambda _: torch.randperm(64),
+    "scalar": torch.tensor,
+}
+SCALAR = pytest.param("scalar", marks=pytest.mark.xfail(strict=True, reason="it may be random"))
+
+
+@pytest.mark.parametrize("kind", [*[*BUFFERS][:-1], SCALAR])
+def test_only_a_buffer_that_was_drawn_at_random_comes_back(tmp_path, kind):
+    def launch(theta, **options):
+        (model := Table()).register_buffer("made", BUFFERS[kind](theta), persistent=False)
+        return session_of(model, 2, **options)
+
+    run(first := launch(1e4), 2)
+    first.export(tmp_path / "first")
+    launch(1e4, resume=tmp_path / "first").export(tmp_path / "again")
+    is_random = kind.startswith("random")
+    with nullcontext() if is_random else pytest.raises(InputError, match="the buffer made"):
+        assert torch.equal(launch(5e5, resume=tmp_path / "again").model.made, first.model.made)
 
 
 @pytest.mark.parametrize("in_place", [False, True])

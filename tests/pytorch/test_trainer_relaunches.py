@@ -453,3 +453,16 @@ def test_the_scripts_own_checkpoint_of_that_step_does_not_undo_an_epochs_end(on_
     for runs in on_two_workers("relaunch-", ["pl", "hf"], on_two):
         assert runs["ours"] == ([4, 6, 8], pytest.approx(runs["stock"][1], abs=1e-6))
         assert runs["evaluated"] == [4, 8]
+
+
+@pytest.mark.parametrize("first", ["epoch", "step"])
+def test_a_second_scheduler_keeps_its_course_at_another_batch(twice, first):
+    class Two(Scheduled):
+        def configure_optimizers(self):
+            [optimizer], configs = super().configure_optimizers()
+            other = {"scheduler": ExponentialLR(optimizer, 0.9), "interval": first}
+            return [optimizer], [other, *configs]
+
+    stock = fit(Two(fitted), DataLoader(ROWS, 4), kind=pl.Trainer).ends
+    ours = twice(lambda it: fit(Two(fitted), DataLoader(ROWS, 4 if it else 2), it)).ends
+    assert [ours[epoch].expected for epoch in (1, 2)] == [stock[1], stock[2]]

@@ -12,20 +12,31 @@ from cotune.core.errors import InputError
 from cotune.torch import Session
 from cotune.torch.source import OwnData, Worker
 
+PACKED = pytest.param("packed", marks=pytest.mark.xfail(strict=True, reason="it has no one format"))
 
-@pytest.mark.parametrize("holder", ["state", "attribute", "average"])
+
+@pytest.mark.parametrize("holder", ["state", "attribute", "average", "flat", "quantized", PACKED])
 def test_a_stage_refuses_a_copy_of_the_weights_that_it_replaces(tmp_path, holder):
     def begin(model):
         optimizer, shared = torch.optim.Adagrad(model.parameters()), {"itself": model[0]}
         if holder == "state":
             optimizer.state[model[0].weight]["master"] = model[0].weight.detach().double()
+        elif holder == "flat":
+            optimizer.flat = nn.utils.parameters_to_vector([*model.parameters()][::-1]).detach()
+        elif holder == "quantized":
+            weight = model[0].weight.detach()
+            optimizer.codes = (weight / weight.abs().amax(1, True) * 127).round().to(torch.int8)
+        elif holder == "packed":
+            codes = (model[0].weight.detach() * 40 + 8).to(torch.uint8).flatten()
+            optimizer.codes = codes[::2] * 16 + codes[1::2]
         elif holder == "attribute":
             optimizer.slow = [[it.detach().clone() for it in model.parameters()]]
         else:
             shared["average"] = AveragedModel(model).bfloat16()
         Session(model, optimizer, max_steps=1, shared=shared, resume=tmp_path, stage="next")
 
-    first, second, third = (nn.Sequential(nn.Linear(3, 3), nn.LayerNorm(3)) for _ in range(3))
+    width = 30 if holder in ("quantized", "packed") else 3
+    first, second, third = (nn.Sequential(nn.Linear(width, 3), nn.LayerNorm(3)) for _ in range(3))
     first[1].bias.data += 1  # Its first value is also that of a moment.
     Session(first, torch.optim.SGD(first.parameters()), max_steps=1).export(tmp_path)
     with pytest.raises(InputError, match="copy of the weights"):

@@ -29,6 +29,7 @@ from cotune.torch.meeting import Meeting
 from cotune.torch.peers import interruptible_collectives
 from cotune.torch.step import StepResult
 from cotune.torch.tools import swapped
+from cotune.torch.update.rates import Rates
 
 WHOLE_MODEL = "every worker must hold the whole model, unless the script calls `fully_shard` on it"
 # The trainer's own process group cannot go on without a member.
@@ -63,6 +64,11 @@ class TrainerAdapter(Job[Any]):
             not isinstance(it, Generator) for it in (options.get("state") or {}).values()
         )
         self._fixed: dict[str, tuple[Callable[[], object], object]] = {}
+
+    def make_rates(self, *parts: Any) -> Rates:
+        rates = super().make_rates(*parts)
+        rates.steps_as_at_first = True
+        return rates
 
     def next_step(self, ends: Callable[[], bool] = bool) -> Step[Any] | None:
         self.drop_copy()

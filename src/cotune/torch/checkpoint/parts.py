@@ -9,6 +9,7 @@ from torch import Tensor, nn
 from torch.nn.utils import prune
 
 from cotune.storage.checkpoints.weights import uncompiled_name
+from cotune.torch.checkpoint.built_buffers import BuiltBuffers
 from cotune.torch.checkpoint.compiled import named_like, uncompiled
 from cotune.torch.tensors.buffers import ROOM_BYTES, Buffers
 from cotune.torch.tensors.notes import owner_of
@@ -65,7 +66,10 @@ class PassingBuffers:
 
     def __init__(self, model: nn.Module, buffers: Buffers) -> None:
         self._model, self._dynamic, self._added = model, buffers.dynamic, buffers.updated
-        self._buffers = buffers
+        self._buffers, self.built = buffers, BuiltBuffers(lambda: _by_path(self._tensors()))
+
+    def admit(self, built: Mapping[str, int] | None, saved: Mapping[str, Any]) -> None:
+        self.built.admit(built or {}, _by_path(saved))
 
     def state_dict(self) -> dict[str, Any]:
         self._buffers.find_notes()
@@ -101,7 +105,7 @@ class PassingBuffers:
     def _load_tensors(self, saved: Mapping[str, Tensor]) -> set[str]:
         """Returns the names of those that the model has no place for."""
         added = [_path(name) for name in saved if name.startswith(_ADDED)]
-        saved = {_path(name): value for name, value in saved.items()}
+        saved = _by_path(saved)
         for path, (prefix, module) in product(added, self._model.named_modules()):
             name = path.rpartition(".")[2]
             if _path(f"{prefix}.{name}") == path:
@@ -117,6 +121,10 @@ class PassingBuffers:
                 buffer.detach().copy_(saved[name])
             unloaded -= {name} if fits else set()
         return unloaded
+
+
+def _by_path(named: Mapping[str, Tensor]) -> dict[str, Tensor]:
+    return {_path(name): value for name, value in named.items()}
 
 
 def _path(name: str) -> str:

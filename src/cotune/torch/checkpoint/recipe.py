@@ -98,20 +98,30 @@ class Recipe:
             raise InputError(f"{now} cannot keep the state of {was}: leave it out of `keep`")
 
     def admit(
-        self, saved: Mapping[str, Any], other_batch: bool, refittable: Iterable[str] = ()
+        self,
+        saved: Mapping[str, Any],
+        other_batch: bool,
+        refittable: Iterable[str] = (),
+        restored: Iterable[str] = (),
     ) -> bool:
         """Refuses another recipe. True if the script has fitted its schedule to another batch."""
-        opening, self.stages = self.vet(saved, other_batch, refittable), saved.get("stages", [])
+        opening = self.vet(saved, other_batch, refittable, restored)
+        self.stages = saved.get("stages", [])
         if opening is not None:
             self._opening = {name: opening.get(name, own) for name, own in self._opening.items()}
         return opening is None
 
     def vet(
-        self, saved: Mapping[str, Any], other_batch: bool, refittable: Iterable[str] = ()
+        self,
+        saved: Mapping[str, Any],
+        other_batch: bool,
+        refittable: Iterable[str] = (),
+        restored: Iterable[str] = (),
     ) -> Facts | None:
         """Only refuses. Returns the saved facts that still stand, unless it has been refitted.
 
         With another batch, the job's scheduler may differ, and the script's `refittable` ones.
+        So may those that are `restored` with their saved lengths.
         """
         opening, latest = _facts_in(saved)
         if saved["place"][0] != self._place[0] and not other_batch:  # A function may name its rank.
@@ -123,6 +133,8 @@ class Recipe:
             if name in opening and value not in (opening[name], latest.get(name))
         }
         if other_batch:
+            kept = tuple(f"{_label(name)}'s" for name in restored)
+            changes = {name: it for name, it in changes.items() if not name.startswith(kept)}
             changes |= self._changed_values(opening, latest)
         free = "the scheduler's", *(f"{_label(name)}'s" for name in refittable)
         refitted = [name for name in changes if other_batch and name.startswith(free)]

@@ -23,6 +23,7 @@ from cotune.torch.checkpoint.own_state import (
 )
 from cotune.torch.checkpoint.own_state import Stateful as Stateful
 from cotune.torch.checkpoint.own_state import refuse_differing_state as refuse_differing_state
+from cotune.torch.checkpoint.parts import PassingBuffers
 from cotune.torch.checkpoint.pod_shards import PodShards
 from cotune.torch.checkpoint.recipe import Recipe
 from cotune.torch.checkpoint.slices import Slices
@@ -145,7 +146,7 @@ class TrainingState:
         weights: Sequence[Tensor],
         rank: int,
         recipe: Recipe,
-        buffers: Stateful,
+        buffers: PassingBuffers,
         keep: Collection[str] = (),
         slices: Slices | None = None,
     ) -> None:
@@ -156,7 +157,7 @@ class TrainingState:
         self.progress, self.pod_shards = Progress(), PodShards(weights)
         self.average = Average(weights, self.digest)
         # What each rank saves for itself. If that is absent they get the lowest rank's, or None.
-        self.own: dict[str, Stateful] = {}
+        self.own: dict[str, Stateful] = {"built": buffers.built}
         self._parts, self._weights, self._rank = parts, Hashed(weights), rank
         self.extra = OwnState(extra, rank, recipe.workers)
         self._callbacks_states = getattr(parts.get(TRAINERS), "callbacks_states", dict)
@@ -185,7 +186,9 @@ class TrainingState:
         self.origin: snapshots.Spilled | None = None
         self.has_stage = bool(recipe.stages)
         self.slices = slices or Slices(())
-        self._recipe, self._buffers, self._parameters = recipe, buffers, weights
+        self._buffers: Stateful = buffers
+        self._recipe, self._parameters = recipe, weights
+        self._admit_buffers = buffers.admit
         self._shapes = sorted(tuple(each.shape) for each in weights)
         snapshots.check_storable(self._tree())
 
@@ -299,9 +302,12 @@ class TrainingState:
     ) -> bool:
         """True if the schedulers must run again, as the script has fitted them to another batch."""
         schedule, self.doubts_function = self._recipe.schedule, False
+        scripts = schedule.scripts
+        whole = filter(self._recipe.is_saved_whole, scripts.named)
+        if schedule.steps_as_at_first:
+            return self._recipe.admit(recipe, other_batch, restored=whole)
         if schedule.scheduler is not None:
             return self._recipe.admit(recipe, other_batch)
-        scripts = schedule.scripts
         states = {name: saved[f"shared {name}"] for name in scripts.named}
         if not scripts.take_turns(progress, states):
             moving = scripts.counts(progress, states)
@@ -314,7 +320,7 @@ class TrainingState:
             self.doubts_function = None in found
             return any(found)
         # They get their saved lengths back, and go on counting the old batches.
-        self._recipe.admit(recipe, other_batch, filter(self._recipe.is_saved_whole, states))
+        self._recipe.admit(recipe, other_batch, whole)
         return False
 
     def _refit(self, progress: Progress) -> None:
@@ -372,6 +378,8 @@ class TrainingState:
                 *(progress.own_steps, self._rank),
             )
         parts = {**self._parts, **{name: self.extra.objects[name] for name in extra}}
+        if "built" in own and own["recipe"]["place"][0] == self._rank:  # It may name its rank.
+            self._admit_buffers(own["built"], tree["buffers"])
         self._load("model", parts.pop("model"), saved)
         self.pod_shards.land(unlanded, tree.get("latest"))
         self.average.load(tree)

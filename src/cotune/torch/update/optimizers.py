@@ -160,10 +160,11 @@ def _length(tensor: Tensor) -> float:
     return float(torch.linalg.vector_norm(tensor, dtype=wide))
 
 
-def tensors_in(tree: object) -> Iterator[Tensor]:
-    """The dense ones of real numbers."""
-    if isinstance(tree, Tensor) and tree.layout == torch.strided and tree.is_floating_point():
-        yield tree
+def tensors_in(tree: object, only_real: bool = True) -> Iterator[Tensor]:
+    """The dense ones."""
+    if isinstance(tree, Tensor):
+        if tree.layout == torch.strided and (tree.is_floating_point() or not only_real):
+            yield tree
     elif isinstance(tree, Mapping | list | tuple):
         for branch in tree.values() if isinstance(tree, Mapping) else tree:
-            yield from tensors_in(branch)
+            yield from tensors_in(branch, only_real)

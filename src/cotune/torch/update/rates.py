@@ -29,6 +29,8 @@ class Rates:
     lr: Callable[[int], float] | None = None
     # Those of the script's that make a step for every worker, as Accelerate's prepared ones do.
     by_worker: Collection[object] = ()
+    # A trainer steps the script's once for each of the first launch's batches, through any resize.
+    steps_as_at_first = False
     # The script's word on whether its lengths in steps follow the batch.
     is_fitted: bool | None = None
 

@@ -1,0 +1,16 @@
+# A relaunch overruled a buffer that the script had changed
+
+Id: read beside session/2. State: fixed for buffers that are plainly computed.
+
+A model found it by reading, and a test then showed it. A relaunch with another `rope_theta` trained on with the old frequencies, while its configuration said otherwise.
+
+A resume loads even the buffers that are not persistent, as one may have been drawn at random. Seeds cannot tell the two cases apart: a buffer may come from a generator that the job never sees.
+
+A checkpoint now holds a hash of each such buffer as it was built. If training has left one alone, and a relaunch builds another, the values decide. Constants, smooth curves, and tables of powers or cosines are not random,
+so the launch is refused as another recipe. Taking the script's buffer instead was rejected: the frequencies might be taken, and a table of their sines overruled.
+
+Still open, with a test that is expected to fail: a single number, or a table of no such form. Nor does a checkpoint of 0.5.0 have the hashes.
+
+Cost: such a relaunch needs a new stage. Each launch hashes those buffers once. The time was not measured.
+
+Tests: `test_only_a_buffer_that_was_drawn_at_random_comes_back`, and the one before it, in `tests/pytorch/test_module_notes.py`.
