@@ -398,8 +398,8 @@ class ChecksState(Protocol):
     def layout_of(self, shard: Blob) -> str:
         """The same for shards that fit together; empty for those that fit any."""
 
-    def check_loadable(self, shards: Sequence[bytes]) -> None:
-        """From any thread. Raises an `InputError` if no launch could restore them on this rank."""
+    def check_loadable(self, shards: Sequence[bytes]) -> int:
+        """From any thread: how many workers saved them, or 0. Raises if none could load them."""
 
 
 def is_in_step(trainer: Trainer) -> bool:

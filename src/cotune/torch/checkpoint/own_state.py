@@ -5,6 +5,7 @@ No other rank's copy stands in for it. journal/rank-state.md has the reasons.
 
 import logging
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import chain
 from typing import Any, Protocol
 
 from cotune.core.errors import InputError
@@ -125,11 +126,12 @@ def _misfits(tree: Any, part: Any) -> set[str]:
     return {name for name, its in _left_out(part).items() if tree["digests"].get(name) != its}
 
 
-def check_loadable(shards: Sequence[Blob], rank: int) -> None:
-    """As far as can be told without loading, and so whatever script is launched."""
+def check_loadable(shards: Sequence[Blob], rank: int) -> int:
+    """As far as can be told without loading. Gives the number of workers that saved it, or 0."""
     tree, parts = snapshots.unpack(shards)
-    if misfits := _misfits(tree, _tree_of(parts.get((tree["progress"]["step"], rank)))):
+    if misfits := _misfits(tree, _tree_of(parts.get((step := tree["progress"]["step"], rank)))):
         raise refuse_differing_state(misfits)
+    return int(first_part(parts, step).get("workers", 0))
 
 
 def check_alike(parts: Iterable[bytes]) -> None:
@@ -158,9 +160,21 @@ def data_of_all(parts: Parts, step: int, workers: int) -> Iterator[Any]:
         yield its["own"]["data"]
 
 
-def is_whole(part: bytes) -> bool:
-    """False for a backup."""
-    return "digests" in _tree_of(part)
+def for_replacement(part: bytes, workers: int) -> bytes:
+    """A checkpoint's part, beside a live state that may have been fitted to another batch since.
+
+    Empty for a backup, and for a part of another number of workers.
+    """
+    if "digests" not in (tree := _tree_of(part)) or tree.get("workers", workers) != workers:
+        return b""
+    tree["own"].pop("recipe", None)
+    return snapshots.pack(tree)
+
+
+def recipe_in(parts: Parts, step: int) -> Any:
+    first = [first_part(parts, step)]
+    trees = chain(first, (_tree_of(it) for (at, _), it in sorted(parts.items()) if at == step))
+    return next(filter(None, (tree.get("own", {}).get("recipe") for tree in trees)), {})
 
 
 def _tree_of(part: bytes | None) -> Any:

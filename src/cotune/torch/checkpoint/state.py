@@ -20,6 +20,7 @@ from cotune.torch.checkpoint.own_state import (
     OwnState,
     data_of_all,
     first_part,
+    recipe_in,
 )
 from cotune.torch.checkpoint.own_state import Stateful as Stateful
 from cotune.torch.checkpoint.own_state import refuse_differing_state as refuse_differing_state
@@ -353,7 +354,7 @@ class TrainingState:
         ]
         if reference := self._parts.get(name := f"shared {REFERENCE}"):
             tree["parts"].setdefault(name, reference.state_dict())
-        recipe = first_part(own_parts, progress.step).get("own", {}).get("recipe", {})
+        recipe = recipe_in(own_parts, progress.step)
         if self._recipe.begins_stage(recipe):
             return self._begin_stage(tree, own_parts, recipe, unlanded)
         self.slices.require_fit(self._parts)
@@ -364,6 +365,8 @@ class TrainingState:
         other_batch = self._is_other_batch(progress.schedule_batch, progress.schedule_workers)
         extra, own_part = self.extra.choose(tree, own_parts)
         own, saved = own_part["own"], tree["parts"] | extra
+        if recipe:
+            own.setdefault("recipe", recipe)
         if own_part.get("unfinished"):
             finished = first_part(own_parts, progress.step)["own"]
             own["data"] = self.finish_data(own["data"], finished["data"])

@@ -317,8 +317,10 @@ class PostingTrainer:
 
     def part_in(self, last_shard: bytes, rank: int) -> bytes:
         parts = snapshots.own_parts_in(last_shard).items()
-        its = {at: part for at, part in parts if at[1] == rank and own_state.is_whole(part)}
-        return snapshots.bundle_of_steps(its) if its else b""
+        workers = self._learner.workers
+        its = {at: own_state.for_replacement(it, workers) for at, it in parts if at[1] == rank}
+        whole = {at: part for at, part in its.items() if part}
+        return snapshots.bundle_of_steps(whole) if whole else b""
 
     async def vouch(self) -> None:
         progress = self._learner.state.progress
@@ -341,8 +343,8 @@ class PostingTrainer:
     def layout_of(self, shard: Blob) -> str:
         return snapshots.layout_of(shard) or ""
 
-    def check_loadable(self, shards: Sequence[bytes]) -> None:
-        own_state.check_loadable(shards, self._learner.rank)
+    def check_loadable(self, shards: Sequence[bytes]) -> int:
+        return own_state.check_loadable(shards, self._learner.rank)
 
     async def resume(self) -> int:
         await self._call(self.stand_by)

@@ -122,7 +122,8 @@ class Inventory:
         with_own_part = {rank for rank in level if self._answers[rank].has_own_part}
         has_backups = all(self._stashes[rank].has_backups for rank in level)
         has_backups &= not self.has_rank_state
-        return best if has_backups or needed <= with_own_part else None
+        had = max(self._answers[rank].stashed_workers or self._workers for rank in level)
+        return best if has_backups or needed & {*range(had)} <= with_own_part else None
 
     def _level(self, best: Stashed) -> set[int]:
         """The ranks whose stash is of that step, if perhaps of another pod."""

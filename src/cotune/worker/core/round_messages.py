@@ -406,6 +406,8 @@ class Present(Message, frozen=True):
     last_pods: tuple[int, ...] = ()
     # Its script may not be done with the step, so it had better not head its pod in a save.
     is_unfinished: bool = False
+    # Of the earlier launch that left `stashed`, if that is known.
+    stashed_workers: int = 0
 
 
 class Given(Message, frozen=True):

@@ -389,6 +389,7 @@ class Member:
             has_stashed_update=bool(holdings.stash.update),
             opening=holdings.opening,
             has_start=holdings.has_start,
+            stashed_workers=holdings.stash.workers,
             last_pods=self._succession.bequeathed_pods,
             is_unfinished=isinstance(trainer, ChecksState) and bool(trainer.doubt),
         )
@@ -476,6 +477,7 @@ class Member:
                 self._present,
                 stashed=stash.found,
                 has_own_part=stash.has_own_part,
+                stashed_workers=stash.workers,
                 unsound=tuple(stash.unsound),
                 has_stashed_update=bool(stash.update),
             )

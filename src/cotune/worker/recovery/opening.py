@@ -135,7 +135,7 @@ class Opening:
             own = trainer.part_in(self._holdings.stash.shards[-1], rank)
         elif is_anothers and carried and saved and saved.step == carried.position[1]:
             own = bytes(await self.relay.get(len(start.sources) + 1 + rank))
-        elif is_anothers and self._has_rank_state:
+        elif is_anothers and self._has_rank_state and not (carried and carried.stashed):
             raise CotuneError(f"{self._holdings.stash.path} is of a deleted job; remove it")
         else:
             return found

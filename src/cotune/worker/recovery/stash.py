@@ -189,7 +189,7 @@ class Stash:
         self.life = 0
         # What an earlier launch has left, until a generation has begun.
         self.found: Stashed | None = None
-        self.has_own_part = False
+        self.has_own_part, self.workers = False, 0
         self.shards: list[bytes] = []
         # A streaming pod's update for the next step, if it has left one. Its index is the next.
         self.update = b""
@@ -230,7 +230,7 @@ class Stash:
             try:
                 shards = [await folder.read(labels[index]) for index in range(state.shards)]
                 if self._checks:
-                    await asyncio.to_thread(self._checks.check_loadable, shards)
+                    self.workers = await asyncio.to_thread(self._checks.check_loadable, shards)
             except (OSError, msgspec.DecodeError, InputError) as error:
                 _log.warning("step %d in %s is of no use: %s", state.position[1], self.path, error)
                 if not isinstance(error, OSError):
@@ -296,6 +296,7 @@ class Stash:
 
     def offer(self, state: Stashed, shards: list[bytes], update: bytes, own_shard: bool) -> None:
         """As if it had been found."""
+        self.workers = 0
         self.found, self.shards, self.update, self.has_own_part = state, shards, update, own_shard
 
     async def add_update(self, state: Stashed, make: Callable[[], Awaitable[Blob | None]]) -> None:
