@@ -64,7 +64,6 @@ The seeds were fixed beforehand, and each ran once. Ranks that got no signal wer
 | 5301850 to 5301999 | `--machines` | 5301893 |
 
 In all four, a relaunch resumed from a signalled worker's stash while that worker still waited to save, and so ended it. No step was lost.
-In the first and last the store was cut off, which P15 allows, but the judge accepts that only once the grace is over. The other two break P15, and stay open.
-The relaunch would have to wait for a save of the step that it already has, which was not built.
+In the first and last the store was cut off, which P15 allows, but the judge accepts that only once the grace is over. The other two broke P15. All four [are fixed](bugs/a-relaunch-ended-a-signals-save.md).
 
 Seeds 4900392 and 4400283 pass. The first was not traced, and changes to the workers may have shifted its schedule.

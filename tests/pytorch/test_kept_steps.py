@@ -99,8 +99,10 @@ def evaluate_while_rank_1_is_ended(pin, folder):
             os._exit(abs(model.weight.item() - 100) > 5)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/one-ranks-signal-left-only-a-stash.md")
-@pytest.mark.parametrize("pin", [(32, 1), (1, 1, "split")])
+MUST_SETTLE = pytest.mark.xfail(strict=True, reason="only its script's thread can settle a pod")
+
+
+@pytest.mark.parametrize("pin", [(32, 1), pytest.param((1, 1, "split"), marks=MUST_SETTLE)])
 def test_one_ranks_signal_is_saved_for_while_the_others_evaluate(launch, tmp_path, pin):  # noqa: F811
     workers = [launch.start(rank, evaluate_while_rank_1_is_ended, pin, tmp_path) for rank in (0, 1)]
     try:
@@ -127,7 +129,6 @@ def take_a_long_step_while_rank_1_is_ended():
         step.commit()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/one-ranks-signal-left-only-a-stash.md")
 def test_so_it_is_while_they_are_in_a_long_step(launch, tmp_path):  # noqa: F811
     workers = [launch.start(rank, take_a_long_step_while_rank_1_is_ended) for rank in (0, 1)]
     workers[1].process.join(60)

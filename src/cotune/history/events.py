@@ -128,7 +128,7 @@ class RoundApplied(Event, frozen=True):
 
 
 class PodWeightsHeld(Event, frozen=True):
-    """A streaming pod's own weights after a step, from which the job may start again."""
+    """Weights after a step that the job may start from: a pod's own, or as its script wrote."""
 
     job: str
     rank: int

@@ -21,6 +21,7 @@ from cotune.torch.checkpoint.optimizer_undo import simple_state
 from cotune.torch.checkpoint.state import Stateful
 from cotune.torch.checkpoint.trees import fingerprint
 from cotune.torch.learner import Learner
+from cotune.torch.streaming.unseen import UnseenMove
 from cotune.torch.tensors import memory
 from cotune.torch.tensors.hashes import Hashed
 from cotune.torch.tensors.memory import address, are_equal
@@ -67,6 +68,7 @@ class Holding:
         self._trained = _InStepWrites(self._mark_weights)
         self._optimizer_state = _InStepWrites(partial(_mark, self._count_writes))
         self._hashed, self._jobs_digest = Hashed(learner.gradients.parameters), 0
+        self.unseen = UnseenMove(learner.gradients.parameters)
         # What has changed since the last commit, though there is no copy of it.
         self._lost = ""
         # A trainer's, since the last commit; and which of them is under way, counted from 1.
@@ -261,7 +263,7 @@ class Holding:
         return hash((*map(id, held), *map(attrgetter("_version"), held)))
 
     @contextmanager
-    def earlier_weights(self) -> Iterator[None]:
+    def earlier_weights(self, may_settle: bool = False) -> Iterator[None]:
         """A script that leaves from in here keeps them."""
         self._holds()
         if self._has_begun:
@@ -273,7 +275,8 @@ class Holding:
         later = _copies(it for it, old in held.items() if not are_equal(it, old))
         for weight in later:
             weight.data.copy_(held[weight])
-        yield
+        with self.unseen.shown(may_settle):
+            yield
         for weight, old in self._holds().weights.items():
             new = later.get(weight)
             if not are_equal(weight, old):  # A streaming job may have moved them meanwhile.

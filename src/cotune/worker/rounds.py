@@ -29,6 +29,7 @@ from cotune.worker.core.round_messages import (
     Committed,
     Cut,
     Halted,
+    Hurry,
     LinksDown,
     Note,
     OwnPart,
@@ -114,6 +115,7 @@ class Rounds:
         self._loop = asyncio.get_running_loop()
         self.clock = self._loop.time
         self._closed = self._holds_back = self._has_lapsed = False
+        self.hurried = asyncio.Event()
         self._barrier = Barrier(())
         # Set at any news of that, of a halt, or of a link that is down.
         self._news = asyncio.Event()
@@ -274,6 +276,8 @@ class Rounds:
                     self.machine.hear(peer, decoded)
                 case Worry():
                     self.worry()
+                case Hurry():
+                    self.hurry()
                 case Halted():
                     self._spread(self.halting.receive(peer, decoded))
                 case Arrived():
@@ -325,6 +329,8 @@ class Rounds:
         self._perform([*self._reach.link(peer), *self._parts.relink(peer)])
         self._perform([*self._pair.relink(peer), *self.halting.relink(peer)])
         self._perform([*self._barrier.relink(peer)])
+        if self.hurried.is_set():
+            self._send((peer,), Hurry())
 
     def on_trouble(self, stamp: Stamp, peer: int, why: str) -> None:
         phase = "exchanging" if self._voter else "ready" if self._ballot else "computing"
@@ -340,6 +346,11 @@ class Rounds:
             self.troubled = True
             self._send(self._neighbours, Worry())
             self._on_worry()
+
+    def hurry(self) -> None:
+        if not (self.hurried.is_set() or self._closed):
+            self.hurried.set()
+            self._send(self._neighbours, Hurry())
 
     def _begin_attempt(self, spec: CodecSpec) -> None:
         stamp = self._pair.stamp(in_pod=bool(self.trip))

@@ -35,6 +35,7 @@ from cotune.worker.core.round_messages import (
 from cotune.worker.core.snapshots import is_in_doubt
 from cotune.worker.machine import SharesMachine
 from cotune.worker.membership.job_lead import JobLead
+from cotune.worker.recovery.haste import Haste
 from cotune.worker.recovery.landing import land
 from cotune.worker.recovery.opening import Opening
 from cotune.worker.recovery.saved_parts import SavedParts
@@ -74,6 +75,7 @@ class Generation:
         self._placement, self._trainer = context.placement, context.trainer
         self._holdings, self._control_traffic = context.holdings, CONTROL_TRAFFIC.get()
         self._rounds, self._opening = Rounds(context, on_doubt, self._on_part), Opening(context)
+        self._haste = Haste(context, self._rounds)
         self._shards: Shards | None = None
         self._lead: JobLead | None = None
         self._clock = asyncio.get_running_loop().time
@@ -105,6 +107,10 @@ class Generation:
     @property
     def takes_steps(self) -> bool:
         return bool(self._stepping and self.training and not self.training.done())
+
+    @property
+    def is_hurried(self) -> bool:
+        return self._rounds.hurried.is_set()
 
     def hears(self, rank: int) -> bool:
         """Whether a chain of the exchange's live links leads to it."""
@@ -269,7 +275,7 @@ class Generation:
             await shards.snapshot((generation, step), self._apart, verdict.orders.uploaders)
             if isinstance(self._trainer, HasOwnPart):
                 # The recipe of a thousand parameter groups would not fit in a message otherwise.
-                content = zlib.compress(await self._trainer.own_part(), 1)
+                content = zlib.compress(await shards.own_part(), 1)
                 self._rounds.hand_up(OwnPart(generation, step, rank, content), rank)
         if verdict.orders.copy and not self.finished:
             await self._opening.copy(self._plan)
@@ -370,9 +376,12 @@ class Generation:
     async def _open(self, start: Start, shards: Shards) -> Committed:
         stamp, carried = self._rounds.stamp, start.carried
         pacer = self._rounds.exchange.pacer
-        self._digest = await self._opening.take_up(start, shards, pacer, self._catch_up)
-        self._holds_state = True
+        taking_up = self._opening.take_up(start, shards, pacer, self._catch_up)
+        held = await self._haste.unless_late(start, taking_up)
+        self._digest, self._holds_state, shards.is_left_out = held or 0, True, held is None
         sharing = self._trainer if isinstance(self._trainer, SharesWeights) else None
+        if carried and shards.is_left_out:
+            self._holdings.left_out_of, sharing = carried.progress, None
         is_anew = not (carried or start.checkpoint)
         giver_first = sorted(self._plan.ranks, key=lambda rank: rank != start.giver)
         self._trainer.assign(Assignment(tuple(giver_first), pods=self._plan.pod_of))
@@ -395,7 +404,8 @@ class Generation:
         self._holdings.opening = live if live.pods else None
         if live.apart and live.may_differ and not start.saving:
             digest = NO_DIGEST
-        verdict = await self._rounds.compare(digest, offer, tally)
+        with self._haste.calling(start.saving and not shards.is_unfinished):
+            verdict = await self._rounds.compare(digest, offer, tally)
         if verdict is None:
             if not (is_anew and sharing):
                 raise WeightsDiffer("the workers' weights differ before the first step")
@@ -417,13 +427,9 @@ class Generation:
         self.finished, self._apart = live.finished, live.apart
         if sharing and not (is_anew or verdict.orders.last or self.finished):
             await self._adopt_start(sharing, verdict, giver_first)
-        self._context.recorder.record(
-            GenerationEntered,
-            self._placement.rank,
-            *position,
-            self._digest,
-            carried.position[0] if carried else 0,
-        )
+        if not shards.is_left_out:
+            entered = *position, self._digest, carried.position[0] if carried else 0
+            self._context.recorder.record(GenerationEntered, self._placement.rank, *entered)
         return verdict
 
     async def _adopt_start(

@@ -395,6 +395,9 @@ class ChecksState(Protocol):
     async def vouch(self) -> None:
         """Before its state is stored. Raises `Unsavable` if what it is to store has gone bad."""
 
+    def omit_own_part(self) -> None:
+        """In place of `own_part`, so that it can still bundle the others'. It must not wait."""
+
     def layout_of(self, shard: Blob) -> str:
         """The same for shards that fit together; empty for those that fit any."""
 

@@ -2,9 +2,8 @@
 
 import pytest
 
-from cotune.history.events import CheckpointAcknowledged, Regrouped
+from cotune.history.events import Regrouped
 from rigs.explorer.model import StreamingModel
-from rigs.explorer.schedule import Faults, judge
 from tests.lab.explorer.test_stories import calm, cut_off, finish, no_trials  # noqa: F401
 from tests.lab.explorer.test_ways_out import given_up, unsaved
 
@@ -50,17 +49,3 @@ def test_a_replacement_that_rounds_differently_costs_the_others_no_step(monkeypa
     if lost := given_up(world):
         assert lost[0].cause == "unsound"
         pytest.fail("the job failed unsaved")
-
-
-@fails("a relaunch that finds the stash begins at once, so the save can no longer be made")
-def test_a_signals_step_reaches_the_store_though_a_relaunch_takes_its_stash_up():
-    world = unsaved(steps=40)
-    world.faults = {"kill", "pre_empt"}
-    for rank in (0, 2, 3):
-        world.at(3, world.kill, rank, 100)
-    world.at(3.5, lambda: world.ranks[1].pre_empt())
-    world.at(4, Faults(world).fire, "relaunch")
-    assert world.run() and not given_up(world)
-    assert all("was let go" in each for each in judge(world))
-    if not any(it.at <= world.workers[1].ended_at for it in world.of(CheckpointAcknowledged)):
-        pytest.fail("it was only stashed")

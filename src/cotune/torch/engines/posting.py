@@ -283,6 +283,10 @@ class PostingTrainer:
         self._part_step, self.own_step, part = made
         return part
 
+    def omit_own_part(self) -> None:
+        progress = self._learner.state.progress
+        self._part_step, self.own_step = progress.step, progress.own_steps
+
     def _own_part(self) -> tuple[int, int, bytes]:
         learner, state = self._learner, self._learner.state
         learner.replica.abstains = bool(self.doubt)

@@ -21,6 +21,8 @@ _PATIENCE_S = 3.0
 # If it may not be done with its step, it has this share of the grace to come back.
 _PATIENT_SHARE = 0.5
 _REMIND_S = 0.5
+# For a rank to stash its own part.
+_LAST_S = 2.0
 # Ctrl-C again after this long is the user's, and not a launcher passing the first one on.
 _IMPATIENT_S = 1.0
 
@@ -143,6 +145,10 @@ class Preemption:
     @property
     def is_too_late(self) -> bool:
         return time.monotonic() - self._since >= self._grace_s
+
+    @property
+    def is_nearly_too_late(self) -> bool:
+        return time.monotonic() - self._since >= self._grace_s - _LAST_S
 
     def is_overdue(self, away_since: float, may_lag: bool) -> bool:
         """A script that still comes back is saved there, where its own state fits the step."""

@@ -134,7 +134,8 @@ class Tuned(Engine):
         self.note_weights()
 
     def note_weights(self) -> None:
-        self._digest, self._signs = self._learner.state.digest(), None
+        with self._holding.unseen.shown(may_move=False):
+            self._digest, self._signs = self._learner.state.digest(), None
 
     def next_step(self) -> Setting | None:
         self._trainer.is_set_up = True
@@ -343,6 +344,8 @@ class Tuned(Engine):
     def _serving(self) -> Iterator[None]:
         self._script.on("enter")
         self._glimpse = None
+        if self._holding.unseen.show():
+            self.note_weights()
         try:
             with self._preemption.deaf_to_children():
                 yield
@@ -428,7 +431,8 @@ class Tuned(Engine):
     def _with_copied_weights(self) -> Iterator[None]:
         """A script that leaves from in here keeps the trained weights."""
         self._script.on("interrupt")
-        with self._holding.earlier_weights():
+        goes_on = self._custody.state != "closing"
+        with self._holding.earlier_weights(may_settle=goes_on and self._streamed.is_unsettled):
             yield
         self._script.on("resume")
 
@@ -452,10 +456,15 @@ class Tuned(Engine):
             )
         return self._boundary.doubt()
 
+    def _gives_only_its_part(self) -> bool:
+        """That takes no weights. But the script may yet return, so it waits while it can."""
+        is_due = self._notice.is_hurried() or self._preemption.is_nearly_too_late
+        return is_due and bool(self._doubt()) and not self._streamed.is_unsettled
+
     def _save(self) -> bool:
         """Away from `next_step`. False if this rank can take no part in a save just now."""
         trainer = self._trainer
-        if self._other_state():
+        if self._other_state() and not self._gives_only_its_part():
             return False
         # Another rank that is done may supply all that the script updates, but for its own part.
         if (doubt := self._doubt()) and (trainer.has_rank_state or self._learner.workers == 1):

@@ -555,6 +555,8 @@ class Lead:
         configuration = entry.configuration
         # After a divergence, an early snapshot would only lie closer to the next one.
         wait = 1.0 if self._request and self._request.cause == "diverged" else first_wait(entry)
+        if self._request and entry.carried and entry.carried == self._request.stashed:
+            wait = 0.0  # A signal's save is still owed.
         # A copy of the last step would not do for a trial that was under way by then.
         last = (self._request.live, self._request.stashed) if self._request else ()
         lacks_copy = not (entry.carried and entry.carried in last)

@@ -171,8 +171,12 @@ class Arrived(Message, frozen=True):
     times: int
 
 
+class Hurry(Message, frozen=True):
+    """To all: some rank can make the whole snapshot, which can wait no longer for busy scripts."""
+
+
 _OfRounds = Ready | Objection | Committed | Aborted | InPod | Cut
-TreeMessage = _OfRounds | Worry | LinksDown | OwnPart | Note | Halted | Arrived
+TreeMessage = _OfRounds | Worry | LinksDown | OwnPart | Note | Halted | Arrived | Hurry
 
 
 # At a worker's door.
@@ -575,6 +579,14 @@ class Start(Message, frozen=True):
     lags: bool = False
     # The rank whose buffers and order all take, and whose weights if the job begins anew.
     giver: int = 0
+
+    @property
+    def progress(self) -> Position:
+        """As in `Held`, of the state that is taken up."""
+        if self.carried:
+            return self.carried.progress
+        saved = self.checkpoint
+        return (saved.since or saved.generation, saved.step) if saved else (0, 0)
 
     @property
     def is_apart(self) -> bool:

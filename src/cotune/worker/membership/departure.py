@@ -72,7 +72,7 @@ class Departure:
         self._task.cancel()
 
     async def _run(self) -> None:
-        with self._holdings.stash.claimed():
+        with self._holdings.stash.claimed():  # A launch that took the stash up would end the save.
             with contextlib.suppress(TimeoutError):
                 overdue_s = OVERDUE_SHARE * self._context.placement.grace
                 async with asyncio.timeout(overdue_s):
@@ -80,8 +80,7 @@ class Departure:
             self.is_overdue = True
             while self._yields_to_upload and not self._released.is_set():
                 await asyncio.sleep(_POLL_S)
-            await self._keep_stashed(until=lambda: True)
-        await self._keep_stashed(until=self._released.is_set)
+            await self._keep_stashed()
         if self._is_whole:
             await self._holdings.stash.drop(self._saved_step)
         self._on_done()
@@ -95,8 +94,8 @@ class Departure:
             size > _LARGE_BYTES and has_time and now < self._uploader.advanced_at + _LONGEST_GAP_S
         )
 
-    async def _keep_stashed(self, until: Callable[[], bool]) -> None:
-        while (live := self._unsaved) or not until():
+    async def _keep_stashed(self) -> None:
+        while (live := self._unsaved) or not self._released.is_set():
             if live:
                 await self._stash(live)
             await asyncio.sleep(_POLL_S)
@@ -108,7 +107,7 @@ class Departure:
             return None
         # Other pods may have landed the next step, which they cannot resume without this one.
         step = live.position[1] + self._holdings.has_sent_next(live)
-        return live if step > self._saved_step else None
+        return live if step > self._saved_step or self._holdings.was_left_out else None
 
     async def _stash(self, live: Held) -> None:
         step, path = live.position[1], self._holdings.stash.path

@@ -5,6 +5,7 @@ import contextlib
 import logging
 from collections.abc import AsyncIterator
 from itertools import cycle
+from math import inf
 
 import msgspec
 from msgspec.structs import replace
@@ -98,6 +99,7 @@ class Member:
         # A lead's own failure, for which this worker ends once another lead has saved its steps.
         self._inherited: Stop | None = None
         notice.on_change, notice.needs_step = self._on_notice, self._needs_step
+        notice.is_hurried = lambda: bool((it := self._generation) and it.is_hurried)
 
     @contextlib.asynccontextmanager
     async def serving(self) -> AsyncIterator[None]:
@@ -272,6 +274,7 @@ class Member:
                     self._setback = order
                 case Released():
                     self._saved_step = saved_step = order.saved_step
+                    self._holdings.signals_began_at = -inf
                     self._unused_generation = max(self._unused_generation, order.unused)
                     if self._departure and not self._departure.release(saved_step, self._is_whole):
                         self._send(Leaving())
@@ -281,7 +284,7 @@ class Member:
                     self._lacks_ranks = is_short
                     self._send(self._pong(nap))
                 case Leaving():
-                    self._holdings.signal_heard_at = self._clock()
+                    self._holdings.hear_of_signal(self._clock(), self._placement.grace)
                 case Probe():
                     self._context.tasks.start(self._probe(order))
                 case Hung() if self._standing.allows("hang") and is_in_step(self._context.trainer):
@@ -321,7 +324,8 @@ class Member:
     @property
     def _is_whole(self) -> bool:
         start = self._start if self._standing.state == "participating" else None
-        return bool(start and len(start.participants) == self._placement.workers)
+        has_all = bool(start and len(start.participants) == self._placement.workers)
+        return has_all and not self._holdings.was_left_out
 
     @property
     def _is_new(self) -> bool:
@@ -366,6 +370,7 @@ class Member:
         holdings, start, trainer = self._holdings, self._start, self._context.trainer
         unlanded = holdings.unlanded.stamp if holdings.unlanded else None
         rank, kept = self._placement.rank, holdings.backups
+        has_doubt = isinstance(trainer, ChecksState) and bool(trainer.doubt)
         return Present(
             call.call,
             self._placement.pod,
@@ -391,7 +396,7 @@ class Member:
             has_start=holdings.has_start,
             stashed_workers=holdings.stash.workers,
             last_pods=self._succession.bequeathed_pods,
-            is_unfinished=isinstance(trainer, ChecksState) and bool(trainer.doubt),
+            is_unfinished=has_doubt or holdings.was_left_out,
         )
 
     async def _leave_generation(self, call: RollCall | None) -> None:
@@ -439,6 +444,7 @@ class Member:
         if self._notice.waits:
             live = self._holdings.live
             unsaved = live and live.position[1] not in (0, self._saved_step)
+            unsaved = unsaved or self._holdings.was_left_out
             busy = self._generation and self._generation.training
             if self._placement.keeps_checkpoints and self._start and (unsaved or busy):
                 if self._is_let_go:  # Released already, and signalled again.

@@ -52,6 +52,10 @@ class Holdings:
         self._was_written = False
         # When some worker was last about to be ended, and so perhaps to leave a stash.
         self.signal_heard_at = -inf
+        # When the first was that still waits for a save, under whichever lead.
+        self.signals_began_at = -inf
+        # The `progress` of a state that was to be saved without this rank's own part.
+        self.left_out_of: Position | None = None
         self.backups: dict[int, OwnPart] = {}
         # In the vote tree of the last generation.
         self.neighbours: Sequence[int | None] = ()
@@ -61,6 +65,15 @@ class Holdings:
         """A script that clamps writes in every step, and the last write has just passed a vote."""
         needs_match, self._was_written = was_written and not self._was_written, was_written
         self.digests = Digests(position, applied.digest, applied.pod_digest, needs_match)
+
+    def hear_of_signal(self, now: float, grace: float) -> None:
+        self.signal_heard_at = now
+        if now - self.signals_began_at >= grace:
+            self.signals_began_at = now
+
+    @property
+    def was_left_out(self) -> bool:
+        return bool(self.live and self.live.progress == self.left_out_of)
 
     def has_sent_next(self, live: Held) -> bool:
         generation, step = live.position

@@ -92,7 +92,7 @@ class Opening:
         await catch_up(landing.unpack(await self.relay.get(pieces)) if start.lands else None)
         live, is_live = self._holdings.live, carried and carried.shards is None
         holds_it = carried and is_live and live and live.position == carried.position
-        digest = await self._trainer.resume() if holds_it else 0
+        digest = await self._resume() if holds_it else 0
         # Pods that were apart either each stream on, or all take one pod's own weights.
         stays_apart = bool(carried and is_live and carried.apart)
         unites = bool(holds_it and live and live.apart and not stays_apart)
@@ -118,6 +118,16 @@ class Opening:
             self._holdings.drop_copy()
         return digest
 
+    async def _resume(self) -> int:
+        """It tells `cotune check` of weights that the script has written since their step."""
+        trainer, applied = self._trainer, self._holdings.digests
+        if not (self._placement.history and applied and isinstance(trainer, Streams)):
+            return await trainer.resume()
+        scripts, digest = await trainer.agreed_digests(), await trainer.resume()
+        if digest in scripts - {applied.shared}:
+            self._recorder.record(PodWeightsHeld, self._placement.rank, *applied.position, digest)
+        return digest
+
     async def _find_own_parts(self, start: Start) -> list[bytes | None]:
         """What exists of this rank's own, beside a state that is another's. None is in memory."""
         trainer, rank, saved = self._trainer, self._placement.rank, start.checkpoint
@@ -133,6 +143,8 @@ class Opening:
             return [*found, None] if is_anothers and self._has_rank_state else found
         if start.has_stashed_part:
             own = trainer.part_in(self._holdings.stash.shards[-1], rank)
+        elif alone := self._holdings.stash.own_part_of(start.progress):
+            own = trainer.part_in(alone, rank)
         elif is_anothers and carried and saved and saved.step == carried.position[1]:
             own = bytes(await self.relay.get(len(start.sources) + 1 + rank))
         elif is_anothers and self._has_rank_state and not (carried and carried.stashed):
@@ -219,7 +231,7 @@ class Opening:
         """Readies the trainer for a stash, too."""
         trainer, has_backups = self._trainer, len(self._backups) == self._placement.workers
         self._holdings.unlanded = None
-        digest = await self._trainer.resume()
+        digest = await self._resume()
         # One in doubt is refused only at the shared shards, and so leaves its generators.
         if isinstance(trainer, ChecksState) and trainer.doubt:
             digest = 0

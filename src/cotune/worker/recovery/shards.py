@@ -69,6 +69,8 @@ class Shards:
         self._first: int | None = None
         # Those whose scripts may not be done with the step. They make no shard.
         self._unfinished: set[int] = set()
+        # This rank's script is busy, so nothing may be asked of its trainer.
+        self.is_left_out, self._holdings = False, context.holdings
         self._shared = self._trainer.shards - isinstance(self._trainer, HasOwnPart)
         if self._placement.keeps_checkpoints and self._bytes_of(self._shared) >= LARGE_BYTES:
             makers = self._makers(self._uploaders(False, ()))
@@ -95,11 +97,11 @@ class Shards:
         """An offer to make shard 0, which has the script's objects, in a generation that saves."""
         rank, is_interrupted = self._placement.rank, self._checks and self._checks.is_interrupted
         is_able = rank in uploaders(self._plan, self._near_pods) and not is_interrupted
-        return str(rank).encode() if is_able else None
+        return str(rank).encode() if is_able and not self.is_left_out else None
 
     @property
     def is_unfinished(self) -> bool:
-        return bool(self._checks and self._checks.doubt)
+        return self.is_left_out or bool(self._checks and self._checks.doubt)
 
     def tally(self) -> bytes:
         """Beside that offer. Its sum tells all ranks which of them are unfinished, or in a hook."""
@@ -229,6 +231,16 @@ class Shards:
             return await trainer.snapshot_apart(index)
         return await trainer.snapshot(index)
 
+    async def own_part(self) -> bytes:
+        """One that is left out is saved as an absent one: by its backup, if it needs any."""
+        assert isinstance(self._trainer, HasOwnPart)
+        if not self.is_left_out:
+            return await self._trainer.own_part()
+        if self._checks:
+            self._checks.omit_own_part()
+        backup = self._holdings.backups.get(self._placement.rank)
+        return backup.content if backup else b""
+
     def gather(self, part: OwnPart, of_absent: dict[int, bytes]) -> None:
         """On the lead, which can always upload: it is in the store's pod, or holds a grant."""
         assert isinstance(self._trainer, HasOwnPart)
@@ -239,7 +251,8 @@ class Shards:
         self._gathered = {newest: parts}
         is_news, parts[part.rank] = part.rank not in parts, zlib.decompress(part.content)
         if is_news and len(parts) == len(self._participants):
-            last = with_life(self._trainer.bundle_all(parts | of_absent), self._life)
+            given = {rank: its for rank, its in parts.items() if its}
+            last = with_life(self._trainer.bundle_all(given | of_absent), self._life)
             self.uploader.add(newest, {self._trainer.shards - 1: last}, self._trainer.own_step)
 
     def close(self) -> None:

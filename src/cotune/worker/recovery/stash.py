@@ -191,6 +191,8 @@ class Stash:
         self.found: Stashed | None = None
         self.has_own_part, self.workers = False, 0
         self.shards: list[bytes] = []
+        # The newest last shard that this rank has left, be it of no whole state.
+        self._own_part: tuple[Stashed, bytes] | None = None
         # A streaming pod's update for the next step, if it has left one. Its index is the next.
         self.update = b""
         # By their `progress`: states that have a tombstone, or two stashes with unequal weights.
@@ -219,6 +221,10 @@ class Stash:
             it for labels in by_state.values() for it in labels.values() if it.rank == self._rank
         )
         own_parts = {(label.state.life, label.state.progress): label for label in mine}
+        if own_parts:
+            label = own_parts[max(own_parts)]
+            with contextlib.suppress(OSError, msgspec.DecodeError):
+                self._own_part = label.state, await folder.read(label)
         for state in sorted(by_state, key=self._merit, reverse=True):
             labels = by_state[state]
             is_bad = state in self._useless or state.progress in self.unsound
@@ -248,7 +254,13 @@ class Stash:
         is_own = state.pod == self._pod
         return state.life, is_own or not state.pods, state.progress, is_own, state.merit
 
+    def own_part_of(self, progress: Position) -> bytes:
+        """A rank that was not done with its step stashes nothing else. Empty if there is none."""
+        state, shard = self._own_part or (None, b"")
+        return shard if state and (state.life, state.progress) == (self.life, progress) else b""
+
     def unload(self) -> None:
+        self._own_part = None
         self.found, self.shards, self.update, self.unsound = None, [], b"", set()
 
     async def condemn(self, progress: Position) -> None:

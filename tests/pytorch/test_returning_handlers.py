@@ -1,0 +1,44 @@
+"""The script's own handler returns, and its evaluation goes on from where a save interrupted it."""
+
+import signal
+import time
+
+import pytest
+
+from cotune.torch.engines import preemption
+from tests.pytorch.test_ways_out import launch, meet, saved_steps  # noqa: F401
+from tests.pytorch.toys import line_job
+
+
+def evaluate_other_weights(signals):
+    """With no `signals` it gets one all the same, but leaves its weights alone."""
+    preemption._PATIENCE_S = 0.1
+    model, job = line_job([[n] for n in range(16)], size=20_000, pin=(1, 1, "split"))
+    saved, seen = [], []
+    signal.signal(signal.SIGTERM, lambda *_: saved.append(model.weight.detach().clone()))
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch) + (model.weight * job.rank).cumsum(0).mean(), count=1)
+        if step.commit().step == 5 and not seen:
+            job.step_done()
+            trained = model.weight.detach().clone()
+            if signals:
+                model.weight.data.fill_(100)
+            meet(job)
+            for count in range(signals or 1):
+                signal.raise_signal(signal.SIGTERM)
+                while len(saved) == count:
+                    time.sleep(0.05)
+            seen = model.weight.unique().tolist()
+            if signals:
+                model.weight.data.copy_(trained)
+    assert not saved[0].equal(trained) and saved[0].equal(saved[-1])
+    return seen, job.progress.dropped_distances, model.weight.mean().item()
+
+
+@pytest.mark.parametrize("signals", [1, 2])
+def test_copying_the_weights_back_undoes_no_settling(launch, issue_ticket, signals):  # noqa: F811
+    swapped = launch.run(evaluate_other_weights, signals)
+    issue_ticket(f"unswapped{signals}", launch.environment["COTUNE_TICKET"])
+    *_, mean = launch.run(evaluate_other_weights, 0)[0]
+    assert swapped == [([100], 0, pytest.approx(mean, abs=1e-3))] * 2
