@@ -9,6 +9,7 @@ A model found these, testing from outside.
 | With a fitted `max_steps`, a rate over a fixed number of steps went back from 0.0051 to 0.0075 | an unreleased fix took `max_steps` as a sign that all lengths were fitted | that guess is gone |
 | A rate over `len(loader)` ran at twice its speed | `own_steps` counted the old batches | the rate itself shows which count it needs |
 | From a checkpoint of 0.5.0, a fitted `LambdaLR` trained on at a rate of 0 | that recipe does not know the function | its value at the saved step is compared with the saved rate |
+| A fitted `LambdaLR` of a bound method trained on at a negative rate, and a changed one was not refused | the recipe knew only functions, and no state dict holds a method's object | it knows methods too |
 | A late decay was refused when fitted | only a scheduler that had moved could be refitted | one with no step has no past to overrule, so the script's own stands |
 
 A checkpoint holds the last three rates, if the script wrote each and has read `own_steps`. After a resize it is first given the old count. If its rate then leaves the line through those,

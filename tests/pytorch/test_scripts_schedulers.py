@@ -20,7 +20,16 @@ def warm_cosine(optimizer, steps):
     return stock.SequentialLR(optimizer, phases, [warm])
 
 
+class Fall:
+    def __init__(self, steps):
+        self.steps = steps
+
+    def share(self, step):
+        return 1 - step / self.steps
+
+
 KINDS = {
+    "method": lambda it, steps: stock.LambdaLR(it, Fall(steps).share),
     "function": lambda it, steps: stock.LambdaLR(it, lambda step: max(0, 1 - step / steps)),
     "cosine": lambda it, steps: stock.CosineAnnealingLR(it, steps, 0.01),
     "one cycle": lambda it, steps: stock.OneCycleLR(it, 1, steps),
@@ -84,7 +93,7 @@ def test_a_resized_session_has_a_jobs_rates(kind, first, second, tmp_path):
     assert resized(Session) == resized(Session, "state") == pytest.approx(resized(Job))
 
 
-@pytest.mark.parametrize("kind", ["function", "cosine", "sequence"])
+@pytest.mark.parametrize("kind", ["function", "method", "cosine", "sequence"])
 def test_another_schedule_is_refused(kind, tmp_path):
     launch(kind, 4, stop=25, folder=tmp_path)
     with pytest.raises(InputError, match='another recipe: the scheduler named "it"'):
@@ -299,3 +308,14 @@ def test_a_single_cut_by_hand_comes_at_its_sample(tmp_path):
 
     rates(4, stop=10)
     assert rates(8, resume=tmp_path)[ROWS - 8] == rates(2, resume=tmp_path)[ROWS] * 10 == 1
+
+
+@pytest.mark.parametrize("client", [Session, Job])
+@pytest.mark.parametrize("was_known", [True, False])
+def test_a_method_is_refitted_as_a_function_is(client, was_known, tmp_path, monkeypatch):
+    with monkeypatch.context() as released:
+        if not was_known:
+            released.setattr("cotune.torch.checkpoint.recipe._functions", lambda *_: ())
+        launch("method", 4, client, 10, tmp_path)
+    course = {at: 1 - at / 360 for at in range(40, 360, 8)}
+    assert launch("method", 8, client, resume=tmp_path) == pytest.approx(course | {120: 1 / 3})

@@ -3,7 +3,7 @@
 import zlib
 from collections.abc import Iterable, Iterator, Mapping
 from functools import partial
-from types import FunctionType
+from types import FunctionType, MethodType
 from typing import Any
 
 import msgspec
@@ -77,9 +77,11 @@ class Recipe:
         """Of the script's, by name. No state dict holds a function."""
         return not any(_functions(scheduler, self._schedulers[_label(scheduler)]))
 
-    def lacks_functions(self, saved: Mapping[str, Any], scheduler: str) -> bool:
-        """Up to 0.5.0 a checkpoint's recipe said nothing of the script's own schedulers."""
-        return not (self.is_saved_whole(scheduler) or _label(scheduler) in _facts_in(saved)[0])
+    def lacks_functions(self, saved: Mapping[str, Any], scheduler: str | None = None) -> bool:
+        """Up to 0.5.0 a recipe said nothing of methods, nor of the script's own schedulers."""
+        owner = "the scheduler" if scheduler is None else _label(scheduler)
+        unknown = self._numbers.keys() - _facts_in(saved)[0].keys()
+        return "facts" in saved and any(name.startswith(f"{owner}'s") for name in unknown)
 
     def begins_stage(self, saved: Mapping[str, Any]) -> bool:
         """Whether the checkpoint is from before this launch's stage."""
@@ -192,7 +194,7 @@ def _functions(name: str, scheduler: object) -> Iterator[tuple[str, Any]]:
     for number, inner in enumerate(getattr(scheduler, "_schedulers", ())):
         yield from _functions(f"{name}'s part {number}", inner)
     for number, function in enumerate(getattr(scheduler, "lr_lambdas", ())):
-        if isinstance(function, FunctionType | partial):
+        if isinstance(function, FunctionType | MethodType | partial):
             yield f"{name}'s function {number}", function
 
 

@@ -308,21 +308,29 @@ class TrainingState:
         if schedule.steps_as_at_first:
             return self._recipe.admit(recipe, other_batch, restored=whole)
         if schedule.scheduler is not None:
-            return self._recipe.admit(recipe, other_batch)
+            if self._recipe.admit(recipe, other_batch):
+                return True
+            is_unknown = other_batch and self._recipe.lacks_functions(recipe)
+            return is_unknown and self._show_a_refit([(schedule.scheduler, saved["scheduler"])])
         states = {name: saved[f"shared {name}"] for name in scripts.named}
         if not scripts.take_turns(progress, states):
             moving = scripts.counts(progress, states)
             if self._recipe.admit(recipe, other_batch, [*moving, *scripts.unstarted(states)]):
                 return True
-            if not other_batch or scripts.has_unknown or schedule.is_fitted is not None:
-                return bool(other_batch and schedule.is_fitted and not scripts.has_unknown)
             unknown = (name for name in moving if self._recipe.lacks_functions(recipe, name))
-            found = [was_refitted(scripts.named[name], states[name]) for name in unknown]
-            self.doubts_function = None in found
-            return any(found)
+            pairs = ((scripts.named[name], states[name]) for name in unknown)
+            return other_batch and not scripts.has_unknown and self._show_a_refit(pairs)
         # They get their saved lengths back, and go on counting the old batches.
         self._recipe.admit(recipe, other_batch, whole)
         return False
+
+    def _show_a_refit(self, unknown: Iterable[tuple[object, Any]]) -> bool:
+        """Of schedulers whose functions the checkpoint does not know, with their saved states."""
+        if (word := self._recipe.schedule.is_fitted) is not None:
+            return word
+        found = [was_refitted(*each) for each in unknown]
+        self.doubts_function = None in found
+        return any(found)
 
     def _refit(self, progress: Progress) -> None:
         schedule, workers = self._recipe.schedule, self._recipe.workers
