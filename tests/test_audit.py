@@ -41,7 +41,7 @@ def test_only_a_later_step_shows_that_weights_were_not_settled(streamed_on_at, w
     [
         *[(it, 2, False) for it in ("pause", "replace", "cut", "split")],
         *[("orphan", 9, False), ("kill", 2, True), ("pause", 9, True), ("cut", 5, True)],
-        *[("reject", 0.5, False), ("reject", 2, True)],
+        *[("reject", 3, False), ("reject", 5, True)],
     ],
 )
 def test_only_a_dead_or_long_silent_pod_excuses_going_back(action, seconds, is_excused):
@@ -50,4 +50,14 @@ def test_only_a_dead_or_long_silent_pod_excuses_going_back(action, seconds, is_e
     fault |= signal if action in ("kill", "pause", "replace") else {"kind": "fault"}
     events = [*step_from("first", 1, 10, "last"), fault, *step_from("first", 1, 21, "last")]
     job = JobRecord(Record(events), JobPlan("a", (0, 1), {}))
+    assert any(work.no_step_done_again(job)) != is_excused
+
+
+@pytest.mark.parametrize(("signalled_at", "is_excused"), [(0, False), (11, True), (15, False)])
+def test_a_cut_excuses_a_job_with_state_only_beside_a_signal(signalled_at, is_excused):
+    *parted, _ = step_from("first", 1, 10, "last")
+    cut = {"kind": "fault", "action": "cut", "at": 10.3, "seconds": 2, "host": PODS[1]}
+    signal = {"kind": "signal", "action": "term", "job": "a", "rank": 1, "process": (10, 1)}
+    events = [*parted, cut, signal | {"at": signalled_at}, *step_from("first", 1, 21, "last")]
+    job = JobRecord(Record(events), JobPlan("a", (0, 1), {}, has_state=True))
     assert any(work.no_step_done_again(job)) != is_excused

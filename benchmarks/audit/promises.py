@@ -28,7 +28,7 @@ from benchmarks.audit.record import (
 )
 from benchmarks.audit.samples import corner_in
 
-# A sender may run ahead by one bucket, a quarter of an interval's grant.
+# P16: a sender may run ahead by one bucket, a quarter of an interval's grant.
 BURST_S = CONTROL_INTERVAL_S / 4
 # Before a job has any grant, only its roll call and keepalives cross the spine: for each
 # rank this much, and as much again in ten seconds.
@@ -52,7 +52,7 @@ def saved_settings_only(job: JobRecord):
 
 def _versions_for(job: JobRecord, sent: dict) -> list[Entry]:
     """Those that the step may have run under, since scripts are not told their generation."""
-    # The first copy of a job runs until it hears of the second (promise 3).
+    # The first copy of a job runs until it hears of the second (P9).
     is_ousted = process_of(sent) in job.ousted
     found = []
     for number, versions in job.generations.items():
@@ -68,7 +68,7 @@ def _versions_for(job: JobRecord, sent: dict) -> list[Entry]:
 
 
 def _as_redone(job: JobRecord, sent: dict, first: Entry) -> dict:
-    """streaming.md: an aborted step is redone with the batch that it had."""
+    """X27: an aborted step is redone with the batch that it had."""
     bits, accumulation, landing = sent["setting"]
     tries = (job.attempts(sent["step"], sent["before"], pod) for pod in job.plan.pods)
     begun = {it["setting"][1] for sends in tries for it in sends if it["at"] < first.seen}
@@ -99,7 +99,7 @@ def no_version_skipped(job: JobRecord):
 
 
 def _has_failed_at(job: JobRecord, setting: list, by: float) -> bool:
-    """All of a job's launches have the same options, so only this empties a round (promise 2)."""
+    """All of a job's launches have the same options, so only this empties a round (P7)."""
     skipped = (got for got in job.of("got", outcome="skipped") if got["at"] < by)
     return any(got["setting"] == setting for got in skipped)
 
@@ -336,7 +336,7 @@ def every_job_finishes(job: JobRecord):
         last = {(end["weights"], end["outcome"]) for end in ends}
         saved = {(export["weights"], job.plan.outcome) for export in job.of("export")}
         # Faults go on past the end of a short job, which may then end with some ranks away.
-        # workers.md: a quorum will do, and even rank 0 may be absent at the end.
+        # W11: a quorum will do, and even rank 0 may be absent at the end.
         needed = len(job.plan.pods) / (1 if job.plan.ends == 1 else 2)
         enough = len({end["rank"] for end in ends}) >= needed and not _lingering_ranks(job, ends)
         alike = len({end["step"] for end in ends}) == len(last) == 1
@@ -358,16 +358,16 @@ def _lingering_ranks(job: JobRecord, ends: list[dict]) -> set[int]:
 
 def _is_fair(job: JobRecord, error: dict) -> bool:
     text = error["text"]
-    if "has taken over rank" in text:  # architecture.md: a replacement takes the rank.
+    if "has taken over rank" in text:  # W13: a replacement takes the rank.
         return any(s["action"] == "replace" and s["at"] < error["at"] for s in job.of("signal"))
-    if "another lead has begun" in text:  # architecture.md: the earlier of two launches ends so.
+    if "another lead has begun" in text:  # W23: the earlier of two launches ends so.
         return process_of(error) in job.ousted
-    if TOO_LATE in text:  # architecture.md: a worker that was away cannot reopen the job.
+    if TOO_LATE in text:  # W22: a worker that was away cannot reopen the job.
         # Only the last checkpoint is then awaited, so nobody takes another step.
         return not any(got["at"] > error["at"] + CLOCKS_AGREE_S for got in job.of("got"))
-    if "its loss was not finite" in text:  # Promise 4: such a step is never saved.
+    if "its loss was not finite" in text:  # P13: such a step is never saved.
         return bool(job.plan.needs_bits)
-    # cluster.md: a revoked ticket stops its job.
+    # A7: a revoked ticket stops its job.
     return job.name == REVOKED and ("revoked" in text or "cancelled" in text)
 
 
@@ -379,6 +379,7 @@ def nodes_stay_up(record: Record):
 OF_EACH_JOB = (
     work.one_configuration_a_round,
     work.right_sum,
+    work.left_out_values_arrive,
     work.each_sample_once,
     streams.one_model_between_steps,
     streams.averages_follow,

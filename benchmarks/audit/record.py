@@ -7,16 +7,14 @@ from dataclasses import dataclass, field
 from functools import cache, cached_property, partial
 from itertools import pairwise, product
 
-from benchmarks.audit.plan import CHECKPOINT_EVERY_S, PODS, JobPlan
+from benchmarks.audit.plan import PODS, JobPlan
 
 # The losses are added in fp32.
 LOSS_TOLERANCE = 1e-6
 CLOCKS_AGREE_S = 0.1
 PARTITIONS = "cut", "split", "reject"
-# The manual says "about" 8 s and 4 s.
+# W12 says "about" 8 s and 4 s.
 DROPS_PAUSED_S, DROPS_CUT_OFF_S = 7.0, 3.5
-# Resets show at once, and a streaming pod is then waited for half of the time between saves.
-DROPS_REJECTED_S = CHECKPOINT_EVERY_S / 2
 
 
 @dataclass
@@ -248,13 +246,12 @@ class JobRecord:
         )
 
     def was_silent(self, last: dict, until: float, healed_after: float) -> bool:
-        """It was paused or cut off for long enough to be dropped (architecture.md, "Faults")."""
+        """It was paused or cut off for long enough to be dropped (W12)."""
         signals = (it for it in self.of("signal") if process_of(it) == process_of(last))
         pauses = [it for it in signals if it["action"] in ("pause", "replace")]
         faults = self.record.of("fault", host=PODS[self.pod_of(last)])
         cuts = [it for it in faults if it["action"] in PARTITIONS]
-        resets = [it for it in cuts if it["action"] == "reject"]
-        kinds = (pauses, DROPS_PAUSED_S), (cuts, DROPS_CUT_OFF_S), (resets, DROPS_REJECTED_S)
+        kinds = (pauses, DROPS_PAUSED_S), (cuts, DROPS_CUT_OFF_S)
         healed_after = max(healed_after, last["at"] - CLOCKS_AGREE_S)
         return any(
             min(end, until) - start >= least and end > healed_after

@@ -4,7 +4,6 @@ import json
 import os
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -36,13 +35,17 @@ def report(folder: Path, as_json: bool) -> bool:
 def verdict_of(promise, text: str) -> dict:
     evidence, breaches = weigh(promise, Record(json.loads(text)))
     edits = [edit for name, edit in vars(spoilers).items() if name.startswith(promise.__name__)]
-    noticed = bool(edits)
+    missed = []
     for spoil in edits:
-        spoiled = Record(json.loads(text))
-        with suppress(LookupError, StopIteration):  # The run lacks what was to be spoiled.
-            spoil(spoiled)
-        noticed &= not set(weigh(promise, spoiled)[1]) <= set(breaches)
-    return {"evidence": evidence, "breaches": breaches, "can_fail": noticed}
+        try:
+            spoil(spoiled := Record(json.loads(text)))
+        except (LookupError, StopIteration):
+            missed.append(f"{spoil.__name__} found nothing to spoil in this run")
+        else:
+            if set(weigh(promise, spoiled)[1]) <= set(breaches):
+                missed.append(f"{spoil.__name__} went unnoticed")
+    can_fail = bool(edits) and not missed
+    return {"evidence": evidence, "breaches": breaches, "can_fail": can_fail, "missed": missed}
 
 
 def weigh(promise, record: Record) -> tuple[int, list[str]]:
@@ -104,5 +107,5 @@ def show(promises: dict, **counts: Counter) -> None:
     for name, verdict in promises.items():
         spoiled = "caught" if verdict["can_fail"] else "NOT CAUGHT"
         print(f"{name:<30} {verdict['evidence']:>8}  {len(verdict['breaches']):>8}  {spoiled}")
-        for breach in verdict["breaches"][:BREACHES_SHOWN]:
+        for breach in verdict["breaches"][:BREACHES_SHOWN] + verdict["missed"]:
             print(f"    {breach:.600}")

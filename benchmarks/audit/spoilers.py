@@ -48,6 +48,12 @@ def right_sum_in_shared_memory(record):
     record.of("got", job="sharded", outcome="applied", borrows=True)[9]["in_proportion"] = False
 
 
+def left_out_values_arrive(record):
+    """No coded sum moves these weights."""
+    for each in _job(record, "coded").explained_rounds:
+        each.got["latest_corner"] = each.sends[0]["shown_corner"]
+
+
 def each_sample_once(record):
     _summed(record, "exact", 1)["samples"][0] -= 8
 

@@ -169,8 +169,8 @@ def _how_it_follows(job: JobRecord, each: Round, digest: str, corner: np.ndarray
         return "agreed"
     left = max(_left(each, pod) for pod in each.by_pod)
     error = corner - right_mean(each)
-    # streaming.md: no value loses more than half of its tensor's step.
-    is_rounding = abs(error).max() <= job.longest_step / 2 + EXACT
+    # X26 allows half of a tensor's step, and streaming.md now only an eighth.
+    is_rounding = abs(error).max() <= job.longest_step / 8 + EXACT
     if is_rounding and np.sqrt(np.square(error).mean()) <= SETTLED * left:
         return "settled"
     return "agreed" if is_agreed else None

@@ -8,12 +8,14 @@ import numpy as np
 
 from benchmarks.audit.plan import PODS
 from benchmarks.audit.record import CLOCKS_AGREE_S, PARTITIONS, JobRecord, Round, process_of, unless
-from benchmarks.audit.samples import SIDE, corner_in, digest, gradient_of
+from benchmarks.audit.samples import SIDE, corner_in, digest, gradient_of, mean_corner
 from benchmarks.audit.streams import origins_of
 
 # A rank's own share is 0 if it was left out and 2 if counted twice. Feedback delays some of it.
 OWN_SHARE = {8: (0.9, 1.1), 4: (0.9, 1.1), 2.7: (0.9, 1.1), 2: (0.5, 1.4), 1: (0.3, 1.4)}
 
+# In the cautious form and the bold, as a mean square over that of one step.
+_MOST_OWED = 2, 16
 _DIVERGED_STEPS = 4
 # A holder whose cut had healed this long before the job went on was within reach.
 _RETURN_S = 10.0
@@ -40,7 +42,10 @@ def right_sum(job: JobRecord):
 
 
 def _is_even(summed: Round) -> bool:
-    """No promise bounds one such sum. But it holds every rank, and those of a pod equally."""
+    """It holds every rank (C7), and those of a pod equally, as they are summed before coding.
+
+    Each pod leaves out a share of its own (X8), which `left_out_values_arrive` follows.
+    """
     own = {sent["rank"]: len(sent["samples"]) for sent in summed.sends if sent["samples"]}
     noise, by_pod = summed.got["norm"] / SIDE**2 / min(own.values()) ** 0.5, defaultdict(list)
     for got in filter(lambda got: got["rank"] in own, summed.gots):
@@ -57,6 +62,24 @@ def _is_sum(summed: Round, bits: float) -> bool:
     holds = all(low < each["own_share"] < high for each in gots)
     norm = np.linalg.norm(right)
     return holds and (bits < 2.7 or abs(gots[0]["norm"] - norm) <= 0.05 * norm)
+
+
+def left_out_values_arrive(job: JobRecord):
+    """X8: over any run of coded sums, what has not arrived stays within a few steps' worth."""
+    owed, steps, begun = 0.0, 0, [entry for entry in job.entries if entry.kind == "generation"]
+    for last, each in pairwise(job.explained_rounds):
+        if each.streams or each.got["setting"][0] >= 16:
+            continue
+        # P12: residuals are not kept.
+        is_new = any(last.began < it.seen and it.absent < each.got["at"] for it in begun)
+        is_alike = all(each.got[key] == last.got[key] for key in ("setting", "count"))
+        if is_new or not is_alike or each.sends[0]["before"] != last.got["after"]:
+            owed, steps = 0.0, 0
+        moved = corner_in(each.sends[0], "shown") - corner_in(each.got, "latest")
+        owed, steps = owed + mean_corner(each.samples) - moved, steps + 1
+        worth = np.square(owed).mean() * len(each.samples)
+        text = f"{worth:.1f} steps' worth has not arrived, of {steps} up to {each}"
+        yield unless(worth < _MOST_OWED[each.got["setting"][0] < 2], text)
 
 
 def each_sample_once(job: JobRecord):
@@ -112,31 +135,41 @@ def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | No
     healed_after = min(gone, following.began) - _RETURN_S
     alive = [sent for sent in last.sends if not job.has_died(sent, gone)]
     left = [sent for sent in alive if not job.was_silent(sent, gone, healed_after)]
-    cuts = (f for f in job.record.of("fault") if f["host"] in PODS and f["action"] in PARTITIONS)
-    is_parted = len(last.gots) < len(last.sends) and any(since < it["at"] < until for it in cuts)
     bad = (sent for sent in job.of("sent") if since < sent["at"] < until and np.isnan(sent["loss"]))
     if max(Counter(sent["rank"] for sent in bad).values(), default=0) >= _DIVERGED_STEPS:
-        return "divergence"  # architecture.md: the loss is not finite in 4 steps in a row.
+        return "divergence"  # W25: the loss is not finite in 4 steps in a row.
     is_gone = {*map(process_of, last.gots)}.isdisjoint(map(process_of, left))
     if is_gone and (not left or last.step == following.step):
-        return "all holders lost"  # contract.md: while any is left, that costs one step.
-    if job.plan.has_state and (len(alive) < len(job.plan.pods) or is_parted):
-        return "a rank's state lacks the step"  # workers.md: one is killed, or cut a step behind.
+        return "all holders lost"  # P11. While any is left, W11 allows one step.
+    if job.plan.has_state and len(alive) < len(job.plan.pods):
+        return "a rank with state was killed"  # W15.
+    if job.plan.has_state and _was_signalled_a_step_apart(job, last, gone):
+        return "a signal met ranks with state a step apart"  # W10.
     if last.streams and last.by_pod.keys() - {*map(job.pod_of, left)}:
-        return "a streaming pod was lost"  # streaming.md: its last worker is dead, or long silent.
-    if is_parted and last.step == following.step:
-        return "one side heard the commit"  # architecture.md: going on without some costs a step.
+        return "a streaming pod was lost"  # X28, X29: its last worker is dead, or long silent.
     for new in job.entries:
         if new.undoes and since < new.seen and new.absent < until:
-            return "trial undone"  # architecture.md: it goes back to a copy or its checkpoint.
+            return "trial undone"  # W25: it goes back to a copy or its checkpoint.
     return None
+
+
+def _was_signalled_a_step_apart(job: JobRecord, last: Round, until: float) -> bool:
+    """A cut kept some ranks from that step, and had not healed when the signal came."""
+    hosts = {PODS[pod] for pod in job.plan.pods}
+    cuts = [f for f in job.record.of("fault") if f["host"] in hosts and f["action"] in PARTITIONS]
+    return len(last.gots) < len(last.sends) and any(
+        last.began < signal["at"] < min(cut["at"] + cut["seconds"], until)
+        for cut in cuts
+        for signal in job.of("signal", action="term")
+        if last.began < cut["at"] < last.got["at"] + CLOCKS_AGREE_S
+    )
 
 
 def one_side_goes_on(job: JobRecord):
     """Between two steps that a process took with no restore, no round went on without it.
 
     But for rounds whose workers were all killed before it stepped again: it has taken over,
-    which promise 4 allows from any step that is not behind a checkpoint.
+    which B4 allows from any step that is not behind a checkpoint.
     """
     rounds = sorted(job.explained_rounds, key=lambda each: each.began)
     starts, offered = [each.began for each in rounds], defaultdict(set)

@@ -69,11 +69,6 @@ class Network:
     def is_cut(self) -> bool:
         return bool(self._cuts)
 
-    @property
-    def is_bad(self) -> bool:
-        """It is cut, or holds up many messages for a second."""
-        return self.is_cut or self.latency * self.straggle >= 0.01
-
     def is_open(self, source: Hashable, target: Hashable) -> bool:
         return source == target or not any(blocks(source, target) for blocks in self._cuts)
 
@@ -217,7 +212,9 @@ class Channel:
         self._in_flight: deque[object] = deque()
         self._received: asyncio.Queue[object] = asyncio.Queue()
         self._cut_at = self._sent_at = network.loop.time()
-        process.on_death.append(self.close)
+        self.last_word, self._is_reset, self.was_closed_by_peer = b"", False, False
+        self._said, self._has_delivered = b"", False
+        process.on_death.append(self._end)
 
     @property
     def is_open(self) -> bool:
@@ -228,6 +225,7 @@ class Channel:
         if self._network.rejects(self._process.node, self.other._process.node):
             for end in self, self.other:
                 end._in_flight.clear()
+                end._is_reset = True
                 end._process.after(self._network.delay(), end.abort)
 
     def is_unanswered(self, seconds: float) -> bool:
@@ -243,16 +241,25 @@ class Channel:
 
     def _deliver(self) -> None:
         if self._in_flight:
+            # A last word comes in one packet with the end, and never as the first.
+            if self._in_flight[0] is None and self._said and self._has_delivered:
+                self.other._received.put_nowait(self._said)
             self.other._received.put_nowait(self._in_flight.popleft())
+            self._has_delivered = True
 
     async def receive(self) -> object:
         message = await self._received.get()
         if message is None:
+            self.was_closed_by_peer = not (self._closed or self._is_reset)
             self.close()
             raise ChannelClosed("the peer hung up")
         return message
 
     def close(self) -> None:
+        self._said = b"" if self._is_reset else self.last_word
+        self._end()
+
+    def _end(self) -> None:
         self.send(None)
         self._closed = True
         self._received.put_nowait(None)
@@ -263,5 +270,6 @@ class Channel:
         self.close()
 
     def reset(self) -> None:
+        self._is_reset = self.other._is_reset = True
         self.abort()
         self.other._in_flight.clear()

@@ -11,6 +11,7 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Hashable, Sequence
 from functools import partial
+from itertools import combinations, product
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, TypeVar
@@ -37,11 +38,12 @@ from cotune.worker.placement import GRACE_S, Placement
 from cotune.worker.recovery.stash import Label
 from rigs.explorer.cluster import Cluster, Folder, Relay, Store, Uplink
 from rigs.explorer.exchange import Exchange
-from rigs.explorer.hindrances import REJOINING_S, Absences
+from rigs.explorer.hindrances import CALM_S, LOOK_EVERY_S, Absences
 from rigs.explorer.loop import Process, VirtualLoop
 from rigs.explorer.machines import Memory, NamedMachine, SharingExchange
 from rigs.explorer.model import INTERRUPTED_S, StreamingModel
-from rigs.explorer.network import SPARE_PORTS_APART, Blocks, Network
+from rigs.explorer.network import CONTROLLER, SPARE_PORTS_APART, Blocks, Network
+from rigs.explorer.network import STORE as STORE_NODE
 from rigs.explorer.rank_state import StatefulModel
 from rigs.toy import JOB, toy_spec
 
@@ -78,13 +80,13 @@ class Worker:
             self.process.on_death.append(memory.free)
         self._world, self._notice = world, Notice(self._on_released)
         self._stays, self._signalled_at = False, 0.0
-        self.unsaved, self.away_s = 0, 0.0
+        self.unsaved, self.away_s, self.silences = 0, 0.0, Absences()
         self._disk = world.disks.setdefault(Path(str(rank)), {})
         if (before := world.ranks.get(rank)) and before.has_stashed:
             self.model.applied = before.model.applied
         self._inherited, self.returned = self.model.applied, False
         self.error: Exception | None = None
-        self.ended_at = math.inf
+        self.ended_at, self.was_killed = math.inf, False
         self.process.on_death.append(lambda: setattr(self, "ended_at", world.loop.time()))
         placement = Placement(
             ticket=world.ticket,
@@ -150,14 +152,10 @@ class Worker:
         step = applied[1] if applied else 0
         # P15: a streaming pod, or a rank for which no other can stand in, is out of touch.
         streams = not world.streamed_by.keys().isdisjoint((step, step + 1))
-        away_at = max(world.rank_away_at, world.pod_away_at if streams else -math.inf)
-        may_stash |= away_at >= self._signalled_at - REJOINING_S
-        # No promise allows this: journal/bugs/one-ranks-signal-left-only-a-stash.md is open.
-        may_stash |= any(
-            min(it.model.evaluates_until, it.model.interrupted_at, it.ended_at)
-            > self._signalled_at + GRACE_S / 2
-            for it in world.workers
-        )
+        away_at = max(world.rank_away_at, world.pod_absences.last_at if streams else -math.inf)
+        may_stash |= away_at >= self._signalled_at - CALM_S
+        # W15, X28: a kill that takes a part may cost the step, which its stash then does not.
+        may_stash |= world.lacks_part_of(step, [it for it in world.workers if not it.was_killed])
         may_stash |= applied == self._inherited  # That stash was judged when it was left.
         if applied and applied[1] > world.saved_step and not world.may_not_save(applied):
             self.unsaved = 0 if may_stash and self._has_on_disk(applied[1]) else applied[1]
@@ -250,10 +248,10 @@ class World:
         self.evaluations: dict[int, float] = {}
         # When a fault last stood in the way of a checkpoint.
         self.hindered_at = -1.0
-        # Of any kind; and only by a pause or the network.
-        self.absences, self.silences = Absences(), Absences()
-        # When a whole pod was last out of touch, and a rank for which no other can stand in.
-        self.pod_away_at = self.rank_away_at = -math.inf
+        # Of all workers of some pod.
+        self.pod_absences = Absences()
+        # When a rank for which no other can stand in was last out of touch.
+        self.rank_away_at = -math.inf
         # By step, the shares for which some pod has updated.
         self.shares: dict[int, list[dict[int, float]]] = defaultdict(list)
         # By step, the pods that last took it, if they streamed; and in which generation.
@@ -298,6 +296,7 @@ class World:
     def kill(self, rank: int, back_after: float) -> None:
         worker = self.ranks[rank]
         if worker.process.alive:
+            worker.was_killed = True
             worker.process.kill()
             self.restart(worker, back_after)
 
@@ -319,12 +318,12 @@ class World:
         # W10: the weights have gone bad.
         states = (it.model.state for it in self.workers if it.model.applied == held)
         is_bad = any(state.doomed_from is not None for state in states)
-        return stepped or went_back or is_bad or self.lacks_part_of(step)
+        return stepped or went_back or is_bad or self.lacks_part_of(step, self.workers)
 
-    def lacks_part_of(self, step: int) -> bool:
-        return self.lacks_rank_state(step) or self.lacks_pod_state(step)
+    def lacks_part_of(self, step: int, workers: Collection[Worker]) -> bool:
+        return self._lacks_rank_state(step, workers) or self._lacks_pod_state(step, workers)
 
-    def lacks_pod_state(self, step: int) -> bool:
+    def _lacks_pod_state(self, step: int, workers: Collection[Worker]) -> bool:
         """X28: some pod that streamed that step has lost its last worker, and left no stash."""
         # An earlier generation's stash of a later step is of a path that the job has left.
         since = self.streamed_in.get(step, 0)
@@ -338,22 +337,17 @@ class World:
             can_land |= any(it.state.position == (since, step - 1) for it in updates)
             return can_land or worker.holds_in_memory(step) or worker._has_on_disk(step, since)
 
-        holding = {self.pods[it.rank] for it in self.workers if has_it(it)}
+        holding = {self.pods[it.rank] for it in workers if has_it(it)}
         return not holding.issuperset(self.streamed_by.get(step, ()))
 
     def has_waited_for_part_of(self, step: int) -> bool:
-        """X29: a pod is waited for up to 60 s, or half of `checkpoint_every`.
+        """X29: a paused or cut-off pod is waited for up to 60 s, or half of `checkpoint_every`."""
+        wait_s = min(POD_AWAITED_S, self.checkpoint_every / 2)
+        return step in self.streamed_by and self.pod_absences.have_lasted(wait_s)
 
-        W15: so is a rank with `state` whose launcher takes it for dead, and replaces it.
-        """
-        ranks = [it.rank for it in self.workers if it.process.alive]
-        is_replaced = self.has_rank_state and len(ranks) > len(set(ranks))
-        has_waited = self.absences.have_lasted(min(POD_AWAITED_S, self.checkpoint_every / 2))
-        return has_waited and (step in self.streamed_by or is_replaced)
-
-    def lacks_rank_state(self, step: int) -> bool:
+    def _lacks_rank_state(self, step: int, workers: Collection[Worker]) -> bool:
         """W15: some rank has its `state` of that step neither in memory nor on its disk."""
-        holders = (worker.rank for worker in self.workers if worker.has_state_of(step))
+        holders = (worker.rank for worker in workers if worker.has_state_of(step))
         return self.has_rank_state and len(set(holders)) < len(self.pods)
 
     def exited(self, worker: Worker) -> None:
@@ -373,7 +367,7 @@ class World:
             settled = failed or any(worker.returned for worker in self.workers)
             if idle and settled:
                 ended.append(True)
-            self.at(INTERVAL_S / 2, look)
+            self.at(LOOK_EVERY_S, look)
 
         self.cluster.fail_over(0)
         for rank in range(len(self.pods) - self.extras):
@@ -395,12 +389,14 @@ class World:
             self.collected.add(saved.position)
         _, last = max((it.model.applied for it in self.workers if it.model.applied), default=(0, 0))
         is_behind = event.entry.kind == "generation" and begun.effective_step <= last
-        if is_behind and (self.lacks_part_of(last) or self.has_waited_for_part_of(last)):
+        if is_behind and (
+            self.lacks_part_of(last, self.workers) or self.has_waited_for_part_of(last)
+        ):
             self.cluster.went_back.add(begun.generation)
-        # W24: silent holders are waited for, but in a new launch perhaps only for 8 s.
-        if event.entry.kind != "generation" or self.silences.have_lasted(HOLDER_AWAITED_S):
+        if event.entry.kind != "generation":
             return
-        for worker in self.workers:
+        # W24: a silent holder is waited for, but in a new launch perhaps only for 8 s.
+        for worker in (it for it in self.workers if not it.silences.have_lasted(HOLDER_AWAITED_S)):
             held = worker.model.applied if worker.process.alive else None
             # W11: one step may be done again.
             is_ahead = held and held[1] >= begun.effective_step + REDONE_STEPS
@@ -427,27 +423,41 @@ class World:
     def _note_faults(self) -> None:
         cluster, now = self.cluster, self.loop.time()
         live = [it for it in self.workers if it.process.alive]
-        is_away = any(it.model.is_in_step or not it.process.running for it in live)
-        is_away |= any(it.has_stashed for it in self.ranks.values()) or self.network.is_bad
+        nodes = [it.process.node for it in live]
         lacks_ledger = bool(not cluster.leader or cluster.doubt or cluster.loss)
-        self.absences.note(now, is_away, lacks_ledger)
-        is_silent = self.network.is_bad or not all(it.process.running for it in live)
-        self.silences.note(now, is_silent, lacks_ledger)
-        away = {it.rank for it in live if it.model.is_in_step or not it.process.running}
-        away |= {rank for rank, it in self.ranks.items() if it.has_stashed}
-        there = {self.pods[it.rank] for it in live if it.rank not in away and it.model.has_joined}
-        if self.network.is_cut or {self.pods[rank] for rank in away} - there:
-            self.pod_away_at = now
-        if (self.network.is_cut or away) and (self.has_rank_state or not self.elastic):
-            self.rank_away_at = now
-        if lacks_ledger or cluster.store_is_full or self.network.is_bad:
+        lacks_ledger |= not self._reaches(CONTROLLER, nodes)
+        for worker in live:
+            is_silent = not (worker.process.running and self._reaches(worker.process.node, nodes))
+            is_unheard = is_silent or not self._reaches(CONTROLLER, [worker.process.node])
+            worker.silences.note(now, is_unheard, lacks_ledger)
+            if (is_silent or worker.model.is_in_step) and (self.has_rank_state or not self.elastic):
+                self.rank_away_at = now
+        self.pod_absences.note(now, self._is_a_pod_away(live), lacks_ledger)
+        # P8: no checkpoint is acknowledged without the ledger.
+        if lacks_ledger or cluster.store_is_full or not self._reaches(STORE_NODE, nodes):
             self.hindered_at = now
+
+    def _reaches(self, node: Hashable, others: Collection[Hashable]) -> bool:
+        is_open = partial(self.network.is_open_both_ways, node)
+        return not self.network.is_cut or all(map(is_open, others))
+
+    def _is_a_pod_away(self, live: Collection[Worker]) -> bool:
+        """All that hold its part of the last step are hung, paused, or cut off from another's."""
+        steps = {it: it.model.applied[1] if it.model.applied else 0 for it in live}
+        _, last = max((it.model.applied for it in live if it.model.applied), default=(0, 0))
+        able: dict[int, list[Hashable]] = {}
+        for worker in (it for it in live if steps[it] >= last - 1):
+            if worker.model.applied or worker.model.has_joined:
+                is_able = worker.process.running and not worker.model.is_in_step
+                able.setdefault(self.pods[worker.rank], []).extend([worker.process.node] * is_able)
+        pairings = (combinations(nodes, 2) for nodes in product(*able.values()))
+        return not any(all(self._reaches(a, [b]) for a, b in pairs) for pairs in pairings)
 
     def _count_bytes(self) -> None:
         for pod in self._sent:
             senders = (each for each in self.exchanges.values() if self.pods[each.rank] == pod)
             rate = sum(each.sending_rate for each in senders)
-            self._sent[pod] += min(rate, CAPACITY) * INTERVAL_S / 2
+            self._sent[pod] += min(rate, CAPACITY) * LOOK_EVERY_S
         self.events += [SpineCounted(self.loop.time(), JOB, *count) for count in self._sent.items()]
 
     def _stand_ins(self) -> contextlib.ExitStack:

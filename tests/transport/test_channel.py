@@ -198,3 +198,25 @@ def test_a_reset_in_answer_to_a_message_is_told_from_that_of_a_process_that_exit
             return channel.was_repelled
 
     assert asyncio.run(run()) == is_answer
+
+
+@pytest.mark.parametrize("end", ["close", "abort", "exit", "reset"])
+def test_only_an_exit_closes_a_channel_in_good_order_without_its_last_word(end):
+    async def handle(channel):
+        await channel.receive()
+        channel.last_word = b"goodbye"
+        if end == "reset":
+            channel._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        getattr(channel, end, channel._writer.transport.abort)()
+
+    async def run():
+        with contextlib.closing(await serve(ANY_PORT, NODE, handle)) as server:
+            channel, heard = await connect(server.address, "bob", KEYS["bob"]), []
+            channel.send(b"hello")
+            with pytest.raises(ChannelClosed):
+                while True:
+                    heard.append(await channel.receive())
+            assert heard == [b"goodbye"] * (end in ("close", "abort"))
+            assert channel.was_closed_by_peer == (end != "reset")
+
+    asyncio.run(run())

@@ -36,7 +36,11 @@ class _Stream(asyncio.StreamReaderProtocol):
     def __init__(self, reader: asyncio.StreamReader, sock: socket.socket) -> None:
         super().__init__(reader)
         self._socket = sock
-        self.was_repelled = False
+        self.was_repelled = self.was_closed_by_peer = False
+
+    def eof_received(self) -> bool | None:
+        self.was_closed_by_peer = True
+        return super().eof_received()
 
     def connection_lost(self, error: Exception | None) -> None:
         # The socket is closed just after this.
@@ -63,6 +67,8 @@ class Channel:
         self._plain = bytearray()
         self._traffic, self._counted = CONTROL_TRAFFIC.get(None), 0
         self._header_bytes = 0
+        # Sent whenever this process ends the channel, so that an end without it shows a death.
+        self.last_word = b""
 
     @classmethod
     async def open(cls, session: Session) -> Self:
@@ -80,6 +86,11 @@ class Channel:
         The host of a process that exits has acknowledged all, and closes of its own accord.
         """
         return self._stream.was_repelled
+
+    @property
+    def was_closed_by_peer(self) -> bool:
+        """In good order and after a whole message, where a firewall would have reset it."""
+        return self._stream.was_closed_by_peer and not self._plain
 
     @property
     def closed(self) -> bool:
@@ -135,11 +146,19 @@ class Channel:
 
     def close(self) -> None:
         """End the channel once what was sent has left."""
+        self._say_last_word()
         self._writer.close()
 
     def abort(self) -> None:
         """End the channel now; for a peer that no longer answers."""
+        self._say_last_word()
         self._writer.transport.abort()
+
+    def _say_last_word(self) -> None:
+        word, self.last_word = self.last_word, b""
+        if word:
+            with contextlib.suppress(OSError):
+                self.send(word)
 
 
 Handler = Callable[[Channel], Awaitable[None]]

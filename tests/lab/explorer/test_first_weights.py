@@ -25,9 +25,8 @@ def test_rank_0_is_killed_as_the_first_generation_opens(delay_ms):
 
 
 def test_a_job_that_loses_rank_0s_pod_begins_again_without_waiting_for_it(monkeypatch):
-    # From another machine, its death could be a firewall, and would be waited out.
-    monkeypatch.setattr("cotune.worker.membership.gathering.Gathering.is_beside", lambda *_: True)
     world = unsaved(monkeypatch, steps=200)
+    world.hosts = {1: "lead"}
     for rank in (0, 1):
         world.at(5, world.kill, rank, 20)
     events = starts(world)

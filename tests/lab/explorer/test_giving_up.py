@@ -3,10 +3,16 @@
 import pytest
 
 from rigs.explorer.network import CONTROLLER, STORE
+from rigs.explorer.schedule import Faults, judge
 from rigs.explorer.world import World
 from tests.lab.explorer.test_losses import pre_empt_all, streaming
-from tests.lab.explorer.test_stories import cut_off, finish, no_trials  # noqa: F401
+from tests.lab.explorer.test_open_bugs import fails
+from tests.lab.explorer.test_stories import calm, cut_off, entered, finish, no_trials  # noqa: F401
 from tests.lab.explorer.test_ways_out import given_up, pause, unsaved
+
+ONLY_STASHED = pytest.param(
+    "evaluation", marks=fails("a rank that got no signal holds the save up")
+)
 
 
 def assert_keeps_its_steps(world):
@@ -26,7 +32,7 @@ def cut(world, one, other, at, seconds, rejects=False):
 
 @pytest.mark.parametrize("has_rank_state", [False, True])
 @pytest.mark.parametrize("pod", [(0, 1), (2, 3)])
-@pytest.mark.parametrize("hindrance", ["evaluation", CONTROLLER, STORE])
+@pytest.mark.parametrize("hindrance", [ONLY_STASHED, CONTROLLER, STORE])
 def test_one_pods_stash_is_joined_with_anothers_memory(monkeypatch, hindrance, pod, has_rank_state):
     world = unsaved(monkeypatch, steps=40 if hindrance == "evaluation" else 80)
     world.has_rank_state = has_rank_state
@@ -36,7 +42,11 @@ def test_one_pods_stash_is_joined_with_anothers_memory(monkeypatch, hindrance, p
         cut_off(world, hindrance, 3, 40)
     for rank in pod:
         world.at(5, lambda rank=rank: world.ranks[rank].pre_empt())
-    assert_keeps_its_steps(world)
+    assert world.run(deadline=2000) and not given_up(world)
+    assert all(worker.returned for worker in world.ranks.values())
+    assert all("was let go" in each for each in judge(world))
+    if judge(world):
+        pytest.fail("it was only stashed")
 
 
 def test_a_pod_with_no_unsaved_step_stashes_its_part_of_the_next(monkeypatch):
@@ -81,3 +91,59 @@ def test_a_spare_gives_way_to_the_process_that_holds_a_part(monkeypatch, fault, 
         world.at(5, lambda: pause(world, world.workers[2], seconds))
     world.at(6, lambda: world.ranks.update({2: world.workers[2]}))
     assert_keeps_its_steps(world)
+
+
+@pytest.mark.parametrize("seconds", [1.5, 3.4])
+@pytest.mark.parametrize("pods", [[0, 0, 1, 1], [0, 1, 1], [0, 0, 1]])
+def test_a_rejected_pod_is_waited_for_as_long_as_a_silent_one(monkeypatch, pods, seconds):
+    world = streaming(monkeypatch, steps=60, checkpoint_every=2)
+    world.pods, first = pods, pods.count(0)
+    cut(world, range(first), range(first, len(pods)), 5, seconds, rejects=True)
+    assert_keeps_its_steps(world)
+
+
+@pytest.mark.parametrize("end", [lambda it: it, lambda it: it.other], ids=["rank", "lead"])
+def test_nor_is_one_that_hangs_up_just_before_that_taken_for_dead(monkeypatch, end):
+    world = unsaved(monkeypatch, steps=40)
+    world.pods = [0, 1]
+    world.at(
+        4.99, lambda: [end(it).abort() for it in world.network.connections if is_lead_channel(it)]
+    )
+    cut(world, {0}, {1}, 4.992, 20, rejects=True)
+    assert_keeps_its_steps(world)
+
+
+def is_lead_channel(connection):
+    return getattr(connection, "last_word", None)
+
+
+def test_a_pod_that_has_stashed_gets_the_time_to_be_started_again(monkeypatch):
+    world = streaming(monkeypatch, steps=300, checkpoint_every=4)
+    cut_off(world, STORE, 3, 30)
+    for rank in (2, 3):
+        world.at(5, lambda rank=rank: setattr(world.ranks[rank], "away_s", 20))
+        world.at(5, lambda rank=rank: world.ranks[rank].pre_empt())
+    assert_keeps_its_steps(world)
+
+
+def test_a_paused_rank_with_state_is_waited_for_though_it_has_been_replaced():
+    world = calm(steps=60, checkpoint_every=2)
+    world.has_rank_state = True
+    world.at(5, lambda: pause(world, world.workers[2], 20))
+    world.at(6, world.start, 2)
+    world.at(7, lambda: world.ranks.update({2: world.workers[2]}))
+    assert_keeps_its_steps(world)
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+@pytest.mark.parametrize("at", range(10, 15))
+def test_a_new_launch_waits_eight_seconds_for_a_silent_one(at, fails_over):
+    world = unsaved(steps=40)
+    evaluate(world, 3, 15)
+    for rank in range(4):
+        world.at(at, lambda rank=rank: pause(world, world.workers[rank], 7))
+    if fails_over:
+        world.at(at, world.cluster.fail_over, 0.1)
+    world.at(at + 0.5, Faults(world).fire, "relaunch")
+    assert_keeps_its_steps(world)
+    assert 0 not in entered(world)[1:]

@@ -285,8 +285,8 @@ def test_pods_settle_for_a_signal_or_else_each_stash_their_own(monkeypatch, sett
         return await settle(streaming, spread)
 
     monkeypatch.setattr(Streaming, "settle", slowly)
-    is_cut = property(lambda _: not settles and world.loop.time() < 10)
-    monkeypatch.setattr(type(world.network), "is_cut", is_cut)
+    # That delay stands for a cut between the pods.
+    monkeypatch.setattr(world, "_is_a_pod_away", lambda _: not settles and world.loop.time() < 10)
     pre_empt_all(world, 3)
     assert_no_step_again(world)
     for before in world.workers[:4]:

@@ -7,7 +7,6 @@ import pytest
 
 from cotune.controller.core.status import job_status
 from cotune.history.events import Regrouped, RoundApplied, StepMeasured
-from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.watchdog import Watchdog
 from rigs.explorer.schedule import Faults, judge
 from rigs.explorer.world import World
@@ -182,25 +181,11 @@ def test_a_streaming_pod_that_has_only_given_its_lead_up_is_waited_for(monkeypat
         assert not given_up(world)
 
 
-@pytest.mark.parametrize("is_proved", [True, False])
-def test_a_streaming_pod_that_died_with_the_lead_is_waited_for_unless_that_is_proved(
-    monkeypatch, is_proved
-):
-    """Only a refusal from the new lead's own machine cannot be a firewall's."""
-    monkeypatch.setattr(Gathering, "is_beside", lambda *_: is_proved)
+@pytest.mark.parametrize("hosts", [{}, {1: "lead"}])
+def test_a_streaming_pod_that_died_with_the_lead_is_not_waited_for(monkeypatch, hosts):
     streaming(monkeypatch)
     world = in_pods([0, 1, 1], 40, checkpoint_every=600)
-    world.streams = True
-    world.at(3, world.kill, 0, 1000)
-    assert world.run() and judge(world) == []
-    assert longest_wait(world) < 2 + (0 if is_proved else 60)
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/steps-were-given-up-without-proof.md")
-def test_a_refusal_from_the_new_leads_own_machine_proves_it(monkeypatch):
-    streaming(monkeypatch)
-    world = in_pods([0, 1, 1], 40, checkpoint_every=600)
-    world.streams, world.hosts = True, {1: "lead"}
+    world.streams, world.hosts = True, hosts
     world.at(3, world.kill, 0, 1000)
     assert world.run() and judge(world) == [] and longest_wait(world) < 2
 

@@ -4,9 +4,11 @@ from collections import Counter
 
 import pytest
 
+from cotune.history.events import Regrouped
 from cotune.worker.core.life import Course, Exit, Launch, Signal, Standing
 from rigs.explorer import broken
 from rigs.explorer.exhaustive import Counterexample, visit
+from rigs.explorer.network import CONTROLLER
 from rigs.explorer.round_model import RoundModel
 from rigs.explorer.schedule import FAULTS, Faults, Outcome, explore, judge
 from rigs.explorer.switch_model import SwitchModel
@@ -138,7 +140,7 @@ def test_racing_launches_give_up_no_step_whose_holders_are_in_reach():
 
 
 def test_no_schedule_breaks_a_promise_while_extra_workers_come_and_go():
-    outcomes = [explore(seed, grows=True) for seed in range(48)]
+    outcomes = [explore(seed, grows=True) for seed in range(52)]
     assert [outcome[:2] for outcome in outcomes if outcome.breaches] == []
     seen = sum((outcome.seen for outcome in outcomes), Counter())
     assert seen["generations: short of workers"] > 100 and seen["generations: rejoined"] > 40
@@ -161,15 +163,38 @@ def test_a_broken_build_is_caught(build, kind, faults):
     workers = 6 if build is broken.both_sides_go_on else 3
 
     def breaches(seed):
-        # That sound job has two trials undone, on the slowest network.
-        deadline = 170 if (build, seed) == (broken.stashes_of_pods_mixed, 37) else 150
-        return explore(seed, faults, workers=workers, deadline=deadline).breaches
+        return explore(seed, faults, workers=workers, deadline=150).breaches
 
     with build():
         seed = next(
             seed for seed in range(1000) if any(each.startswith(kind) for each in breaches(seed))
         )
     assert breaches(seed) == []
+
+
+@pytest.mark.parametrize("lone", [0, 2])
+def test_two_sides_are_caught_among_three_workers_too(lone):
+    """The side that goes on then loses the controller, for longer than anybody waits for it."""
+
+    def breaches():
+        world = World(0, [0, 0, 1], 150, step_s=1)
+        world.quorum, world.network.straggle, rest = 0.01, 0, {0, 1, 2} - {lone}
+
+        def deafen():
+            training = {0, 1, 2} - {*world.of(Regrouped)[-1].absent}
+            world.network.cut(blocks := lambda *ends: CONTROLLER in ends and training & {*ends})
+            world.at(145, world.network.heal, blocks)
+
+        for blocks in world.between({lone}, rest), world.between(rest, {lone}):
+            world.at(3, world.network.cut, blocks)
+            world.at(160, world.network.heal, blocks)
+        world.at(15, deafen)
+        world.run()
+        return judge(world)
+
+    with broken.both_sides_go_on():
+        assert any(each.startswith("two sides") for each in breaches())
+    assert breaches() == []
 
 
 def test_the_stamp_alone_keeps_a_late_switch_from_being_merged():

@@ -275,7 +275,7 @@ def test_a_second_copy_of_a_job_fences_the_first_whose_checkpoints_then_count_fo
             } == {True, False}
 
         world.network.cut(blocks)
-        world.at(10, world.network.heal, blocks)  # Once it is no longer waited for.
+        world.at(15.5, world.network.heal, blocks)  # Once it is no longer waited for.
         world.launch += 1
         for rank in range(4):
             world.at(2, world.start, rank)

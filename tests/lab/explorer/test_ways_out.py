@@ -24,7 +24,7 @@ from rigs.explorer.cluster import Relay, Restless, Store
 from rigs.explorer.model import StreamingModel
 from rigs.explorer.network import CONTROLLER, STORE, Channel
 from rigs.explorer.schedule import Faults, judge
-from rigs.explorer.world import Worker
+from rigs.explorer.world import PATIENCE_S, Worker
 from rigs.toy import JOB
 from tests.lab.explorer.test_losses import assert_no_step_again, streaming
 from tests.lab.explorer.test_stories import calm, cut_off, entered, finish, kill_all, no_trials  # noqa: F401
@@ -79,6 +79,17 @@ def test_it_goes_back_after_a_bounded_wait_and_says_so(caplog):
     held = world.workers[1].model.applied[1]
     assert given_up(world) == [GivenUp(held, "silent")]
     assert f"steps 1 to {held} are given up: no worker that held them came back" in caplog.text
+
+
+def test_one_that_lacks_the_first_weights_fails_after_a_bounded_wait_and_names_rank_0():
+    world = unsaved()
+    world.pods, world.first_weights = [0, 1], lambda rank: 7 + rank
+    world.at(2, world.kill, 1, 3)
+    when(world, lambda: len(world.of(Regrouped)) == 2, lambda: pause(world, world.ranks[0], 1000))
+    world.run(deadline=LONGEST_WAIT_S + PATIENCE_S + 10)
+    assert world.ranks[1].ended_at > LONGEST_WAIT_S and not world.ranks[1].model.has_stepped
+    assert "ranks [0] have been out of reach" in str(world.ranks[1].error)
+    assert given_up(world) == [GivenUp(world.workers[0].model.applied[1], "silent")]
 
 
 def test_a_job_whose_workers_all_died_waits_for_none_and_names_its_steps():

@@ -8,6 +8,8 @@ from cotune.core.messages import GenerationRequest, Report
 
 # The longest that a request waits for a holder that no controller hears.
 LONGEST_WAIT_S = 120.0
+# A lead that gives way to another, which has no rank for it, leads again within this.
+_TURNED_AWAY_S = 4.0
 
 
 class Holders:
@@ -39,7 +41,8 @@ class Holders:
     def hung_up(self, now: float, last: Report) -> None:
         """Another of its workers may be about to take the lead, and speak for the same step."""
         if last.holds and (claim := self._claims.get(last.holds[0])) and claim[0] <= last.holds[1]:
-            self._claims[last.holds[0]] = claim[0], min(claim[1], now + EXIT_GRACE_S)
+            grace_s = _TURNED_AWAY_S if last.phase == "between" else EXIT_GRACE_S
+            self._claims[last.holds[0]] = claim[0], min(claim[1], now + grace_s)
 
     def forget_request(self) -> None:
         self._asked_at = inf

@@ -87,7 +87,7 @@ class Job:
         # From the lead.
         self.progress = StepEstimate(now, control_interval)
         self.lease = Lease(now, control_interval, record.silent_s)
-        self.testimony, self.holders = Testimony(), Holders(self.lease.silent_after_s / 2)
+        self.testimony, self.holders = Testimony(), Holders(self.lease.awaited_s)
         # What a lead last said to hold the job up, and when.
         self._standstill: tuple[Standstill | None, float] = None, now
         # It has reported from the newest generation, and sent every measurement.

@@ -20,6 +20,8 @@ EXIT_GRACE_S = 2.0
 # While a second launch waits, the first one's silence is saved this often.
 SILENCE_SAVED_EVERY_S = 2.0
 _MISSED_KEEPALIVES = 3
+# In which a holder of steps that is only between leads, or briefly held up, is heard again.
+_LEAST_WAIT_S = 8.0
 # For a launch that is asked to give way to answer, or be found gone. It then leaves no half behind.
 ANSWER_S = 2.0
 # A lead may drop a gateway 3 s after it is cut off. That takes up to 10 s to hold back.
@@ -66,10 +68,12 @@ class Rations(Struct, frozen=True, omit_defaults=True):
 class Lease:
     """A new leader cannot know when it was last renewed, so counts only the saved silence."""
 
-    __slots__ = ("_freed_at", "_renewed_at", "halved_after_s", "silent_after_s")
+    __slots__ = ("_freed_at", "_renewed_at", "awaited_s", "halved_after_s", "silent_after_s")
 
     def __init__(self, now: float, control_interval: float, silent_s: float) -> None:
         self.silent_after_s = _MISSED_KEEPALIVES * max(KEEPALIVE_S, control_interval)
+        # Silence counts from its last word, which may have come a keepalive before the fault.
+        self.awaited_s = max(self.silent_after_s / 2, KEEPALIVE_S + _LEAST_WAIT_S)
         # It may be cut off just before a renewal is due, and still hear one more heartbeat.
         unnoticed_s = KEEPALIVE_S + control_interval + HEARTBEAT_S + CUT_OFF_S
         self.halved_after_s = unnoticed_s + _TELLING_S

@@ -86,7 +86,8 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
     goes_back = origin.cause in ("diverged", "undone")
     if goes_back and request.holds:
         return None
-    own = request.holds[1] if request.holds else 0
+    # A lead that slept may hold many steps that the job has left on purpose.
+    own = request.holds[1] if request.holds and request.holds[0] >= job.latest.went_back else 0
     reach = max(origin.step, own) + REDONE_STEPS * bool(origin.carried or own)
     # One that has applied a last step alone still holds all before it.
     claims = (it for it in job.holders.claimed(now) if it[1] > reach)
@@ -104,13 +105,15 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
     if not (job.live and doors and spec):
         return None
     wait_s = 0.0 if goes_back or is_level else _worth_s(job, request, max(front[1] - reach, 0))
+    # A leader that is new may not have heard of the generation's steps.
+    saved = job.latest.unacknowledged or job.checkpoint
+    is_known = job.generation in (job.trace.position[0], saved and saved.generation)
     if job.holders.are_gone(request, job.generation):
-        # A leader that is new may not have heard of the generation's steps.
-        saved = job.latest.unacknowledged or job.checkpoint
-        is_known = job.generation in (job.trace.position[0], saved and saved.generation)
         if (not wait_s and (goes_back or is_known)) or len(doors) >= spec.workers:
             return None
-        wait_s = _least_wait_s(job)  # For one whose door is not on file to speak up.
+        wait_s = job.lease.silent_after_s / 2  # For one whose door is not on file to speak up.
+    elif not (goes_back or is_known):
+        wait_s = max(wait_s, job.lease.awaited_s)
     return front if job.holders.may_answer(now, job.lease.silence(now) < wait_s) else None
 
 
@@ -162,12 +165,7 @@ def _worth_s(job: Job, request: GenerationRequest, steps: int) -> float:
         return LONGEST_WAIT_S
     recent = [span.seconds for span in job.trace.last_steps(_TIMED_STEPS)]
     redo_s = steps * sum(recent) / max(len(recent), 1)
-    return min(LONGEST_WAIT_S, max(redo_s, _least_wait_s(job) * bool(steps)))
-
-
-def _least_wait_s(job: Job) -> float:
-    """In which a holder that is only between leads, or briefly held up, is heard again."""
-    return job.lease.silent_after_s / 2
+    return min(LONGEST_WAIT_S, max(redo_s, job.lease.awaited_s * bool(steps)))
 
 
 def descends(held: Position, checkpoint: Manifest | None, carried: Mapping[int, Position]) -> bool:

@@ -501,7 +501,11 @@ class Probed(Message, frozen=True):
     missed: tuple[int, ...]
 
 
-ToLead = Present | Given | Leaving | Uploaded | Finished | Stop | Ping | Pong | Probed
+class Goodbye(Message, frozen=True):
+    """Its sender lives, and ends the channel on purpose."""
+
+
+ToLead = Goodbye | Present | Given | Leaving | Uploaded | Finished | Stop | Ping | Pong | Probed
 
 
 # From the lead straight to a rank.
@@ -627,4 +631,4 @@ class Hung(Message, frozen=True):
 
 
 _News = Setback | Ration | Spare | Released | Probe | Hung | StandBy | Leaving
-FromLead = RollCall | Wanted | Start | _News | Finished | Stop | Ping | Pong
+FromLead = Goodbye | RollCall | Wanted | Start | _News | Finished | Stop | Ping | Pong

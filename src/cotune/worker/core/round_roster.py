@@ -30,6 +30,8 @@ from cotune.worker.core.round_messages import (
 
 # A live worker whose connection was reset calls again well within this.
 LOST_AFTER_S = 1.0
+# A firewall's reset shows this much sooner than a silent cut, and must get no shorter a wait.
+RESET_SOONER_S = 3.0
 # For workers to find a lead that has only just begun to lead. If the one before hung up, they have
 # all noticed at once, and get half as long. Either way it goes on while more of them keep coming.
 FINDING_S = 3.0
@@ -64,7 +66,7 @@ class Roster:
         save_waits_s: float = inf,
     ) -> None:
         self._save_waits_s = save_waits_s
-        self._workers, self.least, self._restart_s = workers, least, restart_s
+        self._workers, self.least, self.restart_s = workers, least, restart_s
         self._fingerprint, self._regulars = fingerprint, range(workers - extras)
         # The newest step that is known to have committed.
         self._committed = committed
@@ -224,7 +226,7 @@ class Roster:
         if needs_start and start_holder(answers) is None:
             return False
         entered = [its for its in answers.values() if its.last_generation]
-        has_waited = now - max(self._lost_at.values(), default=now) >= self._restart_s
+        has_waited = now - max(self._lost_at.values(), default=now) >= self.restart_s
         may_go_back = has_waited or self.is_asked_to_save
         has_run = any(may_go_back or not its.was_fetching for its in entered)
         return self.is_whole(answers) or (has_run and self.suffice(now, answers))
@@ -259,14 +261,22 @@ class Roster:
         self.probation.pardon(now, ranks)
         return bool(ranks)
 
-    def wait_for(self, now: float, pods: Collection[Collection[int]], seconds: float) -> bool:
-        """Holds the next group back if each of these groups has a rank that may come back."""
+    def wait_for(
+        self, now: float, pods: Collection[Collection[int]], seconds: float, stashes_until: float
+    ) -> bool:
+        """Holds the next group back if each of these groups has a rank that may come back.
+
+        One that hung up before `stashes_until` also gets the time to be started again.
+        """
         away = (self.unheard | self.strays) & self._lost_at.keys()
         since = {rank: self._lost_at[rank] for rank in away} | self.predecessors
         since |= {rank: self._parted_at[rank] for rank in self._apart.keys() & self.connected}
         silent = [since.keys() & ranks for ranks in pods]
         awaited = set().union(*silent) if all(silent) else ()
         self._awaited = {rank: since[rank] + seconds for rank in awaited}
+        for rank in self.strays.intersection(awaited):
+            restart_s = self.restart_s * (since[rank] < stashes_until)
+            self._awaited[rank] = since[rank] + max(seconds + RESET_SOONER_S, restart_s)
         return self._is_waiting(now)
 
     def stop_waiting(self) -> None:

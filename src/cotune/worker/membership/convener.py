@@ -109,7 +109,8 @@ class Convener:
             return True
         pods = lacking or sorted(held.lost_pods)
         needed = [*map(self._ranks_of, pods), *([rank] for rank in ranks)]
-        if not roster.wait_for(self._clock(), needed, wait_s(self._placement.checkpoint_every)):
+        seconds = max(wait_s(self._placement.checkpoint_every), roster.restart_s * bool(ranks))
+        if not roster.wait_for(self._clock(), needed, seconds, self._holdings.may_stash_until):
             return False
         whom = f"the streaming pods {pods}" if pods else f"ranks {ranks}"
         _log.warning("waiting for %s, as going on without them means going back", whom)

@@ -15,6 +15,7 @@ from cotune.worker.core.pod_state import wait_s
 from cotune.worker.core.round_messages import (
     Finished,
     Given,
+    Goodbye,
     Hello,
     Leaving,
     Ping,
@@ -166,6 +167,8 @@ class Gathering:
         if self._processes.get(rank) != hello.process:
             self._note_new_process(hello)
         self._channels[rank], self._processes[rank] = channel, hello.process
+        channel.last_word = msgspec.msgpack.encode(Goodbye())
+        self._context.holdings.exited.discard(rank)
         self._pulses[rank] = Pulse(lambda: self._hears(rank), channel.is_unanswered)
         self._liveness[rank] = Liveness(self._context, self._pulses[rank])
         self._to_see_off.add(rank)
@@ -181,9 +184,17 @@ class Gathering:
                 message = _decode(await channel.receive())
                 if self._channels.get(rank) is not channel:
                     return
+                if isinstance(message, Goodbye):
+                    why = "it hung up"
+                    return
                 self._handle(rank, message)
         except ChannelClosed as closed:
             why = str(closed)
+            is_holder = (
+                self._channels.get(rank) is channel and rank not in self._roster.predecessors
+            )
+            if is_holder and channel.was_closed_by_peer:
+                self._context.holdings.exited.add(rank)
         finally:
             if self._channels.get(rank) is channel:
                 self._drop(rank, why)
@@ -195,13 +206,14 @@ class Gathering:
         may_live = (door or hello.is_spare) and not hello.last_generation
         since = self._silent_since.pop(rank, self._clock())
         if may_live and self._roster.note_newcomer(since, rank) and door:
-            self._context.tasks.start(self._look_for_predecessor(rank, door))
+            has_exited = rank in self._context.holdings.exited
+            self._context.tasks.start(self._look_for_predecessor(rank, door, has_exited))
 
-    async def _look_for_predecessor(self, rank: int, door: Address) -> None:
+    async def _look_for_predecessor(self, rank: int, door: Address, has_exited: bool) -> None:
         place, predecessors = self._context.placement, self._roster.predecessors
         while rank in predecessors and not self._closed:
             is_vacant, new = await probe_door(place, door) == "vacant", self._doors.get(rank)
-            if new == door or (is_vacant and self.is_beside(door, rank)):
+            if new == door or (is_vacant and (has_exited or self.is_beside(door, rank))):
                 predecessors.pop(rank, None)
                 return None if self._closed else self._on_change()
             await asyncio.sleep(TICK_S)
@@ -241,7 +253,9 @@ class Gathering:
         if not (door and is_rival and self._context.has_rank_state and self._roster.running):
             return False
         since = self._silent_since.setdefault(rank, self._clock())
-        has_time = self._clock() - since < wait_s(place.checkpoint_every)
+        has_time = self._clock() - since < max(
+            wait_s(place.checkpoint_every), self._roster.restart_s
+        )
         return has_time and await probe_door(place, door) != "vacant"
 
     def _settle_ping(self, rank: int) -> None:

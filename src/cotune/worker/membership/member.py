@@ -21,6 +21,7 @@ from cotune.worker.core.round_messages import (
     Finished,
     FromLead,
     Given,
+    Goodbye,
     Held,
     Hello,
     Hung,
@@ -240,6 +241,7 @@ class Member:
         if live := self._holdings.live:
             hello = replace(hello, holds_part=bool(live.pods) or self._context.has_rank_state)
         self._send(hello)
+        channel.last_word, led_by = msgspec.msgpack.encode(Goodbye()), None
         for uploaded in self._uploader.reports:
             self._send(uploaded)
         if self._is_leaving and not self._is_let_go:
@@ -250,8 +252,13 @@ class Member:
             try:
                 order: FromLead = _decode(await channel.receive())
             except ChannelClosed:
+                if led_by is not None and channel.was_closed_by_peer:
+                    self._holdings.exited.add(led_by)
                 return None
             match order:
+                case Goodbye():
+                    channel.abort()
+                    return None
                 case RollCall():
                     self._standing.on("roll call")
                     self._call = order
@@ -260,6 +267,7 @@ class Member:
                     self._send(Given(batch_of(self._holdings.backups, ranks, since)))
                 case Start():
                     self._begin(order)
+                    led_by = order.participants[0]
                 case Ration(share) if self._generation:
                     self._generation.ration(share)
                 case Spare() if self._holdings.live and self._placement.keeps_checkpoints:
@@ -422,6 +430,7 @@ class Member:
                 words = "rank %d gives up steps %d to %d, as the job goes on from before them"
                 _log.warning(words, self._placement.rank, first, live.position[1])
             self._hello = replace(self._hello, is_spare=False, standby=None)
+            self._holdings.exited.clear()
             self._succession.started(start)
             here = as_seen_from_here(start, self._placement.lead)
             generation.start(here, self._succession.lead, self._uploader, self._saved_parts)

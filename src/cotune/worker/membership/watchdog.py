@@ -8,7 +8,7 @@ from itertools import islice
 from cotune.core.messages import Standstill
 from cotune.worker.context import Context
 from cotune.worker.core.heartbeat import TICK_S, Doubt
-from cotune.worker.core.pod_state import LONGEST_WAIT_S, wait_s
+from cotune.worker.core.pod_state import wait_s
 from cotune.worker.core.probation import FIRST_WAIT_S
 from cotune.worker.core.rendezvous import Rendezvous
 from cotune.worker.core.round_messages import Hung, Pong, Probed, Start
@@ -208,15 +208,20 @@ class Watchdog:
     async def _see_if_gone_too(self, rank: int) -> None:
         await asyncio.sleep(_LAUNCHER_S)
         reply = await probe_door(self._placement, self._sites[rank].door, _NEAR_LEAD_S)
+        exited, sites = self._holdings.exited, self._sites
+        hosts = {sites[each].door.host for each in exited & sites.keys()}
+        if reply == "vacant" and sites[rank].door.host in hosts:  # No firewall is in that way.
+            exited.add(rank)
         if reply != "listening":
             self._give_up(rank, is_vacant=reply == "vacant")
 
     def _give_up(self, rank: int, is_vacant: bool) -> None:
         if not (rank in self._roster.connected or self._roster.launch.is_ending):
-            is_dead = is_vacant and self._gathering.is_beside(self._sites[rank].door)
+            # A firewall refuses too, but closes no channel in good order.
+            door, has_exited = self._sites[rank].door, rank in self._holdings.exited
+            is_dead = is_vacant and (has_exited or self._gathering.is_beside(door))
             self._roster.give_up(self._clock(), rank, is_dead)
-            calm_s = self._clock() - self._holdings.signal_heard_at - self._placement.grace
-            if is_dead and calm_s > LONGEST_WAIT_S:  # So it has left no stash.
+            if is_dead and self._clock() > self._holdings.may_stash_until:
                 self._roster.strays.discard(rank)
             self._review()
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from cotune.codecs.streaming import Piece
 from cotune.core.configuration import Configuration, Position, Stamp
 from cotune.worker.core.own_parts import newest_by_rank
+from cotune.worker.core.pod_state import LONGEST_WAIT_S
 from cotune.worker.core.round_messages import Digests, Held, OwnPart
 from cotune.worker.recovery.room import Room
 from cotune.worker.recovery.stash import Stash
@@ -50,12 +51,14 @@ class Holdings:
         # Of the last step that it applied, until a generation has opened since.
         self.digests: Digests | None = None
         self._was_written = False
-        # When some worker was last about to be ended, and so perhaps to leave a stash.
-        self.signal_heard_at = -inf
+        # A worker that goes before then may have left a stash, as one was about to be ended.
+        self.may_stash_until = -inf
         # When the first was that still waits for a save, under whichever lead.
         self.signals_began_at = -inf
         # The `progress` of a state that was to be saved without this rank's own part.
         self.left_out_of: Position | None = None
+        # Ranks of its last generation whose machines have closed their channel with no `Goodbye`.
+        self.exited: set[int] = set()
         self.backups: dict[int, OwnPart] = {}
         # In the vote tree of the last generation.
         self.neighbours: Sequence[int | None] = ()
@@ -67,7 +70,7 @@ class Holdings:
         self.digests = Digests(position, applied.digest, applied.pod_digest, needs_match)
 
     def hear_of_signal(self, now: float, grace: float) -> None:
-        self.signal_heard_at = now
+        self.may_stash_until = now + grace + LONGEST_WAIT_S
         if now - self.signals_began_at >= grace:
             self.signals_began_at = now
 
