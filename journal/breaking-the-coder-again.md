@@ -61,6 +61,8 @@ These were tried and not kept. Most figures are from two or three seeds.
 
 ## What is left
 
+All three were [cured later](bugs/the-cautious-coder-did-harm.md).
+
 - **`REPEATED_INPUTS`.** Harm grows about as the steps times the square of the rate, so no constant cures it. At two seeds, Adam's own betas with no clip gave 5.1 after 3,000 steps at a rate of 0.3, and clipped SGD 3.0.
   At a rate of 0.01 it was 0.0 after 1,000 steps, and -0.1 after 10,000.
 - **`PADDED_SHORT_BATCH`.** It needs both a tiny last batch and a penalty that does not shrink with it.

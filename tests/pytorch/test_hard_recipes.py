@@ -1,21 +1,57 @@
+from dataclasses import replace
+
 import pytest
 import torch
 from torch import nn
 from torch.utils.data import DataLoader
 
-from benchmarks.hard_recipes import REPEATED_INPUTS
+from benchmarks.hard_recipes import (
+    MUON_GAP,
+    NEARLY_UNSTABLE,
+    NOISY_ROWS_AND_OUTLIER,
+    PADDED_SHORT_BATCH,
+    REPEATED_INPUTS,
+)
 from cotune.core.configuration import Setting
+from cotune.core.harm import Doubt
 from cotune.lab.workloads.emulation import EmulatedJob
 from tests.pytorch.emulating import Script, emulated, trained
 
+# At 96% of the rate that diverges.
+ALMOST_DIVERGING = replace(NEARLY_UNSTABLE, learning_rate=1.2 * NEARLY_UNSTABLE.learning_rate)
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/breaking-the-coder-again.md")
-def test_the_cautious_coder_does_no_harm_where_the_training_loss_is_flat():
+
+@pytest.mark.parametrize(
+    "recipe",
+    [REPEATED_INPUTS, PADDED_SHORT_BATCH, NOISY_ROWS_AND_OUTLIER, MUON_GAP, ALMOST_DIVERGING],
+    ids=lambda recipe: recipe.name,
+)
+def test_the_cautious_coder_does_no_harm_to_recipes_that_were_written_to_break_it(recipe):
     def final_loss(bits):
-        job = EmulatedJob(REPEATED_INPUTS, Setting(bits, 1), 0)
-        return REPEATED_INPUTS.held_out_loss(trained(job, REPEATED_INPUTS.budget))
+        job = EmulatedJob(recipe, Setting(bits, 1), 0)
+        return recipe.held_out_loss(trained(job, recipe.budget))
 
     assert final_loss(2.7) < 1.02 * final_loss(32)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="named bits do not give way")
+def test_nor_does_it_under_a_pin():
+    def final_loss(bits):
+        job = EmulatedJob(MUON_GAP, Setting(bits, 1), 0, pin=(bits, 1))
+        return MUON_GAP.held_out_loss(trained(job, MUON_GAP.budget))
+
+    assert final_loss(2.7) < 1.02 * final_loss(32)
+
+
+def test_a_run_that_churns_goes_exact_at_the_finest_rung_too():
+    trained(job := EmulatedJob(REPEATED_INPUTS, Setting(8, 1), 0, min_bits=2.7), 300)
+    assert job.spine.noise_share == 0
+
+
+def test_the_tuner_cannot_leave_a_safe_rung_for_one_with_no_guard():
+    spec = EmulatedJob(REPEATED_INPUTS, Setting(32, 1), 0, min_bits=2.7).pods[0].script.job._spec
+    assert {each.bits for each in spec.harmless} == {32, 16, 8, 5, 2.7}
+    assert spec.heeded == (Doubt.EDITS.value,)
 
 
 def test_a_narrow_model_still_learns_at_a_quarter_of_a_bit():

@@ -154,7 +154,7 @@ def test_no_evidence_takes_a_job_with_no_option_past_floats(pods):
 def test_no_evidence_takes_a_cautious_job_past_the_safe_bound(pods):
     spec = declared(dict.fromkeys(range(pods), 1), epochs=50, **CAUTIOUS)
     permitted = [each for each in spec.offered if spec.permits(each, "evidence")]
-    assert set(permitted) == {Setting(bits, 1) for bits in (32, 16, 8, 5, 4, SAFE_BITS)}
+    assert set(permitted) == {Setting(bits, 1) for bits in (32, 16, 8, 5, SAFE_BITS)}
 
 
 @pytest.mark.parametrize(

@@ -48,6 +48,8 @@ Form = Literal["", "cautious", "bold"]
 # The widest bound that a job gets without its owner's word, and that for an optimizer which can
 # swing as SGD does. They are those of cautious rungs below.
 SAFE_BOUND, FINE_BOUND = 0.25, 0.0625
+# That of 8 bits, for an optimizer that has no safe bound.
+FINEST_BOUND = 1 / 64
 # The rungs that fix the bound, and so the harm. Each is named by the bits that it usually takes.
 BOUNDED_RUNGS: dict[float, tuple[Form, float]] = {
     5.0: ("cautious", FINE_BOUND),

@@ -8,7 +8,14 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cotune.core.configuration import FULL_BITS, HALF_BITS, Setting, Warrant
+from cotune.core.configuration import (
+    FINEST_BOUND,
+    FULL_BITS,
+    HALF_BITS,
+    SAFE_BOUND,
+    Setting,
+    Warrant,
+)
 from cotune.core.harm import MILD_BITS, USUAL_TOLERANCE, Doubt, Terms
 from cotune.core.tickets import near_pods
 
@@ -167,9 +174,18 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         batch_is_free = setting.accumulation == self.default.accumulation or not self.fixed_batch
         return warrant == "evidence" and batch_is_free and not self.needs_word(setting)
 
-    def guards(self, setting: Setting) -> bool:
-        """Whether it must stay harmless at any cost in bits. A pinned one is the owner's risk."""
-        return setting != self.default and setting.is_cautious_within(self.safe_bound)
+    def noise_share(self, setting: Setting, borne: float) -> float:
+        """As in `CodecSpec`, for a run that can bear this share of its safe bound's noise.
+
+        The safe rungs stay harmless at any cost in bits. Others, and a pin, are the owner's risk.
+        """
+        if setting == self.default:
+            return 1.0
+        if setting.is_cautious_within(SAFE_BOUND):
+            return borne * min(max(self.safe_bound, FINEST_BOUND) / setting.bound, 1.0) ** 2
+        # Its grid is the finest already, so it can only give way altogether.
+        is_finest = setting.form and setting.bits >= MILD_BITS
+        return 0.0 if is_finest and not borne else 1.0
 
     def vouched(
         self,

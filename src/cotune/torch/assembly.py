@@ -157,7 +157,7 @@ def make_spec(
         heeded=tuple(it.value for it in Doubt if it in heeded),
     )
     spec = limits.vouch(spec)
-    learner.state.average.is_wanted = averages
+    learner.state.average.is_wanted, learner.could_code = averages, limits.codes_safely
     if launch.workers > 1 and options.mode == "full":
         learner.updater.premises.heeded = heeded
     if pod or share_memory(gradients.parameters) or have_extremes(gradients.parameters):

@@ -30,7 +30,8 @@ from cotune.torch.source import Batch, Sizes, Source
 from cotune.torch.tensors.buffers import Buffers, Offered, Value, refuse_differing
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.memory import is_sharded, local
-from cotune.torch.update.caution import noise_share, note_step
+from cotune.torch.update.caution import noise_share, note_step, runs_short
+from cotune.torch.update.churn import Churn
 from cotune.torch.update.hand_rate import HandRate, refuse_doubt
 from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.statistics import Statistics
@@ -93,7 +94,12 @@ class Learner(Generic[Batch]):
     hooks_open_epochs: bool = False
     # A rank that ends the job alone must not pass for one with no batch.
     ends_together: bool = False
+    # The job may come to code its sums, so its exact steps count towards its churn too.
+    could_code: bool = False
     statistics: Statistics = field(init=False)
+    _churn: Churn = field(init=False)
+    # The next batch is so short that what a coder still owes would swamp its gradient.
+    _runs_short: bool = False
     assignment: Assignment = field(init=False)
     # Of all workers, in the step that began last.
     micro_batches: int = 0
@@ -122,6 +128,7 @@ class Learner(Generic[Batch]):
         self.state.own["rate by hand"] = self._hand_rate = HandRate(self.updater.schedule)
         weights = *self.gradients.parameters, *self.gradients.frozen
         self.loss_scale.has_fp16 = any(each.dtype == torch.float16 for each in weights)
+        self._churn = Churn(self.gradients.parameters)
         self._forget_statistics()
         self.aim_for(self.goal)
 
@@ -141,7 +148,9 @@ class Learner(Generic[Batch]):
 
     @property
     def noise_share(self) -> float:
-        return 0.0 if self.updater.edits.are_seen else noise_share(self.state.progress)
+        if self._runs_short or self.updater.edits.are_seen:
+            return 0.0
+        return noise_share(self.state.progress, self._churn.untold)
 
     @property
     def has_ended(self) -> bool:
@@ -293,6 +302,8 @@ class Learner(Generic[Batch]):
     ) -> Contribution:
         tally, offer = self.account(count, loss, micro_batches, samples)
         self._hand_rate.before_update(self.state.progress)
+        if setting.form and micro_batches:
+            self._runs_short = runs_short(self.batches.next_samples, samples, micro_batches)
         compute_s = self.resizer.compute_s = time.perf_counter() - started
         # Before the exchange, so that a codec's residual is never in another step's scale.
         self.gradients.end(unscale=1 / self.loss_scale.value)
@@ -307,6 +318,7 @@ class Learner(Generic[Batch]):
             norm_sketch=norm_sketch,
             replica=self.replica.vote(step - 1 - self._opened_at),
             written=spread(mix(self.buffers.unshared_writes())),
+            churn=np.array([self._churn.untold], np.float32),
             used=self.gradients.used,
         )
         offered = offer.pack() if micro_batches or self._offers_when_idle() else None
@@ -328,13 +340,15 @@ class Learner(Generic[Batch]):
         self.check_agreement(tally, offer, workers)
         if tally.micro_batches and not digits_agree(tally.written, workers):
             return self.redo_with_broadcast(result)
+        self.state.progress.churn += float(tally.churn.sum()) / workers
+        self._churn.untold, minds_churn = 0.0, self.could_code or setting.form == "cautious"
         average.notice_writes()
         if tally.reached_by_latest:
             average.start_over()
         if tally.count > 0 and not commit.non_finite_ranks:
             self.estimate_noise(tally)
             self.updater.lookahead.watch(tally.norm_sketch)
-            with self.replica.over_update():
+            with self.replica.over_update(), self._churn.over_update(minds_churn):
                 result = yield from self.updater.update(self.state.progress, tally, result)
         if tally.reached and average.kept("average"):  # It was judged just before the pods united.
             average.show("average")

@@ -7,9 +7,9 @@ from typing import Any, TypeGuard, get_args
 from msgspec.structs import replace
 
 from cotune.codecs.ladder import RUNGS
-from cotune.core.configuration import FULL_BITS, LANDINGS, Landing, Setting
+from cotune.core.configuration import FULL_BITS, LANDINGS, SAFE_BITS, Landing, Setting
 from cotune.core.errors import InputError
-from cotune.core.harm import CAUTIOUS_BY_DEFAULT, Doubt
+from cotune.core.harm import CAUTIOUS_BY_DEFAULT, MILD_BITS, Doubt
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, JobSpec, Mode
 
 STREAMED_BITS = (2.0, 1.0, 0.7, 0.5, 0.35, 0.25, 0.125, 0.0625)
@@ -92,13 +92,22 @@ class Limits:
         is_exact = spec.whitens and not (spec.tolerance or spec.extra_training)
         may_code = CAUTIOUS_BY_DEFAULT and self.tolerance is None
         local_steps = self.max_local_steps or 1
-        return spec.vouched(self.min_bits, frees_batch, local_steps, is_exact, may_code)
+        spec = spec.vouched(self.min_bits, frees_batch, local_steps, is_exact, may_code)
+        # The tuner would take one that fixes its bits just when a safe one has had to send more.
+        least = self.min_bits or 0
+        kept = (it for it in spec.harmless if it.bound or not least < it.bits < MILD_BITS)
+        return replace(spec, harmless=tuple(kept)) if self.codes_safely else spec
+
+    @property
+    def codes_safely(self) -> bool:
+        """Whether `min_bits` opens the cautious form, and nothing coarser than its safe rungs."""
+        return not self.pin and SAFE_BITS <= (self.min_bits or 0) < MILD_BITS
 
     @property
     def heeded(self) -> frozenset[Doubt]:
         """Bits that the owner has named are their own risk. A tolerance covers a falling rate."""
         if self.pin or self.min_bits is not None:
-            return frozenset()
+            return frozenset({Doubt.EDITS} if self.codes_safely else ())
         return frozenset(Doubt) - (set() if self.gives_no_word else {Doubt.FALLING_RATE})
 
     @property

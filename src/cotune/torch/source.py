@@ -98,6 +98,11 @@ class Source(ABC, Generic[Batch]):
         return True
 
     @property
+    def next_samples(self) -> int | None:
+        """Those of the next micro-batch, if `more` has shown them."""
+        return None
+
+    @property
     def is_used_up(self) -> bool:
         """Whether this worker has read to the end of an order that all of them draw."""
         return False

@@ -75,8 +75,8 @@ async def summed_step(
 ) -> Decided:
     await broadcast_buffers(context, rounds, plan)
     setting, noise_share = rounds.configuration.setting, 1.0
-    if context.spec.guards(setting) and follows(context.trainer, LimitsNoise):
-        noise_share = context.trainer.noise_share
+    if setting.form and follows(context.trainer, LimitsNoise):
+        noise_share = context.spec.noise_share(setting, context.trainer.noise_share)
     spec = spec_of(setting, context.spec.whitens, noise_share, orders.packing)
     if follows(context.trainer, HasBf16Gradient):
         context.trainer.sums_in_bf16 = spec != FP32

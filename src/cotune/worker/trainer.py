@@ -270,7 +270,7 @@ class HasBf16Gradient(Protocol):
 class LimitsNoise(Protocol):
     @property
     def noise_share(self) -> float:
-        """As in `CodecSpec`, for the next step."""
+        """What the next step can bear, of the noise that the safe bound allows."""
 
 
 @runtime_checkable

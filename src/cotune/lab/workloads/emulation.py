@@ -118,6 +118,8 @@ class EmulatedJob:
         self.steps += 1
         if not self.setting.streams:
             self._unite()
+        spec, borne = self.pods[0].script.job._spec, self.pods[0].learner.noise_share
+        self.spine.noise_share = spec.noise_share(self.setting, borne)
         contributions = [pod.contribute(self.setting) for pod in self.pods]
         outcomes = (self._stream if self.setting.streams else self._sum)(contributions)
         for pod, (result, _) in zip(self.pods, outcomes, strict=True):
@@ -153,8 +155,6 @@ class EmulatedJob:
         first, *others = gradients = [pod.learner.gradients for pod in self.pods]
         commit = _verdict(contributions)
         pod_sums, finite = [each.local for each in gradients], not commit.non_finite_ranks
-        is_guarded = self.pods[0].script.job._spec.guards(self.setting)
-        self.spine.noise_share = self.pods[0].learner.noise_share if is_guarded else 1.0
         self.spine.add(pod_sums, self.setting, self.steps, first.total, finite)
         for other in others:
             np.copyto(other.total, first.total)

@@ -101,6 +101,8 @@ class Progress(msgspec.Struct):
     first_norm: float = 0.0
     # A moving mean of the gradient's norm.
     norm: float = 0.0
+    # As in `update.churn`, of the summed steps that a coder could have served.
+    churn: float = 0.0
     # Checkpoints hold it under this name.
     spikes: SpikeDetector = msgspec.field(default_factory=SpikeDetector, name="calm")
     gradient_baseline: Baseline = msgspec.field(default_factory=Baseline)

@@ -149,6 +149,20 @@ class Batches(Source[Batch]):
         return not self._indexed or self.more
 
     @property
+    def next_samples(self) -> int | None:
+        if not self._ahead:
+            return None
+        item = self._ahead[0]
+        return self._count_indices(item) if self._indexed else self._count_loaded(item)
+
+    def _count_indices(self, item: Any) -> int | None:
+        is_batch = self._loader.batch_sampler is not None and isinstance(item, Sized)
+        return len(item) if is_batch else None
+
+    def _count_loaded(self, item: Loaded) -> int:
+        return item.samples or min(contents.rows(item.batch) or 1, self.batch_size or sys.maxsize)
+
+    @property
     def is_used_up(self) -> bool:
         return bool(self._dealt and self._tape and self._tape.is_at_end)
 
@@ -163,14 +177,12 @@ class Batches(Source[Batch]):
     def take(self) -> tuple[Batch, int]:
         item = self._ahead.popleft()
         if self._indexed:
-            is_batch = self._loader.batch_sampler is not None and isinstance(item, Sized)
             # A trainer may load several before it uses the first.
             make = self.reader.kept if self.reader.is_trainers else Loaded
-            item = make(len(item) if is_batch else None, next(self._batches))
+            item = make(self._count_indices(item), next(self._batches))
         elif self._tape and self.keeps_marks and not isinstance(self._loader, Sequence):
             self._tape.protect(item)
-        most = self.batch_size or sys.maxsize
-        return item.batch, item.samples or min(contents.rows(item.batch) or 1, most)
+        return item.batch, self._count_loaded(item)
 
     @property
     def next_share(self) -> float:

@@ -20,10 +20,16 @@ _EDITED_SHARE = 0.05
 _UNEVEN_SCALING = 1.5
 # From so many times the first loss, even the finest grid adds too much.
 _EXACT_RATIO = 256
+# At this churn the grid would be the finest, and so could not go on shrinking.
+_EXACT_CHURN = 16
+# Feedback cancels little while weights change fast, so the churn counts as it soon will be.
+_FORESEEN_STEPS = 100
 # Adam's first step follows each value's sign alone, and no loss has yet shown how long it is.
 _FIRST_SHARE = 1 / 256
 # A sound run's gradient can grow so much. Beyond that, its square follows the loss.
 _USUAL_GROWTH, _NORM_STEPS = 2.0, 20
+# A residual has about 1% of a batch's noise, and so a sixth of one's that is so many times shorter.
+_SHORT = 16
 
 
 def note_step(progress: Progress, loss: float, norm: float) -> None:
@@ -32,10 +38,11 @@ def note_step(progress: Progress, loss: float, norm: float) -> None:
     progress.norm += (norm - progress.norm) / _NORM_STEPS
 
 
-def noise_share(progress: Progress) -> float:
+def noise_share(progress: Progress, untold_churn: float = 0.0) -> float:
     """Of the usual. Noise grows with the loss, and what a hump leaves behind outlasts the hump.
 
-    So from twice the first loss, each doubling quarters it.
+    So from twice the first loss, each doubling quarters it. So does each of the churn, from 2: the
+    noise that a run of any length gathers is then that of a churn of 3.
     """
     if (first := progress.first_loss) is None:
         return _FIRST_SHARE
@@ -44,7 +51,15 @@ def noise_share(progress: Progress) -> float:
     if rise > 0 and progress.first_norm:  # A constant in the loss would hide how far it has risen.
         growth = progress.norm / progress.first_norm / _USUAL_GROWTH
         ratio = max(ratio, growth * growth)
-    return 0.25 ** int(math.log2(ratio)) if ratio < _EXACT_RATIO else 0.0
+    churn = progress.churn + untold_churn
+    ratio = max(ratio, churn + _FORESEEN_STEPS * untold_churn)
+    bears_any = ratio < _EXACT_RATIO and churn < _EXACT_CHURN
+    return 0.25 ** int(math.log2(ratio)) if bears_any else 0.0
+
+
+def runs_short(coming: int | None, samples: int, micro_batches: int) -> bool:
+    """Given the samples of the `coming` micro-batch, and those of the step before it."""
+    return coming is not None and coming * max(_SHORT, 2 * micro_batches) <= samples
 
 
 class GradientEdits:

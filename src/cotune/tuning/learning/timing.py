@@ -34,6 +34,8 @@ _MOST_CODERS = 16
 _MOST_DISTANCE = 0.9
 # A rung that sends this many times its rate has reached its widest bound.
 _MISS = 1.1
+# A bounded coder's first so many steps take more bits.
+_WARY_ROUNDS = 10
 
 _Amount = TypeVar("_Amount", float, Reals)
 
@@ -201,8 +203,10 @@ class Timing(Struct, array_like=True):
     def _bits(self, spec: JobSpec, rung: float) -> float:
         """What a rung should really send. A model that takes more at one bound does at all, and one
         that cannot get down to some rate gets no lower at another."""
-        if rung in self.sent_bits:
-            return self.sent_bits[rung].value
+        if mean := self.sent_bits.get(rung):
+            # A new sender is wary, and a rung that is left for that is never measured again.
+            is_new = rung in BOUNDED_RUNGS and mean.count < _WARY_ROUNDS and mean.value < HALF_BITS
+            return min(mean.value, 2 * rung) if is_new else mean.value
         seen = {bits: mean.value for bits, mean in self.sent_bits.items()}
         if rung in BOUNDED_RUNGS and (alike := seen.keys() & BOUNDED_RUNGS.keys()):
             nearest = min(alike, key=lambda bits: abs(math.log(bits / rung)))
