@@ -391,7 +391,7 @@ class TrainingState:
                 *(progress.own_steps, self._rank),
             )
         parts = {**self._parts, **{name: self.extra.objects[name] for name in extra}}
-        if "built" in own and own["recipe"]["place"][0] == self._rank:  # It may name its rank.
+        if {"built", "recipe"} <= own.keys() and own["recipe"]["place"][0] == self._rank:
             self._admit_buffers(own["built"], tree["buffers"])
         self._load("model", parts.pop("model"), saved)
         self.pod_shards.land(unlanded, tree.get("latest"))
