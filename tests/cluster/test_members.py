@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import os
 import shutil
 from unittest.mock import AsyncMock
 
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 from cotune.cluster import Node, admin, create_cluster, find_cluster, health, scaling, status
 from cotune.cluster.calls import Excuse, NodeReport, Unreachable
 from cotune.cluster.jobs import operator, overview
+from cotune.cluster.metrics import NodeMetrics
 from cotune.cluster.revoking import revoke_everywhere
 from cotune.cluster.store.membership import Membership
 from cotune.controller.client import NoLeader, StoreAway
@@ -172,3 +174,13 @@ async def test_a_drain_succeeds_with_a_file_that_lacks_a_new_pod(tmp_path):
     async with in_process(cluster):
         await scaling.drain(find_cluster(tmp_path), "store:0", False, said.append)
     assert "removed = true" in said[-1]
+
+
+@pytest.mark.parametrize("spoil", [os.mkdir, os.mkfifo], ids=["failing", "hung"])
+@synchronous
+async def test_a_store_nodes_bad_disk_stops_no_command_or_replica_on_its_host(tmp_path, spoil):
+    cluster = Rig(tmp_path, "store").cluster
+    (disk := cluster.disk(Node("store", 0))).mkdir(parents=True, exist_ok=True)
+    spoil(disk / "members.json")
+    assert len((await status.health(cluster)).nodes) == len(cluster.supervised)
+    await NodeMetrics(cluster).refresh()

@@ -86,6 +86,8 @@ class NodeReport(Struct, frozen=True, kw_only=True):
     lately_missed: frozenset[int] = frozenset()
     # A store node whose disk takes no write, and which the others therefore count as absent.
     is_broken: bool = False
+    # It has Garage's files, and has yet to change any.
+    is_unmoved: bool = False
 
     @property
     def can_be_excused(self) -> bool:

@@ -22,6 +22,7 @@ from cotune.cluster.revoking import Register
 from cotune.cluster.store.membership import Membership
 from cotune.cluster.store.node import StoreNode
 from cotune.cluster.tasks import race, until_told_to_stop
+from cotune.cluster.upgrading import Upgrade
 from cotune.controller.logs import configure_logs
 from cotune.core.errors import CotuneError
 from cotune.core.messages import MONITOR
@@ -57,6 +58,7 @@ async def _run(cluster: Cluster, node: Node) -> None:
 
 
 async def _supervise(cluster: Cluster, node: Node, place: Place) -> None:
+    upgrade = Upgrade(cluster, node) if node.kind == "controller" else None
     membership = Membership.of(cluster, node)
     register, divert = Register(cluster, node, membership), None
     supervisor: LedgerSupervisor | StoreNode
@@ -85,13 +87,15 @@ async def _supervise(cluster: Cluster, node: Node, place: Place) -> None:
 
     with contextlib.closing(await answer_calls(cluster, node, answer, divert, register)):
         work = [supervisor.run(), register.run()]
-        if node.kind == "controller":
-            known = lru_cache(1)(cluster.with_stores)
-            work.append(_keep_replica(lambda: known(membership.members), node.number, register))
+        if upgrade:
+            known, rest = lru_cache(1)(cluster.with_stores), (node.number, register, upgrade)
+            work.append(_keep_replica(lambda: known(membership.members), *rest))
         await race(*work)
 
 
-async def _keep_replica(known: Callable[[], Cluster], number: int, register: Register) -> None:
+async def _keep_replica(
+    known: Callable[[], Cluster], number: int, register: Register, upgrade: Upgrade
+) -> None:
     """It begins again if the store comes to need other links, as every booking rests on those."""
 
     def pods() -> object:
@@ -103,6 +107,7 @@ async def _keep_replica(known: Callable[[], Cluster], number: int, register: Reg
             await asyncio.sleep(_PODS_CHECK_S)
         _log.info("store_moved")
 
+    await upgrade.await_store()
     while True:
         await race(_replica(known, number, register), await_other_than(pods()))
 

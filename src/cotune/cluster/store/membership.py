@@ -4,8 +4,10 @@ So a node can be added or drained with no change to any other host's file.
 """
 
 import contextlib
+import time
 from collections.abc import Collection, Iterable
 from pathlib import Path
+from threading import Thread
 from typing import Self
 
 from msgspec import Struct
@@ -18,6 +20,7 @@ from cotune.core.tickets import Address
 from cotune.storage.checkpoints.nodes.directory import Member, merged
 
 FILE_NAME = "members.json"
+_READING_S = 2.0
 
 
 class _File(Struct):
@@ -38,10 +41,28 @@ def saved_members(cluster: Cluster) -> tuple[Member, ...]:
     return merged(*(_read(cluster.disk(node) / FILE_NAME).members for node in cluster.supervised))
 
 
+def _readable_members(cluster: Cluster) -> tuple[Member, ...]:
+    """As `saved_members`, but a disk that fails or hangs is passed over."""
+    found, deadline = list[tuple[Member, ...]](), time.monotonic() + _READING_S
+
+    def read(node: Node) -> None:
+        with contextlib.suppress(OSError):
+            found.append(_read(cluster.disk(node) / FILE_NAME).members)
+
+    readers = [Thread(target=read, args=[node], daemon=True) for node in cluster.supervised]
+    for reader in readers:
+        reader.start()
+    for reader in readers:
+        reader.join(deadline - time.monotonic())
+    return merged(*found)
+
+
 def with_saved_stores(cluster: Cluster) -> Cluster:
     """Where a command begins. An edit of the file may be newer than any saved address."""
+    if cluster.told:  # As on a node, which has no business with another's disk.
+        return cluster
     written = dict(enumerate(cluster.store_members))
-    pairs = ((each, written.get(each.number, each)) for each in saved_members(cluster))
+    pairs = ((each, written.get(each.number, each)) for each in _readable_members(cluster))
     return cluster.with_stores(
         replace(saved, address=its.address, pod=its.pod, version=-1) for saved, its in pairs
     )

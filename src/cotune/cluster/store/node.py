@@ -236,6 +236,7 @@ class StoreNode:
             needs=tuple(sorted(needs)),
             healed=is_healed and not disk.health.breakdown,
             is_broken=bool(disk.health.breakdown),
+            is_unmoved=not self._migration.has_begun,
             missing_blocks=len(lost),
             lacking=peers.review.lacking,
             objects=len(disk.held) + len(disk.arriving) + bool(self._migration.detail),
