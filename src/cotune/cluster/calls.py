@@ -84,7 +84,7 @@ class NodeReport(Struct, frozen=True, kw_only=True):
     out_of_touch: tuple[int, ...] = ()
     # Those that it has missed, however briefly, and so may have made copies to stand in for.
     lately_missed: frozenset[int] = frozenset()
-    # A store node whose disk takes no write, and which the others therefore count as absent.
+    # A node whose disk takes no write, and which the others therefore count as absent.
     is_broken: bool = False
     # It has Garage's files, and has yet to change any.
     is_unmoved: bool = False

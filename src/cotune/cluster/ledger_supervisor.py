@@ -62,7 +62,7 @@ class LedgerSupervisor:
         self._phase = Phase.STARTING
         self._epoch = self._copies.promised
         self._position: rejoin.Position | None = None
-        self._is_cramped = False
+        self._is_cramped = self._cannot_promise = False
         self._claim: int | None = None
         self._etcd_cluster = 0
         self._excused: tuple[int, ...] = ()
@@ -96,11 +96,16 @@ class LedgerSupervisor:
     async def answer(self, request: Request) -> NodeReport:
         if isinstance(request, Excuse):
             _log.warning("overridden", replicas=request.numbers)
-            self._excused = request.numbers
+            self._excused = (*self._still_excused, *request.numbers)
             self._excused_until = time.monotonic() + _OVERRIDE_LASTS_S
         return self._describe()
 
+    @property
+    def _still_excused(self) -> tuple[int, ...]:
+        return self._excused if time.monotonic() < self._excused_until else ()
+
     async def _await_turn(self) -> rejoin.Seed | rejoin.Join:
+        self._promise(self._epoch)
         while True:
             self._is_cramped = self._copies.is_cramped
             match decision := await self._decide():
@@ -119,7 +124,7 @@ class LedgerSupervisor:
         self._reports = await gather_reports(self._cluster, nodes, timeout)
         reports = [each.ledger if isinstance(each, NodeReport) else None for each in self._reports]
         reports[self._replica] = self._report()
-        excused = self._excused if time.monotonic() < self._excused_until else ()
+        excused = self._still_excused
         # An excused replica may have run epochs that no other remembers; the clock is past them.
         lowest_epoch = int(time.time()) if excused else 0
         decision = rejoin.decide(self._replica, reports, self._claim, excused, lowest_epoch)
@@ -226,9 +231,10 @@ class LedgerSupervisor:
             await asyncio.sleep(POLL_S)
 
     def _promise(self, epoch: int) -> None:
-        if epoch != self._epoch:
+        if epoch != self._epoch or self._cannot_promise:
+            self._cannot_promise = True
             self._copies.promise(epoch)
-            self._epoch = epoch
+            self._epoch, self._cannot_promise = epoch, False
 
     def _enter(self, phase: Phase) -> None:
         if phase is not self._phase and phase in (Phase.SERVING, Phase.STRANDED):
@@ -241,6 +247,8 @@ class LedgerSupervisor:
         return rejoin.Standing(self._phase, self._epoch, position, is_cramped)
 
     def _describe(self) -> NodeReport:
+        if self._cannot_promise:  # The others would wait for its promise for good.
+            return NodeReport(state="failing", detail=self._failure, is_broken=True)
         fields: dict[str, Any] = {"ledger": self._report(), "etcd_cluster": self._etcd_cluster}
         free, is_stuck = self._copies.free_bytes, self._failure and self._report().is_cramped
         if free < _NEARLY_FULL_BYTES or is_stuck:
