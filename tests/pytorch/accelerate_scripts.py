@@ -153,6 +153,8 @@ def script(options, habits, folder, epochs=4, stop=None):
             accelerator.gradient_accumulation_steps = 3
         wrapped.eval()
         with torch.no_grad():
+            for _ in loader if "reads it again" in habits else ():
+                pass
             loss = sum(float(cross_entropy(model(x), y)) for x, y in points(ROWS))
         if stop == f"evaluation {epoch}":
             preempt(waits=True)

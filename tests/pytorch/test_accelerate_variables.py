@@ -157,3 +157,54 @@ def test_a_loop_that_waits_for_steps_that_it_has_missed_does_not_spin_for_ever(t
     with pytest.raises(RuntimeError, match="skip_first_batches is not supported"):
         launcher.run(count_to_the_end, folder, True, (), 2)
     assert launcher.run(count_to_the_end, folder, True, ["steps"]) == [8]
+
+
+class Fitter:
+    """It evaluates in mid-epoch, in a method that is called anew for each epoch."""
+
+    def __init__(self, folder, resumes):
+        options = {"pin": (32, 1), "epochs": 3} | ({"resume": folder} if resumes else {})
+        self.accelerator, model = make_accelerator(options), torch.nn.Linear(1, 1)
+        parts = model, torch.optim.SGD(model.parameters()), DataLoader(torch.ones(6, 1))
+        self.model, self.optimizer, self.loader = self.accelerator.prepare(*parts)
+        self.low, self.folder = np.inf, None if resumes else folder
+
+    def fit(self, names):
+        self.accelerator.register_variables(*names)
+        for _ in range(3):
+            self.epoch()
+        self.accelerator.end_training()
+
+    def epoch(self):
+        for rows in self.loader:
+            self.accelerator.backward(self.model(rows).sum())
+            self.optimizer.step()
+            step = self.accelerator.job.global_step
+            if step % 3 == 0 and step < self.low:
+                self.low = step
+            if step == 8 and self.folder:
+                self.accelerator.job.export(self.folder)
+
+
+def fit(folder, resumes, names=()):
+    (fitter := Fitter(folder, resumes)).fit(names)
+    return fitter.low
+
+
+def test_a_variable_may_be_registered_by_any_of_its_names(tmp_path):
+    launcher, folder = Launcher(tmp_path, "cotune", 1), tmp_path / "export"
+    launcher.run(fit, folder, False)
+    with pytest.raises(RuntimeError, match=r"fitter\.low was 3"):
+        launcher.run(fit, folder, True)
+    assert launcher.run(fit, folder, True, ["self.low"]) == [3]
+
+
+def fit_twice(folder):
+    (fitter := Fitter(folder, False)).fit(())
+    fitter.accelerator.free_memory()
+    fitter.accelerator.prepare(torch.optim.SGD(torch.nn.Linear(1, 1).parameters()))
+
+
+def test_a_second_training_is_refused_by_name(tmp_path):
+    with pytest.raises(RuntimeError, match="another optimizer"):
+        Launcher(tmp_path, "cotune", 1).run(fit_twice, tmp_path / "export")

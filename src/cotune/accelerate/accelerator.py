@@ -87,6 +87,8 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
     def prepare_optimizer(self, *args: Any, **kwargs: Any) -> Any:
         optimizer = super().prepare_optimizer(*args, **kwargs)
         if (loop := self._loop) and "step" not in vars(optimizer):
+            why = "a job has those of its first batch. Give each training a launch of its own"
+            refuse("preparing another optimizer once training has begun", loop.job, why)
 
             def step(wrapper: Any, closure: object = None) -> None:
                 refuse("a closure", closure, "the gradients are exchanged before the step")

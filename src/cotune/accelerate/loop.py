@@ -77,6 +77,8 @@ class _Job(TrainerAdapter):
 
     def export(self, folder: str | Path) -> None:
         if not self.catch_up:
+            if not self.holding.has_copy:
+                self._variables.note()
             super().export(folder)
 
     def step_done(self) -> None:

@@ -7,9 +7,10 @@ registered, and a scheduler's. journal/bugs/a-best-loss-started-again.md says wh
 import ctypes
 import sys
 from collections import Counter, deque
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import cache, reduce
+from itertools import product
 from logging import Logger
 from types import FrameType
 from typing import Any
@@ -44,6 +45,7 @@ class Variables:
         self._last: dict[Path, Any] = {}
         # The script compares the first kind, and so may decide by them.
         self._compared: set[Path] = set()
+        self._restored: set[Path] = set()
         self._of_schedulers: set[Path] = set()
         # The steps that changed it, less those that did not.
         self._moves: Counter[Path] = Counter()
@@ -56,22 +58,27 @@ class Variables:
     def watch(self, saved: Collection[object], batch: int) -> None:
         """What a loop carries from one round to the next was given a value before it."""
         compared, seen = script_code.compared_in(script_code.codes()), set(map(id, saved))
-        for scope, (_, names) in _scopes().items():
+        scopes, unknown = _scopes(), set(self.registered)
+        named = dict(_places_of(self.registered, scopes.values()))
+        for scope, (_, names) in scopes.items():
             for path, holder, value in _walk(scope, names, seen):
                 kind: Any = type(holder)
                 key = path[-1]
+                if name := named.get((id(_table(holder)), str(key))):
+                    self._restored.add(path)
+                    unknown -= {name} if _size(value) <= _NUMBERS else set()
                 is_best = "best" in str(key).lower()
-                is_own = isinstance(holder, dict) or not _is_librarys(kind)
+                is_own = holder is names or isinstance(holder, dict) or not _is_librarys(kind)
                 if isinstance(holder, LRScheduler):
                     self._of_schedulers.add(path)
                 elif (is_own or is_best) and (key in compared or key in _compared_by(kind)):
                     self._compared.add(path)
-                elif not (is_best or _name(path) in self.registered):
+                elif not (is_best or name):
                     continue
                 if is_best or _size(value) <= _NUMBERS:
                     self._first[path] = _kept(value)
         self._last, self._batch = dict(self._first), batch
-        if unknown := self.registered - {*map(_name, self._first)}:
+        if unknown:
             raise InputError(
                 f"register_variables names {min(unknown)!r}, which the loop has not: give it a "
                 "number, None or a short list before the first batch is read"
@@ -113,7 +120,7 @@ class Variables:
                         f"with another global batch, {_name(path[:-1])} must count the past steps "
                         "again, as it was not prepared: step it while accelerator.is_catching_up"
                     )
-            elif _name(path) in self.registered and not _is_too_large(value):
+            elif path in self._restored and not _is_too_large(value):
                 _write(path, value)
             # One with another first value is a clock, or was set on purpose.
             elif _is_same(first, own_first) or _is_too_large(own_first):
@@ -157,10 +164,22 @@ def _scopes() -> dict[str, tuple[FrameType, Any]]:
     return found
 
 
+def _places_of(
+    registered: Collection[str], scopes: Iterable[tuple[FrameType, Any]]
+) -> Iterator[tuple[tuple[int, str], str]]:
+    """Each one's table and key, as `self.best` may be another function's `trainer.best`."""
+    for name, (_, names) in product(registered, scopes):
+        *holders, key = name.split(".")
+        for part in holders:
+            held = names.items() if isinstance(names, Mapping) else held_by(names)
+            names = {str(its): it for its, it in held}.get(part)
+        yield (id(_table(names)), key), name
+
+
 def _walk(scope: str, names: Any, seen: set[int]) -> Iterator[tuple[Path, object, object]]:
     """Each path, with what holds its value, and that value."""
     waiting = deque[tuple[Path, object, object]](
-        ((scope, name), {}, it) for name, it in names.items() if not name.startswith("__")
+        ((scope, name), names, it) for name, it in names.items() if not name.startswith("__")
     )
     while waiting:
         path, holder, value = waiting.popleft()
