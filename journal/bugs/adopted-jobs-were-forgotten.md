@@ -8,6 +8,8 @@ An adoption records the job as failed, since nobody knows how it ended, and rete
 
 Neither kind now counts under `ended_jobs_kept` until it has trained again, or is cancelled.
 
+The same model read that jobs which had saved nothing counted too, so a few launches that crashed deleted a trained model. They now push out only their like.
+
 Cost: such a job's checkpoints stay until then, or until `cotune delete`.
 
-Test: `test_a_job_whose_end_was_lost_with_the_ledger_is_not_forgotten`, which failed both ways before.
+Tests: `test_jobs_that_saved_nothing_push_out_none_that_did`, which failed before, and `test_a_job_whose_end_was_lost_with_the_ledger_is_not_forgotten`, which failed both ways before.

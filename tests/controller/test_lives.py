@@ -238,7 +238,9 @@ async def test_after_a_restore_no_job_is_forgotten_by_its_age_in_the_backup(make
         job.step()
         await world.end(job)
     await world.restore(backup)
-    assert world.holds(last) and world.names == {"fresh", "main"}
+    assert world.holds(last) and world.names == {"fresh", "main", "other"}
+    await world.train("later")
+    assert world.holds(last) and world.names == {"main", "later"}
 
 
 @with_store
@@ -709,3 +711,14 @@ async def test_a_job_whose_end_was_lost_with_the_ledger_is_not_forgotten(make, t
     await world.train("later")
     assert all(map(world.holds, last))
     assert [(await world.resumes_from(it)).shards for it in names] == [it.shards for it in last]
+
+
+@with_store
+async def test_jobs_that_saved_nothing_push_out_none_that_did(make):
+    world = make(kept=2)
+    trained = await world.train("trained")
+    for name in "abc":
+        (job := await world.launch(name)).step(2)
+        await world.end(job)
+    await world.fail_over()
+    assert world.holds(trained)

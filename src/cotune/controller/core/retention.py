@@ -89,7 +89,7 @@ class Retention:
             return
         record = findings.current(ours or self._record(name))
         lacking: Holding = "others" if findings.positions else "none"
-        holding = "newest" if findings.holds(record) else lacking
+        holding = "newest" if record.checkpoints and findings.holds(record) else lacking
         self.is_due |= record.has_ended
         self._holdings[name] = holding
 
@@ -181,7 +181,7 @@ class Retention:
     def _beyond(self, count: int, ages: Mapping[str, float]) -> list[str]:
         """The surveyed jobs that `count` others have outlasted, oldest first.
 
-        One that has lost its checkpoint outlasts only its like.
+        One that has no checkpoint, or has lost it, outlasts only its like.
         """
         older, whole, seen = [], 0, 0
         for name in sorted(ages, key=ages.__getitem__, reverse=True):
