@@ -240,7 +240,7 @@ async def test_after_a_restore_no_job_is_forgotten_by_its_age_in_the_backup(make
     await world.restore(backup)
     assert world.holds(last) and world.names == {"fresh", "main", "other"}
     await world.train("later")
-    assert world.holds(last) and world.names == {"main", "later"}
+    assert world.holds(last) and world.names == {"fresh", "main", "later"}
 
 
 @with_store

@@ -54,7 +54,7 @@ async def test_a_ticket_acts_on_its_own_job_alone(cluster):
     for attempt in (thief.get(shard), thief.put(1, 2, b"x"), thief.empty()):
         with pytest.raises(StoreError, match="only its own"):
             await attempt
-    [described], _ = await Store(theirs.store)._backend._objects("")
+    [described], *_ = await Store(theirs.store)._backend._objects("")
     for request in (
         messages.Delete(0, [described]),
         messages.Copy(0, described, Priority.UPLOAD, 1),
