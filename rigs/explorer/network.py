@@ -222,7 +222,8 @@ class Channel:
 
     def on_cut(self) -> None:
         self._cut_at = self.other._cut_at = self._network.loop.time()
-        if self._network.rejects(self._process.node, self.other._process.node):
+        ends = self._process.node, self.other._process.node
+        if self._network.rejects(*ends) or self._network.rejects(*reversed(ends)):
             for end in self, self.other:
                 end._in_flight.clear()
                 end._is_reset = True

@@ -98,7 +98,7 @@ def test_a_spare_gives_way_to_the_process_that_holds_a_part(monkeypatch, fault, 
 def test_a_rejected_pod_is_waited_for_as_long_as_a_silent_one(monkeypatch, pods, seconds):
     world = streaming(monkeypatch, steps=60, checkpoint_every=2)
     world.pods, first = pods, pods.count(0)
-    cut(world, range(first), range(first, len(pods)), 5, seconds, rejects=True)
+    cut(world, range(first), range(first, len(pods)), 6, seconds, rejects=True)
     assert_keeps_its_steps(world)
 
 
@@ -126,10 +126,10 @@ def test_a_pod_that_has_stashed_gets_the_time_to_be_started_again(monkeypatch):
     assert_keeps_its_steps(world)
 
 
-def test_a_paused_rank_with_state_is_waited_for_though_it_has_been_replaced():
-    world = calm(steps=60, checkpoint_every=2)
+def test_a_silent_rank_with_state_is_waited_for_though_it_has_been_replaced():
+    world = calm(steps=60, checkpoint_every=6)
     world.has_rank_state = True
-    world.at(5, lambda: pause(world, world.workers[2], 20))
+    world.at(5, lambda: pause(world, world.workers[2], 28))
     world.at(6, world.start, 2)
     world.at(7, lambda: world.ranks.update({2: world.workers[2]}))
     assert_keeps_its_steps(world)

@@ -153,6 +153,19 @@ def test_nor_does_one_with_rare_checkpoints_long_evaluations_and_firewalls(has_r
     assert [outcome[:2] for outcome in outcomes if outcome.breaches] == []
 
 
+@pytest.mark.parametrize("seed", [7070, 7195])
+def test_two_leads_do_not_each_wait_for_the_others_newcomers(seed):
+    assert explore(seed, PINNED_LATER).breaches == []
+
+
+def test_a_new_rank_0_is_not_taken_for_the_process_that_had_its_door():
+    assert explore(7334, PINNED_LATER, has_rank_state=True, is_patient=True).breaches == []
+
+
+def test_a_new_leader_waits_for_steps_of_which_it_has_not_heard():
+    assert explore(7144, PINNED_LATER).breaches == []
+
+
 def test_a_seed_gives_the_same_run_again():
     assert explore(7) == explore(7)
 

@@ -79,6 +79,8 @@ class Roster:
         # By rank that is not connected, when it counts as lost.
         self._lost_at = dict.fromkeys(range(workers), now)
         self._sought, self._sought_until = set(range(workers)) - set(gone), now + FINDING_S
+        # If a firewall may have ended the last lead, no wait for a part counts from before then.
+        self._reset_until = -inf
         self._present: dict[int, Present] = {}
         self.recovery = Recovery()
         # By rank of the group, while a generation runs.
@@ -273,7 +275,7 @@ class Roster:
         since |= {rank: self._parted_at[rank] for rank in self._apart.keys() & self.connected}
         silent = [since.keys() & ranks for ranks in pods]
         awaited = set().union(*silent) if all(silent) else ()
-        self._awaited = {rank: since[rank] + seconds for rank in awaited}
+        self._awaited = {rank: max(since[rank], self._reset_until) + seconds for rank in awaited}
         for rank in self.strays.intersection(awaited):
             restart_s = self.restart_s * (since[rank] < stashes_until)
             self._awaited[rank] = since[rank] + max(seconds + RESET_SOONER_S, restart_s)
@@ -381,6 +383,7 @@ class Roster:
     def hurry(self) -> None:
         """The lead before this one has hung up."""
         self._sought_until -= FINDING_S / 2
+        self._reset_until = self._sought_until + RESET_SOONER_S
 
     def answer(self, rank: int, present: Present) -> None:
         if present.call != self.call or self._starts:

@@ -125,6 +125,12 @@ class Gathering:
             self._drop(rank, f"it is turned away: {refusal.why}", silent=True).close()
             self._leave(rank)
 
+    def send_newcomers_on(self) -> None:
+        """They look for a lead again."""
+        for rank, its in list(self._roster.answers.items()):
+            if not its.last_generation and rank != self._own_rank:
+                self._drop(rank, "another lead has more use for it", silent=True).close()
+
     async def see_off(self) -> None:
         """Wait until every rank has heard that the job is over."""
         self._ending.set()
@@ -252,10 +258,11 @@ class Gathering:
         is_rival = self._processes.get(rank) != hello.process and not self._roster.refusal(hello)
         if not (door and is_rival and self._context.has_rank_state and self._roster.running):
             return False
+        roster = self._roster
+        if rank not in roster.connected | roster.unheard:
+            return False  # It has hung up, and a new rank 0 listens at the very same door.
         since = self._silent_since.setdefault(rank, self._clock())
-        has_time = self._clock() - since < max(
-            wait_s(place.checkpoint_every), self._roster.restart_s
-        )
+        has_time = self._clock() - since < max(wait_s(place.checkpoint_every), roster.restart_s)
         return has_time and await probe_door(place, door) != "vacant"
 
     def _settle_ping(self, rank: int) -> None:

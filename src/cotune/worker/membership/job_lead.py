@@ -102,6 +102,7 @@ class JobLead:
             context, self._lead, self._roster, self._gathering, self._perform, self._review
         )
         self.fail, self.hurry = self._shutdown.fail, self._roster.hurry
+        self.send_newcomers_on = self._gathering.send_newcomers_on
         self._health = Health(context.spec.default.accumulation)
         self._spine_wait, self._uploads = SpineWait(), Uploads(self._trainer.shards)
         # The ranks that could upload a snapshot.

@@ -207,6 +207,14 @@ class Succession:
         self._may_make_way_at = self._clock() + wait_after(self._made_way + 2)
         return True
 
+    async def _leave_newcomers_to_shunned(self, lead: JobLead) -> None:
+        """Or else each of the two could wait for ranks that the other has."""
+        if self._shunned and lead.lacks_ranks and len(lead.connected) > 1:
+            best = await self.door.choose(skip=lead.connected)
+            is_idle = self.lead is lead and lead.lacks_ranks and not lead.running
+            if best and best.door == self._shunned and is_idle:
+                lead.send_newcomers_on()
+
     async def _lead_until_outdone(self, lead: JobLead) -> None:
         chosen = None
         while not (chosen and chosen.role == "leads" and chosen.door != self.door.address):
@@ -215,6 +223,7 @@ class Succession:
             if self.lead is lead and (lead.holds_up_save or self._makes_way(lead)):
                 self._abstains = self._clock() + _ABSTAINS_S
                 return await self.resign()
+            await self._leave_newcomers_to_shunned(lead)
             chosen = await self.door.choose(skip=lead.connected, shunned=self._shunned)
             if self.lead is not lead:
                 return
