@@ -9,4 +9,4 @@ The table was ordered by episode, so a fault that fell between two of an episode
 
 Cost: one more pass over a run's faults, not measured.
 
-Tests: the last two of tests/history/test_episodes.py. They read the page's HTML; no browser was used.
+Tests: the last three of tests/history/test_episodes.py, one of them in Chromium.

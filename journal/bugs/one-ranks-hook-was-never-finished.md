@@ -8,8 +8,8 @@ Each rank now keeps its copies from before each hook until the next commit, with
 
 Letting the stopped rank supply the state was not chosen. It may have no way to the store, and the others' random generators would still be of a later moment.
 
-A job with `state` still saves only if all ranks are stopped in one hook. A stash that is written before that round has no such agreement.
+A job with `state` still saves only if all ranks are stopped in one hook. A stash that is written before that round has no such agreement. The other ranks stash after a fifth of the grace, when nobody knows yet whether the slow one will finish its hook. To stash always from before the first hook would repeat hooks that have written to the weights, and to refuse such stashes would cost every step since the checkpoint. Neither was built.
 
 Cost: up to four copies of the script's objects last until the next commit, and one more copy of the weights is made for each of Hugging Face's checkpoints. Not measured.
 
-Test: tests/pytorch/test_one_ranks_hooks.py, whose five cases failed before.
+Test: tests/pytorch/test_one_ranks_hooks.py, whose five cases failed before. The one on stashes is expected to fail.

@@ -10,4 +10,6 @@ A model found these in a browser.
 
 Cost: an optional field in an entry, and one in a job's record. Saves that 0.5.0 recorded still count as restarts.
 
+Chromium also read a real cluster's page once, over HTTPS on an address that is not loopback. A signalled job was under Stopped, a killed one under Failed, and neither had started again.
+
 Tests: `test_a_generation_that_only_saves_is_no_restart`, `test_a_stopped_job_is_among_the_top_figures`, `test_with_no_leader_a_link_to_a_job_does_not_deny_it`.

@@ -11,6 +11,8 @@ from cotune.history.results import results
 from cotune.history.results.holds import Episodes
 from cotune.lab.scenario.loading import load
 from cotune.lab.simulator.simulation import simulate
+from tests.controller.rig import synchronous
+from tests.history.browser import needs_browser, tab
 from tests.lab.scenario.samples import JOB, background, fault, write
 
 LONG = "bits,accumulation,step,loss\n32,1,1,3\n32,1,150,1\n"
@@ -126,3 +128,16 @@ def test_faults_are_listed_by_time_though_an_episode_surrounds_another(tmp_path)
     assert (
         "With 1 more, as one episode" in page and "part of the episode that began at 0:10" in page
     )
+
+
+@needs_browser
+@synchronous
+async def test_a_browser_shows_them_so_with_a_late_starts_cost(tmp_path):
+    faults = fault(0, "kill", "controller:all", 30), fault(5, "kill", "store:0", 1)
+    content, _ = run(tmp_path, 2, *faults, deadline=100)
+    async with tab() as page:
+        await page.set_content(render(content))
+        rows = await page.locator("#faults tbody tr").all_inner_texts()
+        text = await page.locator("body").inner_text()
+    assert ["kill controller:all" in rows[0], "kill store:0" in rows[1]] == [True, True]
+    assert "a for 30 s" in rows[0] and "faults 31%" in text

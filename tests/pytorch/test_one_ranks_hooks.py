@@ -12,6 +12,7 @@ import transformers
 
 from cotune.lightning import Trainer
 from cotune.torch.engines import preemption
+from cotune.worker.core.lead import Lead
 from tests.pytorch.hosting import as_torchrun
 from tests.pytorch.test_holding import Averaged
 from tests.pytorch.test_lightning_like_stock import QUIET
@@ -79,3 +80,24 @@ def test_all_ranks_resume_from_before_it(script, hook, launcher, tmp_path):  # n
     ended(launcher(job), partial(script, hook, True), tmp_path)
     unbroken = launcher(None).run(as_torchrun, again, tmp_path)
     assert STEP in unbroken[0] and launcher(job).run(as_torchrun, again, tmp_path) == unbroken
+
+
+def without_a_leader(folder):
+    request = Lead.request_generation
+
+    def only_the_first(lead, *arguments, **options):
+        return [] if lead._generation else request(lead, *arguments, **options)
+
+    Lead.request_generation = only_the_first
+    hugging_face("on_evaluate", True, folder)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/one-ranks-hook-was-never-finished.md"
+)
+def test_so_they_do_from_stashes(launcher, tmp_path):  # noqa: F811
+    (first := launcher("lone-stash")).environment["COTUNE_GRACE"] = 15
+    ended(first, without_a_leader, tmp_path)
+    again = partial(hugging_face, "on_evaluate", False)
+    relaunched = launcher("lone-stash").run(as_torchrun, again, tmp_path)
+    assert relaunched == launcher(None).run(as_torchrun, again, tmp_path)
