@@ -1,6 +1,6 @@
 # A gradient that the script preconditioned was summed at 16 bits
 
-Ids: numerics/1. State: fixed.
+Ids: numerics/1. State: fixed, but for one step of an edit that begins in mid-run.
 
 A model found it, testing from outside. A `Session` and a Lightning hook multiplied `.grad` by an inverse covariance before a stock SGD. DDP ended at 2.04, and the job at 4.84, above the untrained model.
 
@@ -11,7 +11,13 @@ moves the job by a saved version. A controller of 0.5.0 obeys that too. A worker
 
 The controller keeps a doubt for later launches of the same recipe. Its test also showed that a relaunch with fewer settings made the tuner raise an `IndexError`, if a step was reported before the next pass. That is fixed too.
 
-An edit that begins in mid-run still meets two rounded steps, or more while no controller answers. One that turns the gradient by under 5% of its energy is not seen.
+An edit that began in mid-run met two rounded steps, as the second had been ordered before the first was applied. The lead now ends the generation at once.
+That alone aborted the second step, which crashed a script that reads `.grad` without asking whether there is one. So a worker that sees the edit waits up to 3 s for the end before it gives its script a step.
+
+**The first step stays rounded.** The edit shows only once the script has made it, with whatever else its block does, and a block cannot be run twice. A read of `.grad` does not foretell it, as a clip reads too.
+Only 32 bits for every `Session` and trainer would do, and the manual promises those 16. In a plain loop of the finder's model at three seeds, one rounded step at the full rate cost 0.2%, two 0.8%, and all 200 over 140%.
+
+More steps are rounded while no controller answers. An edit that turns the gradient by under 5% of its energy is not seen.
 
 Cost: such a job sends 32 bits, unpacked. Every `Session` and trainer on a slow link sends its first few steps so, and samples 256 values of each tensor four times in each lossy step, which runs its optimizer uncompiled. That time was not measured.
 

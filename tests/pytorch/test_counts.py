@@ -1,13 +1,16 @@
 """A streaming job weighs a token as a sum would, though its pods' counts differ."""
 
+import os
 from random import Random
 
 import pytest
 import torch
 from torch import nn
 
+from cotune.torch import Job
 from cotune.torch.streaming.counts import Counts
 from tests.pytorch.emulating import Script, emulated, trained
+from tests.pytorch.launching import Launcher
 
 SHARES = {0: 0.5, 1: 0.5}
 
@@ -52,22 +55,41 @@ def last_steps_weights(last, epochs):
     return trained(emulated(script), 3 * epochs)[0].tolist()[:2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pod divides by its own count")
 def test_the_first_epochs_short_last_step_weighs_its_samples_as_a_sum_does():
     assert last_steps_weights((16, 1), 1) == pytest.approx([16 / 17, 1 / 17], abs=0.1)
 
 
 @pytest.mark.parametrize("last", [(16, 1), (16, 0), (3, 3)])
-def test_from_the_second_epoch_on_a_short_last_step_weighs_its_samples_as_a_sum_does(last):
-    wanted = [0.5 * bool(count) + 4 * count / sum(last) for count in last]
+def test_each_epochs_short_last_step_weighs_its_samples_as_a_sum_does(last):
+    wanted = [5 * count / sum(last) for count in last]
     assert last_steps_weights(last, 5) == pytest.approx(wanted, abs=0.1)
 
 
-@pytest.mark.parametrize(
-    "before", [{0: (8, 1.0)}, {0: (16, 1.0)}, {0: (8, 2 / 3), 1: (4, 1 / 3)}, {0: (3, 0.5)}]
-)
-def test_a_last_step_that_was_split_otherwise_foretells_nothing(before):
-    assert Counts(at_end=before).last_divisor(8, 0.5, 0) == 8
+# Each rank's count in the last step of each epoch. Ranks 0 and 1 share a pod, as do 2 and 3.
+LAST_STEPS = [(9, 7, 1, 0, 3), (1, 1, 0, 0, 8), (9, 7, 8, 8, 0)]
+
+
+def end_each_epoch_otherwise():
+    rank, model = int(os.environ["RANK"]), nn.ParameterList([torch.zeros(len(LAST_STEPS), 6)])
+
+    class Shard:
+        def __iter__(self):
+            last = LAST_STEPS[epoch := job.progress.epoch][rank]
+            return iter([(epoch, 5, 16)] * 2 + [(epoch, rank, last)] * bool(last))
+
+    optimizer, options = torch.optim.SGD(model.parameters(), 1), {"pin": (8, 1, "split")}
+    job = Job(model, optimizer, Shard(), sharded=True, epochs=len(LAST_STEPS), **options)
+    for step in job.steps():
+        for epoch, place, count in step:
+            step.backward(-count * model[0][epoch, place], count=count)
+        assert step.commit().setting.streams
+    return model[0][:, :5].tolist()
+
+
+def test_real_pods_weigh_each_last_step_as_a_sum_does_however_it_is_split(tmp_path):
+    weights, *_ = Launcher(tmp_path, "cotune", 5).run(end_each_epoch_otherwise)
+    for weighed, counts in zip(weights, LAST_STEPS, strict=True):
+        assert weighed == pytest.approx([each / sum(counts) for each in counts], abs=0.02)
 
 
 def test_counts_that_vary_alike_in_all_pods_need_no_guess():

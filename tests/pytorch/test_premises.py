@@ -5,6 +5,7 @@ from itertools import count
 import pytest
 import torch
 from torch import nn
+from torch.nn.functional import cross_entropy
 from torch.nn.utils import clip_grad_norm_
 from torch.utils.data import DataLoader
 
@@ -17,13 +18,13 @@ from tests.pytorch.launching import Launcher
 from tests.pytorch.test_default import slow_link  # noqa: F401
 
 
-def precondition():
+def precondition(has_state=False):
     torch.manual_seed(0)
     model, inverse = nn.Linear(96, 96), torch.randn(96, 96) / 16
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
     loader = Resumable(DataLoader(torch.randn(4000, 96), 32, shuffle=True))
-    bits = []
-    for step in (session := Session(model, optimizer, loader, max_steps=60)).steps():
+    bits, state = [], {"own": nn.Linear(1, 1)} if has_state else None
+    for step in (session := Session(model, optimizer, loader, max_steps=60, state=state)).steps():
         for batch in step:
             (loss := (model(batch) - batch).square().mean()).backward()
             step.record(loss)
@@ -64,9 +65,15 @@ def run(slow_link, tmp_path):  # noqa: F811
     return launch
 
 
-def test_a_script_that_preconditions_its_gradient_gets_exact_sums(run):
-    bits = run("job", precondition)
-    assert 10 < bits.count(16) <= 12 and bits[-1] == 32
+@pytest.mark.parametrize("has_state", [False, True])
+def test_a_script_that_preconditions_its_gradient_gets_exact_sums(run, has_state):
+    bits = run("job", precondition, has_state)
+    assert bits.count(16) == 11 and bits[-1] == 32
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a sum can show the first edit")
+def test_so_it_does_in_the_very_step_in_which_it_begins(run):
+    assert run("job", precondition).count(16) == 10
 
 
 def test_a_falling_rate_ends_streaming_that_nobody_asked_for(run):
@@ -139,6 +146,28 @@ def test_statistics_that_each_step_upsets_end_streaming(offset):
         return Script(model, *given, sharded=True)
 
     assert doubts_after(60, script) == (Doubt.SWINGING_STATISTICS,) * (offset > 10)
+
+
+@pytest.mark.parametrize(
+    ("classes", "kind"),
+    [(100, "even"), (1000, "even"), (1000, "long tail"), (1000, "columns"), (1000, "table")],
+)
+def test_classes_that_a_pod_seldom_sees_end_streaming(classes, kind):
+    def loss_of(model, labels):
+        inputs, rows = centres[labels], model[0].T if kind == "columns" else model[0]
+        if kind == "table":
+            return (rows[labels] - inputs).square().sum(), len(labels)
+        return cross_entropy(inputs @ rows.T, labels, reduction="sum"), len(labels)
+
+    def script(_):
+        shape = (16, classes) if kind == "columns" else (classes, 16)
+        chances = torch.arange(1.0, classes + 1) ** -(kind == "long tail")
+        loader = DataLoader(torch.multinomial(chances, 9999, replacement=True), 64, shuffle=True)
+        model = nn.ParameterList([torch.zeros(shape)])
+        return Script(model, torch.optim.Adam(model.parameters()), loader, loss_of)
+
+    centres = torch.randn(classes, 16, generator=torch.Generator().manual_seed(0))
+    assert doubts_after(32, script) == (Doubt.RARE_ROWS,) * (classes > 100 and kind != "table")
 
 
 def let_an_exact_rate_fall():

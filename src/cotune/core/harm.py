@@ -37,6 +37,7 @@ class Doubt(StrEnum):
     UNEVEN_CLIPS = "its pods' gradients are clipped very unequally"
     IDLE_TENSORS = "some of its tensors have a gradient only now and then"
     SWINGING_STATISTICS = "each step upsets its running statistics"
+    RARE_ROWS = "much of a gradient comes from classes that a pod seldom sees"
 
 
 def streaming_harm(bits: float, pods: float) -> float:

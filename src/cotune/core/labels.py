@@ -25,6 +25,8 @@ class Kind(IntEnum):
     VOTE = 11
     # From the lead to every worker, before a step. It goes the way of a ballot.
     BUFFERS = 12
+    # From a streaming pod whose epoch ends, before its update. It goes the same way.
+    COUNT = 13
 
     @cached_property
     def is_parcel(self) -> bool:
@@ -33,7 +35,7 @@ class Kind(IntEnum):
 
     @cached_property
     def is_streamed(self) -> bool:
-        return Kind.BALLOT <= self <= Kind.SETTLING or self is Kind.BUFFERS
+        return Kind.BALLOT <= self <= Kind.SETTLING or self >= Kind.BUFFERS
 
 
 class Label(NamedTuple):

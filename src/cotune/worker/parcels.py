@@ -63,14 +63,19 @@ class Parcels:
         labels = _labels(kind, self._plan.shards, *pods)
         return [get(stamp, label) or await self.wait_for(stamp, label) for label in labels]
 
-    async def wait_for(self, stamp: Stamp, label: Label) -> Parcel:
-        """One under another stamp never counts."""
+    async def wait_for(self, stamp: Stamp, *labels: Label) -> Parcel:
+        """The first to come, if no other call awaits the rest. Another stamp's never counts."""
         self.in_use = True
-        if parcel := self._crossing.get(stamp, label):
-            return parcel
+        for label in labels:
+            if parcel := self._crossing.get(stamp, label):
+                return parcel
         waiter: asyncio.Future[Parcel] = asyncio.Future()
-        self._awaited.setdefault((stamp, label), []).append(waiter)
-        return await waiter
+        for label in labels:
+            self._awaited.setdefault((stamp, label), []).append(waiter)
+        parcel = await waiter
+        for label in labels:
+            self._awaited.pop((stamp, label), None)
+        return parcel
 
     def _send(self, post: Post) -> None:
         for peer, parcel in post:

@@ -31,6 +31,7 @@ from cotune.worker.core.crossing import Parcel
 from cotune.worker.core.round import TALLY_TYPE, Decide, Sequel
 from cotune.worker.core.round_messages import Ballot, Committed, Orders, Ready, Spread, Start
 from cotune.worker.core.steering import SETTLING_BITS
+from cotune.worker.last_count import with_divisor
 from cotune.worker.recorder import Recorder
 from cotune.worker.recovery.holdings import Unlanded
 from cotune.worker.recovery.landing import land
@@ -90,6 +91,9 @@ class Streaming:
         # No step is applied unless the whole pod takes it under this version, from equal weights.
         ticket = struct.pack("<2q2Q", stamp.step, stamp.version, digest, pod_digest)
         commit, foreign_stamps, busy_s = await self._sum_in_pod(assignment, orders, ticket)
+        summed = clock()
+        commit = await with_divisor(commit, self._context, rounds, self._plan, assignment)
+        busy_s += clock() - summed
 
         sending = self._choose_bits(stamp)
         async with self._changing:

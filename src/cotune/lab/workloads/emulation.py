@@ -23,8 +23,10 @@ from cotune.lab.workloads.workload import Workload
 from cotune.torch.engines.plain import Alone
 from cotune.torch.generators import Generators
 from cotune.torch.job import Step
+from cotune.torch.streaming.pod_reports import last_count
 from cotune.torch.streaming.streamed import Streamed
 from cotune.torch.update.summed import apply_sum
+from cotune.torch.update.tally import Tally
 from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker.core.measuring import with_usage
 from cotune.worker.core.steering import SETTLING_BITS
@@ -163,8 +165,10 @@ class EmulatedJob:
     def _stream(self, contributions: Sequence[Contribution]) -> list[tuple[StepResult, Applied]]:
         setting, news, pieces = self.setting, [], []
         factors = self.spares or setting.needs_factors(len(self.pods))
+        count = sum(Tally.unpack(own.tally, setting).count for own in contributions)
         for rank, (pod, own) in enumerate(zip(self.pods, contributions, strict=True)):
-            commit = Commit(own.tally, () if own.finite else (rank,), own.offer or b"")
+            divisor = count / len(self.pods) if last_count(own.tally) else 0.0
+            commit = Commit(own.tally, () if own.finite else (rank,), own.offer or b"", divisor)
             sending = pod.sending(*setting.parts(None, self.steps, self._rate_share))
             sending = replace(sending, factors=factors, spares=self.spares)
             told, sent = pod.drive(pod.streamed.update(commit, setting, sending))

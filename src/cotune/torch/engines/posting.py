@@ -23,6 +23,7 @@ from cotune.torch.engines.matching import without_digests
 from cotune.torch.engines.start import AgreedStart
 from cotune.torch.learner import Learner
 from cotune.torch.rate_limiter import RateLimiter
+from cotune.torch.streaming import pod_reports
 from cotune.torch.streaming.streamed import Streamed
 from cotune.torch.update.summed import apply_sum
 from cotune.torch.update.updater import StepResult, Updating
@@ -101,6 +102,7 @@ class PostingTrainer:
         self.join_machine = learner.updater.sharding.join
         self.paired = learner.gradients.bf16.paired
         self.streamed, self.measured = Streamed(learner, pod), learner.gauges.add
+        self.last_count, self.count_in = pod_reports.last_count, pod_reports.count_in
         self.limiter = RateLimiter()
         self.follow = self.limiter.follow
         self._part_step = self.own_step = 0

@@ -2,6 +2,7 @@
 
 A sum divides by the whole job's count, which a pod hears only after its update. By its own count,
 a token would weigh more where there were few. So it foretells the others' from the steps so far.
+Those say nothing of an epoch's last step, in which it waits to hear them.
 """
 
 import math
@@ -26,14 +27,6 @@ class Counts(Struct):
     overall: float = 0.0
     # By pod, running means of its count's excess over the others', and of that squared.
     leanings: dict[int, tuple[float, float]] = field(default_factory=dict)
-    # Each pod's count and share in the last step of the epoch before.
-    at_end: dict[int, tuple[float, float]] = field(default_factory=dict)
-
-    def last_divisor(self, count: float, share: float, pod: int) -> float:
-        """For an epoch's last step. If this pod's part is as in the epoch before, so are all."""
-        total = math.fsum(each for each, _ in self.at_end.values())
-        is_alike = self.at_end.get(pod) == (count, share) and count <= total < math.inf
-        return share * total if is_alike else count
 
     def divisor(self, count: float, share: float, micro_batches: int) -> float:
         """The pod's `share` of the count that the job's `micro_batches` are likely to have."""

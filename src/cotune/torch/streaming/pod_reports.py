@@ -80,6 +80,16 @@ def pack(step: int, update: Update, tally: Tally, last: Readings, extra: Extra) 
     return np.frombuffer(b"".join(parts + rest), np.float32)
 
 
+def last_count(tally: Floats) -> float:
+    """The count in a pod's packed tally if its epoch ends there, and else 0."""
+    scalars = dict(zip(Tally.__struct_fields__, tally[:SCALARS].tolist(), strict=False))
+    return 0.0 if scalars["more"] else float(scalars["count"])
+
+
+def count_in(news: Floats) -> float:
+    return float(news[_COUNTS_AT])
+
+
 class Heard:
     """All pods' news of a step."""
 

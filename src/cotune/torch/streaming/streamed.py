@@ -71,6 +71,7 @@ class Streamed:
         self._ramps = not may_magnify_rounding(optimizer)  # Muon only lost by it.
         self._clips, self._swings = symptoms.UnevenClips(), symptoms.SwingingStatistics()
         self._idleness = symptoms.IdleTensors([each.numel() for each in parameters])
+        self._rare_rows = symptoms.RareRows([each.shape for each in parameters])
         saved = learner.state.pod_shards
         saved.pods, saved.unlanded = self._pods_apart, self._unlanded
         self._average = learner.state.average
@@ -145,9 +146,6 @@ class Streamed:
         self._match.observe(heard.samples, batch_shares)
         if tally.more:  # An epoch's last step says nothing of the others.
             self._observe_counts(heard.counts, batch_shares)
-        elif tally.count:
-            ends = {pod: (it, batch_shares.get(pod, 0.0)) for pod, it in heard.counts.items()}
-            self._counters.counts.at_end = ends
         offer.buffers = buffer_deltas.expand(offer.buffers, learner.buffers)
         if needs_one_model:  # Buffers that are too large to send may differ until pods unite.
             offer.buffers = learner.buffers.without_unsent(offer.buffers)
@@ -451,8 +449,10 @@ class Streamed:
 
     def _judge_update(self, offer: Offer) -> None:
         learner, premises = self._learner, self._learner.updater.premises
-        if premises.minds(Doubt.IDLE_TENSORS):
-            premises.note(Doubt.IDLE_TENSORS, self._idleness.observe(learner.gradients.total))
+        watches = (Doubt.IDLE_TENSORS, self._idleness), (Doubt.RARE_ROWS, self._rare_rows)
+        for doubt, watch in watches:
+            if premises.minds(doubt):
+                premises.note(doubt, watch.observe(learner.gradients.total))
         if premises.minds(doubt := Doubt.SWINGING_STATISTICS) and offer.buffers:
             premises.note(doubt, self._swings.observe(offer.buffers, learner.buffers))
 
@@ -497,7 +497,7 @@ class Streamed:
         if tally.count > 0:  # A job may end with an empty round.
             self._bounded = None
         if tally.count > 0 and not commit.non_finite_ranks:
-            result = yield from self._apply(tally, result)
+            result = yield from self._apply(tally, result, commit.divisor or self._divisor(tally))
         self._is_written |= self._frozen.digest() != self._frozen_digest
         one_model = self._is_written or learner.updater.needs_one_model
         # Only the job's count can say what a loss weighs that has none of its own.
@@ -515,12 +515,10 @@ class Streamed:
         if not self._share:
             return tally.count
         share = learner.assignment.by_pod()[self._pod] if learner.assignment.pods else self._share
-        if tally.more:
-            return counts.divisor(tally.count, share, learner.micro_batches)
-        return counts.last_divisor(tally.count, share, self._pod)
+        return counts.divisor(tally.count, share, learner.micro_batches)
 
-    def _apply(self, tally: Tally, skipped: StepResult) -> Updating[StepResult]:
-        learner, weights, count = self._learner, self._started(), self._divisor(tally)
+    def _apply(self, tally: Tally, skipped: StepResult, count: float) -> Updating[StepResult]:
+        learner, weights = self._learner, self._started()
         summed = learner.gradients.shared or learner.gradients.total
         sample = self._match.sample(summed, skipped.step) / count
         self._readings = Readings(tally.sketch, sample)

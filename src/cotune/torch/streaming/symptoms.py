@@ -5,6 +5,7 @@ journal/bugs/streaming-harmed-models-unlike-the-corpus.md has the readings behin
 
 import math
 from collections.abc import Sequence
+from itertools import accumulate, pairwise, starmap
 
 import numpy as np
 
@@ -20,6 +21,12 @@ _MISWEIGHED = 1 / 8
 _WAKINGS, _IDLE_SHARE = 4, 1 / 10
 # A batch's mean may swing by this share of the variance, which sampling gives to a batch of two.
 _SWING = 1 / 2
+# A row is new if a step gives it so many times the energy of all those before.
+_NEW_ROW = 4
+# Fewer or shorter rows than these seem new by chance.
+_FEWEST_ROWS, _SHORTEST_ROW = 64, 8
+# Between these steps of a matrix, new rows may bring it so many steps' worth of its gradient.
+_ROWS_FROM, _ROWS_UNTIL, _FROM_NEW_ROWS = 8, 32, 1.0
 
 
 class UnevenClips:
@@ -60,6 +67,51 @@ class IdleTensors:
         self._were_idle, self._steps = are_idle, self._steps + 1
         are_rare = self._idle_steps > _IDLE_SHARE * self._steps
         return bool((are_rare & (self._wakings >= _WAKINGS)).any())
+
+
+class RareRows:
+    """A softmax pushes each class down at every step, and up only when that class comes.
+
+    The first such step calms an adaptive optimizer. But each pod that has not had one pushes on at
+    its full rate. A table's rows rest between their turns, so they are not counted.
+    """
+
+    def __init__(self, shapes: Sequence[Sequence[int]]) -> None:
+        spans = starmap(slice, pairwise([0, *accumulate(map(math.prod, shapes))]))
+        self._watched = [
+            _Rows(span, sides, pattern)
+            for span, shape in zip(spans, shapes, strict=True)
+            if len(shape) > 1 and all(shape)
+            for sides, pattern in (((shape[0], -1), "ij,ij->i"), ((-1, shape[-1]), "ij,ij->j"))
+            if max(sides) >= _FEWEST_ROWS and math.prod(shape) >= _SHORTEST_ROW * max(sides)
+        ]
+        self.reading = 0.0
+
+    def observe(self, gradient: Floats) -> bool:
+        self.reading = max([self.reading, *(each.observe(gradient) for each in self._watched)])
+        self._watched = [each for each in self._watched if each.steps < _ROWS_UNTIL]
+        return self.reading > _FROM_NEW_ROWS
+
+
+class _Rows:
+    """A matrix's rows, or its columns."""
+
+    def __init__(self, span: slice, sides: tuple[int, int], pattern: str) -> None:
+        self._span, self._sides, self._pattern = span, sides, pattern
+        # Infinite for a row that has rested. Few jobs stream, so the first step gives the length.
+        self._energies = np.zeros(1)
+        self.steps, self._from_new = 0, 0.0
+
+    @np.errstate(all="ignore")
+    def observe(self, gradient: Floats) -> float:
+        matrix = gradient[self._span].reshape(self._sides)
+        norms = np.sqrt(np.einsum(self._pattern, matrix, matrix), dtype=float)
+        if 0 < (total := norms.sum()) < math.inf:
+            shares, self.steps = norms / total, self.steps + 1
+            if self.steps > _ROWS_FROM:
+                self._from_new += shares.sum(where=shares**2 > _NEW_ROW * self._energies)
+            self._energies = np.where(shares, self._energies + shares**2, math.inf)
+        return self._from_new
 
 
 class SwingingStatistics:
