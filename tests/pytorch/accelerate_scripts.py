@@ -91,6 +91,8 @@ def script(options, habits, folder, epochs=4, stop=None):
     parametrizations.weight_norm(model[1])
     optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.9)
     wrapped, optimizer, loader = accelerator.prepare(model, optimizer, make_loader(habits))
+    if str(stop).startswith("exit"):  # Destroying a group that is still held closes nothing.
+        NEVER_FREED.append(torch.distributed.group.WORLD)
     NEVER_FREED.extend((wrapped, accelerator))
     rank = accelerator.process_index
     found = {"first": weights(model), "rows": {}, "gathered": {}, "caught up": False}

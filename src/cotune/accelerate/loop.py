@@ -329,9 +329,8 @@ class Loop:
         self._finish_for_good()
 
     def _finish_for_good(self) -> None:
-        """A rank that waits for this one in a collective then fails at once, as under stock."""
-        if self.job and self.job.is_running:
-            self._accelerator.state.destroy_process_group()
+        if (job := self.job) and job.is_running and job.peers and job.has_group:
+            job.peers.end_collectives()
         self.finish()
 
     def finish(self) -> None:

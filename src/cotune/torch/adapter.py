@@ -267,7 +267,7 @@ class TrainerAdapter(Job[Any]):
         self.meeting = Meeting(self.workers if self.has_group else 1)
         self.boundary.ranks_agree = self._copies_agree
         self.boundary.pending = lambda: "end the step in a hook" * hooks_lag()
-        return interruptible_collectives() if self.has_group else nullcontext()
+        return interruptible_collectives(self.peers) if self.has_group else nullcontext()
 
 
 class _BookedAs(torch.autograd.Function):

@@ -23,6 +23,7 @@ import torch.distributed as dist
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from cotune.core.errors import CotuneError
 from cotune.core.tickets import derive_key
 from cotune.transport import tcp
 
@@ -30,6 +31,10 @@ from cotune.transport import tcp
 _GOODBYE, _DESERTION, _DEATH = 0, 254, 255
 # Plus the place at which a script has left its loop.
 _LEFT = 256
+# Plus the collectives after which it makes no more.
+_ENDED = 1 << 31
+# A send may count on one rank only, so a higher count alone proves nothing.
+_ENDED_PATIENCE_S = 2.0
 _NONCE_BYTES, _TAG_BYTES, _NUMBER_BYTES = 12, 16, 4
 _GREETING_S, _CONNECT_S = 30.0, 300.0
 # A machine that is gone closes nothing. It is given up after half an hour, as by the process group.
@@ -51,7 +56,7 @@ class Peers:
 
     def __init__(self, host: str, secret: bytes = b"") -> None:
         self.has_lost_one = self._has_told = self._is_closed = False
-        self._place, self._first_left = 0, inf
+        self._place, self._first_left, self._first_ended = 0, inf, inf
         self._pid, (self._lines, self._seal) = os.getpid(), _connect(host, secret)
         for line in self._lines:
             line.settimeout(None)
@@ -75,6 +80,19 @@ class Peers:
     def leave(self) -> None:
         if not self._has_told:
             self._send(_LEFT + self._place)
+
+    def end_collectives(self) -> None:
+        """A rank that waits for this one in a further collective then fails, as under stock."""
+        self._hear_of_end(_ENDED + _collectives())
+
+    def refuse_vain_wait(self) -> None:
+        if self._first_ended < inf and _collectives() > self._first_ended:
+            raise CotuneError("a rank has ended the training, or exited, and left this collective")
+
+    def _hear_of_end(self, word: int) -> None:
+        if word - _ENDED < self._first_ended:
+            self._first_ended = word - _ENDED
+            self._send(word)
 
     def _compare(self) -> None:
         if self._place > self._first_left and not (self._has_told or self._is_closed):
@@ -105,7 +123,9 @@ class Peers:
                     if word in (_GOODBYE, _DEATH):
                         selector.unregister(ready.data)
                         ready.data.close()
-                    if word >= _LEFT:
+                    if word >= _ENDED:
+                        self._hear_of_end(word)
+                    elif word >= _LEFT:
                         self._hear_of_leaving(word)
                     elif word != _GOODBYE and not (self._has_told or self._is_closed):
                         self._hear(word)
@@ -171,14 +191,20 @@ def _connect(host: str, secret: bytes) -> tuple[list[socket.socket], _Seal]:
     return list(lines.values()), seal
 
 
+def _collectives() -> int:
+    """Those that this rank has begun in the default group."""
+    group: Any = dist.group.WORLD
+    return int(group._get_sequence_number_for_group()) if group else 0
+
+
 @contextmanager
-def interruptible_collectives() -> Iterator[None]:
+def interruptible_collectives(peers: Peers | None = None) -> Iterator[None]:
     """Python runs no handler while its main thread waits in gloo, so in here that waits outside."""
     stock = vars(dist.Work)["wait"]
 
     def wait(work: Any, *timeout: Any, **options: Any) -> Any:
         if not (timeout or options) and current_thread() is main_thread():
-            _watch(work)
+            _watch(work, peers)
         return stock.__get__(work)(*timeout, **options)
 
     dist.Work.wait = wait  # type: ignore[method-assign,assignment]
@@ -188,11 +214,13 @@ def interruptible_collectives() -> Iterator[None]:
         dist.Work.wait = stock  # type: ignore[method-assign]
 
 
-def _watch(work: Any) -> None:
+def _watch(work: Any, peers: Peers | None) -> None:
     try:
         future = work.get_future()
     except RuntimeError:  # A send or a receive, which goes on only inside `wait`.
         return
     began, (least, most) = time.monotonic(), _LOOK_S
     while not future.done():
+        if peers and time.monotonic() - began > _ENDED_PATIENCE_S:
+            peers.refuse_vain_wait()
         time.sleep(min(most, max(least, _LOOK_SHARE * (time.monotonic() - began))))
