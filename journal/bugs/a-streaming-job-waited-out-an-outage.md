@@ -12,3 +12,4 @@ need one model stream on, and settle at every step, before the script can write 
 Cost: those steps send what settling does. If the leader vanishes within the generation's last step, or silently in the 6 s before, the job still waits for it.
 
 Test: `test_a_generation_that_is_due_to_end_trains_on_while_no_controller_could_begin_the_next` in `tests/lab/explorer/test_ways_out.py`.
+For what is left, `test_a_job_that_must_stop_streaming_trains_on_though_its_leader_has_just_vanished` is expected to fail. Waiting for a heartbeat first was rejected, as it would keep every such job at a harmful setting for longer.

@@ -119,7 +119,7 @@ class Network:
         """The lowest on the lead's host are those of rank 0."""
         return len(self._servers) + 100 * (host == "lead")
 
-    async def connect(self, address: Address, identity: str, key: bytes, dscp: int = 0) -> Channel:
+    async def connect(self, address: Address, identity: str, key: bytes, **_: object) -> Channel:
         await asyncio.sleep(self.delay())
         caller = CURRENT.get()
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):

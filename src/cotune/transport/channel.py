@@ -228,9 +228,13 @@ async def connect(
     *,
     timeout: float = HANDSHAKE_TIMEOUT_S,
     dscp: int = 0,
+    on_reached: Callable[[], object] = bool,
 ) -> Channel:
-    """One try. Raises `Refused` for other credentials or versions, and else any `OSError`."""
-    return await Channel.open(await dial(address, identity, key, timeout, dscp))
+    """One try. Raises `Refused` for other credentials or versions, and else any `OSError`.
+
+    `on_reached` is called after the first round trip, which the other's kernel answers.
+    """
+    return await Channel.open(await dial(address, identity, key, timeout, dscp, on_reached))
 
 
 async def ask(address: Address, identity: str, key: Key, message: bytes, dscp: int = 0) -> bytes:

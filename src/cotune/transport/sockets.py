@@ -55,16 +55,27 @@ def _close_inherited() -> None:
 os.register_at_fork(after_in_child=_close_inherited)
 
 
-async def dial(address: Address, identity: str, key: Key, timeout: float, dscp: int = 0) -> Session:
+async def dial(
+    address: Address,
+    identity: str,
+    key: Key,
+    timeout: float,
+    dscp: int = 0,
+    on_reached: Callable[[], object] = bool,
+) -> Session:
     """Raises `Refused` for other credentials or versions, and else any `OSError`."""
     async with asyncio.timeout(timeout):
-        return await _dial(Address(await resolve(address.host), address.port), identity, key, dscp)
+        numeric = Address(await resolve(address.host), address.port)
+        return await _dial(numeric, identity, key, dscp, on_reached)
 
 
-async def _dial(address: Address, identity: str, key: Key, dscp: int) -> Session:
+async def _dial(
+    address: Address, identity: str, key: Key, dscp: int, on_reached: Callable[[], object]
+) -> Session:
     sock = _new_socket(address.host, dscp)
     try:
         await asyncio.get_running_loop().sock_connect(sock, address)
+        on_reached()
         return await introduce(sock, identity, key)
     except BaseException as error:
         sock.close()

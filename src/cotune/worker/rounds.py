@@ -2,8 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterable, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Coroutine, Iterable, Sequence
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -44,6 +44,9 @@ from cotune.worker.machine import Machine
 from cotune.worker.parcels import Parcels
 from cotune.worker.trainer import Commit, Contribution
 from cotune.worker.trip import Trip
+
+# It may raise `WeightsDiffer`.
+Voting = Coroutine[Any, Any, None]
 
 NOTHING_SENT = Report(0.0, None, (), True)
 # The last chunk of so few floats waits for `settle`. Until then the script's thread has only a
@@ -99,7 +102,9 @@ class Rounds:
         on_worry: Callable[[], None],
         on_part: Callable[[OwnPart], None] = lambda _: None,
         buffers: Buffers | None = None,
+        comparing: Callable[[Voting], Voting] = lambda voting: voting,
     ) -> None:
+        self._comparing = comparing
         self._on_worry, self._on_part = on_worry, on_part
         # Some link has failed since the last commit.
         self.troubled = False
@@ -216,11 +221,16 @@ class Rounds:
         if trip := self.trip:
             vote = vote_of(self.stamp, self._placement.rank, contribution, digest, NOTHING_SENT)
             casting = trip.cast(vote, self._attempt, self._decide, self.may_vote)
-            self._caster = self._tasks.start(casting)
+            self._caster = self._tasks.start(self._comparing(casting))
         self._start_voter()
         commit = await verdict
         assert commit
         return Settled(commit, self._foreign_stamps, trip.vote if trip else None)
+
+    def fail(self, error: Exception) -> None:
+        """In place of the verdict, so that `settle` raises it."""
+        if self._verdict and not self._verdict.done():
+            self._verdict.set_exception(error)
 
     def take(self, commit: Committed) -> None:
         """The commit of a streamed step, which needs neither `begin` nor `settle`."""

@@ -21,12 +21,13 @@ from cotune.history.events import GenerationEntered, InPod, RoundApplied
 from cotune.transport.control_traffic import CONTROL_TRAFFIC
 from cotune.worker.context import Context
 from cotune.worker.core.ballots import NO_DIGEST
-from cotune.worker.core.heartbeat import Doubt, Patience, Usual
+from cotune.worker.core.heartbeat import TICK_S, Doubt, Patience, Usual
 from cotune.worker.core.round import TALLY_TYPE
 from cotune.worker.core.round_messages import (
     ABSTAINS,
     Activity,
     Committed,
+    Differing,
     Held,
     Orders,
     OwnPart,
@@ -42,7 +43,7 @@ from cotune.worker.recovery.opening import Opening
 from cotune.worker.recovery.saved_parts import SavedParts
 from cotune.worker.recovery.shards import Shards
 from cotune.worker.recovery.uploader import Uploader
-from cotune.worker.rounds import Rounds
+from cotune.worker.rounds import Rounds, Voting
 from cotune.worker.streaming import Streaming
 from cotune.worker.summing import hand_up_backup, summed_step
 from cotune.worker.trainer import (
@@ -72,12 +73,18 @@ class Generation:
     """
 
     def __init__(
-        self, context: Context, on_doubt: Callable[[], None], stands: Callable[[], Awaitable[None]]
+        self,
+        context: Context,
+        on_doubt: Callable[[], None],
+        stands: Callable[[], Awaitable[None]],
+        tell_lead: Callable[[Differing], None],
     ) -> None:
+        self._tell_lead = tell_lead
         self._context, self._on_doubt, self._stands = context, on_doubt, stands
         self._placement, self._trainer = context.placement, context.trainer
         self._holdings, self._control_traffic = context.holdings, CONTROL_TRAFFIC.get()
-        self._rounds, self._opening = Rounds(context, on_doubt, self._on_part), Opening(context)
+        self._rounds = Rounds(context, on_doubt, self._on_part, comparing=self._comparing)
+        self._opening = Opening(context)
         self._haste = Haste(context, self._rounds)
         self._shards: Shards | None = None
         self._lead: JobLead | None = None
@@ -157,6 +164,7 @@ class Generation:
             start.pods, size, start.participants, start.machines, self._context.slices
         )
         self._lead, rank = lead, self._placement.rank
+        self._has_latecomers = start.has_latecomers
         self._first_step = start.configuration.effective_step
         self._holdings.neighbours = (plan.vote_parent(rank), *plan.vote_children(rank))
         self._rounds.join(start, plan, lead.decide if lead else None)
@@ -172,7 +180,7 @@ class Generation:
         if lead:
             lead.relay_cuts(self._rounds.cut)
         self._control_traffic.pay_with(self._rounds.exchange.pacer)
-        self.training = self._context.tasks.start(self._train(start, self._shards))
+        self.training = self._context.tasks.start(self._comparing(self._train(start, self._shards)))
         if isinstance(trainer := self._trainer, HasSlices):
             self.training.add_done_callback(lambda _: trainer.leave(start.configuration.generation))
 
@@ -239,6 +247,17 @@ class Generation:
         self._opening.relay.close()
         if self._shards:
             self._shards.close()
+
+    async def _comparing(self, voting: Voting) -> None:
+        """Weights that differ fail the job, unless its lead may find a latecomer at fault."""
+        try:
+            await voting
+        except WeightsDiffer as error:
+            if not (self._has_latecomers and self._holdings.digests):
+                raise
+            while self.training and not self.training.done():
+                self._tell_lead(Differing(self._rounds.stamp.generation, str(error)))
+                await asyncio.sleep(TICK_S)
 
     async def _train(self, start: Start, shards: Shards) -> None:
         verdict = await self._open(start, shards)

@@ -199,9 +199,10 @@ class Streaming:
             self._least_bits = inf
         return replace(applied, signals=replace(applied.signals, sent_bits=sent_bits))
 
-    def _decide_in_pod(self, vote: Ready) -> Sequel:
+    def _decide_in_pod(self, vote: Ready) -> Sequel | None:
         if vote.digest is None:
-            raise WeightsDiffer(f"the weights of the workers in pod {self._pod} differ")
+            self.in_pod.fail(WeightsDiffer(f"the weights of the workers in pod {self._pod} differ"))
+            return None
         self._pod_vote = vote
         return Sequel(self._start.configuration, snapshot=False)
 

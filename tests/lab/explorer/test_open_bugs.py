@@ -1,11 +1,16 @@
 """Each of these has a line in the README."""
 
-import pytest
+import asyncio
 
-from cotune.history.events import Regrouped
-from rigs.explorer.model import StreamingModel
-from tests.lab.explorer.test_stories import calm, cut_off, finish, no_trials  # noqa: F401
-from tests.lab.explorer.test_ways_out import given_up, unsaved
+import pytest
+from msgspec.structs import replace
+
+from cotune.core.configuration import Setting
+from cotune.history.events import Regrouped, StepMeasured
+from rigs.explorer.cluster import Restless, Store
+from rigs.explorer.network import CONTROLLER
+from tests.lab.explorer.test_stories import calm, cut_off, finish, kill_all, no_trials  # noqa: F401
+from tests.lab.explorer.test_ways_out import unsaved, when
 
 
 def fails(reason):
@@ -34,18 +39,33 @@ def test_a_worker_whose_link_is_down_for_most_of_each_second_is_set_aside():
         pytest.fail("it slowed its job throughout")
 
 
-@fails("nothing vets a newcomer's rounding, and weights that differ fail the job unsaved")
-def test_a_replacement_that_rounds_differently_costs_the_others_no_step(monkeypatch):
-    class Unlike(StreamingModel):
-        async def apply(self, commit):
-            self.state.weights ^= any(self is it.model for it in world.workers[4:5])
-            return await super().apply(commit)
+@fails("it ends its generation, and only a controller can begin the next")
+def test_a_job_that_must_stop_streaming_trains_on_though_its_leader_has_just_vanished(monkeypatch):
+    world = unsaved(monkeypatch)
+    summed = replace(Restless._choose(), setting=Setting(32, 1))
+    world.at(3, monkeypatch.setattr, Restless, "_choose", lambda *_, **__: summed)
+    when(
+        world,
+        lambda: any(not it.configuration.setting.streams for it in world.cluster.entries),
+        lambda: cut_off(world, CONTROLLER, 0.01, 40),
+    )
+    finish(world)
+    if not any(15 < each.at < 35 for each in world.of(StepMeasured)):
+        pytest.fail("it waited for the controller")
 
-    monkeypatch.setattr("rigs.explorer.world.StreamingModel", Unlike)
-    world = unsaved(steps=60)
-    world.restarts_failed = True
-    world.at(3, world.kill, 3, 1)
-    assert world.run()
-    if lost := given_up(world):
-        assert lost[0].cause == "unsound"
-        pytest.fail("the job failed unsaved")
+
+@fails("only whole shards are kept, and no slices")
+def test_a_restore_ends_though_faults_come_faster_than_one_shard(monkeypatch):
+    async def get_into(store, shard, room, get_into=Store.get_into):
+        await asyncio.sleep(10)
+        return await get_into(store, shard, room)
+
+    monkeypatch.setattr(Store, "get_into", get_into)
+    world = calm(steps=40)
+    world.quorum = 1
+    world.at(5, kill_all, world, 0.5)
+    for at in range(10, 60, 6):
+        world.at(at, world.kill, 3, 0.5)
+    finish(world)
+    if not any(10 < each.at < 60 for each in world.of(StepMeasured)):
+        pytest.fail("each download began anew")

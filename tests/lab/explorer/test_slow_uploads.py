@@ -1,5 +1,6 @@
 """A checkpoint that takes longer to upload than the job goes between two faults."""
 
+import asyncio
 from itertools import product
 
 import pytest
@@ -75,3 +76,18 @@ def test_a_store_that_outlasts_the_grace_excuses_a_stash_but_no_lost_step(monkey
     world.at(3, lambda: world.ranks[2].pre_empt())
     assert world.run()
     assert ["rank 2 was let go" in each for each in judge(world)] == [True] * (not stashes)
+
+
+def test_a_fault_in_a_restore_costs_no_shard_that_has_arrived(monkeypatch):
+    async def get_into(store, shard, room, get_into=Store.get_into):
+        asked.append(shard)
+        await asyncio.sleep(10 * (shard != asked[0]))
+        return await get_into(store, shard, room)
+
+    monkeypatch.setattr(Store, "get_into", get_into)
+    world, asked = calm(steps=40), []
+    world.pods = [0] * 4
+    world.at(5, kill_all, world, 0.5)
+    world.at(10, world.kill, 3, 0.5)
+    finish(world)
+    assert asked.count(asked[0]) == 1 < asked.count(asked[-1])

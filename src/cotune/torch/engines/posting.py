@@ -340,6 +340,14 @@ class PostingTrainer:
         if objection := await self._call(survey, only_reads=True):
             raise Unsavable(objection)
 
+    def settings(self) -> str:
+        goal, updater = self._learner.goal, self._learner.updater
+        ends = goal.max_steps, goal.max_samples, goal.epochs
+        target = goal.target_loss if goal.stops_at_target else None
+        # A script that splits its data itself may give its ranks unequal batches.
+        batch = updater.own_accumulation, self.elastic and updater.schedule.own_batch
+        return str([float(it or 0) for it in (*ends, target, *batch, updater.max_grad_norm)])
+
     def recipe(self) -> bytes:
         return self._learner.state.recipe()
 

@@ -5,7 +5,7 @@ or only a worker that has died since may have seen it fail. It is compared here 
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Hashable, Iterable
+from collections.abc import Collection, Hashable, Iterable, Mapping
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -15,6 +15,9 @@ from cotune.worker.core.round_messages import Present, Stashed
 
 Key = TypeVar("Key", bound=Hashable)
 
+# Rounding shows within so many. Later, one elder's word counts for no more than a latecomer's.
+_FIRST_STEPS = 32
+
 
 def differing_step(answers: Collection[Present]) -> int | None:
     """A step after which two of these workers hold different weights."""
@@ -22,6 +25,36 @@ def differing_step(answers: Collection[Present]) -> int | None:
     of_all = _ambiguous((its.position, its.shared) for _, its in applied)
     of_pods = _ambiguous(((its.position, pod), its.of_pod) for pod, its in applied)
     return max((step for _, step in of_all | {position for position, _ in of_pods}), default=None)
+
+
+def unlike_latecomers(answers: Mapping[int, Present]) -> set[int]:
+    """The ranks whose update differs from that of all who trained before them.
+
+    It is empty unless that explains every difference, which a script's write would not.
+    """
+    groups: dict[Hashable, dict[int, int]] = defaultdict(dict)
+    ages: dict[int, int] = {}
+    for rank, its in answers.items():
+        if digests := its.digests:
+            if digests.needs_match:
+                return set()
+            ages[rank] = digests.position[1] - its.first_step[1]
+            for pod, digest in (None, digests.shared), (its.pod, digests.of_pod):
+                groups[digests.position, pod] |= {rank: digest} if digest else {}
+    unlike: set[int] = set()
+    for by_rank in filter(None, groups.values()):
+        first, right = min((answers[rank].first_step, its) for rank, its in by_rank.items())
+        others = {rank for rank, its in by_rank.items() if its != right}
+        is_seconded = len(by_rank) - len(others) > 1
+        for rank in others:
+            if answers[rank].first_step == first or not (is_seconded or ages[rank] < _FIRST_STEPS):
+                return set()
+        unlike |= others
+    return unlike
+
+
+def has_latecomers(answers: Mapping[int, Present]) -> bool:
+    return len({its.first_step for its in answers.values()}) > 1
 
 
 def differing_stashes(stashes: Iterable[Stashed]) -> set[Position]:

@@ -362,6 +362,9 @@ class Lead:
         is_last = self._hurried or self._phase == "finished"
         return self._report(now) if self._snapshots.publish(is_last) else []
 
+    def drop_snapshot(self) -> None:
+        self._snapshots.drop()
+
     def ask_for_room(self, now: float, snapshot: Position | None = None) -> list[Work]:
         """The store is full, so the job's older checkpoints should give way."""
         work = self._report(now)

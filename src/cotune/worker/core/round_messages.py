@@ -199,6 +199,10 @@ class Whereabouts(Message, frozen=True):
     # As in `HasRecipe`; only if it is asked for, and `holds` a step.
     asks_recipe: bool = False
     recipe: bytes = b""
+    # As in `Hello`; none from releases up to 0.5.0.
+    kind: tuple[int, int] | None = None
+    # The generation that it leads takes no step.
+    only_saves: bool = False
 
 
 class Proxy(Message, frozen=True):
@@ -410,6 +414,8 @@ class Present(Message, frozen=True):
     last_pods: tuple[int, ...] = ()
     # Its script may not be done with the step, so it had better not head its pod in a save.
     is_unfinished: bool = False
+    # The first that this process applied.
+    first_step: Position = (0, 0)
     # Of the earlier launch that left `stashed`, if that is known.
     stashed_workers: int = 0
 
@@ -470,6 +476,8 @@ class Stop(Message, frozen=True):
     is_of_input: bool = False
     # It is the lead's own, so those with unsaved steps first save them under another.
     is_handed_on: bool = False
+    # It ends only the receiver, be that the lead, and its last step is of no use.
+    is_expulsion: bool = False
 
 
 class Ping(Message, frozen=True):
@@ -505,7 +513,15 @@ class Goodbye(Message, frozen=True):
     """Its sender lives, and ends the channel on purpose."""
 
 
-ToLead = Goodbye | Present | Given | Leaving | Uploaded | Finished | Stop | Ping | Pong | Probed
+class Differing(Message, frozen=True):
+    """The workers' weights differ. A roll call may show that only latecomers are at fault."""
+
+    generation: int
+    why: str
+
+
+_Answers = Present | Given | Pong | Probed
+ToLead = _Answers | Leaving | Uploaded | Differing | Finished | Stop | Ping | Goodbye
 
 
 # From the lead straight to a rank.
@@ -583,6 +599,8 @@ class Start(Message, frozen=True):
     lags: bool = False
     # The rank whose buffers and order all take, and whose weights if the job begins anew.
     giver: int = 0
+    # Some process has joined after others had trained.
+    has_latecomers: bool = False
 
     @property
     def progress(self) -> Position:

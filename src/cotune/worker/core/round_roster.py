@@ -329,10 +329,12 @@ class Roster:
         if hello.workers != self._workers or not 0 <= hello.rank < self._workers:
             return Stop(
                 f"this is rank {hello.rank} of {hello.workers}, "
-                f"but the job's lead counts {self._workers} workers"
+                f"but the job's lead counts {self._workers} workers",
+                saved_step=0,
             )
         if hello.fingerprint != self._fingerprint:
-            return Stop(f"rank {hello.rank} has another model, settings or release than the lead")
+            why = f"rank {hello.rank} has another model, settings or release than the lead"
+            return Stop(why, saved_step=0)
         if hello.process in self._retired and not self.may_reclaim(hello):
             return Stop(f"another process has taken over rank {hello.rank}")
         if self.launch.is_closed and not self._participates(hello):

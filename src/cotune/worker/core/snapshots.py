@@ -107,6 +107,10 @@ class Snapshots:
             # A job's end needs an acknowledgement, so that step may come again.
             self._uploaded, self._uploaded_step = manifest, manifest.step - manifest.is_crossing
 
+    def drop(self) -> None:
+        """The one under way may have a wrong worker's shards."""
+        self._uploading, self._uploaded = False, None
+
     def publish(self, finished: bool) -> bool:
         """Publish the uploaded snapshot, if the steps since then vouch for it."""
         manifest = self._uploaded

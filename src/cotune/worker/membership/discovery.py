@@ -7,6 +7,7 @@ follows a lead that is training, else the lowest that leads, else the lowest tha
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 
 import msgspec
@@ -34,8 +35,11 @@ from cotune.worker.placement import Placement
 _PROBE_S, _SUSPECT_S, _RECIPE_S = 1.0, 0.3, 5.0
 # Rank 0 is nearly always on its first port, and the others may be other jobs'.
 _HEAD_START_S = 0.2
+# A greeting takes four, and a packet may be lost.
+_ROUND_TRIPS = 8
 
 _decode = msgspec.msgpack.Decoder(Hello | Proxy | Whereabouts).decode
+_log = logging.getLogger(__name__)
 
 
 class Door:
@@ -51,6 +55,7 @@ class Door:
         # By rank, the doors of those that lead or could.
         self.known: dict[int, Address] = {}
         self._said_to_lead: int | None = None
+        self._misfit: Address | None = None
         self.failure: OSError | None = None
 
     async def open(self) -> Server:
@@ -90,7 +95,23 @@ class Door:
             found = found or [*filter(None, await asyncio.gather(*map(ask, some)))]
             found = [each for each in found if each and each.role in ("leads", "seeks")]
             found = [each for each in found if each and (each.running or each.door != shunned)]
+            found = [each for each in found if each and self._counts(each)]
         return _best([*found, self._own()])
+
+    def _counts(self, other: Whereabouts) -> bool:
+        """One that would refuse this worker does so only for a group that trains, or as its rank 0.
+
+        Otherwise they are two launches, of which one may have steps to save for the other.
+        """
+        own = self._own()
+        if other.kind in (None, own.kind) or (other.running and not other.only_saves):
+            return True
+        if not (own.holds or (other.holds and other.rank)):
+            return True
+        if other.door != self._misfit:
+            self._misfit, words = other.door, "rank %d at %s has another size, model or options"
+            _log.warning(f"{words}, so it counts as another launch's", other.rank, other.door)
+        return False
 
     async def call(self, door: Address) -> Channel:
         return await call_door(self._placement.ticket, seen_from(self._placement.lead, door))
@@ -123,8 +144,8 @@ class Door:
     async def _ask_at(self, door: Address, doors: Sequence[Address]) -> Whereabouts | None:
         try:
             # A whole job that is starting may keep rank 0 busy, and has nobody else to turn to.
-            async with asyncio.timeout(_PROBE_S if self.known else HANDSHAKE_TIMEOUT_S):
-                answer = await _greet(await self.call(door), self._own())
+            place, seconds = self._placement, _PROBE_S if self.known else HANDSHAKE_TIMEOUT_S
+            answer = await _greet(place.ticket, seen_from(place.lead, door), self._own, seconds)
         except OSError as error:
             # A refusal is final only if there is no other place to look.
             if isinstance(error, Refused) and len(doors) == 1 and not self.known:
@@ -147,9 +168,8 @@ async def call_door(ticket: Ticket, door: Address) -> Channel:
 async def try_door(ticket: Ticket, door: Address, asks_recipe: bool = False) -> Whereabouts:
     """Raises `OSError` unless one of the job's workers answers there."""
     # A busy worker that was taken for silent would have to save for a launch that cannot load that.
-    async with asyncio.timeout(_RECIPE_S if asks_recipe else _PROBE_S):
-        channel = await call_door(ticket, door)
-        return await _greet(channel, Whereabouts(0, door, "waits", asks_recipe=asks_recipe))
+    own = Whereabouts(0, door, "waits", asks_recipe=asks_recipe)
+    return await _greet(ticket, door, lambda: own, _RECIPE_S if asks_recipe else _PROBE_S)
 
 
 async def probe_door(
@@ -166,10 +186,21 @@ async def probe_doors(placement: Placement, order: Probe) -> Probed:
     return Probed(order.survey, tuple(missed))
 
 
-async def _greet(channel: Channel, own: Whereabouts) -> Whereabouts:
-    with contextlib.closing(channel):
-        channel.send(msgspec.msgpack.encode(own))
-        return msgspec.msgpack.decode(await channel.receive(), type=Whereabouts)
+async def _greet(
+    ticket: Ticket, door: Address, own: Callable[[], Whereabouts], seconds: float
+) -> Whereabouts:
+    """The machine gets `seconds` to answer, and its process as long besides the round trips."""
+    clock = asyncio.get_running_loop().time
+    began = clock()
+
+    def on_reached() -> None:
+        limit.reschedule(began + seconds + _ROUND_TRIPS * (clock() - began))
+
+    async with asyncio.timeout(seconds) as limit:
+        calling = connect(door, ticket.job, ticket.key, dscp=ticket.dscp, on_reached=on_reached)
+        with contextlib.closing(await calling) as channel:
+            channel.send(msgspec.msgpack.encode(own()))
+            return msgspec.msgpack.decode(await channel.receive(), type=Whereabouts)
 
 
 def seen_from(first: Address, address: Address) -> Address:

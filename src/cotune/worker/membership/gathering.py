@@ -13,6 +13,7 @@ from cotune.worker.context import Context
 from cotune.worker.core.heartbeat import TICK_S, Doubt, Naps, Pulse, Senses
 from cotune.worker.core.pod_state import wait_s
 from cotune.worker.core.round_messages import (
+    Differing,
     Finished,
     Given,
     Goodbye,
@@ -58,6 +59,7 @@ class Gathering:
         self._context, self.spare_s = context, senses.spare_s
         self._on_change, self._on_uploaded, self._on_failed = on_change, on_uploaded, on_failed
         self.on_answer: Callable[[int, Pong | Probed], None] = lambda *_: None
+        self.on_differing: Callable[[Differing], None] = lambda _: None
         self.on_hang_up: Callable[[int], None] = lambda _: None
         self._clock = asyncio.get_running_loop().time
         self._takes_spares_at = self._clock() + SPARE_WAITS_S
@@ -294,6 +296,8 @@ class Gathering:
                 if nap:
                     self._asking[rank] = nap
                     self._vouch(ask=True)
+            case Differing():
+                self.on_differing(message)
             case Probed():
                 self.on_answer(rank, message)
             case Pong(nap):

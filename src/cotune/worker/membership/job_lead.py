@@ -18,7 +18,6 @@ from cotune.transport import Channel
 from cotune.worker.abilities import follows
 from cotune.worker.context import Context
 from cotune.worker.core import lead_work as ledger_side
-from cotune.worker.core.digests import differing_step
 from cotune.worker.core.handover import uploaders
 from cotune.worker.core.heartbeat import TICK_S, Doubt, Senses
 from cotune.worker.core.lead import Lead
@@ -29,6 +28,7 @@ from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_health import NON_FINITE_LIMIT, Health
 from cotune.worker.core.round_messages import (
     Cut,
+    Differing,
     Hello,
     Objection,
     Orders,
@@ -47,6 +47,7 @@ from cotune.worker.core.steering import Steering
 from cotune.worker.membership.controller_link import ControllerLink
 from cotune.worker.membership.convener import Convener
 from cotune.worker.membership.departure import OVERDUE_SHARE
+from cotune.worker.membership.dissent import Dissent
 from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.shutdown import Shutdown
 from cotune.worker.membership.timekeeper import Timekeeper
@@ -112,6 +113,7 @@ class JobLead:
         parts = self._lead, self._roster, self._gathering, self._shutdown, self._steering
         callbacks = self._perform, self._review, self._end_generation
         self._convener = Convener(context, last, *parts, self._uploads, *callbacks)
+        self._dissent = Dissent(*parts[:4], self._end_generation)
         watched = self._lead, self._roster, self._controller, self._watchdog, self._shutdown
         self._timekeeper = Timekeeper(place, *watched, self._perform)
         self._enter(generation=0, restored_step=0)
@@ -166,7 +168,7 @@ class JobLead:
         return bool(is_fetching) and not self._shutdown.save_can_wait
 
     @property
-    def _saving(self) -> bool:
+    def saving(self) -> bool:
         return self._course.state == "saving"
 
     async def attend(self, channel: Channel, hello: Hello | Proxy) -> None:
@@ -208,14 +210,14 @@ class JobLead:
         if vote.digest is None:
             why = f"the workers' weights differ after step {step if opening else step - 1}"
             if not opening or self._has_one_start:
-                self._shutdown.end_job(Stop(why, is_unsound=True))
+                self._dissent.hear(Differing(self.running, why))
             return Objection(vote.stamp, why)
-        if opening and (self._saving or course.is_trained):
+        if opening and (self.saving or course.is_trained):
             self._fetching = set()
             unsaved = self._placement.keeps_checkpoints and step > self._lead.checkpoint_step
             following = self._lead.announce(step + 1)
             chosen = tuple(self._gateways) if self._uploads.is_left_to_gateways else ()
-            orders = Orders(last=self._saving, settle=True, uploaders=chosen)
+            orders = Orders(last=self.saving, settle=True, uploaders=chosen)
             sequel = Sequel(following, unsaved, orders)
         elif course.reason and (course.is_stopping or (course.is_trained and self._roster.joiners)):
             # Every worker has applied the last step.
@@ -346,9 +348,8 @@ class JobLead:
     def _review(self) -> None:
         """Call whenever a rank may have come, gone or answered."""
         roster, course = self._roster, self._course
-        if not roster.running and (step := differing_step(roster.answers.values())):
-            why = f"the workers' weights differ after step {step}"
-            return self._shutdown.end_job(Stop(why, is_unsound=True))
+        if not roster.running and self._dissent.holds_job_up():
+            return
         self._shutdown.offer_newest()
         self._perform(self._lead.ask_for_links(self._clock(), roster.connected_pods))
         roster.unbooked_pods = self._lead.unbooked_pods
@@ -361,7 +362,7 @@ class JobLead:
             return self._end_generation("pre-empted", "the save cannot wait for ranks that lag")
         if course.is_trained and not (roster.leaving or roster.joiners or self.lacks_ranks):
             return  # Its last step is being saved already.
-        if self._saving or self._launch.is_closed:
+        if self.saving or self._launch.is_closed:
             return
         if roster.is_asked_to_save:
             if self._wants_proof and self._shutdown.save_can_wait and not self.lacks_ranks:
@@ -458,9 +459,9 @@ class JobLead:
         if not self._roster.running:
             return
         outcome = self._uploads.conclude()
-        if self._uploads.falls_to_gateways(outcome) and (self._saving or self._last_step):
+        if self._uploads.falls_to_gateways(outcome) and (self.saving or self._last_step):
             why = "a pod has lost its store nodes, so its gateways must upload"
-            return self._end_generation("pre-empted" if self._saving else "rejoined", why)
+            return self._end_generation("pre-empted" if self.saving else "rejoined", why)
         match outcome:
             case Manifest() as manifest:
                 self._perform(self._lead.uploaded(self._clock(), manifest))
@@ -469,7 +470,7 @@ class JobLead:
             case Uploaded(step=step, error=error):
                 _log.error("%s", self._unsaved(step, error))
                 self._perform(self._lead.uploaded(self._clock(), None))
-                if self._saving:
+                if self.saving:
                     return self._shutdown.release(None)
         is_stored = self._course.state == "storing" and not self._uploads.is_awaited
         if is_stored and self._launch.allows("close"):
@@ -508,7 +509,7 @@ class JobLead:
                     self._controller.send(item)
                 case ledger_side.Begin():
                     self._begin(item)
-                case ledger_side.Regroup("undone", why) if self.running and not self._saving:
+                case ledger_side.Regroup("undone", why) if self.running and not self.saving:
                     self._course.regroup("undone", why)
                 case ledger_side.Regroup(cause, why) if self._roster.running:
                     self._end_generation(cause, why)
@@ -527,9 +528,9 @@ class JobLead:
                     self._recorder.record(
                         CheckpointAcknowledged, manifest.generation, manifest.step
                     )
-                    if self._saving and self._roster.running:
+                    if self.saving and self._roster.running:
                         self._shutdown.release(manifest.step)
-                case ledger_side.Listed(manifest) if self._saving and self._roster.running:
+                case ledger_side.Listed(manifest) if self.saving and self._roster.running:
                     _log.warning(_UNACKNOWLEDGED, manifest.step)
                     self._shutdown.release(manifest.step)
                 case ledger_side.Dismissed(reason):

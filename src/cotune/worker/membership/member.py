@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cotune.core.errors import CotuneError, InputError, Unsound
+from cotune.core.messages import ORIGIN
 from cotune.storage.checkpoints import StoreError
 from cotune.transport import Channel, ChannelClosed, Refused
 from cotune.worker.context import Context
@@ -307,6 +308,10 @@ class Member:
                         self._naps_cleared = nap
                         self._cleared.set()
                         self._spare_spine()
+                case Stop(is_expulsion=True):
+                    self._holdings.live = None
+                    await self._succession.resign()
+                    return order
                 case Stop() if self._is_for_others(order):
                     await self._leave_lead(order, _LOOK_AGAIN_S)
                     return None
@@ -374,7 +379,7 @@ class Member:
             await offer_as_stash(self._context, live, self._step_s, lambda: call == self._call)
 
     def _answer(self, call: RollCall) -> Present:
-        self._generation = Generation(self._context, self._doubting.set, self._stands)
+        self._generation = Generation(self._context, self._doubting.set, self._stands, self._send)
         holdings, start, trainer = self._holdings, self._start, self._context.trainer
         unlanded = holdings.unlanded.stamp if holdings.unlanded else None
         rank, kept = self._placement.rank, holdings.backups
@@ -405,6 +410,7 @@ class Member:
             stashed_workers=holdings.stash.workers,
             last_pods=self._succession.bequeathed_pods,
             is_unfinished=has_doubt or holdings.was_left_out,
+            first_step=holdings.first_step or ORIGIN,
         )
 
     async def _leave_generation(self, call: RollCall | None) -> None:

@@ -176,8 +176,10 @@ class Succession:
         rank, door, live = self._placement.rank, self.door.address, self._context.holdings.live
         holds = live.position if live and not self._exit.is_final else None
         own = Whereabouts(rank, door, "waits", holds=holds, home=self._placement.lead)
+        own = replace(own, kind=(self._placement.workers, self._fingerprint))
         if self.lead:
-            return replace(own, role="leads", lead=(rank, door), running=self.lead.running)
+            own = replace(own, running=self.lead.running, only_saves=self.lead.saving)
+            return replace(own, role="leads", lead=(rank, door))
         if self._followed:
             return replace(own, role="follows", lead=self._followed)
         if self._standing.state == "hung":

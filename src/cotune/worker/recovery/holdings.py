@@ -50,6 +50,7 @@ class Holdings:
         self.has_start = False
         # Of the last step that it applied, until a generation has opened since.
         self.digests: Digests | None = None
+        self.first_step: Position | None = None
         self._was_written = False
         # A worker that goes before then may have left a stash, as one was about to be ended.
         self.may_stash_until = -inf
@@ -68,6 +69,7 @@ class Holdings:
         """A script that clamps writes in every step, and the last write has just passed a vote."""
         needs_match, self._was_written = was_written and not self._was_written, was_written
         self.digests = Digests(position, applied.digest, applied.pod_digest, needs_match)
+        self.first_step = self.first_step or position
 
     def hear_of_signal(self, now: float, grace: float) -> None:
         self.may_stash_until = now + grace + LONGEST_WAIT_S

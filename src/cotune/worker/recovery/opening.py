@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
+from cotune.core.entries import Shard
 from cotune.core.errors import CotuneError
 from cotune.history.events import PodWeightsHeld
 from cotune.storage.checkpoints import Pacer
@@ -70,8 +71,7 @@ class Opening:
                 return [landing.pack(landed[1])]
             await resumed.wait()
             if carried is None:
-                room = await self.relay.room_for(index, stored[index].size)
-                return [await shards.download(stored[index], room)]
+                return [await self._download(index, stored[index], shards)]
             if carried.stashed:
                 return [self._holdings.stash.shards[index if index < pieces - 1 else -1]]
             if not holds_it:
@@ -113,10 +113,21 @@ class Opening:
         count = len(start.sources) + len(self._own_shards)
         digest = await self._trainer.restore(self._fetch if count else None, count)
         self._restoring, self._holdings.digests = False, None
+        self._holdings.room.downloaded = {}  # A load takes their memory over.
         self._holdings.live = carried if carried and carried.shards is None else None
         if self._holdings.live and not holds_it:  # Its copy may be of a path that the job has left.
             self._holdings.drop_copy()
         return digest
+
+    async def _download(self, index: int, shard: Shard, shards: Shards) -> Blob:
+        kept = self._holdings.room.downloaded
+        if shard in kept:  # A copy, as other workers may have mapped it.
+            data: Blob = bytes(kept[shard])
+        else:
+            data = await shards.download(shard, await self.relay.room_for(index, shard.size))
+        if not self._slices:  # No worker has room for all.
+            kept[shard] = data
+        return data
 
     async def _resume(self) -> int:
         """It tells `cotune check` of weights that the script has written since their step."""
@@ -165,6 +176,7 @@ class Opening:
     def interrupted(self) -> None:
         if self._restoring and not self._awaited:
             self._holdings.live = None
+            self._holdings.room.downloaded = {}
 
     async def copy(self, plan: Plan) -> None:
         """This rank's part of the state after the last step. The old copy goes first, for room."""

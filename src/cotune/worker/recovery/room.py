@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 import numpy as np
 
+from cotune.core.entries import Shard
 from cotune.core.pages import mapping
 from cotune.transport.segments import Segment
 
@@ -32,6 +33,8 @@ class Room:
         self._has_company = has_company
         # By shard, what has crossed the spine. A later generation need not fetch those bytes again.
         self.arrived: dict[int, memoryview] = {}
+        # Likewise, whole shards from the store.
+        self.downloaded: dict[Shard, bytes | memoryview] = {}
         self._free = np.empty(0, np.uint8)
 
     async def prepare(self, size: int) -> None:
@@ -51,4 +54,4 @@ class Room:
         return taken.data
 
     def clear(self) -> None:
-        self._free, self.arrived = np.empty(0, np.uint8), {}
+        self._free, self.arrived, self.downloaded = np.empty(0, np.uint8), {}, {}
