@@ -21,4 +21,4 @@ The checkpoint lacks that rank's generators, as it would an absent one's. So it 
 
 The explorer excuses such a stash for now, though no promise does. It still requires that no step is lost.
 
-**Tests.** The last of `tests/lab/explorer/test_owed_saves.py` and of `tests/pytorch/test_unfinished_ranks.py`, and the last two of `tests/pytorch/test_kept_steps.py`, whose streaming case is expected to fail.
+**Tests.** The third of `tests/lab/explorer/test_owed_saves.py`, the last of `tests/pytorch/test_unfinished_ranks.py`, and the last two of `tests/pytorch/test_kept_steps.py`, whose streaming case is expected to fail.

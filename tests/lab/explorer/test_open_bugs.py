@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from cotune.core.configuration import Setting
 from cotune.history.events import Regrouped, StepMeasured
-from rigs.explorer.cluster import Restless, Store
+from rigs.explorer.cluster import Restless, Store, Uplink
 from rigs.explorer.network import CONTROLLER
 from tests.lab.explorer.test_stories import calm, cut_off, finish, kill_all, no_trials  # noqa: F401
 from tests.lab.explorer.test_ways_out import unsaved, when
@@ -41,6 +41,9 @@ def test_a_worker_whose_link_is_down_for_most_of_each_second_is_set_aside():
 
 @fails("it ends its generation, and only a controller can begin the next")
 def test_a_job_that_must_stop_streaming_trains_on_though_its_leader_has_just_vanished(monkeypatch):
+    # A real link shows a silence only after some seconds.
+    is_heard = property(lambda link: link._leader is not None and not link.is_cut_off)
+    monkeypatch.setattr(Uplink, "connected", is_heard)
     world = unsaved(monkeypatch)
     summed = replace(Restless._choose(), setting=Setting(32, 1))
     world.at(3, monkeypatch.setattr, Restless, "_choose", lambda *_, **__: summed)

@@ -42,3 +42,13 @@ def test_a_save_does_without_ranks_that_evaluate_for_all_of_the_grace(busy):
     world.at(5, lambda: world.ranks[3].pre_empt())
     finish(world)
     assert_saved_for(world, world.workers[3])
+
+
+def test_a_lead_that_was_cut_off_waits_for_its_heirs_save(monkeypatch):
+    for seed in range(6):
+        world = unsaved(monkeypatch, steps=30, seed=seed)
+        cut_off(world, STORE, 3, 20)
+        pre_empt_all(world, 3)
+        cut_off(world, 0, 10, 6 + seed / 3)
+        finish(world)
+        assert_saved_for(world, world.workers[0])

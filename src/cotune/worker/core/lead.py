@@ -231,6 +231,13 @@ class Lead:
         is_capped = any(each.grant.ceiling < self._capacity for each in versions)
         return self._share / 2 if is_cut_off and is_capped else self._share
 
+    def knows_later(self, generation: int) -> bool:
+        """Whether another lead has begun one since."""
+        is_anothers = self._token not in self._tokens
+        return bool(
+            is_anothers and (it := self._entry) and it.configuration.generation > generation
+        )
+
     def superseded(self, after: int, launch: int) -> Reason | None:
         """Why workers that were last in generation `after` of `launch` must not go on."""
         entry, token = self._entry, self._token

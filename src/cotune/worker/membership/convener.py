@@ -159,6 +159,9 @@ class Convener:
         self._roster.note_cause(cause)
         has_step = any(it and it[1] for it in (*rendezvous.held, rendezvous.stashed))
         if rendezvous.saving and not (has_step or cause == "diverged"):
+            if self._roster.leaving and not is_saved and self._lead.knows_later(rendezvous.after):
+                self.rendezvous = None  # That one's lead may still be saving, and take these in.
+                return
             # A generation would only give up what others may hold.
             return self._shutdown.release(None)
         token = rendezvous.launch << TOKEN_BITS
