@@ -1,12 +1,14 @@
 """Buffers and frozen parameters are one worker's on all of them, or are refused by name."""
 
 import os
+import time
 
 import pytest
 import torch
 import torch.distributed as dist
 
 from cotune.torch import Job
+from cotune.torch.tensors import buffers
 from cotune.torch.tensors.buffers import ROOM_BYTES, Buffers
 from tests.pytorch import toys
 from tests.pytorch.launching import Launcher, agreed_port
@@ -95,6 +97,20 @@ def test_a_buffer_too_large_to_share_is_refused_before_any_update(differs, tmp_p
     refused = Launcher(tmp_path, "cotune").run(huge_buffer, differs)
     assert list(map(repr, refused)) == ["0.0", "0.0"]
     assert Launcher(tmp_path, "ddp").run(huge_buffer, differs) == [1, 1]
+
+
+def refused_late(differs):
+    def refuse(names, stock=buffers.refuse_differing):
+        time.sleep(2)
+        return stock(names)
+
+    buffers.refuse_differing = refuse
+    return huge_buffer(differs)
+
+
+def test_so_it_is_on_a_rank_that_has_begun_its_first_step_by_then(tmp_path):
+    refused = Launcher(tmp_path, "cotune").run(refused_late, "at first")
+    assert list(map(repr, refused)) == ["0.0", "0.0"]
 
 
 class Growing(torch.nn.Linear):

@@ -98,6 +98,8 @@ class Member:
         self._is_unsure = self._lacks_ranks = False
         self._departure: Departure | None = None
         self._has_trained, self._step_s = False, 0.0
+        # To its present lead. It then shares the fate of that lead's other newcomers.
+        self._came_new = True
         # A lead's own failure, for which this worker ends once another lead has saved its steps.
         self._inherited: Stop | None = None
         notice.on_change, notice.needs_step = self._on_notice, self._needs_step
@@ -170,7 +172,7 @@ class Member:
             elif self._standing.state == "hung":
                 await self._sit_out()
             self._doubting.set()
-            self._channel = await self._succession.reach()
+            self._channel, self._came_new = await self._succession.reach(), self._is_new
             ending = await self._follow(self._channel) if self._channel else self._give_up()
             self._liveness.stop()
         return ending
@@ -332,7 +334,7 @@ class Member:
             self._send(answer)
 
     def _is_for_others(self, stop: Stop) -> bool:
-        return (stop.is_fenced and not self._start) or (stop.is_newcomers and not self._is_new)
+        return (stop.is_fenced and not self._start) or (stop.is_newcomers and not self._came_new)
 
     @property
     def _is_whole(self) -> bool:
