@@ -18,6 +18,8 @@ A checkpoint now notes the variables that the script had set before its loop, an
 If one differs that is compared and is no counter of steps, the launch is refused before a step or a save, and the error gives a `register_variables` line.
 With that line the values are written back, from the same checkpoint. So a wrong guess costs one needless line, and never changes a variable. A scheduler's counts are written back unasked.
 
+A second model broke the first version: comparing a list with a NumPy number raised, and a long list of losses, a NumPy bool or a path was refused as too large. Only best weights that are kept in memory are refused so now.
+
 Still open: a variable that is first set inside the loop, which has a test that is expected to fail; and a checkpoint of 0.5.0, which noted none.
 
 Cost: such a script needs one more line to resume, even if it only prints its best loss. Each step reads the watched variables. The time was not measured.

@@ -12,8 +12,11 @@ A model found these, testing from outside.
 | A fitted `LambdaLR` of a bound method trained on at a negative rate, and a changed one was not refused | the recipe knew only functions, and no state dict holds a method's object | it knows methods too |
 | A late decay was refused when fitted | only a scheduler that had moved could be refitted | one with no step has no past to overrule, so the script's own stands |
 
-A checkpoint holds the last three rates, if the script wrote each and has read `own_steps`. After a resize it is first given the old count. If its rate then leaves the line through those,
-that one step takes the line's rate, and the count is converted. If the next rate is still off, the job is refused.
+A checkpoint holds the last three rates, if the script wrote each and has read `own_steps`. After a resize it is shown one of the two counts. If its rate then leaves the line through those,
+that one step takes the line's rate, and it is shown the other. If the next rate is still off, the job is refused.
+
+A second model broke the first version of this in three ways. The old count always came first, and lay past a fitted table's end; the smaller now does, given a sign of fitting.
+The second count had only to miss by half as much, so a warm restart passed for a fitted length; it must now meet the line too. And any scheduler in `shared`, or any object that held the optimizer, turned the check off.
 
 That proves nothing while the rate is level, or warms up: two scripts can be alike up to the resize, and differ after it. They are refused before any step, until they pass `fitted_schedule`.
 Refusing all of them would have stopped sound scripts of 0.5.0, so it takes a sign that some length may follow the batch: a fitted `max_steps`, or a call of `len` on a loader.

@@ -49,6 +49,7 @@ def train(kind, folder, resumes, names=(), skips=True, budget=True, breaks=False
     model, prepared, loader = accelerator.prepare(model, optimizer, DataLoader(torch.ones(4, 1)))
     least, lowest, stopper, losses = torch.tensor(np.inf), None, Stopper(), []
     books, found = {"run": SimpleNamespace(top=-np.inf)}, {}
+    is_best, best_path, mean, history = False, None, [], []
     steps, logged_at, total, best_weights = 0, time.time(), 0.0, None
     if kind == "in model":
         model.best = np.inf
@@ -82,6 +83,11 @@ def train(kind, folder, resumes, names=(), skips=True, budget=True, breaks=False
             saves = loss <= min(losses)
         if kind == "object":
             saves = stopper.improves(loss)
+        if kind == "odd types":
+            mean, is_best = np.mean([loss]), np.mean([loss]) < 2
+            best_path = folder / str(epoch) if is_best and mean < 9 else best_path
+            history += [loss] * 600
+            saves = len(history) > 0 and best_path
         if scheduler:
             scheduler.step(*[loss] * (kind == "plateau"))
         found[epoch] = saves, optimizer.param_groups[0]["lr"]
@@ -112,6 +118,8 @@ def relaunch_each(folder, habits):
             with pytest.raises(InputError, match=rf"register_variables\({str(names)[1:-1]}\)"):
                 train(kind, folder / kind, True, **habits)
         assert train(kind, folder / kind, True, names, **habits) == unbroken, kind
+    unbroken, names = train("odd types", folder / "odd", False, **habits), ["best_path", "mean"]
+    assert train("odd types", folder / "odd", True, names, **habits) == unbroken
     train("copy", folder / "copy", False, ["least"], **habits)
     with pytest.raises(InputError, match="best_weights is too large"):
         train("copy", folder / "copy", True, ["least"], **habits)

@@ -203,6 +203,8 @@ def test_a_function_is_fitted_though_the_checkpoint_does_not_know_it(tmp_path, m
 SHAPES = {
     "line": lambda share: 1 - share,
     "cosine": lambda share: 0.5 + 0.5 * math.cos(math.pi * min(share, 1)),
+    "root": lambda share: math.sqrt(1 - share),
+    "restarts": lambda share: 0.5 + 0.5 * math.cos(math.pi * (round(5 * share, 6) % 1)),
     "late decay": lambda share: min(1, 4 - 4 * share),
     "long warm-up": lambda share: min(2 * share, 2 - 2 * share),
 }
@@ -213,6 +215,7 @@ def by_hand(shape, batch, length, budget, folder, writes_last=False, stop=None, 
     model, loader = Line(), DataLoader(torch.ones(4 * ROWS), batch)
     optimizer, steps = torch.optim.SGD(model.parameters(), 1), 2 * len(loader)
     options |= {"epochs": 2} if budget == "epochs" else {"max_steps": steps}
+    options["shared"] = {"it": options.pop("beside")(optimizer)} if "beside" in options else {}
     job = Session(model, optimizer, Resumable(loader), resume=None if stop else folder, **options)
 
     def write(*_):
@@ -319,3 +322,28 @@ def test_a_method_is_refitted_as_a_function_is(client, was_known, tmp_path, monk
         launch("method", 4, client, 10, tmp_path)
     course = {at: 1 - at / 360 for at in range(40, 360, 8)}
     assert launch("method", 8, client, resume=tmp_path) == pytest.approx(course | {120: 1 / 3})
+
+
+def test_a_fitted_rate_is_not_asked_for_a_step_past_its_end(tmp_path):
+    by_hand("root", 4, None, "max_steps", tmp_path, stop=160)
+    assert by_hand("root", 8, None, "max_steps", tmp_path)[720] == pytest.approx(0.5)
+
+
+def test_a_warm_restart_is_not_taken_for_a_fitted_length(tmp_path):
+    by_hand("restarts", 4, 240, "epochs", tmp_path, stop=144)
+    with pytest.raises(InputError, match="fitted_schedule=False"):
+        by_hand("restarts", 8, 240, "epochs", tmp_path)
+
+
+class Holder(torch.nn.Module):
+    def __init__(self, optimizer):
+        super().__init__()
+        self.optimizer = optimizer
+
+
+@pytest.mark.parametrize("said", [None, True])
+@pytest.mark.parametrize("beside", [Holder, stock.ReduceLROnPlateau])
+def test_a_shared_object_does_not_hide_a_rate_by_hand(beside, said, tmp_path):
+    by_hand("line", 4, None, "max_steps", tmp_path, stop=80, beside=beside)
+    rates = by_hand("line", 8, None, "max_steps", tmp_path, beside=beside, fitted_schedule=said)
+    assert rates == course_of("line", 8)

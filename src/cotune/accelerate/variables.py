@@ -5,12 +5,13 @@ registered, and a scheduler's. journal/bugs/a-best-loss-started-again.md says wh
 """
 
 import ctypes
+import pathlib
 import sys
 from collections import Counter, deque
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import cache, reduce
-from itertools import product
+from itertools import islice, product
 from logging import Logger
 from types import FrameType
 from typing import Any
@@ -24,6 +25,8 @@ from torch.utils.data import DataLoader, Dataset, Sampler
 
 from cotune.core.errors import InputError
 from cotune.torch import Session, script_code
+from cotune.torch.checkpoint import snapshots
+from cotune.torch.checkpoint.functions import as_text
 from cotune.torch.generators import held_by
 from cotune.torch.holding import copied
 
@@ -33,7 +36,7 @@ Path = tuple[Any, ...]
 # How many attributes are followed, and how many numbers one variable may hold.
 _DEPTH, _NUMBERS = 4, 1000
 _JOBS_OWN = Tensor, Optimizer, DataLoader, Dataset, Sampler, Accelerator, Session, Logger
-_TOO_LARGE = "<too large>"
+_TOO_LARGE, _HAS_TENSORS, _PATH = "<too large>", "tensors", "<path>"
 _UNCHANGED = None, None, False
 
 
@@ -120,17 +123,19 @@ class Variables:
                         f"with another global batch, {_name(path[:-1])} must count the past steps "
                         "again, as it was not prepared: step it while accelerator.is_catching_up"
                     )
-            elif path in self._restored and not _is_too_large(value):
+            elif _is_too_large(value):
+                if _HAS_TENSORS in value and "best" in _name(path).lower():
+                    lost[_name(path)], decides = value, decides or bool(self.registered)
+            elif path in self._restored:
                 _write(path, value)
             # One with another first value is a clock, or was set on purpose.
-            elif _is_same(first, own_first) or _is_too_large(own_first):
+            elif _is_same(first, own_first):
                 lost[_name(path)] = value
-                matters = path in self._compared or (_is_too_large(value) and self.registered)
-                decides |= bool(matters and not counts)
+                decides |= path in self._compared and not counts
         return _refusal({it: lost[it] for it in sorted(lost)}) if decides else None
 
     def state_dict(self) -> dict[str, Any]:
-        noted = [[list(path), *its] for path, its in self._noted.items()]
+        noted = [[list(path), *its] for path, its in self._noted.items() if _is_storable(its)]
         return {"noted": noted, "batch": self._noted_batch}
 
     def load_state_dict(self, saved: Any, /) -> None:
@@ -141,7 +146,7 @@ class Variables:
 
 
 def _refusal(lost: dict[str, Any]) -> InputError:
-    if large := [name for name, it in lost.items() if _is_too_large(it) and "best" in name.lower()]:
+    if large := [name for name, it in lost.items() if _is_too_large(it)]:
         return InputError(
             f"the script's {min(large)} is too large for the checkpoint to hold, so this launch "
             "would end with another. Keep it in a file in place of that variable"
@@ -215,6 +220,8 @@ def _item(holder: Any, key: Any) -> Any:
 def _write(path: Path, value: object) -> None:
     if _is_too_large(value):
         return
+    if isinstance(value, dict) and _PATH in value:
+        value = pathlib.Path(value[_PATH])
     frame, names = _scopes()[path[0]]
     table = _table(reduce(_item, path[1:-1], names))
     if type(table.get(path[-1])) is type(value) is list:  # It may have other names.
@@ -232,10 +239,10 @@ def _name(path: Path) -> str:
 def _size(value: Any, depth: int = _DEPTH) -> int:
     """In numbers. Anything that is not plain counts as too many."""
     kind = type(value)
-    if kind in (int, float, bool, type(None)) or issubclass(kind, np.number):
+    if kind in (int, float, bool, type(None)) or issubclass(kind, np.number | np.bool_):
         return 1
-    if kind is str:
-        return 1 + len(value) // 8
+    if kind is str or (depth == _DEPTH and issubclass(kind, pathlib.Path)):
+        return 1 + len(str(value)) // 8
     if kind is Tensor and value.numel() == 1:
         return 1
     if kind in (list, tuple, dict) and depth and len(value) <= _NUMBERS:
@@ -248,7 +255,20 @@ def _kept(value: object) -> Any:
     """Of a large one, only enough to tell that it was replaced."""
     if type(value) in (int, float, bool, type(None)):
         return value
-    return copied(value) if _size(value) <= _NUMBERS else f"{_TOO_LARGE} {id(value)}"
+    if isinstance(value, pathlib.Path):
+        return {_PATH: str(value)}
+    if _size(value) <= _NUMBERS:
+        return copied(value)
+    parts = value.values() if isinstance(value, dict) else [value]
+    has_tensors = any(isinstance(it, Tensor | nn.Module | dict) for it in islice(parts, _NUMBERS))
+    return f"{_TOO_LARGE} {_HAS_TENSORS * has_tensors} {id(value)}"
+
+
+def _is_storable(noted: object) -> bool:
+    """Nothing that the script has not asked for may fail a save."""
+    with suppress(InputError, OverflowError, TypeError, ValueError):
+        return noted is _UNCHANGED or bool(snapshots.pack({"it": noted}))
+    return False
 
 
 def _is_too_large(kept: object) -> bool:
@@ -256,4 +276,6 @@ def _is_too_large(kept: object) -> bool:
 
 
 def _is_same(one: Any, other: Any) -> bool:
-    return bool(one == other or (one != one and other != other))
+    if type(one) is type(other) is list and len(one) != len(other):
+        return False
+    return one is other or as_text(one) == as_text(other)

@@ -110,7 +110,7 @@ class Learner(Generic[Batch]):
     _was_spoiled: bool = False
     _large_state: dict[str, int] = field(default_factory=dict)
     _budget: StepBudget = field(init=False)
-    _hand_rate: HandRate = field(init=False)
+    hand_rate: HandRate = field(init=False)
     replica: OptimizerReplica = field(init=False)
     # The step after which the generation began.
     _opened_at: int = 0
@@ -125,7 +125,7 @@ class Learner(Generic[Batch]):
             optimizer, self.state.optimizer_state, self.workers, self.state.slices.place
         )
         self.state.own[OWN_NAME] = self.replica
-        self.state.own["rate by hand"] = self._hand_rate = HandRate(self.updater.schedule)
+        self.state.own["rate by hand"] = self.hand_rate = HandRate(self.updater.schedule)
         weights = *self.gradients.parameters, *self.gradients.frozen
         self.loss_scale.has_fp16 = any(each.dtype == torch.float16 for each in weights)
         self._churn = Churn(self.gradients.parameters)
@@ -184,7 +184,7 @@ class Learner(Generic[Batch]):
             stays_reached = progress.target_claimed and progress.claimed_loss <= self._target
             progress.target_claimed = stays_reached
         progress.finished = stays_reached or self.goal.met(progress)
-        if self._hand_rate.is_new_batch and not progress.finished:
+        if self.hand_rate.is_new_batch and not progress.finished:
             self._require_known_count()
         if not (progress.finished or stream):
             self.state.average.show("latest")
@@ -209,16 +209,17 @@ class Learner(Generic[Batch]):
 
     def _require_known_count(self) -> None:
         """After a resize, `own_steps` counts the old batches unless something shows otherwise."""
-        progress, rates, by_hand = self.state.progress, self.updater.schedule, self._hand_rate
-        is_open = rates.is_fitted is None and progress.schedule_batch
-        if is_open and by_hand.can_tell(progress):
-            return
-        if is_open and progress.schedule_batch != rates.own_batch:
+        progress, rates, by_hand = self.state.progress, self.updater.schedule, self.hand_rate
+        if rates.is_fitted is None and progress.schedule_batch not in (0, rates.own_batch):
+            has_fitted = self._budget.counts_own_batches
             is_unseen = by_hand.is_written or self.state.doubts_function
-            if self._budget.counts_own_batches:
-                if is_unseen or (not rates.is_known and script_code.has_threshold("own_steps")):
-                    raise refuse_doubt()
-            elif is_unseen and script_code.measures_a_loader():
+            may_be_fitted = is_unseen and (has_fitted or script_code.measures_a_loader())
+            if by_hand.can_tell(progress):
+                if may_be_fitted:
+                    by_hand.expect_fitted(progress)
+                return
+            may_count = has_fitted and not rates.counts_steps(progress)
+            if may_be_fitted or (may_count and script_code.has_threshold("own_steps")):
                 raise refuse_doubt()
         by_hand.settle()
 
@@ -301,7 +302,7 @@ class Learner(Generic[Batch]):
         setting: Setting,
     ) -> Contribution:
         tally, offer = self.account(count, loss, micro_batches, samples)
-        self._hand_rate.before_update(self.state.progress)
+        self.hand_rate.before_update(self.state.progress)
         if setting.form and micro_batches:
             self._runs_short = runs_short(self.batches.next_samples, samples, micro_batches)
         compute_s = self.resizer.compute_s = time.perf_counter() - started
@@ -421,7 +422,7 @@ class Learner(Generic[Batch]):
             self.loss_scale.update(overflowed=bool(result.non_finite_ranks))
         accumulation = setting.accumulation * self.updater.share
         if result.applied or (self.counts_skipped and tally.micro_batches):
-            if self._hand_rate.conclude(progress):
+            if self.hand_rate.conclude(progress):
                 self._count_budget()
             self.updater.count(progress, tally, accumulation)
         if result.applied:

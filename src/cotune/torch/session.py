@@ -194,7 +194,7 @@ class Session(Generic[Batch]):
     def own_steps(self) -> int:
         """The updates that your own batch would have made so far. Set your rate by this."""
         self.rates.is_followed = self.rates.count_was_read = True
-        return self.progress.own_steps
+        return self._learner.hand_rate.own_steps(self.progress)
 
     @contextmanager
     def running(self) -> Iterator[None]:

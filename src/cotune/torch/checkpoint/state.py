@@ -321,7 +321,7 @@ class TrainingState:
                 return True
             unknown = (name for name in moving if self._recipe.lacks_functions(recipe, name))
             pairs = ((scripts.named[name], states[name]) for name in unknown)
-            return other_batch and not scripts.has_unknown and self._show_a_refit(pairs)
+            return other_batch and self._show_a_refit(() if scripts.has_unknown else pairs)
         # They get their saved lengths back, and go on counting the old batches.
         self._recipe.admit(recipe, other_batch, whole)
         return False

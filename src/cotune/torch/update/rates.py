@@ -82,22 +82,17 @@ class Rates:
         """Before an update: its rate may come from a count that the job does not keep."""
         return not self.is_followed and self._used not in ((), self.present)
 
-    @property
-    def is_known(self) -> bool:
-        """The job has been given some schedule."""
-        return any((self.scheduler, self.lr, self.scripts.named, self.scripts.has_unknown))
+    def counts_steps(self, passed: Passed) -> bool:
+        """Some schedule that the job knows of does."""
+        return bool(
+            self.scheduler
+            or self.lr
+            or self.scripts.counts(passed)
+            or self.scripts.take_turns(passed)
+        )
 
     @property
-    def may_be_by_hand(self) -> bool:
-        return self.count_was_read and not self.is_known
-
-    @property
-    def is_by_hand(self) -> bool:
-        """Before an update."""
-        return self.may_be_by_hand and self._is_rewritten
-
-    @property
-    def _is_rewritten(self) -> bool:
+    def is_rewritten(self) -> bool:
         return any(
             group["lr"] is not left or float(left) != value
             for group, (left, value) in zip(self._groups, self._left, strict=False)
