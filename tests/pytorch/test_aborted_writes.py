@@ -28,14 +28,22 @@ class Pair(nn.Module):
         return (self.query - self.key).square().sum()
 
 
+class Shrinking(Pair):
+    """Its forward pass also writes to the trained weight, as EDM2's does."""
+
+    def forward(self):
+        self.query.data.mul_(0.9)
+        return super().forward()
+
+
 def preempt(step):
     os.kill(os.getpid(), signal.SIGTERM)
     while not step.is_aborted:
         time.sleep(0.01)
 
 
-def in_a_session(stop):
-    model = Pair()
+def in_a_session(stop, kind=Pair):
+    model = kind()
     session = Session(model, torch.optim.SGD([model.query], 0.1), max_steps=8)
     for step in session.steps():
         for _ in step:
@@ -45,6 +53,19 @@ def in_a_session(stop):
                 preempt(step)
         step.commit()
     return weights(model)
+
+
+def to_a_trained_weight(stop):
+    return in_a_session(stop, Shrinking)
+
+
+def first_in_that_step(stop):
+    class Late(Pair):
+        def forward(self):
+            self.query.data.mul_(0.9 if self.query[0] < 0.35 else 1)
+            return self.query.square().sum()
+
+    return in_a_session(stop, Late)
 
 
 def under_accelerate(stop):
@@ -95,6 +116,10 @@ _OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume o
     "script",
     [
         in_a_session,
+        to_a_trained_weight,
+        pytest.param(
+            first_in_that_step, marks=pytest.mark.xfail(strict=True, reason="it has no copy")
+        ),
         under_accelerate,
         evaluating,
         pytest.param(drawing_in_the_evaluation, marks=_OPEN),

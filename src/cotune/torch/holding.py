@@ -205,12 +205,14 @@ class Holding:
         self.hold(now := Copies(states, self._as_they_are(weights), options))
         self._undo, self._has_begun = now, True
 
-    def begin_passes(self) -> None:
+    def begin_passes(self, writes_trained: bool) -> None:
         """Where no trainer has begun the step. A forward pass may move a frozen teacher."""
         self._holds()
-        if self.untrained.weights and not self._undo.options:
+        if (self.untrained.weights or writes_trained) and not self._undo.options:
             self._look()
-            self.hold(now := Copies(weights=_copies(self.untrained.weights * self.untrained.moves)))
+            moving = self.untrained.weights * self.untrained.moves
+            moving += self._learner.gradients.parameters * writes_trained
+            self.hold(now := Copies(weights=_copies(moving)))
             options = copied(swap_options(self._optimizer))
             self._undo, self._has_begun = replace(now, options=options), True
 

@@ -194,7 +194,8 @@ class Tuned(Engine):
         return self._script.is_in_job
 
     def begin(self, setting: Setting) -> None:
-        self._holding.begin_passes()
+        # A streaming pod, or a trainer, takes its own writes back.
+        self._holding.begin_passes(self._script_writes and not (setting.streams or self._peers))
         self._trainer.is_in_step = True
         self._reach(Phase.COMPUTING)
         if setting.streams:
