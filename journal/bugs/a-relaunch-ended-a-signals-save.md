@@ -12,4 +12,4 @@ In seed 8277 a lead that had been cut off left early too, as it could not save a
 
 **Cost.** While the store is away, a relaunch beside a live worker waits for the rest of that one's grace. It was not measured.
 
-**Tests.** The first two and the last of `tests/lab/explorer/test_owed_saves.py`.
+**Tests.** The first two and the fourth of `tests/lab/explorer/test_owed_saves.py`.

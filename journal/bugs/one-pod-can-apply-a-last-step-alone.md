@@ -24,3 +24,6 @@ Simulation shows that too. A fourth way was built for it: a worker that has lost
 It stopped none of the late steps, as the pod that was cut off had the lead, and it dropped steps that the others could have kept when a lead hung up. A late step leaves no more trace in the job than one that was applied just before the cut.
 
 Jobs with `state`, to which such a step can cost far more, [now wait for each other](pods-can-stash-different-steps.md). For the rest, a round trip in every step would cost more than the one step that it saves.
+
+The audit's seed 6202 met it twice under resets of 1.3 and 4.3 s, as a reset drops a worker sooner than silence does. That wait was not lengthened, since a killed process can reset its channel too.
+`test_a_firewall_that_rejects_for_two_seconds_costs_no_worker` is expected to fail.

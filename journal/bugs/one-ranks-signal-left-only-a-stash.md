@@ -16,6 +16,7 @@ The second also [struck a signalled rank](a-returning-handler-undid-a-settling.m
 The checkpoint lacks that rank's generators, as it would an absent one's. So it stashes them if it gets a signal before its next step.
 
 **What is left.** Only a script's thread can settle a streaming pod, or read a slice or `state`.
+A trainer's rank is waited for too. The first version left one out whose hook was in native code, and a model found that the relaunch then never called that hook again.
 
 **Cost.** An evaluation that ends in the second half of the grace used to be waited for. If its rank is then killed before its next step, it now draws new random numbers.
 

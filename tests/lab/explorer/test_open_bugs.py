@@ -72,3 +72,14 @@ def test_a_restore_ends_though_faults_come_faster_than_one_shard(monkeypatch):
     finish(world)
     if not any(10 < each.at < 60 for each in world.of(StepMeasured)):
         pytest.fail("each download began anew")
+
+
+@fails("a reset counts as a hang-up, after which a worker gets only a second")
+def test_a_firewall_that_rejects_for_two_seconds_costs_no_worker():
+    world = calm(steps=40)
+    for blocks in world.between({0, 1}, {2, 3}), world.between({2, 3}, {0, 1}):
+        world.at(5, world.network.cut, blocks, True)
+        world.at(7, world.network.heal, blocks)
+    finish(world)
+    if any(each.absent for each in world.of(Regrouped)):
+        pytest.fail("live workers were dropped")

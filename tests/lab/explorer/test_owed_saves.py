@@ -1,10 +1,12 @@
 """A signal's step reaches the store, and not only a stash."""
 
 import pytest
+from msgspec.structs import replace
 
 from cotune.history.events import CheckpointAcknowledged
 from rigs.explorer.network import STORE
 from rigs.explorer.schedule import Faults
+from rigs.toy import toy_spec
 from tests.lab.explorer.test_losses import pre_empt_all
 from tests.lab.explorer.test_stories import cut_off, entered, finish, no_trials  # noqa: F401
 from tests.lab.explorer.test_ways_out import given_up, unsaved
@@ -52,3 +54,15 @@ def test_a_lead_that_was_cut_off_waits_for_its_heirs_save(monkeypatch):
         cut_off(world, 0, 10, 6 + seed / 3)
         finish(world)
         assert_saved_for(world, world.workers[0])
+
+
+def test_a_trainers_rank_is_waited_for_as_it_may_be_in_a_hook(monkeypatch):
+    def hosted(**options):
+        return replace(toy_spec(**options), even_shares=True)
+
+    monkeypatch.setattr("rigs.explorer.world.toy_spec", hosted)
+    world = unsaved(steps=40)
+    world.at(3, world.evaluations.update, {0: 22})
+    world.at(5, lambda: world.ranks[3].pre_empt())
+    finish(world)
+    assert 25 < world.of(CheckpointAcknowledged)[0].at <= world.workers[3].ended_at

@@ -58,4 +58,6 @@ class Haste:
             return False
         holds_it = live.position == carried.position and not any(start.sources)
         is_needed = live.apart or carried.apart or context.has_rank_state or context.slices
+        # Only its script can tell which of a trainer's hooks a relaunch must call again.
+        is_needed = is_needed or context.spec.even_shares
         return holds_it and not is_needed
