@@ -18,5 +18,6 @@ Not chosen for the joiner: to ask for a generation, and then again without it. E
 Cost: a newcomer to a full link waits for a few intervals of cuts, and under a cap a joiner from a new pod waits for one more answer. Neither was measured.
 The reports of a job that books nothing are under no cap. Three messages gain a field. With a lead or a leader of 0.5.0, a join goes as it did.
 A lead that had just taken over took a waiting joiner into its first generation. It now leaves out those of new pods, and asks about them once the job trains. A first fix went by the lead's own last generation, which a replaced rank 0 has not; its test passed without it.
+Still open (rates3/2): if every regular rank is a new process, nobody knows that the job has run, and the joiner is in the first generation. To leave it out there would start every launch, capped or not, short of workers.
 
 Tests: tests/controller/core/test_arrivals.py, tests/worker/test_extras.py, tests/lab/explorer/test_waiting_extras.py.

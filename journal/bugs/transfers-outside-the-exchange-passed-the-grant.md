@@ -1,6 +1,6 @@
 # Transfers outside the exchange passed the grant
 
-Ids: grants/9, grants/18, K30, later K11. State: fixed, but for a cap that is lowered below its running jobs' control traffic.
+Ids: grants/9, grants/18, K30, later K11. State: fixed, but for grants that are smaller than a job's control traffic.
 
 Models found these, by the kernel's counts. Under 6% loss an upload ran at 1.058 of its ceiling. After an outage of 4 s, a state for a replacement left at 1.46. A restart's download opened with a burst.
 
@@ -12,9 +12,6 @@ Other workers have no pacer, so their gateways leave 1 kB/s of the ceiling for e
 
 The limit: none of these messages waits. A late ping gets a live worker dropped, a save for a signal would queue behind reports, and a launch's first roll call is how it gets a grant. So they pass a ceiling of under twice the allowance, of which only half is set aside. So does a single burst that is worth more than an interval of the grant, such as a large job's roll call or the backlog for a new leader; a pacer carries at most an interval's debt.
 
-So no grant is now that small. A job's spec gives its rate for each worker, and its least ceiling is four times the allowance, as a job that loses its controller halves it. A cap is split equally above those. A job that would not fit waits, and one that could never fit is refused.
-A running job is not stopped when its cap is lowered, as it must be able to save. Replayed jobs, and those of 0.5.0, name no rate.
+A least ceiling for each job was built (41c5bd5c), and undone. Jobs for which a cap had no such room waited. A model that tested it found that it cut a job of 0.5.0, which names no least, to 3.2 B/s, and hung it. A waiting job can also take the place of one that has only lost its lead, and still pings while it waits. Those hangs are worse than a few kB/s over a tiny cap.
 
-That costs availability: a cap of 1 Mb/s holds seven jobs of one worker a pod, and forty jobs of 128 a pod need 168 Mb/s.
-
-Tests: tests/controller/core/test_least_ceilings.py, four of which failed before; `test_an_upload_pays_for_what_the_kernel_sends_again`, `test_a_state_that_is_not_acknowledged_does_not_pile_up_in_the_givers_sockets`, `test_on_a_small_grant_nothing_is_asked_for_before_it_is_paid`, `test_the_reports_of_a_job_that_sends_nothing_else_are_paid_for`, `test_roll_calls_count_against_the_grant`, and tests/worker/test_send_rate.py.
+Tests: `test_an_upload_pays_for_what_the_kernel_sends_again`, `test_a_state_that_is_not_acknowledged_does_not_pile_up_in_the_givers_sockets`, `test_on_a_small_grant_nothing_is_asked_for_before_it_is_paid`, `test_the_reports_of_a_job_that_sends_nothing_else_are_paid_for`, `test_roll_calls_count_against_the_grant`, and tests/worker/test_send_rate.py.

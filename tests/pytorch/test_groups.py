@@ -161,6 +161,19 @@ def test_pods_that_send_to_one_share_its_ceiling(tmp_path):
     assert paid == [[0, 0], [2, 2], [2, 2]]
 
 
+def paid_for_a_small_gather():
+    dist.init_process_group("gloo")
+    groups.seal_groups(Ticket(job="job", key=b"shared"))
+    groups.MESSAGE_BYTES = 0
+    paid, rank = following(pods=(0, 1, 2), gateways=(0, 1, 2)), dist.get_rank()
+    dist.gather(row := own(900), None if rank else [own(900) for _ in range(3)])
+    return round(sum(paid) / row.nbytes)
+
+
+def test_so_they_do_if_each_sends_little(tmp_path):
+    assert Launcher(tmp_path, "cotune", WORKERS).run(paid_for_a_small_gather) == [0, 2, 2]
+
+
 def without_a_gateway():
     dist.init_process_group("gloo")
     groups.seal_groups(Ticket(job="job", key=b"shared"))

@@ -98,8 +98,6 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     opens_as_written: bool = False
     # To store nodes, which can then cap an upload that has to leave it. Workers of 0.5.0 do not.
     names_its_pod: bool = False
-    # The bytes a second that each worker may send without waiting for the grant.
-    control_rate: float = 0.0
     # Each `Doubt` that it has raised; and all that its owner's options do not overrule.
     doubts: tuple[str, ...] = ()
     heeded: tuple[str, ...] = ()
@@ -128,11 +126,6 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         """The fewest that it may stream for good, if harm costs it only time; else infinity."""
         streamed = (each.bits for each in self.harmless if each.streams)
         return inf if self.finite or not self.iid_data else min(streamed, default=inf)
-
-    @property
-    def least_ceiling(self) -> float:
-        """A dropped gateway counts as four workers. Data needs half, even of a halved ceiling."""
-        return 4 * self.control_rate * (max(self.pod_sizes.values(), default=0) + 3)
 
     @property
     def options_to_stream(self) -> Options:

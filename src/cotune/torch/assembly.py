@@ -39,7 +39,6 @@ from cotune.torch.update.optimizers import (
 from cotune.torch.update.several import GroupOptions, members
 from cotune.torch.update.updater import Updater
 from cotune.worker.core.outliers import OutlierCheck
-from cotune.worker.core.send_rate import CONTROL_PER_RANK
 
 _log = logging.getLogger(__name__)
 
@@ -137,7 +136,6 @@ def make_spec(
         default=limits.default,
         finite=is_finite,
         names_its_pod=True,
-        control_rate=CONTROL_PER_RANK,
         length=limits.length(*budget, learner.batches.per_epoch),
         gradient_bytes=gradients.local.nbytes * gradients.pod_shards,
         even_shares=bool(pod),

@@ -280,7 +280,8 @@ class _Sealed:
         told = torch.tensor([[0] * self._size, [self._crossing([each]) for each in sends]])
         told[0, self._rank] = told[1].sum()
         self._stock("allreduce", [told]).wait()
-        if (crossing := int(told[0, self._near].sum())) > _SMALL_BYTES:
+        has_gateways = self._size == dist.get_world_size()
+        if (crossing := int(told[0, self._near].sum())) > (0 if has_gateways else _SMALL_BYTES):
             crossing = max(crossing, self._most_entering(enumerate(told[1].tolist())))
         self._exchange(outputs, inputs, crossing, math.inf)
 

@@ -72,3 +72,8 @@ def test_a_job_whose_uploads_no_store_node_could_cap_keeps_its_share(is_new, due
     jobs = world.start("wide"), world.submit("narrow", pod_sizes={0: 2}, **told)
     run(world, 6)
     assert ceilings(*jobs) == due
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/older-jobs-and-tickets-passed-a-cap.md")
+def test_it_books_the_links_of_the_other_pods_store_nodes_too():
+    assert FleetSpec((), store_node_pods=(0, 0, 1, 1)).links_used([0], False) == {0, 1}

@@ -24,3 +24,13 @@ def test_a_new_lead_takes_it_in_only_once_there_is_room(monkeypatch, room_at):
     finish(world)
     assert (3 in {each.rank for each in early}) == (not room_at)
     assert 3 in {each.rank for each in world.of(GenerationEntered)}
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/caps-were-booked-for-the-wrong-jobs.md")
+def test_nor_does_a_group_of_new_processes_take_it_in_before(monkeypatch):
+    world = unsaved(steps=60)
+    world.pods, world.extras = (0, 0, 0, 1), 1
+    monkeypatch.setattr(Links, "room_for", lambda *_: frozenset())
+    world.at(0, world.start, 3)
+    finish(world)
+    assert 3 not in {each.rank for each in world.of(GenerationEntered)}

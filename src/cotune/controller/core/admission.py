@@ -45,7 +45,7 @@ def spec_fault(job: str, spec: JobSpec, pods: Container[int]) -> str | None:
     sizes = (spec.gradient_bytes, spec.weight, *(bits for _, bits in spec.wire_bits))
     if not all(0 < size < inf for size in sizes):
         return "a job's gradient size, weight and bits must be above zero"
-    costs = [spec.cores - 1, spec.control_rate, *(it for its in spec.costs for it in astuple(its))]
+    costs = [spec.cores - 1, *(amount for cost in spec.costs for amount in astuple(cost))]
     if len(spec.costs) > _MAX_RUNGS or not all(0 <= amount < _MAX_COUNT for amount in costs):
         return "a job's cores, or the costs of its rungs, are out of range"
     if fault := weight_fault(spec.weight):

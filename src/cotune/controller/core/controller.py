@@ -425,9 +425,6 @@ class Controller:
         if repeated or self.is_emptying(job.name) or (absence and self._is_unsurveyed(job)):
             return None
         fault = spec_fault(job.name, request.spec, self.links.specs) or absence
-        # One whose cap has been lowered under it must still be able to save.
-        if not (request.holds or request.live):
-            fault = fault or self.links.refusal(request.spec)
         if not job.live and len(self.jobs) > MAX_LIVE_JOBS + WHOLE_ENDED_JOBS:
             fault = f"the cluster already has {MAX_LIVE_JOBS} jobs"
         if fault:

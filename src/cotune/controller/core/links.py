@@ -1,6 +1,5 @@
 """What no policy may overrule in a grant: the links' caps, and their monitors."""
 
-from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from math import inf, isfinite
@@ -32,21 +31,14 @@ class _Use:
     total: float = 0.0
     # The part of that which no cut can reach.
     stranded: dict[Job, float] = field(default_factory=dict)
-    # Those that are due a share of the rest, with their least; and those that have yet to get it.
-    sharing: dict[Job, float] = field(default_factory=dict)
+    # Those that are due a share of the rest; and of them, those that have yet to get it.
+    sharing: dict[Job, None] = field(default_factory=dict)
     waiting: set[Job] = field(default_factory=set)
-    # How many have each least ceiling.
-    leasts: Counter[float] = field(default_factory=Counter)
-
-    @property
-    def needed(self) -> float:
-        return sum(least * jobs for least, jobs in self.leasts.items())
 
     def forget(self, job: Job) -> None:
         self.total -= self.booked.pop(job, 0.0)
         self.stranded.pop(job, None)
-        if job in self.sharing:
-            self.leasts[self.sharing.pop(job)] -= 1
+        self.sharing.pop(job, None)
         self.waiting.discard(job)
 
 
@@ -65,28 +57,22 @@ class Links:
 
     def recount(self, jobs: Iterable[Job]) -> None:
         self._use = {pod: _Use() for pod in self.caps}
-        for job in sorted(jobs, key=lambda it: not it.holds_share) if self.caps else ():
+        for job in jobs if self.caps else ():
             self.count(job)
 
     def count(self, job: Job) -> None:
         """Call whenever a job may have come to hold more. What it gives up can wait a recount."""
         asked = self._links_used(job.request.spec) if job.request else self._wanted(job)
-        held, spec = self._held(job), job.request.spec if job.request else job.latest.spec
-        least = spec.least_ceiling if spec else 0.0
-        for use in self._use.values():
-            use.forget(job)
-        new = (asked - held) & self.caps.keys()
-        if least and any(self._use[pod].needed + least > self.caps[pod] for pod in new):
-            asked = asked & held  # No cut could make room for it, so none is made.
+        held = self._held(job)
         for pod, use in self._use.items():
+            use.forget(job)
             if booked := self.booked(job, pod):
                 use.booked[job] = booked
                 use.total += booked
             if stranded := self.stranded(job, pod):
                 use.stranded[job] = stranded
             if pod in held or pod in asked:
-                use.sharing[job] = least
-                use.leasts[least] += 1
+                use.sharing[job] = None
             if pod in asked or (pod in held and _is_short(job)):
                 use.waiting.add(job)
 
@@ -114,13 +100,6 @@ class Links:
         """The ceiling at which only its links hold a job, so it need leave no half to others."""
         return inf if self._capped(spec) else self.capacity(spec)
 
-    def refusal(self, spec: JobSpec) -> str | None:
-        for pod in sorted(self._capped(spec)):
-            if self.caps[pod] < spec.least_ceiling:
-                need = f"{spec.least_ceiling / 125:.0f} kb/s for its pings and roll calls"
-                return f"it needs a grant of {need}, which is over the fleet_cap of pod {pod}"
-        return None
-
     def is_stale(self, now: float, pod: int) -> bool:
         return now - self.sampled_at.get(pod, now) > self.stale_after_s
 
@@ -129,7 +108,6 @@ class Links:
         stranded = self._most_stranded(job, spec)
         limit = min([self.capacity(spec), *(self.caps[pod] for pod in self._capped(spec))])
         least = max(LOWEST_CEILING * limit, self._level_with_silent(job, spec))
-        least = max(least, min(spec.least_ceiling, limit))
         if isfinite(least) and not grant.ceiling >= least:
             grant = replace(grant, ceiling=least)
         held = job.newest.grant.ceiling if job.newest else 0.0
@@ -154,7 +132,7 @@ class Links:
             free = self.caps[pod] - (use.total - use.booked.get(job, 0.0)) - self.stranded(job, pod)
             # What is freed for a job that waits must not be taken by another.
             if use.waiting and not (job.request or job in use.waiting):
-                free = min(free, self._share(pod, spec.least_ceiling))
+                free = min(free, self._share(pod))
             room = min(room, free + self.stranded(job, pod))
         return room
 
@@ -188,24 +166,17 @@ class Links:
         """Whether a generation may begin under this grant, which `bounded` may have lowered."""
         if self._stays(job, spec) or not self._capped(spec):
             return True
-        if spec.least_ceiling and any(
-            job not in self._use[it].sharing for it in self._capped(spec)
-        ):
-            return False
         asked = job.opening.grant.ceiling if job.opening else grant.ceiling
         if job.pending:  # It can be no higher than that.
             asked = min(asked, job.pending.grant.ceiling)
         stranded = self._most_stranded(job, spec)
-        enough = stranded + _STARTING_ROOM * min(fair := self._fair(spec), asked)
-        enough = max(enough, min(spec.least_ceiling, fair))
+        enough = stranded + _STARTING_ROOM * min(self._fair(spec), asked)
         return grant.ceiling > stranded and self._fits(max(grant.ceiling, enough), job, spec)
 
     def room_for(self, job: Job) -> frozenset[int] | None:
         """As in `Update`."""
         for pod in self._wanted(job):
-            use = self._use[pod]
-            enough = max(_STARTING_ROOM * self._share(pod, 0.0), use.sharing.get(job, inf))
-            if self.caps[pod] - use.total < enough * (1 - _ROUNDING):
+            if self.caps[pod] - self._use[pod].total < _STARTING_ROOM * self._share(pod):
                 return frozenset()
         return job.joining if self.caps else None
 
@@ -229,9 +200,9 @@ class Links:
         for pod, use in self._use.items():
             is_awaited = any(job.opening or not job.request for job in use.waiting)
             if is_awaited or self._is_passed(pod):
-                shares = {least: self._share(pod, least) for least in use.leasts}
-                for job, least in use.sharing.items():
-                    fair = shares[least] + self.stranded(job, pod)
+                share = self._share(pod)
+                for job in use.sharing:
+                    fair = share + self.stranded(job, pod)
                     is_over = job.changeable and job.granted > fair * (1 + _ROUNDING)
                     if is_over and pod not in self._wanted(job):
                         cuts[job] = min(fair, cuts.get(job, inf))
@@ -288,20 +259,13 @@ class Links:
 
     def _fair(self, spec: JobSpec) -> float:
         """An equal share of what no silent launch holds of each cap."""
-        return min((self._share(it, spec.least_ceiling) for it in self._capped(spec)), default=inf)
+        return min(map(self._share, self._capped(spec)), default=inf)
 
-    def _share(self, pod: int, least: float) -> float:
-        """Equal for all, but for those whose `least` is more, if the cap can hold that."""
+    def _share(self, pod: int) -> float:
         cap, use = self.caps[pod], self._use[pod]
         left = cap - sum(use.stranded.values())
         # No cut can keep a cap that was set below what is stranded, so none starves a job for it.
-        left, jobs = left if left > cap * _ROUNDING else cap, len(use.sharing)
-        if use.needed > left:
-            return left / jobs
-        for need, count in sorted(use.leasts.items(), reverse=True):
-            if need * jobs > left:
-                left, jobs = left - need * count, jobs - count
-        return max(least, left / max(1, jobs))
+        return (left if left > cap * _ROUNDING else cap) / max(1, len(use.sharing))
 
 
 def _is_short(job: Job) -> bool:
