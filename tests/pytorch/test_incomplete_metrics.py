@@ -1,19 +1,24 @@
 """After a relaunch, an epoch's figure under Lightning is the stock trainer's, or NaN."""
 
 import math
+import os
+import signal
+import time
 
 import lightning.pytorch as pl
 import pytest
 import torch
 from lightning.pytorch.callbacks import EarlyStopping
 from torch.optim.lr_scheduler import ReduceLROnPlateau
-from torchmetrics import MeanMetric
+from torchmetrics import MeanMetric, SumMetric
 from torchmetrics.classification import BinaryAUROC
 
 from cotune.lightning import Trainer
 from tests.pytorch import hosting
+from tests.pytorch.killing import on_cluster
 from tests.pytorch.test_holding import fit, fit_twice, leave
-from tests.pytorch.test_lightning_like_stock import Module
+from tests.pytorch.test_lightning_like_stock import QUIET, Module
+from tests.pytorch.toys import points
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
@@ -94,3 +99,53 @@ def test_sums_of_an_epoch_that_another_rank_has_ended_count_in_no_other(tmp_path
     monkeypatch.setenv("COTUNE_RESUME", str(tmp_path / "export"))
     fit(Trainer, module := Counting())
     assert module.seen == pytest.approx([1, math.nan, 2, 2], nan_ok=True)
+
+
+class Summing(Module):
+    def __init__(self, fault):
+        super().__init__()
+        self.fault, self.by_hand, self.seen = fault, SumMetric(), []
+
+    def training_step(self, batch, batch_idx):
+        self.by_hand.update(rows := float(len(batch[0])))
+        summed = {"on_step": False, "on_epoch": True, "reduce_fx": "sum", "sync_dist": True}
+        self.log("rows", rows, **summed)
+        self.log("own", rows, on_step=False, on_epoch=True)
+        if self.fault and self.global_step == 6:
+            self.trainer.strategy.barrier()
+            if self.global_rank == self.trainer.world_size - 1:
+                signal.raise_signal(self.fault)
+            while not self.trainer.job.step.is_aborted:
+                time.sleep(0.01)
+        return super().training_step(batch, batch_idx)
+
+    def on_train_epoch_end(self):
+        logged = self.trainer.callback_metrics
+        self.seen += float(logged["rows"]), float(self.by_hand.compute()), float(logged["own"])
+        self.by_hand.reset()
+
+
+def summed(fault):
+    os.environ["LOCAL_WORLD_SIZE"] = workers = os.environ["WORLD_SIZE"]
+    options = {"devices": int(workers), "strategy": "ddp", "max_epochs": 2}
+    options |= {"accumulate_grad_batches": 2 // int(workers)}
+    options["callbacks"] = [EarlyStopping("rows", check_on_train_epoch_end=True)]
+    Trainer(**QUIET | options).fit(module := Summing(fault), points(64))
+    return module.seen
+
+
+@pytest.mark.parametrize(
+    ("fault", "before", "after", "rows"),
+    [
+        (signal.SIGKILL, 2, 2, math.nan),
+        (signal.SIGTERM, 2, 1, math.nan),
+        (signal.SIGTERM, 1, 2, 64),
+    ],
+)
+def test_no_rank_counts_anothers_sums(issue_ticket, tmp_path, fault, before, after, rows):
+    launcher = on_cluster(issue_ticket, tmp_path, before)
+    for worker in [launcher.start(n, hosting.as_torchrun, summed, fault) for n in range(before)]:
+        worker.process.join()
+    launcher.workers = launcher.environment["WORLD_SIZE"] = after
+    for seen in launcher.run(hosting.as_torchrun, summed, None):
+        assert seen == pytest.approx([rows, rows, 4, 64, 64, 4], nan_ok=True)

@@ -15,7 +15,9 @@ from torch.utils.data import DataLoader, DistributedSampler, IterableDataset, Sa
 
 from cotune.core.errors import InputError
 from cotune.lightning import Trainer
+from rigs.table.recipe import Kept
 from tests.pytorch import hosting
+from tests.pytorch.killing import on_cluster
 from tests.pytorch.test_holding import leave
 from tests.pytorch.test_lightning_like_stock import QUIET, Module
 from tests.pytorch.test_transformers import build
@@ -466,3 +468,22 @@ def test_a_second_scheduler_keeps_its_course_at_another_batch(twice, first):
     stock = fit(Two(fitted), DataLoader(ROWS, 4), kind=pl.Trainer).ends
     ours = twice(lambda it: fit(Two(fitted), DataLoader(ROWS, 4 if it else 2), it)).ends
     assert [ours[epoch].expected for epoch in (1, 2)] == [stock[1], stock[2]]
+
+
+def stopped_in_mid_epoch(folder):
+    class Hears(transformers.TrainerCallback):
+        def on_epoch_end(self, args, state, *_, **__):
+            ends.steps = [*ends.steps, state.global_step]
+
+    often = {"eval_steps": 2, "save_strategy": "steps", "save_steps": 2, "max_steps": 12}
+    trainer, _ = build(folder, metric_for_best_model="loss", **often)
+    trainer._job_options["shared"] = {"ends": (ends := Kept(steps=[]))}
+    trainer.add_callback(transformers.EarlyStoppingCallback(2, 9.0))
+    trainer.add_callback(Hears())
+    trainer.train()
+    return ends.steps
+
+
+def test_a_relaunch_after_an_early_stop_ends_the_open_epoch(issue_ticket, tmp_path):
+    launcher = on_cluster(issue_ticket, tmp_path, 1)
+    assert [launcher.run(stopped_in_mid_epoch, tmp_path) for _ in range(2)] == [[[6]]] * 2

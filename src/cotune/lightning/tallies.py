@@ -12,7 +12,7 @@ from itertools import accumulate
 from typing import Any
 
 from lightning.pytorch.trainer.connectors.logger_connector import result
-from torch import Tensor
+from torch import Tensor, is_tensor
 from torchmetrics import Metric
 
 from cotune.core.errors import InputError
@@ -35,6 +35,8 @@ class Tallies:
         self._metrics: dict[str, Metric] = {}
         self._restored: set[str] = set()
         self._has_begun = False
+        # The open epoch's logged figures lack some rank's sums.
+        self._lacks_a_rank = False
 
     @contextmanager
     def running(self) -> Iterator[None]:
@@ -48,6 +50,9 @@ class Tallies:
                 here = is_incomplete(metric._update_count)
                 if self._trainer.strategy.reduce_boolean_decision(here, all=False):
                     mark_incomplete(metric)
+            self._lacks_a_rank = self._trainer.strategy.reduce_boolean_decision(
+                self._lacks_a_rank, all=False
+            )
 
         results, replaced = self._results, {}
         stock_log, stock_update = results.log, results.update_metrics
@@ -67,8 +72,9 @@ class Tallies:
 
         def end_epoch() -> None:
             has_gap = any(is_incomplete(each._update_count) for each in self._metrics.values())
-            with unmonitored(self._trainer) if has_gap else nullcontext():
+            with unmonitored(self._trainer) if has_gap or self._lacks_a_rank else nullcontext():
                 stock_end()
+            self._lacks_a_rank = False
 
         loop = self._trainer.fit_loop
         stock_end, ending = loop.on_advance_end, swapped(loop, on_advance_end=end_epoch)
@@ -106,6 +112,26 @@ class Tallies:
         loop, epoch = self._trainer.fit_loop, noted.get("epoch")
         if loop.open_epoch is None and epoch is not None and epoch < loop.job.progress.epoch:
             self._drop_ended_epoch()
+        elif place := noted.get("place"):
+            self._lacks_a_rank = noted["lacks a rank"]
+            self._count_each_rank_once(*place)
+
+    def _count_each_rank_once(self, rank: int, workers: int) -> None:
+        """A rank that died or is new was given another's sums, and a dropped one's are lost."""
+        own_rank, is_shrunk = self._trainer.global_rank, self._trainer.world_size < workers
+        if rank == own_rank and not is_shrunk:
+            return
+        items = (it for it in self._results.values() if it.is_tensor and not it.has_reset)
+        logged = [it for it in items if it.meta.sync.should]
+        metrics = [it for it in self._metrics.values() if it._update_count and it.sync_on_compute]
+        for each in *logged, *metrics:
+            # An empty list may not gather with the others' tensors.
+            if own_rank >= workers and all(map(is_tensor, each._defaults.values())):
+                _fill(each, each._defaults)
+            elif isinstance(each, result._ResultMetric):
+                each.value, self._lacks_a_rank = each.value * math.nan, True
+            else:
+                mark_incomplete(each)
 
     def _drop_ended_epoch(self) -> None:
         """The checkpoint is of a rank that had ended it, so this one's hooks never will."""
@@ -141,7 +167,9 @@ class Tallies:
                 syncs = [item.meta.sync.should, item.meta.sync.rank_zero_only]
                 logged[key] = [options, syncs, _sums(item) if item.is_tensor else None]
         metrics = {name: _sums(metric) for name, metric in self._metrics.items()}
-        return {"logged": logged, "metrics": metrics, "epoch": self._trainer.fit_loop.open_epoch}
+        place = [self._trainer.global_rank, self._trainer.world_size]
+        sums = {"logged": logged, "metrics": metrics, "lacks a rank": self._lacks_a_rank}
+        return sums | {"epoch": self._trainer.fit_loop.open_epoch, "place": place}
 
     def _restore(self, key: str, options: Any, syncs: list[bool], sums: Any) -> None:
         if key not in self._results:

@@ -67,6 +67,7 @@ class Holding:
         self.untrained = _Untrained(learner.gradients.frozen, learner.gradients.parameters)
         self._trained = _InStepWrites(self._mark_weights)
         self._optimizer_state = _InStepWrites(partial(_mark, self._count_writes))
+        self._moments_in_hooks = _InStepWrites(partial(_mark, self._count_writes))
         self._hashed, self._jobs_digest = Hashed(learner.gradients.parameters), 0
         self.unseen = UnseenMove(learner.gradients.parameters)
         # What has changed since the last commit, though there is no copy of it.
@@ -149,10 +150,16 @@ class Holding:
     def hold(self, copies: Copies) -> None:
         self._held = self._holds().before(copies)
 
-    def copy_all(self) -> Copies:
+    def copy_all(self, ends_epoch: bool) -> Copies:
         """Before hooks that a relaunch could call again. It is not held yet."""
         data = {} if "data" in self._holds().states else {"data": self._learner.batches.freeze()}
-        return Copies(data).before(self._copy(without=(*self._moments, "data")))
+        moments = [] if ends_epoch or self._moments_in_hooks.begin() else self._moments
+        return Copies(data).before(self._copy(without=(*moments, "data")))
+
+    def end_hooks(self) -> None:
+        """If they have written to the optimizer's state, later copies include that."""
+        self._moments_in_hooks.is_first()
+        self._moments_in_hooks.end()
 
     def hold_everything(self) -> None:
         self.hold(self._copy(without=(), untrained=True))
@@ -241,6 +248,8 @@ class Holding:
         if self._has_begun:
             self._look()
             self._find_writes()
+        if "optimizer" not in self._held.states and self._moments_in_hooks.has_changed():
+            return "the optimizer's state"
         return self._lost
 
     def take_back_step(self) -> None:
@@ -309,6 +318,7 @@ class Holding:
         self._has_begun, self._lost = False, ""
         self._trained.end()
         self._optimizer_state.end()
+        self._moments_in_hooks.end()
 
     def _look(self) -> None:
         """Untrained weights that have just moved for the first time are held as they were."""
@@ -393,8 +403,11 @@ class _InStepWrites:
             self._is_unchanged = self._mark()
         return self._are_known
 
+    def has_changed(self) -> bool:
+        return self._is_unchanged is not None and not self._is_unchanged()
+
     def is_first(self) -> bool:
-        if self._is_unchanged is None or self._is_unchanged():
+        if not self.has_changed():
             return False
         self._are_known, self._is_unchanged = True, None
         return True

@@ -16,7 +16,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from enum import IntEnum
 from math import inf
-from threading import Thread, current_thread, main_thread
+from threading import RLock, Thread, current_thread, main_thread
 from typing import Any
 
 import torch.distributed as dist
@@ -28,7 +28,7 @@ from cotune.core.tickets import derive_key
 from cotune.transport import tcp
 
 # On a line, any other word is a signal's number.
-_GOODBYE, _DESERTION, _DEATH = 0, 254, 255
+_GOODBYE, _STAYING, _DESERTION, _DEATH = 0, 253, 254, 255
 # Plus the place at which a script has left its loop.
 _LEFT = 256
 # Plus the collectives after which it makes no more.
@@ -58,6 +58,11 @@ class Peers:
         self.has_lost_one = self._has_told = self._is_closed = False
         self._place, self._first_left, self._first_ended = 0, inf, inf
         self._pid, (self._lines, self._seal) = os.getpid(), _connect(host, secret)
+        # The lines that may now end; and how often each, and this rank, has stayed after a signal.
+        self._excused: set[socket.socket] = set()
+        self._stays, self._own_stays = dict.fromkeys(self._lines, 0), 0
+        # A further signal or a loss, which came before this rank was done with the last.
+        self._put_off, self._hearing = 0, RLock()
         for line in self._lines:
             line.settimeout(None)
             tcp.keep_alive(line, **_KEEPALIVE)
@@ -66,10 +71,25 @@ class Peers:
         self._thread.start()
 
     def tell(self, number: int) -> None:
-        """Safe in a handler. Only the first signal is passed on."""
+        """Safe in a handler. Until `stay`, only the first signal is passed on."""
         if not self._has_told:
             self._has_told = True  # First, as rank 0 passes it back too.
             self._send(number)
+
+    def take_leave(self) -> None:
+        """A signal now takes its course, so this process's end will be no death."""
+        self._send(_GOODBYE)
+
+    def stay(self) -> None:
+        """The script's handler has returned, and training goes on."""
+        with self._hearing:
+            if self.has_lost_one or self._is_closed:
+                return
+            self._send(_STAYING)
+            self._own_stays, self._has_told = self._own_stays + 1, False
+            word, self._put_off = self._put_off, 0
+            if word:
+                self._hear(word)
 
     def reach(self, step: int, phase: Phase) -> None:
         """An aborted step does not take this rank back, as another may not have heard of that."""
@@ -120,15 +140,27 @@ class Peers:
                 for ready, _ in selector.select():
                     if (word := self._seal.receive(ready.data, b"word")) is None:
                         word = _DEATH
-                    if word in (_GOODBYE, _DEATH):
                         selector.unregister(ready.data)
                         ready.data.close()
-                    if word >= _ENDED:
-                        self._hear_of_end(word)
-                    elif word >= _LEFT:
-                        self._hear_of_leaving(word)
-                    elif word != _GOODBYE and not (self._has_told or self._is_closed):
-                        self._hear(word)
+                    with self._hearing:
+                        self._take(word, ready.data)
+
+    def _take(self, word: int, line: socket.socket) -> None:
+        if word >= _ENDED:
+            self._hear_of_end(word)
+        elif word >= _LEFT:
+            self._hear_of_leaving(word)
+        elif word == _GOODBYE:
+            self._excused.add(line)
+        elif word == _STAYING:
+            self._excused.discard(line)
+            self._stays[line] += 1
+        elif not (line in self._excused or self._is_closed):
+            ahead = word >= _DESERTION or self._stays[line] - self._own_stays
+            if ahead >= 0 and not self._has_told:
+                self._hear(word)
+            elif ahead > 0:
+                self._put_off = max(self._put_off, word)
 
     def _hear(self, word: int) -> None:
         self.tell(word)

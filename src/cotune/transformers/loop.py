@@ -15,11 +15,12 @@ from cotune.accelerate.data import follow_accelerate, share_generators, shuffles
 from cotune.core.errors import InputError
 from cotune.torch import Step, StepResult
 from cotune.torch.adapter import TrainerAdapter, has_own_hook, refuse
-from cotune.torch.checkpoint.own_state import REFERENCE
+from cotune.torch.checkpoint.own_state import COMPLETIONS, REFERENCE
 from cotune.torch.data.sameness import OTHER_DATA
 from cotune.torch.holding import Copies
 from cotune.torch.loader_processes import Evaluations
 from cotune.torch.tools import swapped
+from cotune.transformers.completions import Completions
 from cotune.transformers.passes import Passes
 from cotune.transformers.trainer_state import REQUESTS, Flops, SavedTrainerState
 
@@ -55,6 +56,9 @@ class Loop:
             shared["scheduler"], scheduler = scheduler, None
         if getattr(args, "sync_ref_model", False) and getattr(trainer, "ref_model", None):
             shared[REFERENCE] = trainer.ref_model  # TRL moves it towards the trained one.
+        self._completions = Completions(trainer) if Completions.outlast_steps(trainer) else None
+        if self._completions:
+            shared[COMPLETIONS] = self._completions
         self._evaluations = Evaluations(args.process_index)
         loader, sharded = unprepare(prepared)
         if sharded:  # Or else the job deals from one order.
@@ -144,7 +148,8 @@ class Loop:
                 self._note_stop()
                 if trainer_state.open_epoch != job.progress.epoch:
                     self._end_epoch()
-            if trainer_state.open_epoch == job.progress.epoch and not job.progress.finished:
+            is_over = job.progress.finished or trainer_state.stops
+            if trainer_state.open_epoch == job.progress.epoch and not is_over:
                 trainer_state.open_epoch = None  # The stock resume begins it again.
         elif self._checkpoint and not job.progress.step:
             trainer._load_rng_state(self._checkpoint)
@@ -240,6 +245,8 @@ class Loop:
         trainer, job, passes = self._trainer, self.job, self._passes
         trainer.state.global_step, done = job.global_step, job.batches_done
         job.holding.begin_step(step.setting.streams)
+        if self._completions:
+            self._completions.hand_over()
         for number, _ in enumerate(passes.run(job, step)):
             if number:
                 self._tell("on_substep_end")
@@ -258,6 +265,8 @@ class Loop:
         refuse(
             _CLIPS_OTHERS, trainer.args.max_grad_norm > 0 and job.has_unsummed_gradients, _FREEZE
         )
+        if self._completions and step.taken:
+            self._completions.note()
         job.holding.note_writes()
         self._is_ending = True
         result = self._commit(step)

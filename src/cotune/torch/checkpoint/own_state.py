@@ -15,8 +15,8 @@ from cotune.worker.trainer import ANY_STEP, Blob
 
 # Every rank sends its own part to the lead, in one message.
 OWN_EXTRA_BYTES = 256 * 1024
-# In `shared`. Checkpoints up to 0.5.0 lack it, and still open.
-REFERENCE = "trainer's reference model"
+# In `shared`. Checkpoints up to 0.5.0 lack them, and still open.
+LATER_PARTS = REFERENCE, COMPLETIONS = "trainer's reference model", "trainer's completions"
 
 # Ranks' own parts, by step and rank.
 Parts = Mapping[tuple[int, int], bytes]

@@ -15,8 +15,8 @@ from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.average import Average
 from cotune.torch.checkpoint.compiled import named_like
 from cotune.torch.checkpoint.own_state import (
+    LATER_PARTS,
     OWN_EXTRA_BYTES,
-    REFERENCE,
     OwnState,
     data_of_all,
     first_part,
@@ -282,7 +282,7 @@ class TrainingState:
         if self._recipe.begins_stage(told["recipe"]):
             return
         self._require_parts(
-            [*told["names"], *(f"shared {name}" for name in (*told["names"], REFERENCE))]
+            [*told["names"], *(f"shared {name}" for name in (*told["names"], *LATER_PARTS))]
         )
         if told["shapes"] != self._shapes:
             raise InputError("the checkpoint does not fit the model: its weights have other shapes")
@@ -362,8 +362,8 @@ class TrainingState:
         tree["parts"] = {f"shared {name}": its for name, its in tree["parts"].items()} | tree[
             "parts"
         ]
-        if reference := self._parts.get(name := f"shared {REFERENCE}"):
-            tree["parts"].setdefault(name, reference.state_dict())
+        for name in self._parts.keys() & {f"shared {name}" for name in LATER_PARTS}:
+            tree["parts"].setdefault(name, self._parts[name].state_dict())
         recipe = recipe_in(own_parts, progress.step)
         if self._recipe.begins_stage(recipe):
             return self._begin_stage(tree, own_parts, recipe, unlanded)

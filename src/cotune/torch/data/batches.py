@@ -15,7 +15,7 @@ from cotune.torch import contents
 from cotune.torch.checkpoint.state import Progress
 from cotune.torch.data import anatomy, dealing
 from cotune.torch.data.anatomy import OF_SAMPLERS
-from cotune.torch.data.bookmark import Bookmark, Layout, format_1_draws
+from cotune.torch.data.bookmark import Bookmark, Layout, format_1_draws, with_own_paths
 from cotune.torch.data.contract import DataOrder
 from cotune.torch.data.loading import Processes, fetch
 from cotune.torch.data.order import SAMPLED_INDICES, Draws, Loaded
@@ -356,6 +356,10 @@ class Batches(Source[Batch]):
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
         self._loaded_is_own &= state == self._loaded
         self._loaded = state or {"bookmark": None}
+        if self.reader.is_trainers and not self._loaded_is_own and self._loaded["bookmark"]:
+            paths = *self._generators.capture(), *self.reader.parts.parts
+            packed = with_own_paths(self._loaded["bookmark"], self.workers, paths)
+            self._loaded = {**self._loaded, "bookmark": packed}
 
     @contextmanager
     def drawing_on(self, epoch: int, position: int) -> Iterator[None]:

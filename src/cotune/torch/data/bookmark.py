@@ -1,8 +1,9 @@
 """What a rank saves of its data and its random numbers, and how another rank takes that up."""
 
+import re
 import sys
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Mapping
 from functools import partial
 from typing import Any
 
@@ -14,6 +15,9 @@ from cotune.torch.data.loading import Processes
 from cotune.torch.data.order import MOST_JUMPS, Draws
 from cotune.torch.data.stateful import Cursor, PartStates
 from cotune.torch.generators import Generators, States, mix
+
+# What leads to a script's sampler, through whatever a library has wrapped it in.
+_TO_SAMPLER = re.compile(r"^loader\.(batch_)?sampler\b(\.(batch_|dataset\._)?sampler\b)*")
 
 
 class Layout(msgspec.Struct, frozen=True):
@@ -95,6 +99,23 @@ class Bookmark(msgspec.Struct):
             self.draws.reads, self.draws.digest = sys.maxsize, None
         self.generators |= generators.branches(self.generators, mix(self.layout.rank, step))
         self.generators |= {name: it for name, it in later.generators.items() if name in alike}
+
+
+def with_own_paths(packed: bytes, workers: int, own: Collection[str]) -> bytes:
+    """The trainers wrap a sampler only for several workers, which moves it and its generators."""
+    mark = Bookmark.unpack(packed)
+    saved = {*mark.generators, *mark.states} if mark.layout.workers != workers else set()
+    new = {_TO_SAMPLER.sub("", path): path for path in own if path not in saved}
+    moves = {old: new[it] for old in saved - {*own} if (it := _TO_SAMPLER.sub("", old)) in new}
+    return _renamed(mark, moves).freeze()() if moves else packed
+
+
+def _renamed(held: Any, moves: Mapping[str, str]) -> Any:
+    if isinstance(held, Bookmark | Draws):
+        return type(held)(**_renamed(msgspec.structs.asdict(held), moves))
+    if isinstance(held, dict):
+        return {moves.get(key, key): _renamed(it, moves) for key, it in held.items()}
+    return {moves.get(it, it) for it in held} if isinstance(held, set) else held
 
 
 def refuse_mid_epoch(why: str) -> InputError:

@@ -110,7 +110,7 @@ class Tuned(Engine):
             on_overdue=self._interrupt,
             on_deadline=self._release,
             when_safe=self._loop.outside,
-            on_delivery=peers.close if peers else bool,
+            on_delivery=peers.take_leave if peers else bool,
         )
         sys.setswitchinterval(min(sys.getswitchinterval(), SWITCH_INTERVAL_S))
         mend_thread_pool()
@@ -508,6 +508,8 @@ class Tuned(Engine):
             self._preemption.deliver()
             self._custody.on("go on")
             self._loop.tell(self._notice.withdraw)
+            if self._peers:
+                self._peers.stay()
 
 
 def _fail(answer: Future[Any], error: Exception) -> None:
