@@ -24,14 +24,22 @@ ROWS = 44
 NEVER_FREED = []
 
 
+# Stock DDP can deadlock if it is the last to hold a group that `end_training` has destroyed.
+_kept_groups = []
+
+
 def make_accelerator(options, **arguments):
     """With None for options, it is the stock one."""
     os.environ |= {"LOCAL_RANK": os.environ["RANK"], "LOCAL_WORLD_SIZE": os.environ["WORLD_SIZE"]}
     if options is None:
-        return accelerate.Accelerator(cpu=True, **arguments)
-    from cotune.accelerate import Accelerator
+        made = accelerate.Accelerator(cpu=True, **arguments)
+    else:
+        from cotune.accelerate import Accelerator
 
-    return Accelerator(cpu=True, cotune={"pin": (32, 2), **options}, **arguments)
+        made = Accelerator(cpu=True, cotune={"pin": (32, 2), **options}, **arguments)
+    if not getattr(made, "_loop", None):
+        _kept_groups.append(torch.distributed.group.WORLD)
+    return made
 
 
 class Counter:
