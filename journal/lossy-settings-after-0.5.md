@@ -29,3 +29,12 @@ Live, the finder's four seeds ended at 4.1, -2.2, 2.4 and -2.3%. So the mean is 
 - The tester's clipped classifier, task heads and uncentred BatchNorm stop. Its job with a `LambdaLR` never begins.
 - Of the earlier tester's twelve scripts, four stream throughout. The other eight sum, as an unshuffled loader has needed `iid_data=True` since 0.5.0. Seven of them ran with that too, streamed over nine tenths of their steps, and passed.
   Without it they now sum at 16 bits, and one on three pods then overran its timeout of 120 s.
+
+## Two scripts that now time out
+
+Both were written against a job that sent under 2 bits a value, and their timeouts assume that. No right fix brings those bits back.
+
+- **`optimizer_global_state`** gives 100 steps 120 s, on three pods at 2 Mb/s. Its loader is not shuffled, so it may not stream, and a tolerance [no longer allows a coded sum](bugs/the-same-consent-bought-fewer-bits.md).
+  Its model, under SGD, packs a pod's own sum into 5.3 bits, but the merged one crosses too. A step takes 1.24 s, and 97% of that is the spine. Only speed work on sums of three pods would shorten it.
+- **`batchnorm_statistics_miss_the_settled_weights`** gives 500 steps 200 s, at 400 kb/s. Streaming is what harmed it, and at 16 bits a step takes over 0.4 s.
+  Summing only its last steps might mend the final statistics, but every evaluation and checkpoint before them would keep wrong ones. That was not built.

@@ -61,3 +61,18 @@ A match for each tensor would also serve a tensor that never has noise. It needs
 A model of two tables alone ended 2.3% above DDP in live training at four seeds (4.8, -1.2, 5.5 and 0.3), where 2.2 is allowed. It had 1.6 before this work, and 3.5 with the ramp.
 Emulated at six seeds, it ends at -0.2 with this work and at 0.4 without. A seed varies by about 3, so we cannot say that anything changed for it.
 But a second live run of those four seeds gave 3.0 on the final code, and 1.6 again on `965b4a78`. That suggests a regression between them, which is not traced.
+
+## Later attempts
+
+A model that tested from outside found that one match can cost much more. A tagger of 300 labels has no noise in its large last layer at first, so its first layer's steps were 0.83 of DDP's on two pods. Its run ends while its loss falls steeply.
+Figures are percent above exact training, with the pods emulated, at one or two seeds. None of these was kept.
+
+| | the tagger, on 2 and 4 pods | with its last bias at the labels' prior |
+| --- | --- | --- |
+| as it is | 10, 23 | 1.1, 3.2 |
+| a match that follows sooner | 11, 24 | 0.7, 3.1 |
+| a match for each tensor, by rescaling its second moment from 64 sampled values | 3.5, 8.8 | 1.6, 6.6 |
+
+- **No premise shows it.** Four models of the corpus have a matrix at 0.82 to 0.84 too, and are hardly harmed.
+- **A match for each value** cured it in a bare loop on four pods, at -0.4. It adds a share of the momentum's square to the second moment, so it needs no sample. But it serves only Adam's kind, and would take a swinging gradient for noise. It [left 2 to 4%](bugs/streaming-harmed-rare-classes.md) on rare classes, and was not built.
+- **A longer memory** lessens the drift from skewed noise. It was 1.68 times DDP's with a memory of 50 steps, 1.41 with 100 and 1.21 with 200. That changes the owner's optimizer fourfold, and still leaves a bias.

@@ -1,6 +1,6 @@
 # Streaming costs some models two percent, and each restart a little more
 
-Ids: K17. State: the restarts are fixed; the harm of few bits stays.
+Ids: K3, K4, K17. State: the restarts are fixed; the harm of few bits stays.
 
 The models that measured streaming found it. `resnet` ended 1.8 ± 0.4% above exact training on two pods, `ctc-speech` 3.2% on four, and each restart added about 0.25%.
 
@@ -19,4 +19,16 @@ A checkpoint now [holds every pod's optimizer](../pod-state.md).
 
 Most of `ctc-speech`'s harm comes from [separate optimizers](../streamed-factors.md#the-harm-to-ctc-speech-is-not-the-coders), and not from few bits. [A ramp of the match](../separate-adams.md) has since removed most of that in the mean.
 
-Tests: `test_a_restart_keeps_what_every_pods_momentum_holds` and the one after it.
+**Two tables (K3) show no bias.** At 24 new seeds on two emulated pods, streaming ended 0.2 ± 0.8% above exact training. Single runs had a deviation of 3.7%, and the worst was 8.5% high.
+Exact training with another shuffle had a deviation of 6.7%, and its worst was 13% high. The headline fleet (K4) was not run again.
+
+**`student` does.** At eight seeds it ends 2.9 ± 0.4% high, and 1.0 ± 0.3% under 0.5.0, where 5.2% is allowed. At 8 bits on time it ends 0.2% high, so the coder does the harm.
+Its match rises through the run while Adam still remembers its first gradients. So 0.5.0 probably hid that harm by [steps that were longer than the owner's](a-switch-changed-the-length-of-adams-steps.md), which must not come back. These were tried, at four seeds, and none was kept:
+
+| | percent high |
+| --- | --- |
+| factors at the setting's whole bits; and with no fewer as the rate falls | 2.4; 2.2 |
+| blocks while noise is under a quarter of the gradient; and with half of those on time | 2.2; 1.9 |
+| blocks throughout, for twice the bytes | 1.6 |
+
+Tests: `test_a_stiff_model_ends_as_near_to_exact_training_as_in_0_5`, which is expected to fail; `test_a_restart_keeps_what_every_pods_momentum_holds` and the one after it.

@@ -113,6 +113,12 @@ def test_timing_tells_a_crossing_that_hides_behind_other_work_from_one_that_adds
     assert adding(Setting(2.0, 1, landing="split")) == pytest.approx((0, 1.3), abs=0.04)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of the wait seems fixed")
+def test_on_three_pods_a_wait_far_beyond_any_gateways_sending_also_shrinks_with_the_bits():
+    predicted = timed(Setting(32, 1), [(0.3, 0, 0, 1.6)], pod_sizes={0: 1, 1: 1, 2: 1})
+    assert predicted(Setting(16, 1))[0] < predicted(Setting(32, 1))[0]
+
+
 def test_a_rung_that_was_never_run_is_timed_by_what_workers_measured_of_its_coding():
     costs = (RungCost(4.0, 16.0, 0.0, 0.1), RungCost(0.5, 16.0, 0.0, 0.4))
     predicted = timed(Setting(4.0, 1), [(0.5, 0.0, 0.05, 0.5)], costs=costs)
