@@ -1,5 +1,6 @@
 """Inside a worker: runs its script, strikes it at the planned places, and notes what it saw."""
 
+import faulthandler
 import json
 import multiprocessing
 import os
@@ -26,6 +27,7 @@ def work(row, interface, launch, folder, files):
     log = os.open(folder / f"{rank}.log", os.O_WRONLY | os.O_CREAT)
     for stream in sys.__stdout__, sys.__stderr__:
         os.dup2(log, stream.fileno())
+    faulthandler.dump_traceback_later(PATIENCE_S, file=log)
     multiprocessing.set_start_method("fork", force=True)  # For loaders, as in a script.
     if launch.is_stock:
         for name in [name for name in os.environ if name.startswith("COTUNE_")]:
@@ -83,7 +85,8 @@ class Probe:
         self._rows = []
 
     def at(self, place):
-        self._visits[place] += not self.is_past()
+        # A relaunch may begin by ending the last one's step or epoch.
+        self._visits[place] += self._step is not None
         for number, fault in [*self._due.items()]:
             if (fault.place, fault.visit) == (place, self._visits[place]):
                 del self._due[number]

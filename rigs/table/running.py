@@ -22,6 +22,8 @@ from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher
 from tests.released.commands import cotune_here
 
+_HANG = "a hang"
+
 
 @dataclass
 class Ran:
@@ -59,7 +61,9 @@ class Table:
     def _twin(self, cell):
         if (name := f"{cell.row}-{cell.interface.replace('job', 'session')}") not in self._twins:
             (home := self._folder / name).mkdir()
-            self._twins[name] = _launch(Launcher(home, "ddp"), cell, Launch(is_stock=True), home)
+            run = partial(_launch, Launcher(home, "ddp"), cell, Launch(is_stock=True), home)
+            # A stock run, in which cotune has no part, was once seen to hang.
+            self._twins[name] = run(1) if _HANG in (ran := run(0)).ends else ran
         return self._twins[name]
 
 
@@ -80,7 +84,7 @@ def run_group(folder, cells):
     return verdicts
 
 
-def _launch(launcher, cell, launch, home, number=0):
+def _launch(launcher, cell, launch, home, number):
     (folder := home / f"launch-{number}").mkdir()
     (files := home / "files").mkdir(exist_ok=True)
     workers, environment = launch.size.workers, launcher.environment
@@ -100,7 +104,7 @@ def _launch(launcher, cell, launch, home, number=0):
 def _end_of(worker, deadline, folder):
     worker.process.join(max(0, deadline - time.monotonic()))
     if worker.process.exitcode is None:
-        return "a hang"
+        return _HANG
     try:
         worker.result()
         return worker.process.exitcode or None
