@@ -12,6 +12,6 @@ Other workers have no pacer, so their gateways leave 1 kB/s of the ceiling for e
 
 The limit: none of these messages waits. A late ping gets a live worker dropped, a save for a signal would queue behind reports, and a launch's first roll call is how it gets a grant. So they pass a ceiling of under twice the allowance, of which only half is set aside. So does a single burst that is worth more than an interval of the grant, such as a large job's roll call or the backlog for a new leader; a pacer carries at most an interval's debt.
 
-A least ceiling for each job was built (41c5bd5c), and undone. Jobs for which a cap had no such room waited. A model that tested it found that it cut a job of 0.5.0, which names no least, to 3.2 B/s, and hung it. A waiting job can also take the place of one that has only lost its lead, and still pings while it waits. Those hangs are worse than a few kB/s over a tiny cap.
+A least ceiling for each job was built (41c5bd5c), and undone. Jobs for which a cap had no such room waited. A model that tested it found that it cut a job of 0.5.0, which names no least, to 3.2 B/s, and hung it. Nor did it end the bug: four waiting jobs sent 37 kb/s outside any grant, and a launch of six workers sent 3.3 times a ceiling of 128 kb/s for 2 s. The hang is worse than a few kB over a tiny cap.
 
 Tests: `test_an_upload_pays_for_what_the_kernel_sends_again`, `test_a_state_that_is_not_acknowledged_does_not_pile_up_in_the_givers_sockets`, `test_on_a_small_grant_nothing_is_asked_for_before_it_is_paid`, `test_the_reports_of_a_job_that_sends_nothing_else_are_paid_for`, `test_roll_calls_count_against_the_grant`, and tests/worker/test_send_rate.py.
