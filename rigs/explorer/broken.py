@@ -377,7 +377,7 @@ def let_go_before_saved() -> Build:
     note = JobLead._on_uploaded
 
     def hasty(lead: JobLead, report: Any) -> None:
-        return lead._shutdown.release(report.step) if lead._saving else note(lead, report)
+        return lead._shutdown.release(report.step) if lead.saving else note(lead, report)
 
     return mock.patch.object(JobLead, "_on_uploaded", hasty)
 
@@ -453,7 +453,7 @@ def stashed_needlessly() -> Build:
     note = JobLead._on_uploaded
 
     def hasty(lead: JobLead, report: Any) -> None:
-        return lead._shutdown.release(None) if lead._saving else note(lead, report)
+        return lead._shutdown.release(None) if lead.saving else note(lead, report)
 
     return mock.patch.object(JobLead, "_on_uploaded", hasty)
 

@@ -26,7 +26,7 @@ from cotune.worker.recovery.holdings import Holdings
 from cotune.worker.recovery.room import Room
 from cotune.worker.recovery.stash import Stash
 from cotune.worker.tasks import Tasks
-from cotune.worker.trainer import ChecksState, HasRecipe, Trainer
+from cotune.worker.trainer import ChecksState, HasSettings, Trainer
 
 # Beyond so many workers or shards, a worker might run out of files.
 _WIDE = 128
@@ -57,7 +57,7 @@ async def run_worker(
     CONTROL_TRAFFIC.set(ControlTraffic())
     randomness, tasks = random.SystemRandom(), Tasks()
     agreed = (spec.name, spec.gradient_bytes, trainer.shapes, trainer.shards, trainer.elastic)
-    settings = trainer.settings() if isinstance(trainer, HasRecipe) else ""
+    settings = trainer.settings() if isinstance(trainer, HasSettings) else ""
     launch = _version("cotune"), placement.extras, settings
     fingerprint = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((*launch, *agreed)))
     process = randomness.getrandbits(63)

@@ -372,11 +372,14 @@ class HasSlices(Protocol):
 
 
 @runtime_checkable
-class HasRecipe(Protocol):
-    """A trainer that refuses another script's checkpoint. No call waits for the script."""
-
+class HasSettings(Protocol):
     def settings(self) -> str:
         """What all workers of one launch must have alike, though another launch need not."""
+
+
+@runtime_checkable
+class HasRecipe(Protocol):
+    """A trainer that refuses another script's checkpoint. Neither call waits for the script."""
 
     def recipe(self) -> bytes:
         """What another launch must fit, to go on from this one's steps."""
