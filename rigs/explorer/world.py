@@ -27,6 +27,8 @@ from cotune.history.events import (
     FORMAT,
     AnyEvent,
     EntrySaved,
+    GenerationAsked,
+    RecipeDeclared,
     RunStarted,
     SpineCounted,
     StepMeasured,
@@ -52,7 +54,7 @@ INTERVAL_S = 0.5
 PATIENCE_S = 60.0
 CAPACITY = 1e8
 UNKNOWN_POD = 99
-POD_AWAITED_S, HOLDER_AWAITED_S = 60.0, 8.0
+POD_AWAITED_S, HOLDER_AWAITED_S, OWN_HOLDER_AWAITED_S = 60.0, 8.0, 120.0
 UNEXPLAINED_S = 40.0
 STORE = StoreAccess(endpoints=(), bucket="", region="", own_network=True)
 TICKET = Ticket(
@@ -395,13 +397,20 @@ class World:
             self.cluster.went_back.add(begun.generation)
         if event.entry.kind != "generation":
             return
-        # W24: a silent holder is waited for, but in a new launch perhaps only for 8 s.
-        for worker in (it for it in self.workers if not it.silences.have_lasted(HOLDER_AWAITED_S)):
+        for worker in self.workers:
             held = worker.model.applied if worker.process.alive else None
             # W11: one step may be done again.
             is_ahead = held and held[1] >= begun.effective_step + REDONE_STEPS
-            if held and is_ahead and worker.model.has_stepped and not self.may_not_save(held):
+            if not (held and is_ahead and worker.model.has_stepped) or self.may_not_save(held):
+                continue
+            if not worker.silences.have_lasted(self._holder_awaited_s(held)):
                 self.passed_over.append((begun.generation, worker))
+
+    def _holder_awaited_s(self, held: Position) -> float:
+        """W24: for 120 s of silence within one launch, and in a new launch perhaps only for 8 s."""
+        *_, begun = (it for it in self.of(RecipeDeclared) if it.generation == held[0])
+        asking = {it.launch for it in self.of(GenerationAsked) if it.at > begun.at}
+        return HOLDER_AWAITED_S if asking != {begun.launch} else OWN_HOLDER_AWAITED_S
 
     def _look_at_status(self) -> None:
         now, leader = self.loop.time(), self.cluster.leader

@@ -147,3 +147,14 @@ def test_a_new_launch_waits_eight_seconds_for_a_silent_one(at, fails_over):
     world.at(at + 0.5, Faults(world).fire, "relaunch")
     assert_keeps_its_steps(world)
     assert 0 not in entered(world)[1:]
+
+
+def test_a_spare_does_not_displace_a_rank_with_state_that_a_firewall_rejects():
+    world = unsaved(steps=40)
+    world.has_rank_state = True
+    world.at(1, world.hosts.update, {2: "elsewhere"})
+    world.at(2, world.start, 2)
+    world.at(3, lambda: world.ranks.update({2: world.workers[2]}))
+    world.at(5, world.network.cut, blocks := lambda *ends: 2 in ends, True)
+    world.at(40, world.network.heal, blocks)
+    assert_keeps_its_steps(world)

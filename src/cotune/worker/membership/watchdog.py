@@ -51,6 +51,7 @@ class Watchdog:
     ) -> None:
         self._placement, self._tasks, self._roster = context.placement, context.tasks, roster
         self._holdings, self._may_stream = context.holdings, context.spec.may_stream
+        self._has_rank_state = context.has_rank_state
         gathering.on_answer, gathering.on_hang_up = self._hear, self._on_hang_up
         self._gathering, self._end_generation, self._review = gathering, end_generation, review
         self._clock = asyncio.get_running_loop().time
@@ -115,7 +116,7 @@ class Watchdog:
     def _on_hang_up(self, rank: int) -> None:
         if rank in self._sites and self._roster.may_lose_some:
             self._tasks.start(self._see_if_dead(rank))
-        else:
+        elif rank in self._holdings.exited or not self._has_rank_state:
             self._roster.strays.discard(rank)
 
     def tick(self, doubt: Doubt, far_slower: set[int]) -> None:
