@@ -2,6 +2,7 @@
 
 import pytest
 
+from cotune.history.events import Regrouped
 from rigs.explorer.network import CONTROLLER, STORE
 from rigs.explorer.schedule import Faults, judge
 from rigs.explorer.world import World
@@ -158,3 +159,12 @@ def test_a_spare_does_not_displace_a_rank_with_state_that_a_firewall_rejects():
     world.at(5, world.network.cut, blocks := lambda *ends: 2 in ends, True)
     world.at(40, world.network.heal, blocks)
     assert_keeps_its_steps(world)
+
+
+@fails("a reset and a refusal are taken for a death, unless the job would have to go back")
+def test_a_firewall_that_rejects_for_two_seconds_costs_no_worker():
+    world = unsaved(steps=40)
+    cut(world, {0, 1}, {2, 3}, 5, 2, rejects=True)
+    finish(world)
+    if any(each.absent for each in world.of(Regrouped)):
+        pytest.fail("they were dropped")
