@@ -13,6 +13,7 @@ from rigs.explorer.round_model import RoundModel
 from rigs.explorer.schedule import FAULTS, Faults, Outcome, explore, judge
 from rigs.explorer.switch_model import SwitchModel
 from rigs.explorer.world import World
+from tests.lab.explorer.test_open_bugs import fails
 
 # The faults among which the seeds below were found. With one more, a seed draws another schedule.
 PINNED = """kill kill_all pre_empt pre_empt_all kill_under_torchrun pre_empt_with_no_store slow_down
@@ -164,6 +165,25 @@ def test_a_new_rank_0_is_not_taken_for_the_process_that_had_its_door():
 
 def test_a_new_leader_waits_for_steps_of_which_it_has_not_heard():
     assert explore(7144, PINNED_LATER).breaches == []
+
+
+@fails("journal/the-explorers-excuses.md")
+@pytest.mark.parametrize(
+    ("seed", "options", "known"),
+    [
+        (6100043, {}, "was let go"),
+        (6100222, {}, "was let go"),
+        (6101652, {"has_rank_state": True}, "was let go"),
+        (8812, {"grows": True}, "was let go"),
+        (6100082, {}, "began behind"),
+        (6100264, {}, "began behind"),
+    ],
+)
+def test_the_schedules_that_the_last_campaigns_failed(seed, options, known):
+    breaches = explore(seed, PINNED_LATER, **options).breaches
+    assert all(known in each for each in breaches)
+    if breaches:
+        pytest.fail(breaches[0])
 
 
 def test_a_seed_gives_the_same_run_again():
