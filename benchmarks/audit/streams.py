@@ -67,7 +67,7 @@ def _has_followed(job: JobRecord, each: Round, is_last: bool) -> bool:
     gain = max(AVERAGED_PART / (each.step + AVERAGED_PART - 1), 1 / MOST_AVERAGED)
     if is_last and job.plan.outcome == "reached":  # It ends with the very model that was judged.
         gain = 0.0
-    # A last commit also settles the latest weights, so the record has only about where it aimed.
+    # X26: a last commit also settles, so the record has only about where the average aimed.
     slack = gain * _MOST_DEVIATIONS * max(_left(each, pod) for pod in each.by_pod) * is_last
     average, latest = corner_in(each.got, "average"), corner_in(each.got, "latest")
     # A launch may have shown the script only the latest weights, and yet kept the average.

@@ -145,7 +145,8 @@ def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | No
         return "a rank with state was killed"  # W15.
     if job.plan.has_state and _was_signalled_a_step_apart(job, last, gone):
         return "a signal met ranks with state a step apart"  # W10.
-    if last.streams and last.by_pod.keys() - {*map(job.pod_of, left)}:
+    lacks_pod = last.streams and last.by_pod.keys() - {*map(job.pod_of, left)}
+    if lacks_pod and not job.plan.has_state:
         return "a streaming pod was lost"  # X28, X29: its last worker is dead, or long silent.
     for new in job.entries:
         if new.undoes and since < new.seen and new.absent < until:

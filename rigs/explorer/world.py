@@ -156,8 +156,9 @@ class Worker:
         streams = not world.streamed_by.keys().isdisjoint((step, step + 1))
         away_at = max(world.rank_away_at, world.pod_absences.last_at if streams else -math.inf)
         may_stash |= away_at >= self._signalled_at - CALM_S
-        # W15, X28: a kill that takes a part may cost the step, which its stash then does not.
-        may_stash |= world.lacks_part_of(step, [it for it in world.workers if not it.was_killed])
+        # P15: the store was out of reach until a kill took a part, after which none can save.
+        is_short = world.lacks_part_of(step, [it for it in world.workers if not it.was_killed])
+        may_stash |= is_short and world.hindered_at >= self._signalled_at
         may_stash |= applied == self._inherited  # That stash was judged when it was left.
         if applied and applied[1] > world.saved_step and not world.may_not_save(applied):
             self.unsaved = 0 if may_stash and self._has_on_disk(applied[1]) else applied[1]

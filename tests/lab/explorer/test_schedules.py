@@ -177,6 +177,7 @@ def test_a_new_leader_waits_for_steps_of_which_it_has_not_heard():
         (8812, {"grows": True}, "was let go"),
         (6100082, {}, "began behind"),
         (6100264, {}, "began behind"),
+        (289, {}, "lost work"),
     ],
 )
 def test_the_schedules_that_the_last_campaigns_failed(seed, options, known):

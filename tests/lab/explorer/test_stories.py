@@ -261,8 +261,9 @@ def test_uploads_that_are_never_acknowledged_do_not_pile_up(victims):
     assert max(map(len, held)) == 1
 
 
+@pytest.mark.parametrize("cut_s", [10, 15.5])
 def test_a_second_copy_of_a_job_fences_the_first_whose_checkpoints_then_count_for_nothing(
-    monkeypatch,
+    monkeypatch, cut_s
 ):
     # Under a lower ceiling than the link's capacity, the second copy would wait for the first.
     monkeypatch.setattr(Restless, "grant", lambda _: Grant(1e8, 1e5))
@@ -275,7 +276,7 @@ def test_a_second_copy_of_a_job_fences_the_first_whose_checkpoints_then_count_fo
             } == {True, False}
 
         world.network.cut(blocks)
-        world.at(15.5, world.network.heal, blocks)  # Once it is no longer waited for.
+        world.at(cut_s, world.network.heal, blocks)
         world.launch += 1
         for rank in range(4):
             world.at(2, world.start, rank)
@@ -283,6 +284,8 @@ def test_a_second_copy_of_a_job_fences_the_first_whose_checkpoints_then_count_fo
     world.at(2, relaunch)
     finish(world)
     assert all("another lead has begun" in str(worker.error) for worker in world.workers[:4])
+    if cut_s == 10:
+        return  # It is still waited for then.
     entries = world.cluster.entries
     begun = next(entry for entry in entries if entry.configuration.generation == 2)
     assert (
