@@ -14,7 +14,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from cotune.torch.tensors.memory import local
+from cotune.torch.tensors.memory import local, to_array
 
 # Of at most so many matrices, so many rows and as many columns are sampled.
 _MATRICES, _SIDE = 32, 16
@@ -51,7 +51,7 @@ class Churn:
 
     def _sample(self) -> NDArray[np.float64]:
         taken = [local(it).detach().take(places).double() for it, places in self._places.items()]
-        return torch.stack(taken).numpy()
+        return to_array(torch.stack(taken))
 
 
 def _sides(weight: Tensor) -> tuple[int, int]:
