@@ -18,7 +18,7 @@ The checkpoint lacks that rank's generators, as it would an absent one's. So it 
 **What is left.** Only a script's thread can settle a streaming pod, or read a slice or `state`.
 A trainer's rank is waited for too. The first version left one out whose hook was in native code, and a model found that the relaunch then never called that hook again.
 
-**Cost.** An evaluation that ends in the second half of the grace used to be waited for. If its rank is then killed before its next step, it now draws new random numbers.
+**Cost.** An evaluation that ends in the second half of the grace used to be waited for. If its rank is then killed before its next step, it now draws new random numbers. That is open, and its case is expected to fail.
 
 The explorer excuses such a stash for now, though no promise does. It still requires that no step is lost.
 

@@ -126,15 +126,27 @@ def evaluate_beside_a_signal(is_split, evaluator=None):
     return train(job, model, after_step)[0].step, weights(model).tolist()
 
 
-@pytest.mark.parametrize(("is_split", "evaluator"), [(False, 0), (True, 1)])
-def test_and_after_a_save_that_left_a_busy_rank_out(launch, tmp_path, is_split, evaluator):  # noqa: F811
+NO_PART = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it left no stash")
+
+
+@pytest.mark.parametrize(
+    ("is_split", "evaluator", "end"),
+    [
+        (False, 0, signal.SIGTERM),
+        (True, 1, signal.SIGTERM),
+        pytest.param(False, 0, signal.SIGKILL, marks=NO_PART),
+    ],
+)
+def test_and_after_a_save_that_left_a_busy_rank_out(launch, tmp_path, is_split, evaluator, end):  # noqa: F811
     workers = [launch.start(rank, evaluate_beside_a_signal, is_split, evaluator) for rank in (0, 1)]
     workers[1 - evaluator].process.join(60)
     saved = saved_steps(tmp_path)
-    workers[evaluator].process.terminate()
+    os.kill(workers[evaluator].process.pid, end)
     workers[evaluator].process.join(60)
-    assert saved == [5] and [it.process.exitcode for it in workers] == [-signal.SIGTERM] * 2
+    assert saved == [5] and {it.process.exitcode for it in workers} == {-signal.SIGTERM, -end}
     resumed = launch.run(evaluate_beside_a_signal, is_split)
     launch.environment["COTUNE_DISABLE"] = 1
     unbroken = launch.run(evaluate_beside_a_signal, is_split)[0][1]
-    assert resumed == [(6, pytest.approx(unbroken, abs=1e-6))] * 2
+    assert [first for first, _ in resumed] == [6, 6]
+    if resumed != [(6, pytest.approx(unbroken, abs=1e-6))] * 2:
+        pytest.fail("the busy rank drew other numbers")
