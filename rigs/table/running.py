@@ -1,6 +1,7 @@
 """Launches a cell and its stock twin, and collects what their workers left."""
 
 import json
+import re
 import time
 from collections import Counter
 from contextlib import redirect_stdout
@@ -62,7 +63,7 @@ class Table:
         if (name := f"{cell.row}-{cell.interface.replace('job', 'session')}") not in self._twins:
             (home := self._folder / name).mkdir()
             run = partial(_launch, Launcher(home, "ddp"), cell, Launch(is_stock=True), home)
-            # A stock run, in which cotune has no part, was once seen to hang.
+            # A stock run, in which cotune has no part, has been seen to hang.
             self._twins[name] = run(1) if _HANG in (ran := run(0)).ends else ran
         return self._twins[name]
 
@@ -79,6 +80,8 @@ def run_group(folder, cells):
     for cell in cells:
         lines = [cell.why_not] if cell.why_not else table.run(cell, issue_ticket)
         verdict = "left out" if cell.why_not else "WRONG" if lines else "ok"
+        if (bug := cell.recipe.open_bugs.get(cell.interface)) and re.search(bug, "".join(lines)):
+            verdict = "open bug"
         verdicts[verdict] += 1
         print("\n    ".join([f"{verdict}: {cell}", *lines]), flush=True)
     return verdicts

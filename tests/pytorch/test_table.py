@@ -48,3 +48,10 @@ def test_a_signal_is_passed_on_after_one_whose_handler_returned(issue_ticket, tm
 def test_an_interrupted_hook_changes_moments_once(issue_ticket, tmp_path, row, interface, place):
     launches = Launch((Fault("interrupt", place, 2),)), Launch()
     assert Table(tmp_path).run(Cell(row, interface, "interrupt", 0), issue_ticket, launches) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the relaunch is refused")
+def test_lightning_resizes_a_sampler_that_has_state(issue_ticket, tmp_path):
+    launches = Launch((Fault("signal", "pass", 21),)), Launch(size=ALONE)
+    cell = Cell("ReshufflesItsOrder", "lightning", "resize", 0)
+    assert Table(tmp_path).run(cell, issue_ticket, launches) == []

@@ -54,4 +54,6 @@ def train(recipe, launch):
         recipe.end_epoch(epoch)
         if recipe.stops:
             break
+    # Stock runs have hung as this returned, where DDP frees the destroyed process group.
+    recipe.wrapped = model
     accelerator.end_training()
