@@ -37,6 +37,8 @@ async def ask_about(ticket: Ticket) -> Update | None:
     updates: list[Update] = []
 
     def on_update(update: Update) -> None:
+        if update.entry and not update.launches:  # It is for a lead, and overtook the inquiry.
+            return
         updates.append(update)
         calls.settle()
 
