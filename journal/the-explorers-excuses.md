@@ -1,22 +1,24 @@
 # The explorer's excuses
 
 A model that read the judges found that they excused any streaming job which went back within a second of any fault (K16). With checkpoints at most 12 s apart, no schedule met a long wait either.
+`--patient` schedules therefore take one only every 600 s. They add evaluations of up to 150 s, and firewalls that reject.
+
+The first attempt to narrow the judges also gave them new excuses. Those are gone again.
 
 ## What is gone
 
 | excuse | now |
 | --- | --- |
-| a streaming job goes back near any fault, or begins behind a live worker | workers must have been out of touch for the promised time |
-| pods are split between memory and disk; a holder is replaced, hung or giving way | each counts as a holder |
-| a stash for a signal, if it was later taken up, lagged, or the job has `state` | only as P15 says |
-| a pause of any worker lets a signal's save run out of time | only that of a pod, or of a rank that no other can stand in for |
-| any divergence in the run excuses any unsaved step | only weights that have gone bad |
-| a replaced worker ends unsaved | judged |
-| after a relaunch: stale steps, and an end that is never recorded | judged |
-| an eviction beside any other fault | judged beside those that cannot hinder a save |
-
-Probes of a process straggle again. `both_sides_go_on` still has six workers: with three, none of 1,000 schedules showed two sides, nor did nine cuts made for that.
-`--patient` schedules take a checkpoint only every 600 s. They add evaluations of up to 150 s, and firewalls that reject.
+| a fault counts for 3 s after its end, and a wait may be 3 s short | 1 s, and 0.5 s, which is the judge's own sampling |
+| a streaming job goes back after any worker's absence | all holders of some pod's part must have been away |
+| a generation begins behind a live worker after anybody's silence of 8 s | that worker's own silence, and 120 s within one launch |
+| a network that holds up many messages counts as cut | it does not |
+| any cut lets a signal's save run out of time | only one from the store or the controller, or as P15 says |
+| a stash while a rank that got no signal evaluates | a breach, and [an open bug](bugs/one-ranks-signal-left-only-a-stash.md) with four expected failures |
+| a pod that has stashed is started again after the wait; a paused rank with `state` is replaced | breaches |
+| pods are split between memory and disk; a stash was later taken up, or lagged | judged |
+| any divergence excuses any unsaved step | only weights that have gone bad |
+| replaced workers, relaunches, and evictions beside harmless faults | judged |
 
 ## What stays
 
@@ -25,6 +27,7 @@ The judges name these promises.
 | | the promise |
 | --- | --- |
 | B4, P11 | A job never goes behind an acknowledged checkpoint, even one that then diverges or holds an undone trial. |
+| P8 | Checkpoints wait for the controller. |
 | P9 | A launch that hears no leader trains on, and the relaunch's steps count. |
 | P13 | No step is saved whose loss was not finite. |
 | P15 | A step is only stashed if the store refuses it or is out of reach, or a pod or irreplaceable rank is hung, paused or cut off. A hang takes 20 s to find. |
@@ -33,37 +36,48 @@ The judges name these promises.
 | W11 | A lost worker costs one step. |
 | W13, W21, W22, W23, W26 | Which workers may end with an error. |
 | W15 | A job goes back if a rank with `state` is killed. |
-| W24 | Silent holders are waited for, for 8 s at least. |
+| W24 | Silent holders are waited for: 120 s within a launch, and 8 s at least by a new one. |
 | W27 | No step vouches for a save on a signal. |
 | X28, X29 | A pod's last worker costs the steps since the checkpoint. One that is away is waited for up to 60 s, or half of `checkpoint_every`. |
 
-One excuse has no promise: [a stash while a rank that got no signal evaluates](bugs/one-ranks-signal-left-only-a-stash.md), which is an open bug.
+A model that changed none of them found these **still wider than those words:**
 
-They are still coarser than those words. In a wait, any worker's absence counts as the pod's, and a network that holds up many messages counts as cut. A fault counts until 3 s after its end, where that used to be 1 s.
-No story bounds the wait of a replacement for a silent rank 0 any more. One sound schedule of `stashes_of_pods_mixed` has 170 s, not 150.
-A rank with `state` that stays paused for a minute after its launcher has replaced it counts as killed.
+- A new launch need wait only 8 s, where W24 says as long as the steps took. A worker counts as silent while it is cut off from any other, even if the leader hears it.
+- A moment's hindrance, from 1 s before a signal, excuses a stash for the whole grace. So does an absent store before a kill that takes a part; for a streaming job both are wider than in 0.5.0.
+- X29's wait counts hung pods too, and adds up different pods' absences that are under 1 s apart.
+
+A step with a bad batch may also stay unsaved beside nearly any other fault.
 
 ## What they found
 
-Besides [steps given up without proof](bugs/steps-were-given-up-without-proof.md) and [a busy source](bugs/a-states-transfer-began-anew.md), the first 550 patient schedules showed two bugs. Both are fixed, and their seeds are tests.
-
-- A leader that had heard of no step of a generation did not wait for a holder whose address was not on file. It now waits 8 s.
-- One early step that met an evaluation passed for the usual step, so `status` gave no reason for a later standstill.
+- [Steps given up without proof](bugs/steps-were-given-up-without-proof.md), [a busy source](bugs/a-states-transfer-began-anew.md), and [a relaunch that ended a signal's save](bugs/a-relaunch-ended-a-signals-save.md).
+- A leader that had heard of no step did not wait for a holder whose address was not on file. And one early step that met an evaluation passed for the usual step, so `status` gave no reason for a standstill.
+- [Eight waits that were too short](bugs/waits-were-shorter-than-promised.md), and [two relaunches that waited for ranks that were there](bugs/a-relaunch-waited-for-ranks-that-were-there.md).
+- In the explorer itself, a rejecting firewall reset no channel if its two directions were cut in one order. It was then only a silent cut.
 
 ## The campaign
 
-The seeds were fixed beforehand, and each ran once. Ranks that got no signal were then still interrupted for a save.
+The seeds were fixed beforehand, and each ran once. **Five of the 2,000 failed.** The excuse for a kill was narrowed after this run.
 
 | seeds | options | failed |
 | --- | --- | --- |
-| 5300000 to 5300799 | none | 5300254 |
-| 5300800 to 5301299 | `--patient` | 5300824, 5301245 |
-| 5301300 to 5301499 | `--patient --rank-state` | |
-| 5301500 to 5301699 | `--rank-state` | |
-| 5301700 to 5301849 | `--grows` | |
-| 5301850 to 5301999 | `--machines` | 5301893 |
+| 6100000 to 6100799 | none | 6100043, 6100082, 6100222, 6100264 |
+| 6100800 to 6101299 | `--patient` | |
+| 6101300 to 6101499 | `--patient --rank-state` | |
+| 6101500 to 6101699 | `--rank-state` | 6101652 |
+| 6101700 to 6101849 | `--grows` | |
+| 6101850 to 6101999 | `--machines` | |
 
-In all four, a relaunch resumed from a signalled worker's stash while that worker still waited to save, and so ended it. No step was lost.
-In the first and last the store was cut off, which P15 allows, but the judge accepts that only once the grace is over. The other two broke P15. All four [are fixed](bugs/a-relaunch-ended-a-signals-save.md).
+These are expected failures, with two from other runs. No fix was tried, for lack of time, and the causes are read from their logs.
 
-Seeds 4900392 and 4400283 pass. The first was not traced, and changes to the workers may have shifted its schedule.
+| seed | what happens |
+| --- | --- |
+| 6100082 | **Nine steps are lost.** The lead's script fails while a second launch waits, under a new leader. That launch begins as soon as the failure is recorded, 0.4 s before the others have stashed. |
+| 6100264 | **Fourteen are lost.** A new leader knows only a checkpoint of the generation, so a relaunch waits about 7 s for a paused holder. |
+| 289 | **Five are lost.** The lead cannot reach a pod's only worker, and drops it. Another lead would have kept every pod. |
+| 6100043, 6101652 | A kill meets a signal while the store is cut off. The rest leave with a stash, before their grace is over. |
+| 6100222 | A hang takes 20 s to find, and a slow store the rest of the grace. P15 may allow that stash. |
+| 8812, `--grows` | Flapping links take 10 s of the grace, and a slow store the rest. P15 may allow that too. |
+
+Seeds 4900392 and 4400283 pass, and so do the four that failed an earlier campaign from 5300000: 5300254, 5300824, 5301245 and 5301893.
+While the fixes were made, 1,000 of that campaign's seeds ran again, of which five failed. Seeds 7000 to 8999 ran twice, with four and three failures.

@@ -20,6 +20,6 @@ A trainer's rank is waited for too. The first version left one out whose hook wa
 
 **Cost.** An evaluation that ends in the second half of the grace used to be waited for. If its rank is then killed before its next step, it now draws new random numbers. That is open, and its case is expected to fail.
 
-The explorer excuses such a stash for now, though no promise does. It still requires that no step is lost.
+The explorer counts such a stash as a breach, so four of its stories are expected to fail. They still require that no step is lost.
 
 **Tests.** The third of `tests/lab/explorer/test_owed_saves.py`, the last of `tests/pytorch/test_unfinished_ranks.py`, and the last two of `tests/pytorch/test_kept_steps.py`, whose streaming case is expected to fail.
