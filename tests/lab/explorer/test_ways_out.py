@@ -92,6 +92,18 @@ def test_one_that_lacks_the_first_weights_fails_after_a_bounded_wait_and_names_r
     assert given_up(world) == [GivenUp(world.workers[0].model.applied[1], "silent")]
 
 
+@pytest.mark.xfail(
+    strict=True, reason="only workers that have begun the job keep its first weights"
+)
+def test_it_would_rather_begin_again_from_rank_0s_weights():
+    world = unsaved()
+    world.pods, world.first_weights = [0, 1], lambda rank: 7 + rank
+    world.at(2, world.kill, 1, 3)
+    when(world, lambda: len(world.of(Regrouped)) == 2, lambda: pause(world, world.ranks[0], 1000))
+    world.run(deadline=LONGEST_WAIT_S + 30)
+    assert world.ranks[1].model.has_stepped
+
+
 def test_a_job_whose_workers_all_died_waits_for_none_and_names_its_steps():
     world = unsaved()
     world.at(10, kill_all, world, 3)
