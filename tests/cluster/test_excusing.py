@@ -1,5 +1,6 @@
 """An operator can always go on without replicas that cannot take part."""
 
+import asyncio
 import errno
 from unittest.mock import AsyncMock, Mock
 
@@ -10,7 +11,7 @@ from cotune.cluster.calls import Excuse, Unreachable
 from cotune.cluster.copies import LedgerCopies
 from cotune.storage import rejoin
 from rigs.cluster import Rig
-from tests.cluster.store.helping import synchronous
+from tests.cluster.store.helping import synchronous, until
 
 
 def one_of_five(tmp_path, monkeypatch):
@@ -43,3 +44,13 @@ async def test_one_that_can_promise_nothing_counts_as_missing_until_it_can(tmp_p
     await supervisor._await_turn()
     report = supervisor._describe()
     assert report.ledger and not report.can_be_excused
+
+
+@synchronous
+async def test_so_does_one_that_cannot_read_its_copy(tmp_path, monkeypatch):
+    supervisor = one_of_five(tmp_path, monkeypatch)
+    monkeypatch.setattr(LedgerCopies, "position", AsyncMock(side_effect=OSError(errno.EIO, "")))
+    running = asyncio.create_task(supervisor.run())
+    await until(lambda: supervisor._failure)
+    running.cancel()
+    assert supervisor._describe().can_be_excused

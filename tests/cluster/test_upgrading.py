@@ -1,6 +1,7 @@
 """A newly upgraded replica writes nothing while the store may yet have to go back."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -36,3 +37,18 @@ async def test_it_leads_only_once_the_stores_move_has_begun(tmp_path, monkeypatc
         await until(is_done)
         await finish(task)
     assert asked == [False] * 5
+
+
+@synchronous
+async def test_store_nodes_that_have_refused_are_waited_for_through_a_restart(
+    tmp_path, monkeypatch
+):
+    cluster, replica = Rig(tmp_path, "store").cluster, Node("controller", 0)
+    refused = NodeReport(state="failing", stores=cluster.store_members, is_unmoved=True)
+    answers = [[refused], [Unreachable("")], [NodeReport(state="serving", stores=refused.stores)]]
+    monkeypatch.setattr(upgrading, "gather_reports", reports := AsyncMock(side_effect=answers))
+    monkeypatch.setattr(upgrading, "_STORES_AWAITED_S", 0)
+    cluster.disk(replica).mkdir(parents=True, exist_ok=True)
+    (cluster.disk(replica) / "promised").write_text("1")
+    await upgrading.Upgrade(cluster, replica).await_store()
+    assert reports.await_count == 3

@@ -722,3 +722,22 @@ async def test_jobs_that_saved_nothing_push_out_none_that_did(make):
         await world.end(job)
     await world.fail_over()
     assert world.holds(trained)
+
+
+@with_store
+async def test_an_adopted_job_outlasts_launches_that_fail_before_a_step(make):
+    world = make(kept=1)
+    await world.checkpoint(job := await world.launch("run"), 10)
+    backup, world.is_cut_off = dict(world.ledger), True
+    last = await world.checkpoint(job, 10)
+    world.kill(job)
+    world.is_cut_off = False
+    await world.restore(backup)
+    await world.order(Adopt("run", None), surveys=True)
+    for _ in range(3):
+        job = await world.launch("run")
+        job.do(job.lead.finish(world.now, Ending("failed", "another model")))
+        await world.rest()
+        world.kill(job)
+    await world.train("later")
+    assert world.holds(last)

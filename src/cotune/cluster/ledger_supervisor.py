@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import secrets
 import time
 from collections.abc import AsyncIterator, Coroutine, Sequence
@@ -83,6 +84,7 @@ class LedgerSupervisor:
             except (CotuneError, OSError) as error:
                 if isinstance(error, LedgerDamaged):
                     self._copies.condemn()
+                self._cannot_promise |= getattr(error, "errno", 0) in (errno.EIO, errno.EROFS)
                 if not self._failure:
                     waits = pauses(_FIRST_RETRY_S, _LONGEST_RETRY_S)
                 pause = next(waits)

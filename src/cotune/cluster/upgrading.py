@@ -6,6 +6,7 @@ That release cannot read what a leader of this one writes.
 import asyncio
 import contextlib
 import time
+from math import inf
 
 from cotune.cluster.calls import NodeReport, gather_reports
 from cotune.cluster.model import Cluster, Node
@@ -33,6 +34,7 @@ class Upgrade:
             heard = [each for each in reports if isinstance(each, NodeReport)]
             # Nodes of 0.4.0 name no members.
             has_moved = any(each.stores and not each.is_unmoved for each in heard)
-            if has_moved or (not heard and time.monotonic() > deadline):
+            deadline = inf if heard else deadline
+            if has_moved or time.monotonic() > deadline:
                 return self._mark.unlink()
             await asyncio.sleep(_POLL_S)

@@ -20,7 +20,7 @@ from cotune.controller.core.thinning import older_of
 from cotune.controller.core.trace import Trace
 from cotune.core.accounts import Account
 from cotune.core.configuration import Configuration, Grant, Position, Reason, Setting
-from cotune.core.entries import EXITED, Ending, JobOutcome, Manifest
+from cotune.core.entries import END_LOST, EXITED, Ending, JobOutcome, Manifest
 from cotune.core.jobs import FleetSpec, JobSpec
 from cotune.core.measurements import Measurement
 from cotune.core.messages import (
@@ -577,7 +577,9 @@ class Job:
     def generation_opened(self, now: float, step: int) -> None:
         self.winds_down_until = -inf
         self._has_rounds = not (self.request and self.request.only_saves)
-        if self.ending or (self.number and not self.live):
+        if self.latest.end_is_unknown and not (self.is_stopped or success_in(self.ending)):
+            self.concluded = END_LOST
+        elif self.ending or (self.number and not self.live):
             self.concluded = EXITED if self.is_stopped else self.ending or Ending("finished")
         elif self.checkpoint and not self.number:  # A fork, too, only waits to be launched.
             self.concluded = EXITED
