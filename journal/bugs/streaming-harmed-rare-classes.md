@@ -1,6 +1,6 @@
 # Streaming harmed classifiers whose classes a pod seldom sees
 
-Ids: u-numerics/1, K6. State: such jobs stop streaming. Their first steps still cost up to 6%.
+Ids: u-numerics/1, K6. State: such jobs stop streaming. Their first steps still cost up to 7%.
 
 A model found it, testing from outside with `tolerance=0.02`. With 1,000 equally common classes, AdamW and a batch of 128, a job ended 7% above DDP on two pods and 17% on four. We then found a long tail of classes to be far worse.
 
@@ -29,7 +29,7 @@ Three of the eight are `translator`, `lstm-words` and `next-item` of the corpus,
 Those jobs stream for 13 to 18 steps. Much of what is left comes from going back with one pod's momentum: with the pods' mean, even classes ended at -0.2 and the long tail at -0.6, but a linear probe at 3.0, for 4.0.
 That was only emulated. A settling that changed the optimizer would also have to reach each worker that a fault has left one behind.
 
-Live on two pods, the finder's script now ends 1.3 to 2.7% high, within its limit.
+Live on two pods, the finder's script now ends 1.3 to 2.7% high, within its limit. **On four it still fails,** at 7.0 and 2.9%, where 3% is allowed.
 
 Cost: such a job sends 16 bits, packed, for 0.35. That includes a language model whose vocabulary is large beside a pod's batch, and two of the headline fleet's twelve jobs. The fleet was not timed again.
 
