@@ -12,3 +12,4 @@ Two more of that model's cases still fail the job. In one it trains on without a
 Cost: a copy of the trained weights in each step, for scripts that write to them, even between steps. Not measured.
 
 Test: `to_a_trained_weight` in tests/pytorch/test_aborted_writes.py, which failed before. `first_in_that_step` is expected to fail.
+`test_a_job_trains_on_without_a_rank[Writing]` is expected to fail too, with `WeightsDiffer`.

@@ -7,3 +7,4 @@ A model found it by a router's count: 1.2 times the cap, on four pods. Pods that
 Cost: such a gather takes as long as the root's link needs. Not measured.
 
 Test: `test_so_they_do_if_each_sends_little`, which failed before.
+`test_so_they_do_in_a_subgroup` is expected to fail.

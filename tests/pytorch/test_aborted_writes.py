@@ -10,7 +10,7 @@ import torch
 from torch import nn
 from torch.utils.data import DataLoader
 
-from cotune.torch import Session
+from cotune.torch import Resumable, Session
 from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import weights
@@ -134,3 +134,44 @@ def test_a_relaunch_ends_as_an_unbroken_run(issue_ticket, tmp_path, script):
     unbroken = Launcher(tmp_path, "ddp", 1).run(script, None)
     # It would be stopped again if it did that step a second time.
     np.testing.assert_allclose(launcher.run(script, 4), unbroken, atol=1e-6)
+
+
+class Still(Pair):
+    def forward(self):
+        return self.query.square().sum()
+
+
+class Writing(Still):
+    def forward(self):
+        self.query.data.mul_(0.9)
+        return super().forward()
+
+
+def losing_a_rank(kind):
+    model = kind()
+    optimizer, data = torch.optim.SGD([model.query], 0.1), Resumable(DataLoader(range(99)))
+    session = Session(model, optimizer, data, max_steps=12, pin=(32, 1))
+    for step in session.steps():
+        for _ in step:
+            if (session.rank, session.own_steps) == (2, 5):
+                os.kill(os.getpid(), signal.SIGKILL)
+            (loss := model()).backward()
+            step.record(loss)
+        step.commit()
+    return weights(model)
+
+
+_FAILS = pytest.mark.xfail(strict=True, raises=RuntimeError, reason="ranks make unequal passes")
+
+
+@pytest.mark.parametrize("kind", [Still, pytest.param(Writing, marks=_FAILS)])
+def test_a_job_trains_on_without_a_rank(issue_ticket, tmp_path, kind):
+    launcher = on_cluster(issue_ticket, tmp_path, 3)
+    workers = [launcher.start(rank, losing_a_rank, kind) for rank in range(3)]
+    try:
+        found = [worker.result() for worker in workers[:2]]
+    finally:
+        for worker in workers:
+            worker.kill()
+    unbroken = Launcher(tmp_path, "ddp", 1).run(losing_a_rank, kind)
+    np.testing.assert_allclose(found, 2 * unbroken, atol=1e-6)

@@ -174,6 +174,24 @@ def test_so_they_do_if_each_sends_little(tmp_path):
     assert Launcher(tmp_path, "cotune", WORKERS).run(paid_for_a_small_gather) == [0, 2, 2]
 
 
+def paid_for_one_in_a_subgroup():
+    dist.init_process_group("gloo")
+    groups.seal_groups(Ticket(job="job", key=b"shared"))
+    groups.MESSAGE_BYTES = 0
+    three, rank, row = dist.new_group([0, 1, 2]), dist.get_rank(), own(900)
+    paid = following(pods=(0, 1, 2, 2), gateways=(0, 1, 2))
+    if rank < 3:
+        dist.gather(row, None if rank else [own(900) for _ in range(3)], 0, three)
+    rows = round(sum(paid) / row.nbytes)
+    dist.barrier()
+    return rows
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a subgroup may have no gateway")
+def test_so_they_do_in_a_subgroup(tmp_path):
+    assert Launcher(tmp_path, "cotune", 4).run(paid_for_one_in_a_subgroup) == [0, 2, 2, 0]
+
+
 def without_a_gateway():
     dist.init_process_group("gloo")
     groups.seal_groups(Ticket(job="job", key=b"shared"))

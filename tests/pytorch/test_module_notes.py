@@ -1,6 +1,7 @@
 """A module notes in a plain number what its buffer holds. The two must never part."""
 
 import math
+import os
 from contextlib import nullcontext
 
 import pytest
@@ -10,8 +11,8 @@ from torch import nn
 from cotune.core.errors import InputError
 from cotune.torch import Session
 from cotune.torch.checkpoint import snapshots
-from cotune.torch.tensors.buffers import Buffers
-from tests.pytorch.launching import Launcher
+from cotune.torch.tensors.buffers import ROOM_BYTES, Buffers
+from tests.pytorch.launching import Launcher, agreed_port
 
 
 class Table(nn.Linear):
@@ -158,3 +159,57 @@ def test_a_frozen_twin_of_a_weight_is_no_stale_copy(tmp_path):
         run(session := session_of(model, 2, **options), 2)
         session.export(tmp_path)
     assert session.outcome == "finished"
+
+
+class Counting(Table):
+    def forward(self, tokens):
+        self.table += 1
+        self.filled += tokens
+        return super().forward(0)
+
+
+def counted(steps, folder, resume=None):
+    run(session := session_of(model := Counting(), steps, resume=resume), 1 + session.rank)
+    session.export(folder)
+    return model.filled
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="notes are saved from one rank")
+def test_a_number_that_differs_by_rank_comes_back_to_its_rank(tmp_path):
+    def launch(*arguments):
+        return Launcher(tmp_path, "cotune").run(counted, *arguments)
+
+    launch(2, tmp_path / "half")
+    assert launch(4, tmp_path / "resumed", tmp_path / "half") == launch(4, tmp_path / "unbroken")
+
+
+def skipping_with_a_new_buffer(size, is_made_in_step):
+    """What the buffer holds after that step, which writes a sound value; and one that does not."""
+    torch.distributed.init_process_group("gloo")
+    found = []
+    for written in 1, math.nan:
+        os.environ["COTUNE_PORT"] = agreed_port()
+        model = Table()
+        for number, step in enumerate(session_of(model, 3).steps()):
+            for _ in step:
+                if number == 1:
+                    if is_made_in_step:
+                        model.register_buffer("bank", torch.zeros(size), persistent=False)
+                    model.bank += written
+                ((loss := model(0)) * (math.inf if number == 1 else 1)).backward()
+                step.record(loss)
+            step.commit()
+            if not (number or is_made_in_step):
+                model.register_buffer("bank", torch.zeros(size), persistent=False)
+        found.append(getattr(model, "bank", torch.zeros(1)).mean().item())
+    return found
+
+
+NO_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no earlier value")
+
+
+@pytest.mark.parametrize(
+    "case", [(4, False), (ROOM_BYTES, False), pytest.param((4, True), marks=NO_COPY)]
+)
+def test_a_skipped_step_leaves_no_nan_in_a_new_buffer(tmp_path, case):
+    assert Launcher(tmp_path, "cotune").run(skipping_with_a_new_buffer, *case) == [[1, 0]] * 2

@@ -67,6 +67,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     # If so and where it is known: after how many steps at the owner's own setting.
     length: int | None = None
     gradient_bytes: int
+    # Only of a replayed job: that size before any `--scale`, which its pauses go by.
+    unscaled_bytes: int = 0
     # Workers in each pod. The lead fills this in once it has gathered every rank.
     pod_sizes: dict[int, int] = {}
     # (rung, bits a value that it really sends), where the model's shapes make the two differ.

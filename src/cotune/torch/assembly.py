@@ -91,6 +91,7 @@ def make_learner(script: Script, data: Opened[Batch], recipe: Recipe) -> Learner
     parts = data.source.unsaved({name: part for name, part in saved.items() if part is not None})
     foreign = [name for name in parts if name.startswith("shared ") and name != TRAINERS]
     foreign += ["optimizer"] * runs_unknown_code(optimizer)
+    held = *model.parameters(), *model.buffers()
     state = TrainingState(
         parts,
         data.source.unsaved(script.objects),
@@ -99,7 +100,7 @@ def make_learner(script: Script, data: Opened[Batch], recipe: Recipe) -> Learner
         recipe,
         PassingBuffers(model, buffers),
         options.keep,
-        Slices(gradients.parameters, pod.place, pod.size, foreign) if pod else None,
+        Slices(gradients.parameters, pod.place, pod.size, foreign, held) if pod else None,
     )
     return Learner(
         rank=rank,

@@ -9,6 +9,7 @@ from cotune.core.configuration import Configuration, Grant, Reason, Setting
 from cotune.history.events import TargetReached
 from cotune.lab.replay.trainer import ReplayTrainer, WrongSum
 from cotune.lab.scenario.loading import load
+from cotune.worker.core.rollback_schedule import RollbackSchedule
 from cotune.worker.trainer import Commit
 
 SMALL = load(Path(__file__).parents[3] / "scenarios/small.toml").scaled(1e5)
@@ -72,3 +73,14 @@ def test_a_restored_job_goes_on_as_if_nothing_had_happened():
         assert old.finished
 
     asyncio.run(train())
+
+
+@pytest.mark.parametrize("scale", [15, 500])
+def test_a_scaled_job_pauses_to_copy_its_state_no_more_often(scale):
+    def copies(job):
+        schedule = RollbackSchedule(0.5, job.spec(), False, 0)
+        lossy = replace(FIRST, setting=Setting(4.0, 1))
+        return sum(schedule.due(now, now, lossy, lossy, True) for now in range(4000))
+
+    job = load(Path(__file__).parents[3] / "scenarios/small.toml").jobs[0]
+    assert copies(job.scaled(scale)) == copies(job) > 0

@@ -21,6 +21,8 @@ from cotune.torch.tensors.memory import as_shard_of, is_sharded, local, sharded_
 from cotune.worker.trainer import Blob
 
 _PLAIN = "plain"
+# By a shape and the dimension along which it was cut: the other one along which it now is.
+_Turned = Mapping[tuple[tuple[int, ...], int], int]
 
 
 class Slices:
@@ -32,10 +34,15 @@ class Slices:
         place: int = 0,
         count: int = 0,
         foreign: Collection[str] = (),
+        in_model: Iterable[Tensor] = (),
     ) -> None:
         """Nothing is known of how the parts that are `foreign` shard their state."""
         self.place, self.count, self._foreign = place, count, foreign
         self._sharded = {each.shape: each for each in weights if is_sharded(each)}
+        # By shape: the dimensions along which the model's tensors are cut, frozen ones too.
+        self._dims: dict[tuple[int, ...], set[int]] = {}
+        for each in filter(is_sharded, in_model):
+            self._dims.setdefault(tuple(each.shape), set()).add(sharded_dim(each))
         # The optimizer shards its state in its own way, so each slice has all of its worker's.
         self._has_optimizer = bool(count and not self._sharded)
         self._restoring: _Restore | None = None
@@ -81,13 +88,24 @@ class Slices:
         like = next(iter(self._sharded.values()), None)
         step = snapshots.header_of(first_shard, "progress")[1]["step"]
         cut = (0, 1) if like is None else (self.place, self.count)
-        self._restoring = restore = _Restore(step, saved, like, *cut)
-        if saved["count"] == self.count and saved["optimizer"] == self._has_optimizer:
+        turned = self._turned(saved["tensors"])
+        self._restoring = restore = _Restore(step, saved, like, *cut, turned)
+        is_alike = saved["count"] == self.count and saved["optimizer"] == self._has_optimizer
+        if is_alike and not turned:
             restore.own_place = self.place
             restore.wanted.add(self.place)
         elif saved.get(_PLAIN):  # They must all be alike.
             restore.wanted.update(range(saved["count"]))
         return saved["count"], sorted(restore.wanted)
+
+    def _turned(self, table: Mapping[str, Any]) -> _Turned:
+        """State follows the weights of its shape, so those must now all be cut alike."""
+        return {
+            (tuple(shape), dim): min(now)
+            for name, (shape, dim, _) in table.items()
+            if name.startswith("parts.model.")
+            if len(now := self._dims.get(tuple(shape), {dim})) == 1 and dim not in now
+        }
 
     def add(self, shard: Blob) -> None:
         assert self._restoring
@@ -167,7 +185,13 @@ class _Restore:
     """Takes what one worker needs from one slice after another, so that none is kept."""
 
     def __init__(
-        self, step: int, saved: Mapping[str, Any], like: Tensor | None, place: int, count: int
+        self,
+        step: int,
+        saved: Mapping[str, Any],
+        like: Tensor | None,
+        place: int,
+        count: int,
+        turned: _Turned,
     ) -> None:
         self.step, self.has_optimizer, self._saved = step, saved["optimizer"], saved
         self.tensors: dict[str, Tensor] = {}
@@ -179,14 +203,13 @@ class _Restore:
         # Or else, each part's name with the hashes of its plain tensors in the slices.
         self.of_others: set[tuple[str, int]] = set()
         self.wanted: set[int] = set()
-        self._spans: dict[str, range] = {}
-        for name, (shape, dim, dtype) in saved["tensors"].items():
-            own = self._spans[name] = _span(shape[dim], place, count)
-            values = torch.empty(
-                [*shape[:dim], len(own), *shape[dim + 1 :]], dtype=getattr(torch, dtype)
-            )
+        self._spans: dict[str, list[range]] = {}
+        for name, (shape, was, dtype) in saved["tensors"].items():
+            dim = turned.get((tuple(shape), was), was)
+            spans = self._spans[name] = _spans(shape, dim, place, count)
+            values = torch.empty([*map(len, spans)], dtype=getattr(torch, dtype))
             self.tensors[name] = values if like is None else as_shard_of(like, values, shape, dim)
-            each = len(_span(shape[dim], 0, saved["count"]))
+            own, each = spans[was], len(_span(shape[was], 0, saved["count"]))
             self.wanted.update(range(own[0] // each, own[-1] // each + 1) if own else ())
 
     def add(self, shard: Blob) -> None:
@@ -201,16 +224,27 @@ class _Restore:
             self.of_others |= {(name, fingerprint(its[1], "")[0]) for name, its in plain.items()}
         for name, piece in pieces.items():
             (shape, dim, _), own = self._saved["tensors"][name], self._spans[name]
-            held = _span(shape[dim], place, self._saved["count"])
-            if both := range(max(own.start, held.start), min(own.stop, held.stop)):
-                target = local(self.tensors[name]).narrow(dim, both.start - own.start, len(both))
-                target.copy_(piece.narrow(dim, both.start - held.start, len(both)))
+            held = _spans(shape, dim, place, self._saved["count"])
+            if (target := local(self.tensors[name])[_overlap(own, held)]).numel():
+                target.copy_(piece[_overlap(held, own)])
         self.wanted.remove(place)
 
 
 def _span(length: int, place: int, count: int) -> range:
     each = -(-length // count)
     return range(length)[place * each : (place + 1) * each]
+
+
+def _spans(shape: Sequence[int], dim: int, place: int, count: int) -> list[range]:
+    return [_span(it, place, count) if at == dim else range(it) for at, it in enumerate(shape)]
+
+
+def _overlap(own: Sequence[range], other: Sequence[range]) -> tuple[slice, ...]:
+    """As an index into `own`."""
+    return tuple(
+        slice(max(its.start - it.start, 0), max(its.stop - it.start, 0))
+        for it, its in zip(own, other, strict=True)
+    )
 
 
 def _unsharded(part: Any, name: str, joined: Collection[str] = ()) -> tuple[str, dict[str, Tensor]]:

@@ -39,6 +39,8 @@ class Value(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     data: bytes | None = None
     # In the first offer of a buffer that was added in training, and is not persistent.
     is_late: bool = False
+    # Only such an offer says so, as the others may lack both its data and the buffer.
+    is_non_finite: bool = False
 
     @classmethod
     def of(cls, tensor: Tensor, room: float) -> "Value":
@@ -51,7 +53,7 @@ class Value(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         return self.shape == other.shape and self.dtype == other.dtype
 
     def without_data(self) -> "Value":
-        return Value(self.dtype, self.shape, self.digest, None, self.is_late)
+        return Value(self.dtype, self.shape, self.digest, None, self.is_late, self.is_non_finite)
 
     def tensor(self) -> Tensor:
         assert self.data is not None
@@ -199,7 +201,9 @@ class Buffers:
             value, agreed = view.value(self.room), self._agreed.get(name)
             self._at_vote[name] = value, _version(buffer)
             if agreed is None and not self._is_persistent(name):
-                self._changed[name] = msgspec.structs.replace(value, is_late=True)
+                self._changed[name] = msgspec.structs.replace(
+                    value, is_late=True, is_non_finite=not _all_finite(buffer)
+                )
             elif agreed and agreed.shape != value.shape and not self._is_persistent(name):
                 self._caches.add(name)
             elif not value.equals(agreed):
@@ -317,9 +321,9 @@ class Buffers:
     def _is_finite(self, name: str, value: Value) -> bool:
         """The same on all workers, as they have compared any that was too large to send."""
         if value.data is None and value.is_late:
-            return True
+            return not value.is_non_finite
         tensor = getattr(*self._owner(name)) if value.data is None else value.tensor()
-        return tensor.itemsize == 1 or bool(local(tensor).isfinite().all())
+        return _all_finite(tensor)
 
     def undo(self) -> None:
         old = {name: it for name, it in self._before.items() if not self._has_grown(name)}
@@ -456,6 +460,10 @@ def _differing(now: Mapping[str, Value], before: Mapping[str, Value]) -> dict[st
 def _is_unsent(value: Value | bytes) -> bool:
     """A late one may be a cache, so its hash counts only where the shape is the same."""
     return isinstance(value, Value) and value.data is None and not value.is_late
+
+
+def _all_finite(tensor: Tensor) -> bool:
+    return tensor.itemsize == 1 or bool(local(tensor).isfinite().all())
 
 
 def _version(tensor: Tensor) -> object:
