@@ -1,6 +1,6 @@
 # Under Lightning, a rank counted another's sums
 
-State: fixed.
+State: fixed for growth. Open after a death or a shrinking, where the figure is now NaN; a test of the death is expected to fail. No exact fix was tried for those.
 
 A model saw that a rank's death changed that epoch's training metric, and another confirmed it. A sum over an epoch's 64 rows also read 112 after a resize from one worker to two, and 40 the other way.
 

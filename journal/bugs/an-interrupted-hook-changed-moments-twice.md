@@ -1,6 +1,6 @@
 # An interrupted hook changed the optimizer's state twice
 
-State: fixed.
+State: the wrong weights are fixed. A launch's first such hook can still cost steps, and has a test that is expected to fail. A copy before every hook should end that, and was not tried.
 
 A model found it with [the table of scripts](../table-of-scripts.md). Lightning's `on_train_epoch_end` halved the momentum, and was then interrupted by a signal. The relaunch called it again, and ended 1.7e-2 from stock.
 Hugging Face's `on_epoch_end` and `on_step_end` have the same copy.

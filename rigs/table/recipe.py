@@ -52,8 +52,6 @@ class Recipe:
     inexpressible, depends_on_size = MappingProxyType({}), ""
     # By interface: words of the error with which the manual lets it refuse a relaunch.
     refusals = MappingProxyType({})
-    # By interface: a pattern for what an open bug shows. Each has a test that is expected to fail.
-    open_bugs = MappingProxyType({})
 
     def __init__(self, probe, size, folder):
         self.probe, self.rank, self.size, self.folder = probe, probe.rank, size, folder

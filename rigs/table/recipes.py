@@ -137,8 +137,6 @@ class _Reshuffled(Kept, Sampler):
 
 
 class ReshufflesItsOrder(Row, family="data"):
-    open_bugs = Frozen({"lightning": "does not split one order by turns|lacks the state of rank"})
-
     def sampler(self):
         return _Reshuffled(order=[*range(ROWS)])
 

@@ -1,7 +1,6 @@
 """Launches a cell and its stock twin, and collects what their workers left."""
 
 import json
-import re
 import time
 from collections import Counter
 from contextlib import redirect_stdout
@@ -80,8 +79,6 @@ def run_group(folder, cells):
     for cell in cells:
         lines = [cell.why_not] if cell.why_not else table.run(cell, issue_ticket)
         verdict = "left out" if cell.why_not else "WRONG" if lines else "ok"
-        if (bug := cell.recipe.open_bugs.get(cell.interface)) and re.search(bug, "".join(lines)):
-            verdict = "open bug"
         verdicts[verdict] += 1
         print("\n    ".join([f"{verdict}: {cell}", *lines]), flush=True)
     return verdicts

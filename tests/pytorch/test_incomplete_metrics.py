@@ -20,6 +20,7 @@ from tests.pytorch.test_holding import fit, fit_twice, leave
 from tests.pytorch.test_lightning_like_stock import QUIET, Module
 from tests.pytorch.toys import points
 
+_LOST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its sums died with it")
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 
@@ -140,6 +141,7 @@ def summed(fault):
         (signal.SIGKILL, 2, 2, math.nan),
         (signal.SIGTERM, 2, 1, math.nan),
         (signal.SIGTERM, 1, 2, 64),
+        pytest.param(signal.SIGKILL, 2, 2, 64, marks=_LOST),
     ],
 )
 def test_no_rank_counts_anothers_sums(issue_ticket, tmp_path, fault, before, after, rows):
