@@ -55,3 +55,26 @@ It kills no worker, shards no model, reads no stream and uses only 32 bits.
 | SIGHUP inside a pass, with a handler that returns | the job aborts the step to save, and then does it again |
 
 The table uses the last. Each rank waits in its pass until `step.is_aborted`, so no abort depends on timing.
+
+## Runs
+
+The seeds were 0, 1 and 2, in that order, and none was dropped. All ran on six cores of a loaded machine, where the whole table takes 16 to 22 minutes. The tests' slice is 97 cells of seed 1.
+
+| run | ok | wrong | left out | the wrong cells |
+| --- | --- | --- | --- | --- |
+| one row, in four trials while the rig was built | 30 | 22 | 0 | 17 aborts that did not strike, as above; 5 misreadings by the rig |
+| seed 0, on the first draft | 903 | 29 | 153 | 3 showed bugs, of [a sampler](bugs/a-sampler-began-again-on-one-worker.md) and [a hook](bugs/an-interrupted-hook-changed-moments-twice.md); 26 were the rig's |
+| the slice, while a rebase changed its files | 70 | 35 | | void |
+| seed 1, after those fixes | 968 | 13 | 174 | 2 of the open bug; 6 faults struck in the wrong order; 5 had one twin that hung |
+| seed 2, at 3d2792da | 979 | 2 | 174 | the open bug |
+| the slice at 3d2792da, beside that run | 97 | 0 | | |
+| the slice on 0.5.0 | 68 | 29 | | 4 had wrong weights, and 6 hung or timed out; 18 only lacked Accelerate's newer methods; 1 twin hung |
+| its Accelerate cells on 0.5.0, with stand-ins for those methods | 10 | 9 | | 6 had wrong rows, 3 of them wrong weights and 1 wrong rates too; 1 overwrote a file; 2 hung |
+
+**The open bug:** under Lightning, a sampler whose state changes as it is read is refused on another number of workers in mid-epoch. No fix was tried. Its cells read `WRONG`, so the command fails at seeds that have one.
+
+The rig's mistakes at seed 0 were places beyond a ragged epoch, a signal to one rank after the job's end, files that stock writes for a shorter run too, and a tie that stock ends.
+Three more were documented behaviour: a callback's own stop is a pause, `job.stop()` takes one more step, and Hugging Face refuses orders that differ by rank. It also misread one refusal, and one optimizer's options.
+
+Stock Accelerate hung three times, and in the two that were examined rank 0 had done all its steps. The guess is that DDP frees the destroyed process group, so the driver now keeps the model.
+A twin that hangs is also run once more. None was at seed 2.
