@@ -1,42 +1,57 @@
 # The audit excused any pause
 
-Ids: K15, K16. State: the judge is mended. Of four seeds, one passed.
+Ids: K15, K16. State: the judge is mended. Seeds 6102 and 6202 passed their last runs. The new seeds 8401 and 8402 failed, and were not run after the last fixes.
 
 A model found it by reading. Any pause or cut, however short, counted as a lost holder, and so excused a job for going back. So did a cut from the controllers alone, a signal beside a full disk, and a pod or rank that had merely missed a commit.
 
-## What changed
+## The judge now
 
-- A holder is lost only if it died, was paused for 7 s, was cut off for 3.5 s, or was rejected for the whole wait that a pod is promised. The audit saves every 2 s, so that wait is only 1 s. A job with `state` is excused for a death, or for a cut between two commits. Each excuse names its page of the manual.
-- A settling may lose no more than half of a step, an aborted try must leave no trace, and the last average must follow too. A sum under 1 bit must hold every rank, and those of a pod equally.
-- Ranks begin from different weights, two jobs evaluate for 70 s, and firewalls reject. A fault on a worker also strikes the process beside which a spare waits. Each seed keeps its earlier faults.
-- One check was wrong, as it paired a step with the successor of a later run of that step.
+- A holder is lost only if it died, was paused for 7 s, or was cut off for 3.5 s (W12). A firewall's resets count as a cut; for a while, 1 s of those was enough.
+- A job with `state` is excused for a death (W15), or for a signal during a cut that left its ranks a step apart (W10).
+- A step that only one side of a cut applied has no excuse of its own. C4's "a lost worker costs one step" may cover it, but the excuse was not put back after runs had failed on it.
+- A settling may lose an eighth of a step, an aborted try must leave no trace, and the last average must follow too.
+- A sum under 1 bit must hold every rank (C7), and those of a pod equally. Pods code apart, so nothing promises them equal shares. X8 does promise that what is left out arrives later, which `left_out_values_arrive` now checks.
+- Ranks begin from different weights, two jobs evaluate for 70 s, and firewalls reject.
 
-Four loosened tests have their old limits again, and pass: `test_settling`, with [the finer grid](../settling.md#the-finer-grid-again); `test_default`, at its old size; `test_workloads`, for each seed; and `test_session`, with a case that has no barrier.
-
+One rule is weaker than in 0.5.0: the average of a step after a `stop` has a settling's slack even if the job then went back.
 The audit still has no optimizer with state, no extra training, and no job of over four workers.
+
+## Why spoilers were missed
+
+Each edits the record at a fixed place, or by a fixed amount. One needs the 25th step of `thin`, another ten averages of `late`, and one raises `three`'s bytes by 30%, which shows only if its grant was nearly used.
+A starved run lacks those: all misses were in runs of under 3,500 rounds. The report now names each missed spoiler. A miss still fails the run, as it shows too little evidence.
 
 ## Every run
 
-All are live training for 300 s, on 4 cores that other tests were also using. The seeds were fixed beforehand. Jobs made few steps and grants seldom bound, which probably explains the spoiled records that were missed.
+All are live training for 300 s, on 4 or 5 cores of a machine that other tests were using. The seeds were fixed beforehand. The first seven had laxer judges.
 
 | seed | rounds | result |
 | --- | --- | --- |
-| 6102, with the old judge | 2,976 | **failed:** (1), (2) and (3); three spoilers missed |
+| 6102 | 2,976 | **failed:** (1), (2) and (3); three spoilers missed |
 | 6202 | 3,679 | **failed:** (3) and (4) |
 | 6102, once refusals proved no death | 3,462 | **failed:** (5), (6) and (7); one spoiler missed |
 | 6202, likewise | 3,625 | passed |
 | 7301, after the fix of (5) | 3,026 | **failed:** (4) and (7); three spoilers missed |
 | 7302, likewise | 1,783 | **failed:** (7) and (8); three spoilers missed |
+| 6102, at ed334b5b | 7,521 | **failed:** (7). The present judge also finds (3) four times |
+| 6102, at f938089e, by mistake with no compiled kernels | 5,128 | **failed:** (3), under a new lead |
+| 6202, at 0924c24d, starved by a campaign of the explorer | 846 | **failed:** (6) twice, and (9); three spoilers missed |
+| 8401, at 0924c24d | 3,923 | **failed:** (6), (10) and (11) |
+| 8402, at 0924c24d | 2,428 | **failed:** (12), and one step done again in a cut, probably (6); two spoilers missed |
+| 6102, at 1cf26776 | 5,318 | passed |
+| 6202, at 1cf26776 | 5,393 | passed, though neither (6) nor (9) had been fixed |
 
 1. [A reset transfer waited two minutes.](a-reset-transfer-waited-two-minutes.md) Fixed.
-2. `three` stood for 190 s as `waiting-for-copy`, with all ranks alive. The cause was not found, and 28 simulated tries did not show it. It did not recur after the fixes to waits and spares.
-3. Streaming jobs went back after resets of 1.3 to 4.3 s. The judge had a silent cut's limit for those, or none. It now has the promised wait.
+2. `three` stood for 190 s as `waiting-for-copy`, with all ranks alive. The cause was not found, and it has not recurred. [Two standstills like it](a-relaunch-waited-for-ranks-that-were-there.md) are fixed.
+3. Streaming jobs went back about 2 s into a firewall's resets. [Fixed.](waits-were-shorter-than-promised.md)
 4. The judge was wrong about which step was a job's last, where the job had then gone back.
-5. [A new lead forgot the absent pod,](a-new-lead-forgot-the-absent-pod.md) which gave 19 breaches. Fixed, and that seed was not run again.
-6. [One pod applied a step alone.](one-pod-can-apply-a-last-step-alone.md) Open.
-7. In a generation's second step at 1 bit, a rank's share was 0.2998 or about that, and the least is 0.3. At 0.5 bits one had none, after 1.09 in the step before. The bold form holds values back, and no promise names that limit. It was left as it is.
-8. A streaming job that meets its target in its very first step ends with the weights of its second, as no average has begun that could be held still. Open: `test_a_job_that_meets_its_target_in_its_first_step_ends_with_that_model` is expected to fail.
+5. [A new lead forgot the absent pod.](a-new-lead-forgot-the-absent-pod.md) Fixed.
+6. [One pod applied a step alone.](one-pod-can-apply-a-last-step-alone.md) Open. Resets drop its workers too soon: `test_a_firewall_that_rejects_for_two_seconds_costs_no_worker` is expected to fail.
+7. [A new bold sender sent all or nothing.](a-new-bold-sender-sent-all-or-nothing.md) Fixed.
+8. [A first step's model was not kept.](a-first-steps-model-was-not-kept.md) Fixed.
+9. After a kill of its lead and 4 s of resets, `three` went back nine steps without a pod whose cut had healed 12 s before. Not traced.
+10. A trial's NaN met the end of `fragile`, which failed. Six relaunches opened at 8 bits or 1, and failed alike. Each ended after two steps, too few to count as a divergence. Open.
+11. Fourteen of the last exports failed. Those that were read had found no leading controller in 10 s. Not traced.
+12. A spare displaced a rank with `state` in 2 s of resets. [Fixed,](waits-were-shorter-than-promised.md) as far as simulation shows.
 
-A first check of sums under 1 bit wanted equal shares on all ranks. Pods code apart, so that was wrong.
-
-Cost: none to the product. Test: `test_only_a_dead_or_long_silent_pod_excuses_going_back`.
+Cost: none to the product. Tests: tests/test_audit.py.
