@@ -1,6 +1,6 @@
 # A gradient that the script preconditioned was summed at 16 bits
 
-Ids: numerics/1. State: fixed, but for one step of an edit that begins in mid-run.
+Ids: numerics/1. State: fixed, but for two steps of an edit that begins in mid-run.
 
 A model found it, testing from outside. A `Session` and a Lightning hook multiplied `.grad` by an inverse covariance before a stock SGD. DDP ended at 2.04, and the job at 4.84, above the untrained model.
 
@@ -11,10 +11,11 @@ moves the job by a saved version. A controller of 0.5.0 obeys that too. A worker
 
 The controller keeps a doubt for later launches of the same recipe. Its test also showed that a relaunch with fewer settings made the tuner raise an `IndexError`, if a step was reported before the next pass. That is fixed too.
 
-An edit that began in mid-run met two rounded steps, as the second had been ordered before the first was applied. The lead now ends the generation at once.
-That alone aborted the second step, which crashed a script that reads `.grad` without asking whether there is one. So a worker that sees the edit waits up to 3 s for the end before it gives its script a step.
+An edit that begins in mid-run meets two rounded steps, as the second is ordered before the first is applied. Two ways to spare the second were built, and both were taken back.
+Having the lead end the generation at once aborted that step, which crashed a script that reads `.grad` without asking whether there is one. So workers then waited 3 s for the end before they began it.
+A model that tested this delayed the lead by 4 s. Another rank entered the step's own collective, which the lead never joined, and the job hung. All ranks must first agree to leave the step out, which takes another round.
 
-**The first step stays rounded.** The edit shows only once the script has made it, with whatever else its block does, and a block cannot be run twice. A read of `.grad` does not foretell it, as a clip reads too.
+**The first step cannot be spared.** The edit shows only once the script has made it, with whatever else its block does, and a block cannot be run twice. A read of `.grad` does not foretell it, as a clip reads too.
 Only 32 bits for every `Session` and trainer would do, and the manual promises those 16. In a plain loop of the finder's model at three seeds, one rounded step at the full rate cost 0.2%, two 0.8%, and all 200 over 140%.
 
 More steps are rounded while no controller answers. An edit that turns the gradient by under 5% of its energy is not seen.

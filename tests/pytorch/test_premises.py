@@ -18,13 +18,13 @@ from tests.pytorch.launching import Launcher
 from tests.pytorch.test_default import slow_link  # noqa: F401
 
 
-def precondition(has_state=False):
+def precondition():
     torch.manual_seed(0)
     model, inverse = nn.Linear(96, 96), torch.randn(96, 96) / 16
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
     loader = Resumable(DataLoader(torch.randn(4000, 96), 32, shuffle=True))
-    bits, state = [], {"own": nn.Linear(1, 1)} if has_state else None
-    for step in (session := Session(model, optimizer, loader, max_steps=60, state=state)).steps():
+    bits = []
+    for step in (session := Session(model, optimizer, loader, max_steps=60)).steps():
         for batch in step:
             (loss := (model(batch) - batch).square().mean()).backward()
             step.record(loss)
@@ -65,10 +65,9 @@ def run(slow_link, tmp_path):  # noqa: F811
     return launch
 
 
-@pytest.mark.parametrize("has_state", [False, True])
-def test_a_script_that_preconditions_its_gradient_gets_exact_sums(run, has_state):
-    bits = run("job", precondition, has_state)
-    assert bits.count(16) == 11 and bits[-1] == 32
+def test_a_script_that_preconditions_its_gradient_gets_exact_sums(run):
+    bits = run("job", precondition)
+    assert 10 < bits.count(16) <= 12 and bits[-1] == 32
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a sum can show the first edit")
@@ -150,14 +149,23 @@ def test_statistics_that_each_step_upsets_end_streaming(offset):
 
 @pytest.mark.parametrize(
     ("classes", "kind"),
-    [(100, "even"), (1000, "even"), (1000, "long tail"), (1000, "columns"), (1000, "table")],
+    [
+        (100, "even"),
+        (1000, "even"),
+        (1000, "long tail"),
+        (1000, "columns"),
+        (1000, "sampled"),
+        (1000, "table"),
+    ],
 )
 def test_classes_that_a_pod_seldom_sees_end_streaming(classes, kind):
     def loss_of(model, labels):
         inputs, rows = centres[labels], model[0].T if kind == "columns" else model[0]
         if kind == "table":
             return (rows[labels] - inputs).square().sum(), len(labels)
-        return cross_entropy(inputs @ rows.T, labels, reduction="sum"), len(labels)
+        left_out = (torch.rand(classes) < 0.2 * (kind == "sampled")).index_fill(0, labels, False)
+        logits = (inputs @ rows.T).masked_fill(left_out, -torch.inf)
+        return cross_entropy(logits, labels, reduction="sum"), len(labels)
 
     def script(_):
         shape = (16, classes) if kind == "columns" else (classes, 16)

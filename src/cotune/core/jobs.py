@@ -182,11 +182,6 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         is_finest = setting.form and setting.bits >= MILD_BITS
         return 0.0 if is_finest and not borne else 1.0
 
-    def rounds_edits(self, setting: Setting) -> bool:
-        """Whether it is a sum that stays inexact once the script is seen to edit its gradient."""
-        is_lossy = not setting.streams and setting.bits < FULL_BITS
-        return is_lossy and bool(self.noise_share(setting, 0.0))
-
     def vouched(
         self,
         min_bits: float | None,

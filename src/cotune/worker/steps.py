@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from cotune.codecs.spec import FP32
 from cotune.collective.core.plan import Plan
-from cotune.core import harm
 from cotune.core.configuration import Configuration, Position, Stamp
 from cotune.core.errors import WeightsDiffer
 from cotune.core.labels import Kind
@@ -60,8 +59,6 @@ from cotune.worker.trainer import (
 )
 
 _SHARED_UPDATE_S = 5.0
-# A lead that can end the generation has done so by then.
-_ENDING_S = 3.0
 # Of a signal's grace. The rest is for the save or the stash.
 _HALTING_SHARE = 0.4
 
@@ -91,8 +88,6 @@ class Generation:
         self._clock = asyncio.get_running_loop().time
         self._digest = self._pod_digest = 0
         self._stepping = self._apart = self._holds_state = False
-        # The script edits its gradient; and it has just begun to, in a sum that was rounded.
-        self._is_edited = self._expects_end = False
         self._applying = asyncio.Lock()
         self._streaming: Streaming | None = None
         if isinstance(self._trainer, Streams):
@@ -266,8 +261,6 @@ class Generation:
             return await self._run_empty_round(start.configuration)
         self._stepping = True
         while not (self.finished or verdict.orders.last):
-            if self._expects_end:  # Its script would see the next step as aborted.
-                await asyncio.sleep(_ENDING_S)
             if self._rounds.halting.has_halted:
                 return
             verdict = await self._step(verdict.orders)
@@ -332,9 +325,6 @@ class Generation:
         rounds.note_applied(verdict.stamp.step)
         self._holdings.forget_backups(before=configuration.generation)
         rounds.exchange.scale_residuals(applied.residual_share)
-        was_edited, self._is_edited = self._is_edited, harm.Doubt.EDITS in applied.doubts
-        is_news = self._is_edited and not was_edited
-        self._expects_end = is_news and self._context.spec.rounds_edits(configuration.setting)
         if self._lead:
             step_s = self._clock() - began
             self._lead.applied(

@@ -98,8 +98,8 @@ class _Rows:
 
     def __init__(self, span: slice, sides: tuple[int, int], pattern: str) -> None:
         self._span, self._sides, self._pattern = span, sides, pattern
-        # Infinite for a row that has rested. Few jobs stream, so the first step gives the length.
-        self._energies = np.zeros(1)
+        # By row, its energy and its steps with any. The first step gives their length.
+        self._energies, self._live_steps = np.zeros((2, 1))
         self.steps, self._from_new = 0, 0.0
 
     @np.errstate(all="ignore")
@@ -109,8 +109,10 @@ class _Rows:
         if 0 < (total := norms.sum()) < math.inf:
             shares, self.steps = norms / total, self.steps + 1
             if self.steps > _ROWS_FROM:
-                self._from_new += shares.sum(where=shares**2 > _NEW_ROW * self._energies)
-            self._energies = np.where(shares, self._energies + shares**2, math.inf)
+                are_new = shares**2 > _NEW_ROW * self._energies
+                self._from_new += shares.sum(where=are_new & (2 * self._live_steps >= self.steps))
+            self._energies = self._energies + shares**2
+            self._live_steps = self._live_steps + (shares > 0)
         return self._from_new
 
 

@@ -277,14 +277,13 @@ class JobLead:
                 self._course.regroup("rejoined", "the optimizer needs one model")
         for doubt in (it for it in applied.doubts if it not in steering.spec.doubts):
             steering.spec = steering.spec.doubted(doubt)
-        told, is_edited = (self._convener.rendezvous or steering).spec.doubts, False
+        told = (self._convener.rendezvous or steering).spec.doubts
         for doubt in (it for it in applied.doubts if it not in told):
             if must_leave := not steering.spec.permits(setting, None):
                 _log.warning("unless it is pinned, the job leaves %s, as %s", setting, doubt)
             # It waits for a controller. But the tuner must hear of an edit before it rounds a step.
             if self.running and not applied.finished and (must_leave or doubt is harm.Doubt.EDITS):
                 self._course.regroup("rejoined", doubt.value)
-                is_edited |= doubt is harm.Doubt.EDITS
         if self.running and applied.finished:
             self._course.on("finish")
             self._roster.probation.pardon(now, range(self._placement.workers))  # All get the end.
@@ -315,14 +314,6 @@ class JobLead:
         elif is_saved and not self._course.is_stopping:
             self._last_step = measurement.step
             self._uploads.expect(measurement.step)
-        elif is_edited and steering.spec.rounds_edits(setting):
-            self._take_no_more_steps()
-
-    def _take_no_more_steps(self) -> None:
-        """Not even the one that has been ordered, for which the workers wait a while."""
-        is_free = self._course.allows("stop") and not self._roster.is_asked_to_save
-        if is_free and self._course.reason and not self._controller.lacks_leader:
-            self._end_generation(*self._course.reason)
 
     def applied_empty_round(self) -> None:
         self._perform([self._lead.committed_empty_round()])
