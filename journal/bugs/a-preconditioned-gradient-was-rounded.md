@@ -18,6 +18,7 @@ A model that tested this delayed the lead by 4 s. Another rank entered the step'
 **The first step cannot be spared.** The edit shows only once the script has made it, with whatever else its block does, and a block cannot be run twice. A read of `.grad` does not foretell it, as a clip reads too.
 Only 32 bits for every `Session` and trainer would do, and the manual promises those 16. In a plain loop of the finder's model at three seeds, one rounded step at the full rate cost 0.2%, two 0.8%, and all 200 over 140%.
 
+Only the lead's doubts count, so a tester's edit of another rank's FSDP2 shard was never heeded. That is open, and no fix has been tried.
 More steps are rounded while no controller answers. An edit that turns the gradient by under 5% of its energy is not seen.
 
 Cost: such a job sends 32 bits, unpacked. Every `Session` and trainer on a slow link sends its first few steps so, and samples 256 values of each tensor four times in each lossy step, which runs its optimizer uncompiled. That time was not measured.

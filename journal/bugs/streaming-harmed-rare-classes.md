@@ -23,7 +23,7 @@ Figures are real training, in percent above exact training, at one seed. They ar
 The last bare row is the lead to follow. It serves only optimizers with Adam's two moments, and takes another pass over them at each step, so it was not built.
 
 The lead now watches each matrix's rows and columns for its first 32 streamed steps. A row is new if a step gives it four times the energy of all before, and it has had a gradient in over half of them, as few of a table's have.
-At first one idle step excused a row for good, and a second tester's sampled softmax streamed on to end 13 to 16% high. One that samples under half of its classes is still missed, as was a batch of 768 on four pods, at 6%.
+At first one idle step excused a row for good, and a second tester's sampled softmax streamed on to end 13 to 16% high. One that samples under half of its classes is still missed, as was a batch of 768 on four pods, at 5.8 to 7.7%.
 The job goes back to sums once new rows have brought a whole step's gradient since step 8. **That limit was chosen on these same models.** Of 46, eight had 0.14 to 0.31 of each of steps 9 to 16 from new rows, and the rest 0.065 or less.
 Three of the eight are `translator`, `lstm-words` and `next-item` of the corpus, which streaming hardly harms. Nothing that we measured tells them from the long tail.
 
