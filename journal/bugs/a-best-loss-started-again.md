@@ -25,3 +25,5 @@ Still open: a variable that is first set inside the loop, which has a test that 
 Cost: such a script needs one more line to resume, even if it only prints its best loss. Each step reads the watched variables. The time was not measured.
 
 Tests: `tests/pytorch/test_accelerate_variables.py`, and `test_a_best_loss_in_a_plain_variable_outlasts_a_relaunch`.
+
+The check first refused connectors/larger_budget_drops_epoch_end, as another function of that file compared a variable of the same name. A function's own variables now count only while it is under way. `has_a_namesake` tests that.

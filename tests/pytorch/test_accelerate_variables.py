@@ -216,3 +216,9 @@ def fit_twice(folder):
 def test_a_second_training_is_refused_by_name(tmp_path):
     with pytest.raises(RuntimeError, match="another optimizer"):
         Launcher(tmp_path, "cotune", 1).run(fit_twice, tmp_path / "export")
+
+
+def has_a_namesake():
+    """It is never called. Its variable is not the loop's, which no relaunch must be refused for."""
+    found = []
+    return len(found) == 1

@@ -63,6 +63,7 @@ class Variables:
         compared, seen = script_code.compared_in(script_code.codes()), set(map(id, saved))
         scopes, unknown = _scopes(), set(self.registered)
         named = dict(_places_of(self.registered, scopes.values()))
+        variables = script_code.compared_variables()
         for scope, (_, names) in scopes.items():
             for path, holder, value in _walk(scope, names, seen):
                 kind: Any = type(holder)
@@ -72,9 +73,10 @@ class Variables:
                     unknown -= {name} if _size(value) <= _NUMBERS else set()
                 is_best = "best" in str(key).lower()
                 is_own = holder is names or isinstance(holder, dict) or not _is_librarys(kind)
+                among = variables if holder is names else compared
                 if isinstance(holder, LRScheduler):
                     self._of_schedulers.add(path)
-                elif (is_own or is_best) and (key in compared or key in _compared_by(kind)):
+                elif (is_own or is_best) and (key in among or key in _compared_by(kind)):
                     self._compared.add(path)
                 elif not (is_best or name):
                     continue

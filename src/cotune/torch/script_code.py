@@ -72,6 +72,15 @@ def compared_in(among: Iterable[CodeType], signs: str = "<>=!") -> set[str]:
     return found
 
 
+def compared_variables() -> set[str]:
+    """Without what a function that is not under way sets for itself."""
+    running, found = {frame.f_code for frame in frames()}, set[str]()
+    for code in codes():
+        own = code.co_varnames[code.co_argcount + code.co_kwonlyargcount :]
+        found |= compared_in([code]).difference(() if code in running else own)
+    return found
+
+
 def has_threshold(name: str) -> bool:
     return name in compared_in(codes(), "<>")
 
