@@ -741,3 +741,19 @@ async def test_an_adopted_job_outlasts_launches_that_fail_before_a_step(make):
         world.kill(job)
     await world.train("later")
     assert world.holds(last)
+
+
+@with_store
+async def test_a_fault_that_fails_many_jobs_costs_none_of_them_its_checkpoints(make):
+    world, last = make(kept=2), []
+    for name in "abc":
+        last.append(await world.checkpoint(job := await world.launch(name), 10))
+        job.finish("failed", "403 Access Denied")
+        await world.rest()
+        world.kill(job)
+    await world.fail_over()
+    assert all(map(world.holds, last))
+    for name in "de":
+        await world.train(name)
+    await world.rest()
+    assert world.names == {"d", "e"}

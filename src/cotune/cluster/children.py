@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import logging
 import os
+import queue
 import re
 import sys
+import threading
 from collections import deque
 from collections.abc import AsyncIterator, Mapping, Sequence
 from logging.handlers import RotatingFileHandler
@@ -19,6 +21,7 @@ from cotune.core.errors import CotuneError
 _GRACE_S = 2.0
 _LOG_BYTES = 8 << 20
 _LINE_BYTES = 1 << 20
+_UNWRITTEN_LINES = 100_000
 _LAST_LINES, _LAST_CHARACTERS = 3, 500
 # Go names the cause first, and then prints its stacks or its usage.
 _CAUSE = re.compile(r"panic: |fatal error: |flag provided but not defined")
@@ -72,18 +75,31 @@ class Child:
 
     async def _copy_output(self) -> None:
         assert self._process.stdout
-        with contextlib.closing(_Log(self._log, maxBytes=_LOG_BYTES, backupCount=1)) as log:
+        lines: queue.SimpleQueue[str] = queue.SimpleQueue()
+        # A hung disk must hold up neither this program, nor the others, nor our exit.
+        (writer := threading.Thread(target=_write, args=(lines, self._log), daemon=True)).start()
+        try:
             async for line in self._process.stdout:
                 if text := line.decode(errors="replace").rstrip():
                     self._last_lines.append(text)
                     if not self._cause and _CAUSE.match(text):
                         self._cause = text
-                    log.emit(logging.makeLogRecord({"msg": text}))
+                    if lines.qsize() < _UNWRITTEN_LINES:
+                        lines.put(text)
+        finally:
+            lines.put("")
+        await asyncio.to_thread(writer.join, _GRACE_S)
+
+
+def _write(lines: queue.SimpleQueue[str], path: Path) -> None:
+    with contextlib.closing(_Log(path, maxBytes=_LOG_BYTES, backupCount=1, delay=True)) as log:
+        while text := lines.get():
+            log.emit(logging.makeLogRecord({"msg": text}))
 
 
 class _Log(RotatingFileHandler):
     def handleError(self, record: logging.LogRecord) -> None:
-        """On a full disk, lose the line and carry on."""
+        """On a full or dead disk, lose the line and carry on."""
 
     def close(self) -> None:
         with contextlib.suppress(OSError):

@@ -14,6 +14,7 @@ from cotune.core.errors import CotuneError
 PRIVATE_FOLDER = 0o700
 
 _PID_DIGITS = 7
+_BAD_DISK = (errno.EIO, errno.EROFS, errno.EUCLEAN)
 
 
 def write_private(path: Path, content: bytes) -> None:
@@ -56,6 +57,20 @@ def needing_room(name: str, folder: Path) -> Iterator[None]:
         raise CotuneError(f"{name} cannot run, as the disk is full; make room at {place}") from None
 
 
+def blames_disk(words: str) -> bool:
+    """Whether an error, ours or another program's, is that of a dead or read-only disk."""
+    return any(os.strerror(number).lower() in words.lower() for number in _BAD_DISK)
+
+
+@contextlib.contextmanager
+def sparing_bad_disk() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in _BAD_DISK:
+            raise
+
+
 @contextlib.contextmanager
 def hold_lock(path: Path, name: str) -> Iterator[None]:
     """The kernel drops the lock when the process ends, however it ends."""
@@ -70,8 +85,8 @@ def hold_lock(path: Path, name: str) -> Iterator[None]:
 
 
 def lock_holder(path: Path) -> int | None:
-    """The process that holds the lock now."""
-    with contextlib.suppress(FileNotFoundError), path.open() as file:
+    """The process that holds the lock now, unless its disk cannot tell."""
+    with contextlib.suppress(FileNotFoundError), sparing_bad_disk(), path.open() as file:
         try:
             fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
         except BlockingIOError:

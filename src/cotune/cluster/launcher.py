@@ -11,8 +11,8 @@ import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from cotune.cluster.children import running
-from cotune.cluster.files import hold_lock, lock_holder, make_folder, needing_room
+from cotune.cluster.children import ProgramFailed, running
+from cotune.cluster.files import blames_disk, hold_lock, lock_holder, make_folder, needing_room
 from cotune.cluster.folder import FILE_NAME, find_cluster
 from cotune.cluster.model import Cluster, Node
 from cotune.cluster.tasks import race
@@ -107,22 +107,30 @@ def stop_all(folder: Path) -> bool:
 async def _keep_one_running(
     cluster: Cluster, node: Node, say: Callable[[str], None], start_s: float
 ) -> None:
-    make_folder(cluster.home(node))
-    command, log = cluster.command(node), cluster.home(node) / "node.log"
-    began = time.monotonic()
+    log, began = cluster.home(node) / "node.log", time.monotonic()
     while True:
-        # In a session of its own, so that Ctrl-C reaches only the launcher.
-        start = running(str(node), command, log, os.environ, _GRACE_S, start_new_session=True)
-        async with start as child:
-            failure = await child.ended()
+        failure = await _run_once(str(node), cluster.command(node), log)
         with contextlib.suppress(InputError):  # The file may be halfway through an edit.
             if node not in find_cluster(cluster.folder).nodes:
                 return
-        # A node that was told to stop ends with status 0.
-        if failure.status > 0 and time.monotonic() < began + start_s:
+        # One that was told to stop ends with status 0, and a bad disk is its node's alone.
+        is_mistake = failure.status > 0 and not blames_disk(failure.last_words)
+        if is_mistake and time.monotonic() < began + start_s:
             raise CotuneError(f"{failure}\nIts log is {log}")
         say(f"{failure}\nStarting it again; its log is {log}")
         await asyncio.sleep(_RESTART_S)
+
+
+async def _run_once(name: str, command: Sequence[str], log: Path) -> ProgramFailed:
+    try:
+        make_folder(log.parent)
+        # In a session of its own, so that Ctrl-C reaches only the launcher.
+        async with running(name, command, log, os.environ, _GRACE_S, start_new_session=True) as it:
+            return await it.ended()
+    except OSError as error:
+        if not blames_disk(str(error)):
+            raise
+        return ProgramFailed(name, 1, str(error))
 
 
 def _stop(locks: Sequence[Path], grace: float) -> bool:

@@ -148,6 +148,11 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         return not self.is_live and bool(self.entry or self.cancelled)
 
     @property
+    def has_failed(self) -> bool:
+        ending = self.entry.ending if self.entry else None
+        return bool(ending and ending.outcome == "failed") and not self.cancelled
+
+    @property
     def has_exited(self) -> bool:
         """Its lead is gone, and said nothing of an end."""
         ending = self.entry.ending if self.entry else None

@@ -10,7 +10,7 @@ only stopped, or may have been, can be archived, but is never forgotten unasked.
 from collections import deque
 from collections.abc import Container, Iterable, Mapping
 from math import inf
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
@@ -35,6 +35,15 @@ _FORGOTTEN_NAMES = 4096
 Holding = Literal["newest", "none", "others"]
 
 
+class _End(NamedTuple):
+    age: float
+    has_failed: bool
+
+    @classmethod
+    def of(cls, record: JobRecord) -> "_End":
+        return cls(record.age, record.has_failed)
+
+
 class Retention:
     def __init__(
         self,
@@ -47,7 +56,7 @@ class Retention:
         names = filter(None, map(records.job_of_archive, stored))
         # Encoded records; and their ages, where any are to be forgotten.
         self.archive = {name: stored[records.archive_key(name)] for name in names}
-        self._ages: dict[str, float] = {}
+        self._ages: dict[str, _End] = {}
         for name in self.archive if most_kept else ():
             self._note_age(name, self._record(name))
         self._holdings: dict[str, Holding] = {}
@@ -151,11 +160,11 @@ class Retention:
         """Move the oldest ended jobs out of `jobs`, and the oldest of all out of the archive."""
         self.is_due = False
         ended = [job for job in jobs.values() if job.latest.has_ended and not job.is_catching_up]
-        all_ages = {job.name: job.latest.age for job in ended}
+        all_ages = {job.name: _End.of(job.latest) for job in ended}
         over = (job for job in ended if not (job.is_stopped or job.latest.end_is_unknown))
-        ages = {job.name: job.latest.age for job in over}
+        ages = {job.name: all_ages[job.name] for job in over}
         older = self._beyond(WHOLE_ENDED_JOBS, all_ages)
-        older += self._beyond(self._most_kept, ages) if self._most_kept else ()
+        older += self._unkept(ages)
         for job in (jobs[name] for name in dict.fromkeys(older)):
             is_needed = job.request or job.behind or job.rations.silent or job in busy
             if job.saved is job.latest and not is_needed:
@@ -168,28 +177,37 @@ class Retention:
                 del jobs[job.name]
         for name in self._holdings.keys() - jobs.keys() - self._ages.keys():
             del self._holdings[name]
-        if self._most_kept is None:
-            return
-        for name in self._beyond(self._most_kept, ages | self._ages):
+        for name in self._unkept(ages | self._ages):
             if name in self.archive and len(self.uncollected) < _MAX_UNCOLLECTED:
                 self.forget(name, self._take(name))
 
     def _note_age(self, name: str, record: JobRecord) -> None:
         if self._most_kept and not (record.is_stopped or record.end_is_unknown):
-            self._ages[name] = record.age
+            self._ages[name] = _End.of(record)
 
-    def _beyond(self, count: int, ages: Mapping[str, float]) -> list[str]:
+    def _unkept(self, ages: Mapping[str, _End]) -> list[str]:
+        """One fault can fail a whole fleet, whose jobs then all need their checkpoints."""
+        failed = {name for name, end in ages.items() if end.has_failed}
+        return self._beyond(self._most_kept, ages, failed) if self._most_kept else []
+
+    def _beyond(
+        self, count: int, ages: Mapping[str, _End], peers: Container[str] = ()
+    ) -> list[str]:
         """The surveyed jobs that `count` others have outlasted, oldest first.
 
-        One that has no checkpoint, or has lost it, outlasts only its like.
+        One that has no checkpoint, or has lost it, outlasts only its like. Of `peers`, none
+        outlasts another that has one.
         """
-        older, whole, seen = [], 0, 0
-        for name in sorted(ages, key=ages.__getitem__, reverse=True):
+        older, whole, others, seen = [], 0, 0, 0
+        for name in sorted(ages, key=lambda it: ages[it].age, reverse=True):
             holding = self._holdings.get(name, self._unsurveyed)
-            if holding in ("newest", "none"):
-                if (whole if holding == "newest" else seen) >= count:
+            if holding == "newest":
+                if (others if name in peers else whole) >= count:
                     older.append(name)
-                whole, seen = whole + (holding == "newest"), seen + 1
+                whole, others = whole + 1, others + (name not in peers)
+            elif holding == "none" and seen >= count:
+                older.append(name)
+            seen += holding in ("newest", "none")
         return older[::-1]
 
     def retries(self, now: float) -> list[Collect]:
