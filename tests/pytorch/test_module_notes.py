@@ -12,6 +12,7 @@ from cotune.core.errors import InputError
 from cotune.torch import Session
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.tensors.buffers import ROOM_BYTES, Buffers
+from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher, agreed_port
 
 
@@ -168,19 +169,51 @@ class Counting(Table):
         return super().forward(0)
 
 
-def counted(steps, folder, resume=None):
-    run(session := session_of(model := Counting(), steps, resume=resume), 1 + session.rank)
-    session.export(folder)
+def counted(steps, folder=None, resume=None):
+    session = session_of(model := Counting(), steps, resume=resume, pin=(32, 1))
+    run(session, 2 * session.rank)
+    if folder:
+        session.export(folder)
     return model.filled
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="notes are saved from one rank")
-def test_a_number_that_differs_by_rank_comes_back_to_its_rank(tmp_path):
-    def launch(*arguments):
-        return Launcher(tmp_path, "cotune").run(counted, *arguments)
+def test_a_number_that_differs_by_rank_comes_back_to_its_rank(issue_ticket, tmp_path):
+    (launcher := on_cluster(issue_ticket, tmp_path, 3)).run(counted, 2, tmp_path / "half")
+    assert launcher.run(counted, 4) == [0, 8, 16]
+    assert Launcher(tmp_path, "ddp", 3).run(counted, 4, None, tmp_path / "half") == [0, 8, 16]
 
-    launch(2, tmp_path / "half")
-    assert launch(4, tmp_path / "resumed", tmp_path / "half") == launch(4, tmp_path / "unbroken")
+
+@pytest.mark.parametrize(
+    ("case", "filled"),
+    [("own", 2), ("unchanged", 0), ("earlier", 3), ("grown", 3), ("unfinished", 3)],
+)
+def test_but_not_if_it_describes_other_buffers_than_those_that_are_loaded(case, filled):
+    def after(length, steps=1):
+        run(session := session_of(Table(), steps), length)
+        return session
+
+    lead, own = after(3, 1 + (case == "earlier")), after(2 * (case != "unchanged"))
+    if case == "grown":
+        own._learner.state.pack()
+        own.model.table, own.model.filled = torch.ones(9), 9
+    shared, state = lead._learner.state, own._learner.state
+    part = state.own_part(is_unfinished=case == "unfinished")
+    shards = shared.shared_shard(), snapshots.bundle(shared.progress.step, {0: part})
+    (resumed := session_of(Table(), 3))._learner.restore(shards)
+    assert resumed.model.filled == filled
+
+
+def test_a_rank_that_takes_anothers_state_of_its_step_keeps_its_number():
+    run(lead := session_of(Counting(), 1), 1)
+    lead._learner.state._rank = 1
+    for step in (own := session_of(Counting(), 2)).steps():
+        for _ in step:
+            step.record(own.model(2))
+        if own.progress.step:  # This one is aborted.
+            break
+        step.commit()
+    own._learner.restore(lead._learner.state.pack())
+    assert own.model.filled == 2
 
 
 def skipping_with_a_new_buffer(size, is_made_in_step):

@@ -173,6 +173,7 @@ class Learner(Generic[Batch]):
     def restore(self, shards: Sequence[Blob]) -> Any:
         """Returns what the shards hold for a streaming pod, if anything."""
         self.buffers.catch_up()
+        self.take_buffers_back()
         left, stream = self.state.progress, self.state.load(shards)
         progress = self.state.progress
         self._count_budget()
@@ -232,10 +233,13 @@ class Learner(Generic[Batch]):
 
     def resume(self) -> None:
         """Drops the step under way, and stands as a worker that has restored this state."""
-        if self._step_is_open:
-            self.buffers.undo()
+        self.take_buffers_back()
         self.batches.rewind()
         self.forget()
+
+    def take_buffers_back(self) -> None:
+        if self._step_is_open:
+            self.buffers.undo()
 
     def forget(self) -> None:
         """Drops what no checkpoint holds, and so may differ between workers."""

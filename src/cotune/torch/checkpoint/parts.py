@@ -16,7 +16,7 @@ from cotune.torch.tensors.notes import owner_of
 
 # Before the name of a buffer that a new process's model may lack.
 _ADDED = "added "
-_NOTES = "modules' notes"
+NOTES = "modules' notes"
 
 
 class ModelPart:
@@ -66,15 +66,15 @@ class PassingBuffers:
 
     def __init__(self, model: nn.Module, buffers: Buffers) -> None:
         self._model, self._dynamic, self._added = model, buffers.dynamic, buffers.updated
-        self._buffers, self.built = buffers, BuiltBuffers(lambda: _by_path(self._tensors()))
+        self._buffers, self.built = buffers, BuiltBuffers(lambda: by_path(self._tensors()))
 
     def admit(self, built: Mapping[str, int] | None, saved: Mapping[str, Any]) -> None:
-        self.built.admit(built or {}, _by_path(saved))
+        self.built.admit(built or {}, by_path(saved))
 
     def state_dict(self) -> dict[str, Any]:
         self._buffers.find_notes()
         notes = {_path(path): its for path, its in self._buffers.notes.saved().items()}
-        return self._tensors() | ({_NOTES: notes} if notes else {})
+        return self._tensors() | ({NOTES: notes} if notes else {})
 
     def _tensors(self) -> dict[str, Any]:
         return {
@@ -93,7 +93,7 @@ class PassingBuffers:
 
     def load_state_dict(self, saved: Mapping[str, Any]) -> None:
         self._buffers.find_notes()
-        notes = (tensors := dict(saved)).pop(_NOTES, {})
+        notes = (tensors := dict(saved)).pop(NOTES, {})
         unloaded = {*map(owner_of, self._load_tensors(tensors))}
         self._buffers.find_notes(was_loaded=True)  # A module may have been given its first buffer.
         paths = {path: _path(path) for path, _ in self._model.named_modules()}
@@ -105,7 +105,7 @@ class PassingBuffers:
     def _load_tensors(self, saved: Mapping[str, Tensor]) -> set[str]:
         """Returns the names of those that the model has no place for."""
         added = [_path(name) for name in saved if name.startswith(_ADDED)]
-        saved = _by_path(saved)
+        saved = by_path(saved)
         for path, (prefix, module) in product(added, self._model.named_modules()):
             name = path.rpartition(".")[2]
             if _path(f"{prefix}.{name}") == path:
@@ -123,7 +123,7 @@ class PassingBuffers:
         return unloaded
 
 
-def _by_path(named: Mapping[str, Tensor]) -> dict[str, Tensor]:
+def by_path(named: Mapping[str, Tensor]) -> dict[str, Tensor]:
     return {_path(name): value for name, value in named.items()}
 
 

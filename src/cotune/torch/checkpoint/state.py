@@ -14,6 +14,7 @@ from cotune.core.errors import InputError
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.average import Average
 from cotune.torch.checkpoint.compiled import named_like
+from cotune.torch.checkpoint.own_notes import own_notes, with_own_notes
 from cotune.torch.checkpoint.own_state import (
     LATER_PARTS,
     OWN_EXTRA_BYTES,
@@ -251,9 +252,14 @@ class TrainingState:
     ) -> bytes:
         own = {name: part.state_dict() for name, part in self.own.items()}
         own["recipe"] = self._recipe.state_dict()
+        own["notes"] = self._own_notes(is_unfinished)
         facts = {"own": own, "word": word, "unsettled": self.saw_unsettled or self.awaits_script}
         notes = {"unfinished": is_unfinished, "target": self.target}
         return snapshots.pack(facts | notes | self.extra.saved(0 if self.awaits_script else room))
+
+    def _own_notes(self, is_unfinished: bool = False) -> dict[str, Any]:
+        is_whole = not (is_unfinished or self.awaits_script)
+        return own_notes(self._buffers.state_dict(), (self.progress.step, self._rank), is_whole)
 
     def pack(self, apart: bool = False) -> list[bytes]:
         return [*map(b"".join, self.lend_all(apart))]
@@ -393,6 +399,9 @@ class TrainingState:
         parts = {**self._parts, **{name: self.extra.objects[name] for name in extra}}
         if {"built", "recipe"} <= own.keys() and own["recipe"]["place"][0] == self._rank:
             self._admit_buffers(own["built"], tree["buffers"])
+        # A rank that takes another's state of the same step, as when pods unite, keeps its notes.
+        notes = own.get("notes"), progress.step and self._own_notes()
+        buffers = with_own_notes(tree.get("buffers", {}), (progress.step, self._rank), *notes)
         self._load("model", parts.pop("model"), saved)
         self.pod_shards.land(unlanded, tree.get("latest"))
         self.average.load(tree)
@@ -401,7 +410,7 @@ class TrainingState:
             is_counting = self.awaits_script and progress.step == self.progress.step
             if not (is_counting and name in self.scripts_objects()):
                 self._load(name, part, saved)
-        self._buffers.load_state_dict(tree.get("buffers", {}))
+        self._buffers.load_state_dict(buffers)
         if "samples" not in tree["progress"]:  # Format 1, whose counts may be of tokens.
             in_batches = round(progress.batches_seen * schedule.own_batch)
             is_sized = schedule.batch_is_in_samples

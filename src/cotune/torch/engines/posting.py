@@ -292,6 +292,8 @@ class PostingTrainer:
     def _own_part(self) -> tuple[int, int, bytes]:
         learner, state = self._learner, self._learner.state
         learner.replica.abstains = bool(self.doubt)
+        if self._is_fetching:  # No `resume` has come first.
+            learner.take_buffers_back()
         # A stop that has ended the job is only a pause.
         is_unheard = learner.asks_to_stop and not learner.has_ended
         reached: Word = "reached by latest" if learner.claims_by_latest else "reached"
