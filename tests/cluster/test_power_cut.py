@@ -22,7 +22,8 @@ SHORT = {"epochs": 1, "pin": (32, 1)}
 def cluster(tmp_path_factory):
     links = tuple(LinkSpec(pod, 1e9, fleet_cap=1e8, monitored=False) for pod in (0, 1))
     folder = tmp_path_factory.mktemp("capped") / "cluster"
-    create_cluster(folder, FleetSpec(links, policy="untuned"))
+    # Three intervals of silence let a second launch start, so those must outlast a test.
+    create_cluster(folder, FleetSpec(links, policy="untuned", control_interval=LEASE_S / 3))
     with Commands(folder) as cluster:
         yield cluster
 
