@@ -187,7 +187,6 @@ def paid_for_one_in_a_subgroup():
     return rows
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a subgroup may have no gateway")
 def test_so_they_do_in_a_subgroup(tmp_path):
     assert Launcher(tmp_path, "cotune", 4).run(paid_for_one_in_a_subgroup) == [0, 2, 2, 0]
 

@@ -16,12 +16,11 @@ from torch.random import fork_rng
 
 from cotune.core.environment import ticket_path
 from cotune.core.errors import InputError
-from cotune.core.tickets import read_ticket
 from cotune.torch.checkpoint.own_state import Stateful
 from cotune.torch.contents import digest
 from cotune.torch.data.batches import Batches
 from cotune.torch.generators import Generator
-from cotune.torch.groups import seal_groups
+from cotune.torch.groups import seal_own_groups as seal_own_groups
 from cotune.torch.holding import Copies
 from cotune.torch.job import Job, Step
 from cotune.torch.launch import Launch
@@ -321,12 +320,6 @@ def is_asked_for() -> bool:
         # Where Lightning starts the processes itself, it sets no RANK.
         Launch.read({"RANK": "0", **os.environ}).ticket_file()
     return bool(ticket_path(os.environ) or os.environ.get("COTUNE_RESUME"))
-
-
-def seal_own_groups() -> None:
-    """A trainer may gather metrics and predictions before it has made a job."""
-    if path := ticket_path(os.environ):
-        seal_groups(read_ticket(path))
 
 
 def place_as_torchrun() -> None:

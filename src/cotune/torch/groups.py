@@ -5,6 +5,7 @@ of its functions is made of gloo's own, on bytes that are sealed under the ticke
 Those go in pieces, each of which is paid for from the job's grant.
 """
 
+import contextlib
 import math
 import os
 import sys
@@ -24,6 +25,7 @@ from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
 from cotune.core.environment import ticket_path
+from cotune.core.errors import InputError
 from cotune.core.tickets import Ticket, derive_key, read_ticket
 from cotune.torch.rate_limiter import MESSAGE_BYTES, RateLimiter, no_gateway
 from cotune.torch.tensors.memory import raw
@@ -77,6 +79,19 @@ def seal_groups(ticket: Ticket) -> None:
         return
     for name, method in _sealed_methods(ticket).items():
         setattr(dist.ProcessGroup, name, method)
+
+
+def seal_own_groups() -> None:
+    """A script may send weights, metrics and predictions before it has made a job."""
+    if path := ticket_path(os.environ):
+        seal_groups(read_ticket(path))
+
+
+def seal_coming_groups() -> None:
+    """Only before any group exists are all ranks surely between the same collectives."""
+    if not dist.is_initialized():
+        with contextlib.suppress(InputError):  # The job will say what is wrong with its ticket.
+            seal_own_groups()
 
 
 def paced_group() -> dist.ProcessGroup | None:
@@ -280,10 +295,9 @@ class _Sealed:
         told = torch.tensor([[0] * self._size, [self._crossing([each]) for each in sends]])
         told[0, self._rank] = told[1].sum()
         self._stock("allreduce", [told]).wait()
-        has_gateways = self._size == dist.get_world_size()
-        if (crossing := int(told[0, self._near].sum())) > (0 if has_gateways else _SMALL_BYTES):
-            crossing = max(crossing, self._most_entering(enumerate(told[1].tolist())))
-        self._exchange(outputs, inputs, crossing, math.inf)
+        crossing = int(told[0, self._near].sum())
+        entering = crossing and self._most_entering(enumerate(told[1].tolist()))
+        self._exchange(outputs, inputs, crossing, math.inf, entering)
 
     def all_to_all_single(
         self, output: Tensor, own: Tensor, received: list[int], sent: list[int], opts: Any = None
@@ -369,10 +383,12 @@ class _Sealed:
 
         return _Receipt(first, finish)
 
-    def _exchange(self, outputs: Tensors, inputs: Tensors, crossing: int, size: float) -> None:
+    def _exchange(
+        self, outputs: Tensors, inputs: Tensors, crossing: int, size: float, entering: int = 0
+    ) -> None:
         sealed = [_room_for(each) for each in outputs]
         both = [*sealed, *map(self._seal, inputs)]
-        for pieces in self._paid(both, crossing, self._far_pairs, size):
+        for pieces in self._paid(both, crossing, self._far_pairs, size, entering):
             due, sent = pieces[: self._size], pieces[self._size :]
             received, sizes = torch.cat(due), list(map(len, due))
             self._stock("alltoall_base", received, torch.cat(sent), sizes, [*map(len, sent)]).wait()
@@ -395,18 +411,20 @@ class _Sealed:
         return not self._limiter.shares_pod(*(self._ranks[each % self._size] for each in ranks))
 
     def _paid(
-        self, sealed: Tensors, crossing: int, messages: int, size: float
+        self, sealed: Tensors, crossing: int, messages: int, size: float, entering: int = 0
     ) -> Iterator[list[Tensor]]:
         """The next piece of each, once it may go. `size` must be the same on all ranks.
 
-        `crossing` bytes leave this pod in all, and each piece in so many `messages`.
+        `crossing` bytes leave this pod in all, and each piece in so many `messages`. They take as
+        long as the `entering` ones, which all pods together send to one.
         """
+        is_large, crossing = crossing > _SMALL_BYTES, max(crossing, entering)
         limiter, whole, framing = self._limiter, 1, messages * MESSAGE_BYTES
         share = limiter.share if self._size == dist.get_world_size() else 1.0
         has_gateway = limiter.has_head(self._own, self._ranks)
         if size > _SMALL_BYTES:
-            whole, share = self._agree(crossing)
-            has_gateway |= crossing > _SMALL_BYTES
+            whole, share = self._agree(crossing, is_large)
+            has_gateway |= is_large
         for number in range(whole):
             if limiter.share or has_gateway:
                 limiter.pay((crossing / whole + framing) * share)
@@ -414,11 +432,11 @@ class _Sealed:
                 limiter.pay_alone((crossing + framing) // sum(self._near))
             yield [it[len(it) * number // whole : len(it) * (number + 1) // whole] for it in sealed]
 
-    def _agree(self, crossing: int) -> tuple[int, float]:
+    def _agree(self, crossing: int, needs_gateway: bool) -> tuple[int, float]:
         """The number of pieces, and the part that each gateway here pays. All refuse together."""
         own = self._limiter.pod_of(self._own)
         told = torch.empty(self._size, 3, dtype=torch.int32)
-        said = [-1 if own is None else own, crossing > _SMALL_BYTES, self._limiter.pieces(crossing)]
+        said = [-1 if own is None else own, needs_gateway, self._limiter.pieces(crossing)]
         self._stock("allgather", [told.unbind()], [told.new_tensor(said)]).wait()
         ring = self._crossing((it, it + 1, 2 * (self._size - 1)) for it in range(self._size))
         self._limiter.pay(ring * MESSAGE_BYTES * self._limiter.share)

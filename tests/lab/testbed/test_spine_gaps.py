@@ -1,6 +1,7 @@
 """What is still wrong on the spine. Each probe runs this file in a sandbox, and prints a figure."""
 
 import contextlib
+import importlib
 import json
 import socket
 import subprocess
@@ -108,14 +109,28 @@ def readable_packets_of_a_method():
 def broadcast_before_any_job():
     import torch
 
-    import cotune.torch  # noqa: F401
+    import cotune.torch
 
+    importlib.reload(cotune.torch)  # The fork server imported it with no ticket.
     torch.distributed.init_process_group("gloo")
     torch.distributed.broadcast_object_list([KNOWN])
 
 
 def readable_packets_before_any_job():
     return readable_packets(broadcast_before_any_job)
+
+
+def wrap_another_model():
+    import torch
+
+    broadcast_while_training()
+    model = torch.nn.Linear(1, 1)
+    model.register_buffer("known", torch.tensor([*KNOWN]).byte())
+    torch.nn.parallel.DistributedDataParallel(model)
+
+
+def readable_packets_of_pytorchs_own():
+    return readable_packets(wrap_another_model)
 
 
 def readable_packets(script=broadcast_while_training, *arguments):
@@ -153,9 +168,13 @@ def test_a_torch_group_between_pods_is_encrypted():
     assert not probed(readable_packets)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a job seals the groups")
 def test_so_it_is_before_the_job_is_made():
     assert not probed(readable_packets_before_any_job)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C++ calls gloo directly")
+def test_so_is_what_pytorch_sends_by_itself():
+    assert not probed(readable_packets_of_pytorchs_own)
 
 
 # Not strict: on a busy machine the tenants may fail to fill the link.
