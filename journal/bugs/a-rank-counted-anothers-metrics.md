@@ -1,14 +1,29 @@
 # Under Lightning, a rank counted another's sums
 
-State: fixed for growth. Open after a death or a shrinking, where the figure is now NaN; a test of the death is expected to fail. No exact fix was tried for those.
+State: fixed, but for the two cases at the end.
 
 A model saw that a rank's death changed that epoch's training metric, and another confirmed it. A sum over an epoch's 64 rows also read 112 after a resize from one worker to two, and 40 the other way.
 
-A rank with no part in the checkpoint is given another's, with its sums for the epoch. A dropped rank's sums are read by nobody.
+A rank with no part in the checkpoint was given another's, with its sums for the epoch. A dropped rank's sums were read by nobody. The first fix made such figures NaN, which the promise does not allow either.
 
-The sums now say whose they are. A new rank begins from nothing, so growth is exact. After a death or a shrinking, a figure over all ranks is NaN for that epoch, as for a metric that was too large to save.
-So is one that keeps lists, after growth. Early stopping and plateau schedulers pass over it. A figure that is not synchronised stays one rank's.
+A relaunch now reads all old ranks' sums. A dropped rank's are added to those of one that stays, by the metric's own reduction, and a new rank begins from nothing.
+A dead rank's must have left it while it lived:
 
-Cost: that epoch has no such figure, where a mean used to be nearly right. The time was not measured.
+| way | verdict |
+| --- | --- |
+| gather them in the process group | before a commit, an aborted step would hang it; after one, a rank may die first |
+| go back to the checkpoint, as for `state` | a death would cost steps |
+| the backups that carry a rank's order of data | chosen: they reach every worker, ahead of the step's vote |
 
-Test: `test_no_rank_counts_anothers_sums`.
+A rank sends its sums before each commit, with those of the step before, as that commit may fail. It sends them again if later hooks add to them.
+The survivors note their counts of updates at the same places, which shows a relaunch what a backup has missed, or what was reset since.
+Lightning rounds down the ranks' mean batch count, so after a resize that count is kept as a float.
+
+Cost: with a figure for the epoch, each rank sends every other a message at each step. It has its sums twice, so up to 256 KiB for a metric that keeps its predictions, and about 11 kB more if the script splits its data itself. The time was not measured.
+
+Still NaN, each with a test that is expected to fail:
+
+- A figure to which a hook after the update adds, if the rank died before that hook ended. Its last term was never computed, and the batch's outputs are gone.
+- After a shrinking, a metric whose reduction needs each rank's state apart.
+
+Test: `test_each_ranks_sums_count_once`.

@@ -4,23 +4,26 @@ import math
 import os
 import signal
 import time
+from functools import partial
 
 import lightning.pytorch as pl
 import pytest
 import torch
 from lightning.pytorch.callbacks import EarlyStopping
 from torch.optim.lr_scheduler import ReduceLROnPlateau
-from torchmetrics import MeanMetric, SumMetric
+from torchmetrics import CatMetric, MaxMetric, MeanMetric, PearsonCorrCoef, SumMetric
 from torchmetrics.classification import BinaryAUROC
 
 from cotune.lightning import Trainer
+from cotune.lightning.rank_sums import COUNT, Sharing
 from tests.pytorch import hosting
 from tests.pytorch.killing import on_cluster
+from tests.pytorch.launching import Launcher
 from tests.pytorch.test_holding import fit, fit_twice, leave
 from tests.pytorch.test_lightning_like_stock import QUIET, Module
 from tests.pytorch.toys import points
 
-_LOST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its sums died with it")
+_NEVER_ADDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rank has that sum")
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 
@@ -103,51 +106,93 @@ def test_sums_of_an_epoch_that_another_rank_has_ended_count_in_no_other(tmp_path
 
 
 class Summing(Module):
+    """Its figures go by the rows alone, and each rank has other rows."""
+
     def __init__(self, fault):
         super().__init__()
-        self.fault, self.by_hand, self.seen = fault, SumMetric(), []
+        self.fault, self.seen = fault, []
+        self.by_hand = torch.nn.ModuleList([SumMetric(), MaxMetric(), MeanMetric(), CatMetric()])
+
+    def strike(self, place, step):
+        if not self.fault or (self.fault[0], self.global_step) != (place, step):
+            return
+        self.trainer.strategy.barrier()
+        if self.global_rank == self.fault[2]:
+            time.sleep(0.3)  # What it has sent arrives.
+            signal.raise_signal(self.fault[1])
+        while not self.trainer.job.step.is_aborted:
+            time.sleep(0.01)
 
     def training_step(self, batch, batch_idx):
-        self.by_hand.update(rows := float(len(batch[0])))
-        summed = {"on_step": False, "on_epoch": True, "reduce_fx": "sum", "sync_dist": True}
-        self.log("rows", rows, **summed)
-        self.log("own", rows, on_step=False, on_epoch=True)
-        if self.fault and self.global_step == 6:
-            self.trainer.strategy.barrier()
-            if self.global_rank == self.trainer.world_size - 1:
-                signal.raise_signal(self.fault)
-            while not self.trainer.job.step.is_aborted:
-                time.sleep(0.01)
+        values, by_epoch = batch[0][:, 0], {"on_step": False, "on_epoch": True}
+        for metric in self.by_hand:
+            metric.update(values)
+        for name in "sum", "mean", "min":
+            self.log(name, getattr(values, name)(), reduce_fx=name, sync_dist=True, **by_epoch)
+        self.log("own", float(self.global_rank), **by_epoch)
+        self.strike("pass", 6)
         return super().training_step(batch, batch_idx)
 
+    def on_train_batch_end(self, outputs, batch, batch_idx):
+        options = {"on_step": False, "on_epoch": True, "reduce_fx": "sum", "sync_dist": True}
+        self.log("late", batch[0][:, 1].sum(), **options)
+        if self.fault == ("hook", signal.SIGKILL, self.global_rank) and self.global_step == 6:
+            time.sleep(0.3)
+            signal.raise_signal(signal.SIGKILL)
+
+    def on_train_start(self):
+        assert self.fault or self.global_step or not isinstance(self.trainer, Trainer)
+
+    def on_validation_start(self):
+        self.strike("validation", 12)
+
     def on_train_epoch_end(self):
-        logged = self.trainer.callback_metrics
-        self.seen += float(logged["rows"]), float(self.by_hand.compute()), float(logged["own"])
-        self.by_hand.reset()
+        figures = [self.trainer.callback_metrics[it] for it in ("late", "sum", "mean", "min")]
+        assert self.trainer.callback_metrics["own"] == self.global_rank
+        for metric in self.by_hand:
+            figures.append(metric.compute().square().sum())
+            metric.reset()
+        self.seen += map(float, figures)
 
 
-def summed(fault):
+def summed(fault, options, kind=Trainer):
     os.environ["LOCAL_WORLD_SIZE"] = workers = os.environ["WORLD_SIZE"]
-    options = {"devices": int(workers), "strategy": "ddp", "max_epochs": 2}
-    options |= {"accumulate_grad_batches": 2 // int(workers)}
-    options["callbacks"] = [EarlyStopping("rows", check_on_train_epoch_end=True)]
-    Trainer(**QUIET | options).fit(module := Summing(fault), points(64))
+    options |= {"devices": int(workers), "max_epochs": 2, "num_sanity_val_steps": 0}
+    options["callbacks"] = [EarlyStopping("late", check_on_train_epoch_end=True)]
+    kind(**QUIET | options, strategy="ddp").fit(module := Summing(fault), points(96), points(8))
     return module.seen
 
 
 @pytest.mark.parametrize(
-    ("fault", "before", "after", "rows"),
+    ("fault", "before", "after", "options"),
     [
-        (signal.SIGKILL, 2, 2, math.nan),
-        (signal.SIGTERM, 2, 1, math.nan),
-        (signal.SIGTERM, 1, 2, 64),
-        pytest.param(signal.SIGKILL, 2, 2, 64, marks=_LOST),
+        (("pass", signal.SIGKILL, 1), 2, 2, {}),
+        (("pass", signal.SIGKILL, 0), 2, 2, {"limit_train_batches": 10}),
+        (("validation", signal.SIGKILL, 0), 2, 1, {}),
+        (("hook", signal.SIGKILL, 1), 2, 2, {"is_nan": True}),
+        pytest.param(("hook", signal.SIGKILL, 1), 2, 2, {}, marks=_NEVER_ADDED),
+        (("pass", signal.SIGTERM, 1), 2, 1, {}),
+        (("pass", signal.SIGKILL, 2), 3, 2, {}),
+        (("pass", signal.SIGTERM, 0), 1, 2, {}),
     ],
+    ids=str,
 )
-def test_no_rank_counts_anothers_sums(issue_ticket, tmp_path, fault, before, after, rows):
-    launcher = on_cluster(issue_ticket, tmp_path, before)
-    for worker in [launcher.start(n, hosting.as_torchrun, summed, fault) for n in range(before)]:
+def test_each_ranks_sums_count_once(issue_ticket, tmp_path, fault, before, after, options):
+    launcher, is_nan = on_cluster(issue_ticket, tmp_path, before), options.pop("is_nan", False)
+    first = hosting.as_torchrun, partial(summed, fault), options
+    for worker in [launcher.start(rank, *first) for rank in range(before)]:
         worker.process.join()
     launcher.workers = launcher.environment["WORLD_SIZE"] = after
-    for seen in launcher.run(hosting.as_torchrun, summed, None):
-        assert seen == pytest.approx([rows, rows, 4, 64, 64, 4], nan_ok=True)
+    unbroken = hosting.as_torchrun, partial(summed, None, kind=pl.Trainer), options
+    stock = Launcher(tmp_path, "ddp", after).run(*unbroken)[0]
+    if is_nan:
+        stock[0] = math.nan
+    for seen in launcher.run(hosting.as_torchrun, partial(summed, None), options):
+        assert seen == pytest.approx(stock, rel=1e-4, nan_ok=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its states cannot be added")
+def test_pearsons_sums_outlast_a_shrinking():
+    (metric := PearsonCorrCoef()).update(torch.rand(4), torch.rand(4))
+    sums = {"logged": {}, "metrics": {"r": metric.metric_state | {COUNT: 1}}, "left out": []}
+    assert not Sharing({"r": metric}, 0, 1).own(sums, lambda _: sums, 2, True)["left out"]

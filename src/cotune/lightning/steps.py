@@ -201,6 +201,7 @@ class StepLoop(_TrainingEpochLoop):
             return
         job, trainer = self._job, self.trainer
         job.holding.note_writes()
+        trainer.fit_loop.tallies.back_up(commits=True)
         with swapped(self, is_scheduling=True):
             self._result = self.step.commit()
         if self._result.outcome == "aborted":

@@ -5,18 +5,19 @@ A scheduler or an early stop may go by them.
 
 import logging
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
 from dataclasses import fields
 from itertools import accumulate
 from typing import Any
 
 from lightning.pytorch.trainer.connectors.logger_connector import result
-from torch import Tensor, is_tensor
+from torch import Tensor
 from torchmetrics import Metric
 
 from cotune.core.errors import InputError
 from cotune.lightning.incomplete_metrics import is_incomplete, mark_incomplete, unmonitored
+from cotune.lightning.rank_sums import COUNT, Sharing, Sums, counts
 from cotune.torch.checkpoint.trees import fingerprint
 from cotune.torch.tools import swapped
 
@@ -37,13 +38,14 @@ class Tallies:
         self._has_begun = False
         # The open epoch's logged figures lack some rank's sums.
         self._lacks_a_rank = False
+        # The counts of updates at each `back_up` for the last step; and what other ranks hold.
+        self._marks: list[dict[str, int]] = []
+        self._backups: dict[int, Sums] = {}
 
     @contextmanager
     def running(self) -> Iterator[None]:
         """Lightning clears its own until training begins."""
-        modules = self._trainer.lightning_module.named_modules()
-        self._metrics = {name: each for name, each in modules if isinstance(each, Metric)}
-        self._has_begun = True
+        self._metrics, self._has_begun = self._find_metrics(), True
         self.take_back()
         if self._trainer.fit_loop.trainer_state.was_restored:
             for metric in self._metrics.values():  # Its figure is made of all ranks' sums.
@@ -81,7 +83,36 @@ class Tallies:
         with swapped(results, log=log, update_metrics=update), ending:
             yield
 
+    def _find_metrics(self) -> dict[str, Metric]:
+        modules = self._trainer.lightning_module.named_modules()
+        return {name: each for name, each in modules if isinstance(each, Metric)}
+
+    def back_up(self, commits: bool = False) -> None:
+        """In case this rank dies. Until a commit ends, either step may be the one to be saved."""
+        job = self._trainer.fit_loop.job
+        if job.workers == 1 or not job.ticket:
+            return
+        now, step = self._now(is_whole=False), job.progress.step
+        marks = self._marks = [*self._marks * (not commits), counts(now)]
+        is_news = step + commits not in self._backups or marks[-2:-1] != marks[-1:]
+        if is_news and (marks[-1] or self._backups):
+            kept = {step: self._backups[step]} if step in self._backups else {}
+            latest = _fitting(now) | {"mark": len(marks) - 1, "marks": []}
+            self._backups = kept | {step + commits: latest}
+            job.back_up({"tallies": self._backups})
+
+    def of_all(self, given: Any, of_rank: Callable[[int], Any], had: int, at: Any) -> Any:
+        """This rank's share of what `had` ranks saved `at` that progress."""
+        sharing = Sharing(self._find_metrics(), self._trainer.global_rank, self._trainer.world_size)
+
+        def sums_of(rank: int) -> Any:
+            saved = of_rank(rank) or {}
+            return saved if "logged" in saved else saved.get(at.step)
+
+        return given and sharing.own(given, sums_of, had, goes_on=at.position > 0)
+
     def note(self) -> None:
+        self.back_up()
         self._noted = self._now()
 
     def go_on(self) -> None:
@@ -89,6 +120,8 @@ class Tallies:
 
     @contextmanager
     def over_validation(self) -> Iterator[None]:
+        if not self._noted:
+            self.back_up()
         before, self._noted = self._noted, self._noted or self._now()
         yield
         self._noted = before
@@ -97,7 +130,7 @@ class Tallies:
         """To what was noted or loaded."""
         if not (noted := self._noted):
             return
-        self._noted = None
+        self._noted, self._marks = None, noted.get("marks", [])
         self._results.reset()
         if noted["logged"]:  # Or it would take the next batch for the first, and clear them.
             self._trainer._logger_connector._first_loop_iter = True
@@ -112,26 +145,8 @@ class Tallies:
         loop, epoch = self._trainer.fit_loop, noted.get("epoch")
         if loop.open_epoch is None and epoch is not None and epoch < loop.job.progress.epoch:
             self._drop_ended_epoch()
-        elif place := noted.get("place"):
-            self._lacks_a_rank = noted["lacks a rank"]
-            self._count_each_rank_once(*place)
-
-    def _count_each_rank_once(self, rank: int, workers: int) -> None:
-        """A rank that died or is new was given another's sums, and a dropped one's are lost."""
-        own_rank, is_shrunk = self._trainer.global_rank, self._trainer.world_size < workers
-        if rank == own_rank and not is_shrunk:
-            return
-        items = (it for it in self._results.values() if it.is_tensor and not it.has_reset)
-        logged = [it for it in items if it.meta.sync.should]
-        metrics = [it for it in self._metrics.values() if it._update_count and it.sync_on_compute]
-        for each in *logged, *metrics:
-            # An empty list may not gather with the others' tensors.
-            if own_rank >= workers and all(map(is_tensor, each._defaults.values())):
-                _fill(each, each._defaults)
-            elif isinstance(each, result._ResultMetric):
-                each.value, self._lacks_a_rank = each.value * math.nan, True
-            else:
-                mark_incomplete(each)
+        else:
+            self._lacks_a_rank = noted.get("lacks a rank", False)
 
     def _drop_ended_epoch(self) -> None:
         """The checkpoint is of a rank that had ended it, so this one's hooks never will."""
@@ -141,24 +156,18 @@ class Tallies:
                 mark_incomplete(metric)
 
     def state_dict(self) -> dict[str, Any]:
-        state, kept = self._noted or self._now(), {}
-        sizes = {name: _size(sums) for name, sums in state["metrics"].items()}
-        names = sorted(sizes, key=sizes.__getitem__)
-        for name, size in zip(names, accumulate(map(sizes.__getitem__, names)), strict=True):
-            if size <= _ROOM_BYTES:
-                kept[name] = state["metrics"][name]
-        left_out = {*state["metrics"], *state.get("left out", ())} - kept.keys()
-        return state | {"metrics": kept, "left out": sorted(left_out)}
+        return _fitting(self._noted or self._now())
 
     def load_state_dict(self, saved: Any) -> None:
         if saved and saved["left out"] and not self._has_begun:
             words = "%s could not be saved, so it gives NaN until it is reset"
             _log.warning(words, ", ".join(saved["left out"]))
-        self._noted = saved
+        self._noted = saved and saved | {"marks": []}
         if self._has_begun:
             self.take_back()
 
-    def _now(self) -> dict[str, Any]:
+    def _now(self, is_whole: bool = True) -> Sums:
+        """Unless it `is_whole`, without the metrics that are as they were made."""
         logged = {}
         for key, item in self._results.items():
             if item.meta.on_epoch and not item.has_reset:
@@ -166,10 +175,9 @@ class Tallies:
                 options["reduce_fx"] = item.meta.reduce_fx.__name__
                 syncs = [item.meta.sync.should, item.meta.sync.rank_zero_only]
                 logged[key] = [options, syncs, _sums(item) if item.is_tensor else None]
-        metrics = {name: _sums(metric) for name, metric in self._metrics.items()}
-        place = [self._trainer.global_rank, self._trainer.world_size]
+        metrics = {n: _sums(it) for n, it in self._metrics.items() if is_whole or it._update_count}
         sums = {"logged": logged, "metrics": metrics, "lacks a rank": self._lacks_a_rank}
-        return sums | {"epoch": self._trainer.fit_loop.open_epoch, "place": place}
+        return sums | {"epoch": self._trainer.fit_loop.open_epoch, "marks": self._marks}
 
     def _restore(self, key: str, options: Any, syncs: list[bool], sums: Any) -> None:
         if key not in self._results:
@@ -190,7 +198,7 @@ def _kind(item: Any) -> object:
 
 
 def _sums(metric: Metric) -> dict[str, Any]:
-    return {name: _copy(getattr(metric, name)) for name in (*metric._defaults, "_update_count")}
+    return {name: _copy(getattr(metric, name)) for name in (*metric._defaults, COUNT)}
 
 
 def _fill(metric: Metric, sums: dict[str, Any]) -> None:
@@ -205,8 +213,20 @@ def _copy(value: Any) -> Any:
     return list(value) if isinstance(value, list) else value
 
 
+def _fitting(state: Sums) -> Sums:
+    kept, sizes = {}, {name: _size(sums) for name, sums in state["metrics"].items()}
+    names = sorted(sizes, key=sizes.__getitem__)
+    for name, size in zip(names, accumulate(map(sizes.__getitem__, names)), strict=True):
+        if size <= _ROOM_BYTES:
+            kept[name] = state["metrics"][name]
+    left_out = {*state["metrics"], *state.get("left out", ())} - kept.keys()
+    return state | {"metrics": kept, "left out": sorted(left_out)}
+
+
 def _size(sums: dict[str, Any]) -> float:
-    if is_incomplete(sums["_update_count"]):
+    held = (it for each in sums.values() for it in (each if isinstance(each, list) else [each]))
+    so_far = accumulate(getattr(it, "nbytes", 0) for it in held)
+    if is_incomplete(sums[COUNT]) or any(size > _ROOM_BYTES for size in so_far):
         return math.inf
     try:
         return fingerprint(sums, "metric").size

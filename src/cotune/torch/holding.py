@@ -85,6 +85,9 @@ class Holding:
         saved |= {name: self._wrap(f"own {name}", it) for name, it in own.items()}
         saved |= {"weights written": self._trained, "optimizer written": self._optimizer_state}
         self.frozen += (f"own {name}" for name in own)
+        self._learner.state.of_all |= {
+            n: it.of_all for n, it in own.items() if hasattr(it, "of_all")
+        }
 
     def _wrap(self, name: str, part: Stateful) -> Stateful:
         self._parts[name] = part

@@ -1,6 +1,7 @@
 """A step of workers that hold one model: all their gradients are summed, and the lead commits."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from typing import NamedTuple
 
@@ -23,6 +24,7 @@ from cotune.worker.trainer import (
     HasBf16Gradient,
     HasOwnPart,
     LimitsNoise,
+    TellsOfBackups,
 )
 
 
@@ -52,11 +54,25 @@ async def contribute(
     if orders.accumulation:
         setting = replace(configuration.setting, accumulation=orders.accumulation)
         configuration = replace(configuration, setting=setting)
-    own = await trainer.accumulate(rounds.stamp.step, configuration, ready)
+    with _handing_up_backups(context, rounds):
+        own = await trainer.accumulate(rounds.stamp.step, configuration, ready)
     quota = assignment.quota(rank, configuration.setting.accumulation)
     hand_up_backup(context, rounds)
     pace = own.compute_s / quota / own.load if orders.timed and quota else 0.0
     return replace(own, pace=pace, transfer=transfer())
+
+
+@contextmanager
+def _handing_up_backups(context: Context, rounds: Rounds) -> Iterator[None]:
+    if not follows(trainer := context.trainer, TellsOfBackups):
+        yield
+        return
+    trainer.on_backup = partial(hand_up_backup, context, rounds)
+    try:
+        trainer.on_backup()
+        yield
+    finally:
+        trainer.on_backup = bool
 
 
 def hand_up_backup(context: Context, rounds: Rounds) -> None:

@@ -339,7 +339,7 @@ class HasOwnPart(Protocol):
         """This rank's, after the last applied step. It must fit in one message."""
 
     def backup(self) -> bytes | None:
-        """Unless elastic: a part with which a replacement could go on with this rank's data.
+        """A part with which a replacement could go on with this rank's data and sums.
 
         It is asked for before each vote, and is None if the last one given would still do.
         """
@@ -352,6 +352,12 @@ class HasOwnPart(Protocol):
 
     def part_in(self, last_shard: bytes, rank: int) -> bytes:
         """A bundle of what that has of a rank's own, to `restore` beside the rest; or empty."""
+
+
+@runtime_checkable
+class TellsOfBackups(Protocol):
+    # It calls this in the step loop, if it has a `backup` that should not wait for its vote.
+    on_backup: Callable[[], object]
 
 
 @runtime_checkable

@@ -73,8 +73,8 @@ class OwnState:
         # A backup holds a rank's data alone, so the rest comes from another.
         other = first_part(parts, step)
         rest = other.get("own", {})
-        if backup := mine.get("own"):
-            rest = rest | {"data": backup["data"] | {"later": rest.get("data"), "step": step}}
+        if backup := mine.get("own", {}).get("data"):
+            rest = rest | {"data": backup | {"later": rest.get("data"), "step": step}}
         return shared | self._without_own_part(step, parts, other), other | {"own": rest}
 
     def _without_own_part(self, step: int, parts: Parts, other: Any) -> dict[str, Any]:
@@ -158,6 +158,12 @@ def data_of_all(parts: Parts, step: int, workers: int) -> Iterator[Any]:
                 f"anew. Launch {workers} workers once more; or for an export, copy all ranks' files"
             )
         yield its["own"]["data"]
+
+
+def own_of(parts: Parts, step: int, name: str, rank: int) -> Any:
+    """From that rank's own part, or else its backup. None if there is neither."""
+    part = parts.get((step, rank)) or parts.get((ANY_STEP, rank))
+    return _tree_of(part).get("own", {}).get(name)
 
 
 def for_replacement(part: bytes, workers: int) -> bytes:

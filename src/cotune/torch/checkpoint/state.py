@@ -3,6 +3,7 @@
 import logging
 import math
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal
 
@@ -21,6 +22,7 @@ from cotune.torch.checkpoint.own_state import (
     OwnState,
     data_of_all,
     first_part,
+    own_of,
     recipe_in,
 )
 from cotune.torch.checkpoint.own_state import Stateful as Stateful
@@ -162,6 +164,8 @@ class TrainingState:
         self.average = Average(weights, self.digest)
         # What each rank saves for itself. If that is absent they get the lowest rank's, or None.
         self.own: dict[str, Stateful] = {"built": buffers.built}
+        # Of those, some make their state of all ranks', given a function of the rank for these.
+        self.of_all: dict[str, Callable[[Any, Callable[[int], Any], int, Progress], Any]] = {}
         self._parts, self._weights, self._rank = parts, Hashed(weights), rank
         self.extra = OwnState(extra, rank, recipe.workers)
         self._callbacks_states = getattr(parts.get(TRAINERS), "callbacks_states", dict)
@@ -421,6 +425,10 @@ class TrainingState:
             own["data"] = self.resize_data(
                 own["data"], data_of_all(own_parts, progress.step, workers)
             )
+        had = recipe["place"][1] if recipe else self._recipe.workers
+        for name, share in self.of_all.items():
+            of_rank = partial(own_of, own_parts, progress.step, name)
+            own[name] = share(own.get(name), of_rank, had, progress)
         self.progress = progress
         for name, part in self.own.items():
             part.load_state_dict(own.get(name))

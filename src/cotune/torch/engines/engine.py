@@ -1,5 +1,6 @@
 """What carries a job's steps: the cluster, or plain PyTorch."""
 
+from collections.abc import Mapping
 from contextlib import AbstractContextManager
 from typing import Any
 
@@ -37,6 +38,9 @@ class Engine:
 
     def note_weights(self) -> None:
         """These are the ones to save."""
+
+    def back_up(self, own: Mapping[str, object]) -> None:
+        """Gives other ranks what stands for these own parts, should this one die."""
 
     def begin(self, setting: Setting) -> None:
         """Called once a step, when the script is done with whatever it does between steps."""

@@ -117,7 +117,9 @@ class PostingTrainer:
         self.shards = self._shared_shards + 1
         self.elastic, self._assignment = learner.batches.elastic, learner.assignment
         self.has_rank_state = bool(learner.state.extra.objects) or learner.batches.is_irreplaceable
-        self._backup: bytes | None = None
+        self._backed_up: dict[str, object] = {}
+        self._backup = self._given_backup = b""
+        self.on_backup: Callable[[], object] = bool
         self.soundness = Soundness(learner.gradients.parameters)
         # The step after which the generation began.
         self.opened_at = 0
@@ -302,13 +304,17 @@ class PostingTrainer:
         return state.progress.step, state.progress.own_steps, part
 
     def backup(self) -> bytes | None:
-        backup, self._backup = self._backup, None
-        return backup
+        given, self._given_backup = self._given_backup, self._backup
+        return None if given is self._given_backup else self._given_backup
+
+    def note_backup(self, own: Mapping[str, object]) -> None:
+        self._backed_up |= own
+        self._backup = snapshots.pack({"own": self._backed_up})
 
     def note_order(self, anew: bool = False) -> None:
         """On the user's thread, before the step loop asks for a backup."""
         if data := self._learner.batches.backup(anew):
-            self._backup = snapshots.pack({"own": {"data": data}})
+            self.note_backup({"data": data})
 
     def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:
         """A checkpoint counts updates, and `step` counts rounds."""

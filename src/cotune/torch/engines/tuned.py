@@ -6,7 +6,7 @@ import sys
 import threading
 import time
 from asyncio import Future
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from typing import Any, TypeVar
 
@@ -136,6 +136,10 @@ class Tuned(Engine):
     def note_weights(self) -> None:
         with self._holding.unseen.shown(may_move=False):
             self._digest, self._signs = self._learner.state.digest(), None
+
+    def back_up(self, own: Mapping[str, object]) -> None:
+        self._trainer.note_backup(own)
+        self._loop.tell(lambda: self._trainer.on_backup())
 
     def next_step(self) -> Setting | None:
         self._trainer.is_set_up = True

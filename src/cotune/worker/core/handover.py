@@ -49,7 +49,7 @@ class Inventory:
         self.lost: LossCause | None = None
         everyone = set(range(workers))
         offered = (part for answer in answers.values() for part in answer.backups)
-        self._backups = newest_by_rank([*backups, *offered]) if personal else {}
+        self._backups = newest_by_rank([*backups, *offered])
         self._live = _newest({rank: answer.live for rank, answer in answers.items()})
         unsound = unsound_states(answers.values())
         if unsound and all(its.progress in unsound for its in self._live.values()):
