@@ -757,3 +757,57 @@ async def test_a_fault_that_fails_many_jobs_costs_none_of_them_its_checkpoints(m
         await world.train(name)
     await world.rest()
     assert world.names == {"d", "e"}
+
+
+@with_store
+async def test_a_stopped_job_stays_so_through_a_launch_that_skips_every_step(make):
+    world = make(kept=1)
+    job = await world.launch("run")
+    for step in range(1, 11):
+        job.step(own_steps=float(step))
+    job.lead.hurry()
+    job.do(job.lead.uploaded(world.now, saved := await world.upload("run", 1, 10)))
+    await world.rest()
+    world.kill(job)
+    await wait(world, 20)
+    await world.train("other")
+    assert world.status("run").state == "stopped"
+    job = await world.launch("run")
+    job.step(4, loss=float("nan"), skipped=True, own_steps=10.0)
+    job.finish("failed")
+    await world.rest()
+    world.kill(job)
+    await world.fail_over()
+    assert world.holds(saved)
+
+
+@pytest.mark.parametrize("then", ["cancel", "adopt its newest"])
+@with_store
+async def test_a_job_whose_end_was_lost_ends_when_an_operator_says_so(make, then):
+    world = make(kept=1)
+    saved = await world.checkpoint(job := await world.launch("run"), 10)
+    await wait(world, 60)
+    backup = dict(world.ledger)
+    world.kill(job)
+    await world.restore(backup)
+    world.controller.hung_up(world.now, "run", job.last_report)
+    for _ in range(2):
+        await wait(world, FORSAKEN_AFTER_S + 600)
+    await world.train("later")
+    assert world.controller.record(world.now, "run").end_is_unknown
+    await world.order(Cancel("run") if then == "cancel" else Adopt("run", 10), surveys=True)
+    await world.fail_over()
+    assert world.holds(saved)
+
+
+@with_store
+async def test_a_look_at_the_store_from_before_a_checkpoint_says_nothing_of_it(make):
+    world = make(kept=1)
+    trained, empty = [await world.launch(name) for name in ("trained", "empty")]
+    world.is_cut_off = True
+    saved = await world.checkpoint(trained, 10)
+    await world.end(trained)
+    await world.end(empty)
+    world.is_cut_off = False
+    await world.rest()
+    assert world.holds(saved)

@@ -17,6 +17,9 @@ app = typer.Typer(rich_help_panel="Inspect and steer jobs")
 
 JobName = Annotated[str, typer.Argument(metavar="JOB")]
 _MAX_STEP = 10**15
+_Earlier = Annotated[
+    int, typer.Option(min=0, metavar="N", help="If several stages have that step, skip the last N.")
+]
 _UNACKNOWLEDGED = "\nIt is whole, but no record says that it was acknowledged, so check its loss."
 
 
@@ -162,6 +165,7 @@ def fork(
         int | None,
         typer.Option(min=0, max=_MAX_STEP, help="A kept checkpoint.", show_default="the newest"),
     ] = None,
+    earlier: _Earlier = 0,
     name: Annotated[
         str | None, typer.Option(help="The new job's name.", show_default="JOB-from-STEP")
     ] = None,
@@ -181,7 +185,7 @@ def fork(
     from cotune.cluster.model import read_s3_key
 
     key = read_s3_key(s3_key) if s3_key else None
-    made = asyncio.run(jobs.fork(find_cluster(folder), job, from_step, name, out, key))
+    made = asyncio.run(jobs.fork(find_cluster(folder), job, from_step, name, out, key, earlier))
     text = (
         f"{made.job} begins after step {made.from_step} of {job}."
         f" Launch it with COTUNE_TICKET={made.ticket}"
@@ -197,6 +201,7 @@ def export(
         int | None,
         typer.Option(min=0, max=_MAX_STEP, help="A kept checkpoint.", show_default="the newest"),
     ] = None,
+    earlier: _Earlier = 0,
     folder: ClusterOption = None,
     json: JsonFlag = False,
 ) -> None:
@@ -205,7 +210,7 @@ def export(
 
     from cotune.cluster import find_cluster, jobs
 
-    manifest = asyncio.run(jobs.export(find_cluster(folder), job, step, destination))
+    manifest = asyncio.run(jobs.export(find_cluster(folder), job, step, destination, earlier))
     result = {"job": job, "step": manifest.own_step, "round": manifest.step}
     result["folder"] = str(destination)
     text = f"Wrote step {manifest.own_step} of {job} to {destination}"

@@ -111,7 +111,8 @@ async def adopt(cluster: Cluster, job: str, step: int | None) -> int | None:
         for shard in () if found.acknowledged else found.shards:
             await _store_of(cluster, job).get(shard)
     await _patiently(lambda: asker.command(Adopt(job, step)))
-    return max((await asker.ask(Explain(job, 0, 0), Explanation)).job.checkpoints, default=None)
+    kept = (await asker.ask(Explain(job, 0, 0), Explanation)).job.checkpoints
+    return kept[-1] if kept else None
 
 
 async def fork(
@@ -121,13 +122,14 @@ async def fork(
     name: str | None,
     ticket_path: Path | None,
     s3_key: S3Key | None,
+    earlier: int = 0,
 ) -> Fork:
     """The new job gets its own copy, so it depends neither on the source's key nor on its life.
 
     Its name is reserved before it has a ticket, so a fork that is cut short cannot be launched.
     """
     asker, cluster = operator(cluster), await with_running_stores(cluster)
-    manifest = await _find(cluster, source, step)
+    manifest = await _choose(cluster, source, step, earlier)
     name = f"{source}-from-{manifest.own_step}" if name is None else name
     fleet = await asker.ask(Status(), FleetStatus)
     if name in {*fleet.archived, *(job.name for job in fleet.jobs if job.state != "forking")}:
@@ -151,13 +153,15 @@ async def fork(
     return Fork(name, source, manifest.own_step, str(ticket_path), manifest.acknowledged)
 
 
-async def export(cluster: Cluster, job: str, step: int | None, destination: Path) -> Located:
+async def export(
+    cluster: Cluster, job: str, step: int | None, destination: Path, earlier: int = 0
+) -> Located:
     """The folder appears whole, or not at all. It is on the disk when this returns."""
     try:
         if destination.exists() and (not destination.is_dir() or any(destination.iterdir())):
             raise InputError(f"{destination} exists, and is not an empty folder")
         store = _store_of(await with_running_stores(cluster), job)
-        manifest = await _find(cluster, job, step)
+        manifest = await _choose(cluster, job, step, earlier)
         destination = destination.resolve()
         found = next(folder for folder in destination.parents if folder.exists())
         destination.parent.mkdir(parents=True, exist_ok=True)
@@ -193,7 +197,8 @@ async def _copying(cluster: Cluster, job: str, found: Located) -> AsyncIterator[
         yield
     except NoCopy:
         with contextlib.suppress(InputError):
-            if (await _find(cluster, job, found.own_step)).shards == found.shards:
+            kept = await _find(cluster, job, found.own_step, before=found.step + 1)
+            if kept.shards == found.shards:
                 raise
         raise InputError(
             f"job {job!r} let go of its step {found.own_step} while it was being copied; repeat"
@@ -201,9 +206,21 @@ async def _copying(cluster: Cluster, job: str, found: Located) -> AsyncIterator[
         ) from None
 
 
-async def _find(cluster: Cluster, job: str, step: int | None, adopts: bool = False) -> Located:
+async def _choose(cluster: Cluster, job: str, step: int | None, earlier: int) -> Located:
+    """Several stages may have that step. Pass over so many of the later ones."""
+    found = await _find(cluster, job, step)
+    for _ in range(earlier):
+        later, found = found, await _find(cluster, job, found.own_step, before=found.step)
+        if found.step >= later.step:
+            raise InputError("the leader's release does not know --earlier; upgrade the replicas")
+    return found
+
+
+async def _find(
+    cluster: Cluster, job: str, step: int | None, adopts: bool = False, before: int | None = None
+) -> Located:
     return await _patiently(
-        lambda: operator(cluster).ask(FindCheckpoint(job, step, adopts), Located)
+        lambda: operator(cluster).ask(FindCheckpoint(job, step, adopts, before), Located)
     )
 
 

@@ -159,8 +159,10 @@ class Leader:
                 return status.fleet_status(self.controller, now())
             case Explain(job, first, last):
                 return status.explain(self.controller, now(), job, first, last, self.log(job))
-            case FindCheckpoint(job, step, adopts):
-                return self.controller.checkpoint(now(), job, step, findings or Findings(), adopts)
+            case FindCheckpoint(job, step, adopts, before):
+                return self.controller.checkpoint(
+                    now(), job, step, findings or Findings(), adopts, before
+                )
         command_id = next(self._command_ids)
         self._step(partial(self.controller.command, now(), command_id, request, findings))
         if self._over:

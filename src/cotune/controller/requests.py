@@ -27,6 +27,8 @@ class FindCheckpoint(Struct, frozen=True, tag=True):
     job: str
     step: int | None = None
     adopts: bool = False
+    # A round that it must precede, as several stages may have that step.
+    before: int | None = None
 
 
 class InTouch(Struct, frozen=True, tag=True):

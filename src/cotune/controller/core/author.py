@@ -197,9 +197,11 @@ def _saving(job: Job, newest: Configuration, manifest: Manifest) -> JobRecord:
         record = _appended(job, "unacknowledged", newest)
         assert record.entry
         return replace(record, entry=replace(record.entry, unacknowledged=manifest, upload=None))
-    # Of two with one step, as after an empty round, no command can name the earlier.
-    own_step = job.with_account(job.latest).own_step
-    others = [each for each in job.latest.checkpoints if own_step(each) != manifest.own_step]
+    # Or the empty rounds of a finished job's launches would push out all of its other checkpoints.
+    others, record = job.latest.checkpoints, job.with_account(job.latest)
+    is_same_step = others and record.own_step(others[-1]) == manifest.own_step
+    if is_same_step and record.is_unchanged(others[-1], manifest.step):
+        others = others[:-1]
     kind: EntryKind = "checkpoint" if job.live else "finish"
     ending = None if job.live else job.ending
     return _appended(job, kind, newest, thinned((*others, manifest)), ending)

@@ -278,10 +278,18 @@ class Controller:
         return name in self._retention.uncollected
 
     def checkpoint(
-        self, now: float, name: str, step: int | None, findings: Findings, adopts: bool = False
+        self,
+        now: float,
+        name: str,
+        step: int | None,
+        findings: Findings,
+        adopts: bool = False,
+        before: int | None = None,
     ) -> Located:
         job = self._named(now, name, findings)
-        return findings.locate(name, findings.merged(job.with_account(job.saved)), step, adopts)
+        return findings.locate(
+            name, findings.merged(job.with_account(job.saved)), step, adopts, before
+        )
 
     def emptied(self, name: str) -> None:
         """A `Collect` with no record has been done."""

@@ -5,6 +5,7 @@ beyond that copy may or may not have been acknowledged, so an operator decides.
 """
 
 from collections.abc import Iterable
+from math import inf
 from typing import Literal
 
 from msgspec import Struct
@@ -148,7 +149,12 @@ class Findings(Struct, frozen=True):
         )
 
     def locate(
-        self, job: str, record: JobRecord, step: int | None, adopts: bool = False
+        self,
+        job: str,
+        record: JobRecord,
+        step: int | None,
+        adopts: bool = False,
+        before: int | None = None,
     ) -> Located:
         """The checkpoint of a step, or the newest. Whoever `adopts` takes a lone stray too."""
         record = self.labelled(record)
@@ -157,10 +163,12 @@ class Findings(Struct, frozen=True):
             kept = tuple(each for each in kept if each.position in self.positions)
         offered = (*kept, *lost) if step is None else (*self.strays, *kept)
         for each in reversed(offered):
-            if step in (None, own_step := record.own_step(each)):
+            if step in (None, own_step := record.own_step(each)) and each.step < (before or inf):
                 return Located(
                     **asdict(replace(each, own_step=own_step)), acknowledged=each in kept
                 )
+        if before:
+            raise InputError(f"job {job!r} has no earlier checkpoint of step {step}")
         if step is None or not offered:
             raise InputError(f"job {job!r} has no acknowledged checkpoint")
         steps = _steps(record, offered)

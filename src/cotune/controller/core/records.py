@@ -164,8 +164,14 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     @property
     def is_saved(self) -> bool:
         """Its last step is in a checkpoint. Needs its account."""
-        _, step = (self.account or Account()).position
-        return any(each and each.step >= step for each in (*self.checkpoints, self.unacknowledged))
+        _, last = (self.account or Account()).position
+        saved = filter(None, (*self.checkpoints, self.unacknowledged))
+        return any(each.step >= last or self.is_unchanged(each, last) for each in saved)
+
+    def is_unchanged(self, checkpoint: Manifest, last: int) -> bool:
+        """Whether the rounds since it, up to `last`, made no step. Needs its account."""
+        odometer = (self.account or Account()).odometer
+        return odometer.stood_at(self.own_step(checkpoint), checkpoint.step + 1, last)
 
     @property
     def is_stopped(self) -> bool:

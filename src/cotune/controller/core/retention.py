@@ -38,10 +38,12 @@ Holding = Literal["newest", "none", "others"]
 class _End(NamedTuple):
     age: float
     has_failed: bool
+    # The round of its newest checkpoint.
+    saved: int
 
     @classmethod
     def of(cls, record: JobRecord) -> "_End":
-        return cls(record.age, record.has_failed)
+        return cls(record.age, record.has_failed, record.edition[0])
 
 
 class Retention:
@@ -59,7 +61,8 @@ class Retention:
         self._ages: dict[str, _End] = {}
         for name in self.archive if most_kept else ():
             self._note_age(name, self._record(name))
-        self._holdings: dict[str, Holding] = {}
+        # Each holds only while that round is its job's newest checkpoint.
+        self._holdings: dict[str, tuple[Holding, int]] = {}
         self._unsurveyed: Holding | None = None if has_store else "newest"
         # Forgotten jobs that may still have objects in the store. No job may take such a name, as
         # its checkpoints would be deleted with the old ones.
@@ -98,9 +101,9 @@ class Retention:
             return
         record = findings.current(ours or self._record(name))
         lacking: Holding = "others" if findings.positions else "none"
-        holding = "newest" if record.checkpoints and findings.holds(record) else lacking
+        holding: Holding = "newest" if record.checkpoints and findings.holds(record) else lacking
         self.is_due |= record.has_ended
-        self._holdings[name] = holding
+        self._holdings[name] = holding, record.edition[0]
 
     def forget(self, name: str, record: JobRecord) -> None:
         """The next write takes it from the ledger. Only then are its objects deleted."""
@@ -133,7 +136,7 @@ class Retention:
             return None
         job = Job(name, self._take(name), now, fleet, archived=True)
         if self._most_kept is None:  # No review comes to it, and it has no more to lose.
-            self._holdings[name] = "newest"
+            self._holdings[name] = "newest", job.latest.edition[0]
         return job
 
     def at_risk(self) -> Iterable[tuple[str, JobRecord]]:
@@ -200,7 +203,8 @@ class Retention:
         """
         older, whole, others, seen = [], 0, 0, 0
         for name in sorted(ages, key=lambda it: ages[it].age, reverse=True):
-            holding = self._holdings.get(name, self._unsurveyed)
+            found, saved = self._holdings.get(name, (None, None))
+            holding = found if saved == ages[name].saved else self._unsurveyed
             if holding == "newest":
                 if (others if name in peers else whole) >= count:
                     older.append(name)

@@ -45,8 +45,12 @@ class Stamps:
         is_theirs = entry and theirs and entry is theirs.entry
         had_exited = before.has_exited or job.concluded == EXITED
         is_cancel = record.cancelled and not before.cancelled and not is_theirs
-        if is_cancel and had_exited and job.with_account(before).is_saved:  # It had only stopped.
+        # Retention has passed over it until now, so its turn must not have come already.
+        had_stopped = had_exited and job.with_account(before).is_saved
+        if is_cancel and (had_stopped or before.end_is_unknown):
             return record.cancelled_at if is_found else fresh
+        if before.ended_unheard and not record.ended_unheard and entry is before.entry:
+            return fresh
         if job.concluded and last_age and not is_found:  # It has trained no step since.
             return last_age
         if job.lapsed == "exited" and (before.is_live or record.is_live):

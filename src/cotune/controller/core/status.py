@@ -190,7 +190,7 @@ def job_status(job: Job, now: float) -> JobStatus:
         pods=tuple(sorted(spec.pod_sizes)) if spec else (),
         mode=spec.mode if spec else None,
         generation=job.generation,
-        step=kept.get(job.step, max([odometer.after(job.step), *kept.values()])),
+        step=_own_steps(job.step, kept, odometer),
         rounds=job.step,
         step_s=recent[-1].seconds if recent else None,
         loss=sum(losses) / len(losses) if losses else None,
@@ -209,6 +209,13 @@ def job_status(job: Job, now: float) -> JobStatus:
         standstill=job.standstill(now) or _held_start(job, now),
         weight=job.weight_for(spec),
     )
+
+
+def _own_steps(rounds: int, kept: dict[int, int], odometer: Odometer) -> int:
+    """The newest checkpoint tells more than an odometer that has not got past it."""
+    newest, seen = max(kept, default=0), max(odometer.marks, default=(0, 0))[0]
+    least = kept.get(newest, 0) if seen <= newest else 0
+    return kept.get(rounds, max(odometer.after(rounds), least))
 
 
 def explain(
