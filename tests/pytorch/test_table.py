@@ -50,7 +50,6 @@ def test_an_interrupted_hook_changes_moments_once(issue_ticket, tmp_path, row, i
     assert Table(tmp_path).run(Cell(row, interface, "interrupt", 0), issue_ticket, launches) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no copy has them, so none is saved")
 def test_the_first_hook_that_changes_moments_can_be_interrupted(issue_ticket, tmp_path):
     launches = Launch((Fault("interrupt", "step", 1),)), Launch()
     cell = Cell("DampsMomentum", "transformers", "interrupt", 0)

@@ -96,13 +96,12 @@ class TrainerAdapter(Job[Any]):
     @contextmanager
     def repeatable(self, hooks: str) -> Iterator[Copies]:
         """Around hooks that a relaunch can call again. A save from in here is from before them."""
-        copies, ends_epoch = Copies(), hooks.endswith("epoch_end")
+        copies = Copies()
         with suppress(Exception):  # The script's state may need what these hooks will give.
-            copies = self.holding.copy_all(ends_epoch) if self.is_running else copies
+            copies = self.holding.copy_all() if self.is_running else copies
         outer, self._hooks = self._hooks, hooks
         with self.holding.over(copies):
             yield copies
-        self.holding.end_hooks()
         self._hooks = outer
 
     def step_done(self) -> None:

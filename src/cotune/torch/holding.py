@@ -67,7 +67,6 @@ class Holding:
         self.untrained = _Untrained(learner.gradients.frozen, learner.gradients.parameters)
         self._trained = _InStepWrites(self._mark_weights)
         self._optimizer_state = _InStepWrites(partial(_mark, self._count_writes))
-        self._moments_in_hooks = _InStepWrites(partial(_mark, self._count_writes))
         self._hashed, self._jobs_digest = Hashed(learner.gradients.parameters), 0
         self.unseen = UnseenMove(learner.gradients.parameters)
         # What has changed since the last commit, though there is no copy of it.
@@ -153,16 +152,10 @@ class Holding:
     def hold(self, copies: Copies) -> None:
         self._held = self._holds().before(copies)
 
-    def copy_all(self, ends_epoch: bool) -> Copies:
+    def copy_all(self) -> Copies:
         """Before hooks that a relaunch could call again. It is not held yet."""
         data = {} if "data" in self._holds().states else {"data": self._learner.batches.freeze()}
-        moments = [] if ends_epoch or self._moments_in_hooks.begin() else self._moments
-        return Copies(data).before(self._copy(without=(*moments, "data")))
-
-    def end_hooks(self) -> None:
-        """If they have written to the optimizer's state, later copies include that."""
-        self._moments_in_hooks.is_first()
-        self._moments_in_hooks.end()
+        return Copies(data).before(self._copy(without=["data"]))
 
     def hold_everything(self) -> None:
         self.hold(self._copy(without=(), untrained=True))
@@ -251,8 +244,6 @@ class Holding:
         if self._has_begun:
             self._look()
             self._find_writes()
-        if "optimizer" not in self._held.states and self._moments_in_hooks.has_changed():
-            return "the optimizer's state"
         return self._lost
 
     def take_back_step(self) -> None:
@@ -321,7 +312,6 @@ class Holding:
         self._has_begun, self._lost = False, ""
         self._trained.end()
         self._optimizer_state.end()
-        self._moments_in_hooks.end()
 
     def _look(self) -> None:
         """Untrained weights that have just moved for the first time are held as they were."""
