@@ -13,7 +13,7 @@ A model found these, testing from outside.
 | `keep=["scheduler"]` was refused for an object in `shared` | it was taken for a `Job`'s own | only that one is refused |
 
 Writing the new weights into a stale copy was rejected. A copy of a zero bias cannot be told from a moment, so the result would be half right.
-A copy is known by a sample of 256 values of each weight, in any precision. One that was flattened with others is known by a weight's first 16 values, and one in whole numbers by its correlation. One that is packed into fewer than 8 bits is not seen.
+A copy is known by a sample of 256 values of each weight, in any precision. One that was flattened with others is known by a weight's first 16 values, and one in whole numbers by its correlation. One that is packed into fewer than 8 bits is known [by its size](a-stage-missed-a-packed-copy.md).
 
 Another `rope_theta` within a stage has [its own file](a-changed-buffer-was-overruled.md).
 

@@ -238,11 +238,42 @@ def skipping_with_a_new_buffer(size, is_made_in_step):
     return found
 
 
-NO_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no earlier value")
-
-
-@pytest.mark.parametrize(
-    "case", [(4, False), (ROOM_BYTES, False), pytest.param((4, True), marks=NO_COPY)]
-)
+@pytest.mark.parametrize("case", [(4, False), (ROOM_BYTES, False), (4, True), (ROOM_BYTES, True)])
 def test_a_skipped_step_leaves_no_nan_in_a_new_buffer(tmp_path, case):
     assert Launcher(tmp_path, "cotune").run(skipping_with_a_new_buffer, *case) == [[1, 0]] * 2
+
+
+class Centre(nn.Linear):
+    """Its first pass registers a running mean, and notes that in one of three ways."""
+
+    def __init__(self, way):
+        super().__init__(1, 1)
+        self.way, self.is_ready = way, False
+        if way == "none":
+            self.register_buffer("mean", None)
+
+    def forward(self, value):
+        if not (self.is_ready if self.way == "flag" else getattr(self, "mean", None) is not None):
+            self.is_ready = True
+            self.register_buffer("mean", torch.zeros(1), self.way != "absent")
+            self.register_buffer("count", torch.zeros(1), self.way != "absent")
+        self.mean += value
+        self.count += 1
+        return super().forward(self.mean / self.count).sum()
+
+
+def centred(way):
+    model, seen = Centre(way), []
+    for value, step in zip([math.nan, 1, 2], session_of(model, 2).steps(), strict=True):
+        for _ in step:
+            (loss := model(value)).backward()
+            step.record(loss)
+        step.commit()
+        seen.append(f"{model.mean.item():g} of {model.count.item():g}")
+    return seen
+
+
+@pytest.mark.parametrize("way", ["flag", "none", "absent"])
+def test_its_module_registers_it_anew_and_until_then_the_script_can_read_it(tmp_path, way):
+    found = centred(way), *Launcher(tmp_path, "ddp").run(centred, way)
+    assert found == (["nan of 1", "1 of 1", "3 of 2"],) * 3

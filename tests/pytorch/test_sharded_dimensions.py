@@ -15,7 +15,7 @@ from tests.pytorch import sharded
 from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher, agreed_port
 from tests.pytorch.test_sharded import in_pods
-from tests.pytorch.test_sharded_state import Average, LocalMomentum
+from tests.pytorch.test_sharded_state import Average, LocalMomentum, train
 
 ROWS, COLUMNS, LAST, MIXED = (0, 0, 0), (1, 1, 1), (0, 0, 1), (0, 1, 0)
 
@@ -27,23 +27,15 @@ def launch(dims, steps, export=None, kind=torch.optim.Adam, freezes=False, **opt
     torch.manual_seed(0)
     model = nn.Sequential(nn.Linear(8, 8), nn.Linear(8, 8), nn.Linear(8, 3))
     model[1].requires_grad_(not freezes)
-    placements = {layer.weight: Shard(dim) for layer, dim in zip(model, dims, strict=True)}
-    fully_shard(model, mesh=mesh, shard_placement_fn=placements.get)
+    if dims:
+        placements = {layer.weight: Shard(dim) for layer, dim in zip(model, dims, strict=True)}
+        fully_shard(model, mesh=mesh, shard_placement_fn=placements.get)
     optimizer = kind([it for it in model.parameters() if it.requires_grad])
     shared = {"average": (average := Average(model, torch.detach))}
     session = Session(model, optimizer, max_steps=steps, shared=shared, pin=(32, 1), **options)
-    for step in session.steps():
-        for _ in step:
-            (loss := model(torch.eye(8)).square().mean()).backward()
-            step.record(loss)
-        with step.update():
-            optimizer.step()
-        for value, now in zip(average.values, average.now(), strict=True):
-            value.lerp_(now, 0.5)
-    if export:
-        session.export(export)
+    train(session, optimizer, [average], export)
     held = *average.now(), *average.values
-    return torch.cat([it.full_tensor().flatten() for it in held]).numpy()
+    return dims and torch.cat([it.full_tensor().flatten() for it in held]).numpy()
 
 
 def resumes(folder, before, after, **options):
@@ -72,6 +64,16 @@ def test_so_does_a_checkpoint_in_the_store(issue_ticket, tmp_path):
     np.testing.assert_allclose(launcher.run(launch, ROWS, 6), unbroken, atol=1e-6)
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="a moment's weight is known by shape")
+def two_optimizers(weights):
+    groups = [{"params": weights[:2:-1]}, {"params": weights[:2]}]
+    return [torch.optim.Adam(weights[2:3], fused=True), torch.optim.Adam(groups, fused=True)]
+
+
+def cut_differently(folder):
+    for before in ROWS, (1, 0, 0), None:
+        resumes(folder, before, MIXED)
+        resumes(folder / "two", before, MIXED, kind=two_optimizers)
+
+
 def test_weights_of_one_shape_may_come_to_be_cut_differently(tmp_path):
-    in_pods(Launcher(tmp_path, "cotune"), 2, 2).run(resumes, tmp_path, ROWS, MIXED)
+    in_pods(Launcher(tmp_path, "cotune"), 2, 2).run(cut_differently, tmp_path)

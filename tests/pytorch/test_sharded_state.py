@@ -11,6 +11,7 @@ from torch.distributed.optim import ZeroRedundancyOptimizer
 from cotune.core.errors import InputError
 from cotune.torch import Session
 from cotune.torch.tensors.memory import local
+from cotune.torch.update.several import as_one
 from tests.pytorch import sharded
 from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher, agreed_port
@@ -44,6 +45,20 @@ class Average:
             value.copy_(saved)
 
 
+def train(session, optimizer, averages, export):
+    for step in session.steps():
+        for _ in step:
+            (loss := session.model(torch.eye(8)).square().mean()).backward()
+            step.record(loss)
+        with step.update():
+            as_one(optimizer).step()
+        for each in averages:
+            for value, now in zip(each.values, each.now(), strict=True):
+                value.lerp_(now, 0.5)
+    if export:
+        session.export(export)
+
+
 def launch(kind, steps, view=None, shards=True, export=None, **options):
     """This worker's weights and average."""
     mesh, model = sharded.mesh_of_pods(), sharded.network()
@@ -56,16 +71,7 @@ def launch(kind, steps, view=None, shards=True, export=None, **options):
         optimizer = LocalMomentum(parameters, dist.get_rank() * (kind == "by rank"))
     shared = {"average": Average(model, view)} if view else {}
     session = Session(model, optimizer, max_steps=steps, shared=shared, pin=(32, 1), **options)
-    for step in session.steps():
-        for _ in step:
-            (loss := model(torch.eye(8)).square().mean()).backward()
-            step.record(loss)
-        with step.update():
-            optimizer.step()
-        for each in shared.values():
-            torch._foreach_lerp_(each.values, each.now(), 0.5)
-    if export:
-        session.export(export)
+    train(session, optimizer, shared.values(), export)
     held = *model.parameters(), *(shared["average"].values if view else ())
     return torch.cat([local(it.detach()).flatten() for it in held]).numpy()
 

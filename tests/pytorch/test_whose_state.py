@@ -2,6 +2,7 @@
 
 import random
 
+import numpy as np
 import pytest
 import torch
 from safetensors.torch import load_file
@@ -12,10 +13,10 @@ from cotune.core.errors import InputError
 from cotune.torch import Session
 from cotune.torch.source import OwnData, Worker
 
-PACKED = pytest.param("packed", marks=pytest.mark.xfail(strict=True, reason="it has no one format"))
+CODES = "quantized", "packed", "signs", "words"
 
 
-@pytest.mark.parametrize("holder", ["state", "attribute", "average", "flat", "quantized", PACKED])
+@pytest.mark.parametrize("holder", ["state", "attribute", "average", "flat", *CODES])
 def test_a_stage_refuses_a_copy_of_the_weights_that_it_replaces(tmp_path, holder):
     def begin(model):
         optimizer, shared = torch.optim.Adagrad(model.parameters()), {"itself": model[0]}
@@ -29,13 +30,18 @@ def test_a_stage_refuses_a_copy_of_the_weights_that_it_replaces(tmp_path, holder
         elif holder == "packed":
             codes = (model[0].weight.detach() * 40 + 8).to(torch.uint8).flatten()
             optimizer.codes = codes[::2] * 16 + codes[1::2]
+        elif holder == "signs":
+            optimizer.codes = torch.from_numpy(np.packbits(model[0].weight.detach().numpy() > 0))
+        elif holder == "words":
+            codes = np.resize((model[0].weight.detach() * 40 + 8).int().numpy(), (12, 8))
+            optimizer.codes = torch.from_numpy(codes << np.arange(0, 32, 4)).sum(1).int()
         elif holder == "attribute":
             optimizer.slow = [[it.detach().clone() for it in model.parameters()]]
         else:
             shared["average"] = AveragedModel(model).bfloat16()
         Session(model, optimizer, max_steps=1, shared=shared, resume=tmp_path, stage="next")
 
-    width = 30 if holder in ("quantized", "packed") else 3
+    width = 30 if holder in CODES else 3
     first, second, third = (nn.Sequential(nn.Linear(width, 3), nn.LayerNorm(3)) for _ in range(3))
     first[1].bias.data += 1  # Its first value is also that of a moment.
     Session(first, torch.optim.SGD(first.parameters()), max_steps=1).export(tmp_path)
@@ -43,6 +49,14 @@ def test_a_stage_refuses_a_copy_of_the_weights_that_it_replaces(tmp_path, holder
         begin(second)
     third.load_state_dict(load_file(tmp_path / "model.safetensors"))
     begin(third)
+
+
+def test_indices_and_masks_of_such_a_size_are_no_packed_copy(tmp_path):
+    for options in {}, {"resume": tmp_path, "stage": "next"}:
+        optimizer = torch.optim.SGD((model := nn.Linear(64, 64, False)).parameters())
+        optimizer.rows, optimizer.mask = torch.randperm(512).int(), (torch.rand(512) > 0.5).byte()
+        optimizer.seeds = torch.randint(2**62, [64])
+        Session(model, optimizer, max_steps=1, **options).export(tmp_path)
 
 
 class Reader:

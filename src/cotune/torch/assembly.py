@@ -91,7 +91,10 @@ def make_learner(script: Script, data: Opened[Batch], recipe: Recipe) -> Learner
     parts = data.source.unsaved({name: part for name, part in saved.items() if part is not None})
     foreign = [name for name in parts if name.startswith("shared ") and name != TRAINERS]
     foreign += ["optimizer"] * runs_unknown_code(optimizer)
-    held = *model.parameters(), *model.buffers()
+    present = {}
+    if pod and pod.shards_model:
+        present = {name: it.state_dict() for name, it in parts.items() if name != TRAINERS}
+        present["optimizer"] = {"state": optimizer_part.numbered()}
     state = TrainingState(
         parts,
         data.source.unsaved(script.objects),
@@ -100,7 +103,7 @@ def make_learner(script: Script, data: Opened[Batch], recipe: Recipe) -> Learner
         recipe,
         PassingBuffers(model, buffers),
         options.keep,
-        Slices(gradients.parameters, pod.place, pod.size, foreign, held) if pod else None,
+        Slices(gradients.parameters, pod.place, pod.size, foreign, present) if pod else None,
     )
     return Learner(
         rank=rank,

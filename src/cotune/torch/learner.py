@@ -63,6 +63,12 @@ class Offer(msgspec.Struct, omit_defaults=True):
     def unpack(cls, packed: bytes) -> "Offer":
         return msgspec.msgpack.decode(packed, type=cls) if packed else cls({}, {})
 
+    @classmethod
+    def of(cls, commit: Commit) -> "Offer":
+        offer = cls.unpack(commit.offer)
+        offer.next_opening = cls.unpack(commit.leads_word).next_opening or offer.next_opening
+        return offer
+
 
 @dataclass
 class Learner(Generic[Batch]):
@@ -326,18 +332,16 @@ class Learner(Generic[Batch]):
             churn=np.array([self._churn.untold], np.float32),
             used=self.gradients.used,
         )
-        offered = offer.pack() if micro_batches or self._offers_when_idle() else None
-        return Contribution(tally.pack(), finite, compute_s, offered, load=self.resizer.load)
-
-    def _offers_when_idle(self) -> bool:
-        """For the next epoch's order, unless that would keep a busy rank's buffers from all."""
-        is_first = self.state.progress.step == self._opened_at  # None is known to change yet.
-        changing = self.buffers.broadcastable() if is_first else self.buffers.dynamic
-        return self.batches.is_used_up and not changing
+        offered = offer.pack() if micro_batches else None
+        # A busy rank gives the buffers, but the next epoch's order is still the lead's.
+        gives_order = self.leads and not micro_batches and self.batches.is_used_up
+        word = Offer({}, offer.next_opening).pack() if gives_order else b""
+        load = self.resizer.load
+        return Contribution(tally.pack(), finite, compute_s, offered, load=load, leads_word=word)
 
     def apply(self, commit: Commit, setting: Setting) -> Updating[tuple[StepResult, Signals]]:
         """Moves the model by the sum of all workers' gradients, or skips the step."""
-        tally, offer = Tally.unpack(commit.tally, setting), Offer.unpack(commit.offer)
+        tally, offer = Tally.unpack(commit.tally, setting), Offer.of(commit)
         result = self.skipped_step(setting, commit.non_finite_ranks)
         workers, average = len(self.assignment.participants), self.state.average
         if self.some_have_ended(tally, workers):
@@ -418,8 +422,8 @@ class Learner(Generic[Batch]):
         progress.step, progress.scales_means = progress.step + 1, True
         if result.applied:
             self.buffers.adopt(offer.buffers)
-        elif tally.micro_batches and not setting.streams:
-            self.buffers.skip(offer.buffers, is_alone=self.workers == 1)
+        elif tally.micro_batches:
+            self.buffers.skip(offer.buffers, is_alone=self.workers == 1, keeps=not setting.streams)
         else:
             self.buffers.undo()
         if tally.count > 0:

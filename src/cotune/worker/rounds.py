@@ -68,7 +68,8 @@ def as_commit(verdict: Committed, ranks: Iterable[int]) -> Commit:
     to_blame = verdict.non_finite_ranks
     if not (to_blame or verdict.result_finite):
         to_blame = tuple(ranks)  # Their sum overflowed.
-    return Commit(np.frombuffer(verdict.tally, TALLY_TYPE), to_blame, verdict.offer)
+    tally = np.frombuffer(verdict.tally, TALLY_TYPE)
+    return Commit(tally, to_blame, verdict.offer, leads_word=verdict.leads_word)
 
 
 def vote_of(stamp: Stamp, rank: int, own: Contribution, digest: int, report: Report) -> Ready:
@@ -86,6 +87,7 @@ def vote_of(stamp: Stamp, rank: int, own: Contribution, digest: int, report: Rep
         compute_and_spine_s=own.compute_s + report.spine_s,
         paces=((rank, own.pace),) if own.pace else (),
         usage=report.usage,
+        leads_word=own.leads_word,
     )
 
 

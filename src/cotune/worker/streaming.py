@@ -166,7 +166,7 @@ class Streaming:
         )
         if is_alone:
             self._pod_vote = vote = vote_of(rounds.stamp, self._rank, own, 0, NOTHING_SENT)
-            return Commit(own.tally, vote.non_finite_ranks, own.offer or b""), (), own.compute_s
+            return Commit.of_one(own, vote.non_finite_ranks), (), own.compute_s
         contributed = rounds.clock()
         verdict, foreign_stamps, _ = await in_pod.settle(own, xxhash.xxh3_64_intdigest(ticket))
         busy_s = own.compute_s + rounds.clock() - contributed

@@ -43,6 +43,8 @@ class Contribution(Struct, frozen=True):
     transfer: Transfer | None = None
     # Its micro-batches' size, over the usual one.
     load: float = 1.0
+    # Only from the lead. All workers are given it too, whoever's offer they get.
+    leads_word: bytes = b""
 
 
 class Assignment(Struct, frozen=True):
@@ -92,6 +94,11 @@ class Commit(Struct, frozen=True):
     offer: bytes = b""
     # A streaming pod's share of the job's count, if it has waited to hear that.
     divisor: float = 0.0
+    leads_word: bytes = b""
+
+    @classmethod
+    def of_one(cls, own: Contribution, non_finite_ranks: tuple[int, ...]) -> "Commit":
+        return cls(own.tally, non_finite_ranks, own.offer or b"", leads_word=own.leads_word)
 
 
 class Applied(Struct, frozen=True):

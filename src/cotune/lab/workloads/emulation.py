@@ -168,7 +168,7 @@ class EmulatedJob:
         count = sum(Tally.unpack(own.tally, setting).count for own in contributions)
         for rank, (pod, own) in enumerate(zip(self.pods, contributions, strict=True)):
             divisor = count / len(self.pods) if last_count(own.tally) else 0.0
-            commit = Commit(own.tally, () if own.finite else (rank,), own.offer or b"", divisor)
+            commit = replace(Commit.of_one(own, () if own.finite else (rank,)), divisor=divisor)
             sending = pod.sending(*setting.parts(None, self.steps, self._rate_share))
             sending = replace(sending, factors=factors, spares=self.spares)
             told, sent = pod.drive(pod.streamed.update(commit, setting, sending))
@@ -189,7 +189,8 @@ class EmulatedJob:
 @np.errstate(invalid="ignore", over="ignore")
 def _verdict(contributions: Sequence[Contribution]) -> Commit:
     tally = np.sum([each.tally for each in contributions], axis=0)
-    return Commit(tally, _non_finite(contributions), _offer(contributions))
+    word = max(each.leads_word for each in contributions)
+    return Commit(tally, _non_finite(contributions), _offer(contributions), leads_word=word)
 
 
 def _non_finite(contributions: Sequence[Contribution]) -> tuple[int, ...]:

@@ -13,7 +13,7 @@ from cotune.torch.checkpoint.optimizer_undo import Earlier, Undo, is_simple
 from cotune.torch.generators import parts_of
 from cotune.torch.tensors.flat import Backup
 from cotune.torch.update.optimizers import tensors_in
-from cotune.torch.update.several import BY_PLACE, Optimizers
+from cotune.torch.update.several import BY_PLACE, Optimizers, members
 
 # A checkpoint of 0.3.0 or before has neither.
 _IN_MODELS_ORDER, _INNER = "in the model's order", "inner optimizers"
@@ -38,6 +38,19 @@ class OptimizerPart:
             with self._before.shown():
                 return self._present()
         return self._before or self._present()
+
+    def numbered(self) -> dict[int, Tensor]:
+        """The parameters, by the keys of their state in a `state_dict` of PyTorch's own."""
+        every = members(self._optimizer)
+        with self._in_order():
+            return {
+                number * len(every) + place: parameter
+                for place, each in enumerate(every)
+                for number, parameter in enumerate(
+                    p for it in each.param_groups for p in it["params"]
+                )
+                if _is_stock(each)
+            }
 
     def begin_update(self, copies_state: bool = True) -> None:
         """Unless it `copies_state`, call `copy_state` before that changes."""

@@ -6,7 +6,7 @@ An optimizer or an average may keep plain tensors for a worker's shard. Each sli
 """
 
 import json
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any
 
@@ -14,15 +14,13 @@ import torch
 from torch import Tensor
 
 from cotune.core.errors import InputError
-from cotune.storage.checkpoints.weights import PIECES, SLICES
+from cotune.storage.checkpoints.weights import PIECES, SLICES, uncompiled_name
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.trees import fingerprint, flatten, rebuild
 from cotune.torch.tensors.memory import as_shard_of, is_sharded, local, sharded_dim
 from cotune.worker.trainer import Blob
 
 _PLAIN = "plain"
-# By a shape and the dimension along which it was cut: the other one along which it now is.
-_Turned = Mapping[tuple[tuple[int, ...], int], int]
 
 
 class Slices:
@@ -34,15 +32,19 @@ class Slices:
         place: int = 0,
         count: int = 0,
         foreign: Collection[str] = (),
-        in_model: Iterable[Tensor] = (),
+        present: Mapping[str, Any] = {},
     ) -> None:
-        """Nothing is known of how the parts that are `foreign` shard their state."""
+        """Nothing is known of how the parts that are `foreign` shard their state.
+
+        `present` has the parts' states. In the optimizer's, each weight stands for its moments.
+        """
         self.place, self.count, self._foreign = place, count, foreign
         self._sharded = {each.shape: each for each in weights if is_sharded(each)}
-        # By shape: the dimensions along which the model's tensors are cut, frozen ones too.
-        self._dims: dict[tuple[int, ...], set[int]] = {}
-        for each in filter(is_sharded, in_model):
-            self._dims.setdefault(tuple(each.shape), set()).add(sharded_dim(each))
+        named = _sharded_in({"parts": present}).items()
+        self._cuts = {uncompiled_name(n): ([*it.shape], sharded_dim(it)) for n, it in named}
+        self._owners = present.get("optimizer", ())
+        # In the last checkpoint, those that nothing shows how to cut.
+        self._unplaced: list[str] = []
         # The optimizer shards its state in its own way, so each slice has all of its worker's.
         self._has_optimizer = bool(count and not self._sharded)
         self._restoring: _Restore | None = None
@@ -98,14 +100,29 @@ class Slices:
             restore.wanted.update(range(saved["count"]))
         return saved["count"], sorted(restore.wanted)
 
-    def _turned(self, table: Mapping[str, Any]) -> _Turned:
-        """State follows the weights of its shape, so those must now all be cut alike."""
-        return {
-            (tuple(shape), dim): min(now)
-            for name, (shape, dim, _) in table.items()
-            if name.startswith("parts.model.")
-            if len(now := self._dims.get(tuple(shape), {dim})) == 1 and dim not in now
-        }
+    def _turned(self, table: Mapping[str, Any]) -> dict[str, int]:
+        """By name, the other dimension along which a tensor is now cut."""
+        present = {name: self._present_dim(name, shape) for name, (shape, *_) in table.items()}
+        # By a shape and a dimension: those that the model's tensors which had it have now.
+        moves = defaultdict(set)
+        for name, (shape, was, _) in table.items():
+            if name.startswith("parts.model."):
+                moves[*shape, was].add(was if (now := present[name]) is None else now)
+        turned, self._unplaced = {}, []
+        for name, (shape, was, _) in table.items():
+            dims = moves.get((*shape, was), {was})
+            if (now := min(dims) if len(dims) == 1 else present[name]) is None:
+                self._unplaced.append(name)
+            elif now != was:
+                turned[name] = now
+        return turned
+
+    def _present_dim(self, name: str, shape: list[int]) -> int | None:
+        """Of that tensor, or of the weight whose state it is."""
+        name = uncompiled_name(name)
+        while name and name not in self._cuts:
+            name = name.rpartition(".")[0]
+        return self._cuts[name][1] if name and self._cuts[name][0] == [*shape] else None
 
     def add(self, shard: Blob) -> None:
         assert self._restoring
@@ -140,6 +157,9 @@ class Slices:
                 != fingerprint(_unsharded(tree["parts"][name], name, restore.tensors)[1], "")[0]
             ):
                 self._misfits[name] = restore.count
+        for name in tree["parts"]:
+            if any(each.startswith(f"parts.{name}.") for each in self._unplaced):
+                self._misfits[name] = restore.count
         return tree, own_parts
 
     def require_fit(self, names: Iterable[str]) -> None:
@@ -150,6 +170,12 @@ class Slices:
                 "workers of a pod, and only the same sharding can resume that. Undo the change, "
                 "or begin a new `stage`"
             )
+
+    def cut_moments(self, saved: Any) -> Any:
+        """Like their weights; or where those are not known, like one of their shape."""
+        return self.cut_like(
+            saved if self._was_sharded else self.cut_like(saved, self._owners), None
+        )
 
     def cut_like(self, saved: Any, present: Any) -> Any:
         """Shards what a job saved whole. With None, that is all which has a weight's shape."""
@@ -191,7 +217,7 @@ class _Restore:
         like: Tensor | None,
         place: int,
         count: int,
-        turned: _Turned,
+        turned: Mapping[str, int],
     ) -> None:
         self.step, self.has_optimizer, self._saved = step, saved["optimizer"], saved
         self.tensors: dict[str, Tensor] = {}
@@ -205,7 +231,7 @@ class _Restore:
         self.wanted: set[int] = set()
         self._spans: dict[str, list[range]] = {}
         for name, (shape, was, dtype) in saved["tensors"].items():
-            dim = turned.get((tuple(shape), was), was)
+            dim = turned.get(name, was)
             spans = self._spans[name] = _spans(shape, dim, place, count)
             values = torch.empty([*map(len, spans)], dtype=getattr(torch, dtype))
             self.tensors[name] = values if like is None else as_shard_of(like, values, shape, dim)

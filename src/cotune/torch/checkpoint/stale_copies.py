@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from math import ceil
 from typing import NamedTuple
 
 import torch
@@ -52,7 +53,11 @@ def refusing_stale_copies(
         # Searching all of a teacher's tensors for each weight would take minutes.
         shortest_flat = 0 if name == "optimizer" else half
         for held in (it for it in tensors_in(tree, only_real=False) if id(it) not in own):
-            if _is_stale(_values(held), replaced, shortest_flat):
+            # Elsewhere, a matrix of bytes is likelier to be a quantized teacher's.
+            may_pack = name == "optimizer" or held.numel() in held.shape
+            values = _values(held)
+            is_packed = may_pack and _is_packed(values, replaced)
+            if is_packed or _is_stale(values, replaced, shortest_flat):
                 raise InputError(
                     f"the {name} holds a copy of the weights that the new stage has replaced "
                     "with the checkpoint's. Run `cotune export`, and load its "
@@ -73,6 +78,23 @@ def _is_stale(values: Tensor, replaced: _Replaced, shortest_flat: int) -> bool:
     shorter = (pair for length, its in replaced.items() if _FEWEST <= length < size for pair in its)
     heads = ((old.head, new.head) for old, new in shorter if _varies(old.head))
     return any(_has(values, old) and not _has(values, new) for old, new in heads)
+
+
+def _is_packed(codes: Tensor, replaced: _Replaced) -> bool:
+    """No format is assumed: they fill their words, and have a few bits for each replaced value."""
+    if codes.is_floating_point() or codes.is_complex() or len(codes) in replaced:
+        return False
+    width, sizes = 8 * codes.itemsize, [size for size, its in replaced.items() for _ in its]
+    fits = (
+        len(codes) in (ceil(size * bits / width), ceil(size / (width // bits)))
+        for size in {*sizes, sum(sizes)}
+        for bits in range(1, 8)
+        if size >= _FEWEST_CODES
+    )
+    # Seeds come in wider words, and indices and masks leave the upper bits empty.
+    sample = _Marks.of(codes).sample
+    is_full = _varies(sample) and bool(sample.abs().max() >= 2**width / 4)
+    return width <= 32 and is_full and any(fits)
 
 
 def _has(values: Tensor, run: Tensor) -> bool:

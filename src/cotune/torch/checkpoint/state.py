@@ -470,10 +470,10 @@ class TrainingState:
             present = part.state_dict()
             state = with_factories(named_like(state, present), present)
         try:
-            if self.slices.count and name != TRAINERS:
-                state = self.slices.cut_like(
-                    state, None if name == "optimizer" else part.state_dict()
-                )
+            if self.slices.count and name == "optimizer":
+                state = self.slices.cut_moments(state)
+            elif self.slices.count and name != TRAINERS:
+                state = self.slices.cut_like(state, part.state_dict())
             part.load_state_dict(state)
         except (RuntimeError, ValueError, KeyError) as error:
             raise InputError(f"the checkpoint does not fit the {name}: {error}") from None

@@ -50,9 +50,7 @@ class Alone(Engine):
         return (yield from self._learner.apply(self._verdict(contribution), setting))[0]
 
     def _verdict(self, contribution: Contribution) -> Commit:
-        return Commit(
-            contribution.tally, () if contribution.finite else (0,), contribution.offer or b""
-        )
+        return Commit.of_one(contribution, () if contribution.finite else (0,))
 
 
 class OnDDP(Alone):
@@ -157,18 +155,19 @@ class OnDDP(Alone):
             parameter.grad = parameter_grad
 
     def _verdict(self, contribution: Contribution) -> Commit:
-        # For each rank: is it not finite, does it offer, and does its offer hold anything?
-        flags = torch.zeros(3, self._learner.workers)
+        # For each rank: is it not finite, does it offer, does that hold anything, has it a word?
+        flags = torch.zeros(4, self._learner.workers)
         mine = not contribution.finite, contribution.offer is not None, bool(contribution.offer)
-        flags[:, self._learner.rank] = torch.tensor(mine)
+        flags[:, self._learner.rank] = torch.tensor((*mine, bool(contribution.leads_word)))
         sums = torch.cat([flags.flatten(), torch.from_numpy(contribution.tally)])
         dist.all_reduce(sums, group=self._group)
         flags, tally = sums[: flags.numel()].view_as(flags), sums[flags.numel() :]
-        non_finite, offering, not_empty = (row.nonzero().flatten().tolist() for row in flags)
+        non_finite, offering, not_empty, says = (row.nonzero().flatten().tolist() for row in flags)
         offer = b""
         if offering and offering[0] in not_empty:
             offer = self._broadcast(contribution.offer, offering[0])
-        return Commit(to_array(tally), tuple(non_finite), offer)
+        word = self._broadcast(contribution.leads_word, 0) if says else b""
+        return Commit(to_array(tally), tuple(non_finite), offer, leads_word=word)
 
     def _broadcast(self, data: bytes | None, source: int) -> bytes:
         size = torch.tensor(len(data or b""))

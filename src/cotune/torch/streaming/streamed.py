@@ -109,7 +109,7 @@ class Streamed:
         self, commit: Commit, setting: Setting, sending: Sending
     ) -> Updating[tuple[Contribution, list[Piece]]]:
         learner, gradients = self._learner, self._learner.gradients
-        tally, offer = Tally.unpack(commit.tally, setting), Offer.unpack(commit.offer)
+        tally, offer = Tally.unpack(commit.tally, setting), Offer.of(commit)
         if not learner.some_have_ended(tally, len(sending.ranks)):  # `land` takes that back.
             learner.check_agreement(tally, offer, len(sending.ranks))
         self._is_alone, self._is_apart = len(sending.ranks) == 1, True
@@ -605,7 +605,7 @@ class Streamed:
         self, update: Update, tally: Tally, offer: Offer, distances: dict[int, bytes]
     ) -> Contribution:
         # The first offer wins, so a pod that did not step makes none.
-        opening = {} if update.applied or not tally.micro_batches else offer.next_opening
+        opening = {} if update.applied else offer.next_opening
         extra = pod_reports.Extra(opening, distances)
         packed = pod_reports.pack(self._step + 1, update, tally, self._last_readings, extra)
         is_finite, offered = not math.isinf(update.grad_norm), update.applied

@@ -19,6 +19,7 @@ from cotune.torch.checkpoint.trees import as_tensor
 from cotune.torch.tensors.flat import Places
 from cotune.torch.tensors.memory import address, is_flat, local, raw
 from cotune.torch.tensors.notes import Notes
+from cotune.torch.tensors.registered import Registered
 
 # What fits in a round's verdict, beside its tally.
 ROOM_BYTES = 768 * 1024
@@ -132,6 +133,7 @@ class Buffers:
         self._viewed_at: tuple[object, int] | None = None
         # With the buffers as they were when it last looked.
         self.notes, self._noted = Notes(), dict[str, Value]()
+        self._registered = Registered()
 
     def offer_all(self, untrained: Iterable[Tensor]) -> Offered:
         self.catch_up()
@@ -157,6 +159,7 @@ class Buffers:
             self._before[name] = before[name] if is_same else view.value(inf)
         self._note(self._before)
         self.notes.begin()
+        self._registered.begin(self._modules)
 
     def find_notes(self, was_loaded: bool = False) -> None:
         """Between steps. What a load has changed tells nothing."""
@@ -202,7 +205,7 @@ class Buffers:
             self._at_vote[name] = value, _version(buffer)
             if agreed is None and not self._is_persistent(name):
                 self._changed[name] = msgspec.structs.replace(
-                    value, is_late=True, is_non_finite=not _all_finite(buffer)
+                    value, is_late=True, is_non_finite=_is_spoiled(buffer)
                 )
             elif agreed and agreed.shape != value.shape and not self._is_persistent(name):
                 self._caches.add(name)
@@ -245,6 +248,7 @@ class Buffers:
             self._hook.remove()
         pending, self._pending, self._hook = self._pending, {}, None
         self._write(pending, unless_written=True)
+        self._registered.remove()
 
     def offer_broadcast(self) -> bytes:
         self.catch_up()
@@ -308,15 +312,25 @@ class Buffers:
         """Of one of the `running_averages`."""
         return getattr(self._owner(self._first[place][0])[0], "momentum", None)
 
-    def skip(self, offered: Offered, is_alone: bool) -> None:
-        """Stock keeps what such a step wrote, but that may be NaN in running statistics."""
-        values = self._in_full(offered)
+    def skip(self, offered: Offered, is_alone: bool, keeps: bool) -> None:
+        """Stock `keeps` what such a step wrote, but that may be NaN in running statistics."""
+        values, own = self._in_full(offered), self._hashes()
+        new = {name: it for name, it in own.items() if name not in self._before}
         if is_alone:
-            values = _differing(self._hashes(), self._before)
-        if values and all(starmap(self._is_finite, values.items())):
+            values = _differing(own, self._before)
+        # Those that only this worker has spoiled are replaced, unless the step is taken back.
+        spoiled = {name for name in new if self._is_spoiled(name, values.get(name, own[name]))}
+        is_sound = not (spoiled if is_alone else spoiled & values.keys())
+        if keeps and values and is_sound and all(starmap(self._is_finite, values.items())):
             self.adopt(offered)
         else:
             self.undo()
+            self._registered.take_back(spoiled | {n for n in new if self._is_spoiled(n, own[n])})
+
+    def _is_spoiled(self, name: str, value: Value) -> bool:
+        if value.is_late:
+            return value.is_non_finite
+        return _is_spoiled(getattr(*self._owner(name)) if value.data is None else value.tensor())
 
     def _is_finite(self, name: str, value: Value) -> bool:
         """The same on all workers, as they have compared any that was too large to send."""
@@ -464,6 +478,11 @@ def _is_unsent(value: Value | bytes) -> bool:
 
 def _all_finite(tensor: Tensor) -> bool:
     return tensor.itemsize == 1 or bool(local(tensor).isfinite().all())
+
+
+def _is_spoiled(new: Tensor) -> bool:
+    """A new buffer may well be a mask, with its `-inf`."""
+    return not (_all_finite(new) or (new.is_floating_point() and bool((local(new) < inf).all())))
 
 
 def _version(tensor: Tensor) -> object:

@@ -11,7 +11,7 @@ from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _NormBase
 from torch.utils._pytree import tree_leaves
 
-_ABSENT = object()
+ABSENT = object()
 _Attributes = dict[str, Any]
 
 
@@ -29,12 +29,12 @@ class Notes:
 
     def watch(self, modules: Mapping[str, nn.Module]) -> None:
         owners = (at for at, it in modules.items() if it._buffers and not isinstance(it, _NormBase))
-        self._modules = {path: modules[path] for path in _holders(f"{at}." for at in owners)}
+        self._modules = {path: modules[path] for path in holders(f"{at}." for at in owners)}
 
     def look(self, changed: Iterable[str]) -> None:
         """These buffers have, since the last call."""
         for path in {*map(owner_of, changed)} & self._seen.keys() & self._modules.keys():
-            if found := _changes(self._seen[path], self._modules[path]):
+            if found := changes(self._seen[path], self._modules[path]):
                 self._first[path] = found | self._first.get(path, {})
         self._seen = {path: vars(it).copy() for path, it in self._modules.items()}
 
@@ -45,9 +45,9 @@ class Notes:
 
     def undo(self, changed: Iterable[str]) -> None:
         """Before these buffers get the values back that they had at `begin`."""
-        for path in _holders(changed) & self._before.keys() & self._modules.keys():
+        for path in holders(changed) & self._before.keys() & self._modules.keys():
             module, (attributes, buffers) = self._modules[path], self._before[path]
-            _set(module, _changes(attributes, module))
+            _set(module, changes(attributes, module))
             for name, new in [*module._buffers.items()]:  # It may be one that the module keeps too.
                 old = buffers.get(name)
                 if old is not None and new is not None and old.shape == new.shape:
@@ -67,7 +67,7 @@ class Notes:
         for path in (self._first.keys() | saved.keys()) & self._modules.keys():
             if path not in without and (notes := saved.get(path, {})) is not None:
                 module = self._modules[path]
-                first = {name: vars(module).get(name, _ABSENT) for name in notes}
+                first = {name: vars(module).get(name, ABSENT) for name in notes}
                 self._first[path] = first | self._first.get(path, {})
                 _set(module, self._first[path] | notes)
         self.look(())
@@ -77,22 +77,22 @@ def owner_of(name: str) -> str:
     return name.rpartition(".")[0]
 
 
-def _holders(names: Iterable[str]) -> set[str]:
+def holders(names: Iterable[str]) -> set[str]:
     owners = {*map(owner_of, names)}
-    return owners | _holders(owners - {""}) if owners else owners
+    return owners | holders(owners - {""}) if owners else owners
 
 
-def _changes(old: _Attributes, module: nn.Module) -> _Attributes:
+def changes(old: _Attributes, module: nn.Module) -> _Attributes:
     """With their old values."""
     new = vars(module)
     names = (old.keys() | new.keys()) - {"training"}
-    pairs = ((name, old.get(name, _ABSENT), new.get(name, _ABSENT)) for name in names)
+    pairs = ((name, old.get(name, ABSENT), new.get(name, ABSENT)) for name in names)
     return {n: was for n, was, now in pairs if was is not now and _is_note(was) and _is_note(now)}
 
 
 def _set(module: nn.Module, attributes: _Attributes) -> None:
     for name, value in attributes.items():
-        if value is _ABSENT:
+        if value is ABSENT:
             vars(module).pop(name, None)
         else:
             vars(module)[name] = value
@@ -106,7 +106,7 @@ def _has_cache(attributes: _Attributes) -> bool:
 
 
 def _is_note(value: object) -> bool:
-    return value is _ABSENT or isinstance(value, Tensor | tuple | list | dict) or _is_number(value)
+    return value is ABSENT or isinstance(value, Tensor | tuple | list | dict) or _is_number(value)
 
 
 def _is_number(value: object) -> bool:

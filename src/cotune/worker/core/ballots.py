@@ -33,4 +33,4 @@ def count(ballots: Sequence[Ballot]) -> tuple[Committed, Ready]:
         raise WeightsDiffer(f"the workers' weights differ after step {vote.stamp.step - 1}")
     offer = vote.offer[1] if vote.offer else b""
     commit = replace(sequel, tally=vote.tally, non_finite_ranks=vote.non_finite_ranks, offer=offer)
-    return commit, vote
+    return replace(commit, leads_word=vote.leads_word), vote

@@ -218,6 +218,7 @@ def commit_of(total: Ready, sequel: Sequel) -> Committed:
         snapshot=snapshot,
         offer=total.offer[1] if total.offer else b"",
         orders=orders,
+        leads_word=total.leads_word,
     )
 
 
@@ -248,4 +249,5 @@ def combine(votes: Sequence[Ready]) -> Ready:
         max(each.compute_and_spine_s),
         tuple(chain(*each.paces)),
         Usage.total([usage for usage in each.usage if usage.values]),
+        max(each.leads_word),
     )

@@ -48,6 +48,8 @@ class Ready(Message, frozen=True):
     paces: tuple[tuple[int, float], ...] = ()
     # Of the bounded coder, over the chunks that the subtree owns.
     usage: Usage = Usage()
+    # As in `Contribution`.
+    leads_word: bytes = b""
 
 
 class Objection(Message, frozen=True):
@@ -90,6 +92,7 @@ class Committed(Message, frozen=True):
     snapshot: bool = False
     offer: bytes = b""
     orders: Orders = Orders()
+    leads_word: bytes = b""
 
 
 class Ballot(Struct, frozen=True, array_like=True):
