@@ -1,14 +1,29 @@
 """A replacement comes from a script that was edited meanwhile, or from another kind of machine."""
 
+import os
 import time
 
 import pytest
 import torch
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, DistributedSampler
 
 from cotune.torch import Job
 from tests.pytorch.test_ways_out import launch  # noqa: F401
 from tests.pytorch.toys import classifier, points, train
+
+
+class Remembering(torch.optim.Optimizer):
+    """As under Lion, its state can differ for long before its weights do."""
+
+    def __init__(self, parameters, nudge):
+        super().__init__(parameters, {"lr": 0.01})
+        self._nudge = nudge
+
+    @torch.no_grad()
+    def step(self):
+        for weight in self.param_groups[0]["params"]:
+            self.state[weight].setdefault("sum", torch.zeros(())).add_(1 + self._nudge)
+            weight.sub_(weight.grad, alpha=0.01)
 
 
 def script(folder, batch=4, nudge=0.0, options=None):
@@ -16,7 +31,20 @@ def script(folder, batch=4, nudge=0.0, options=None):
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
     optimizer.register_step_post_hook(lambda *_: model[0].bias.data.add_(nudge))
     job = Job(model, optimizer, DataLoader(points().dataset, batch), **options)
+    return steps_until_stopped(folder, job, model)
 
+
+def sampled_script(folder, seed=0, nudge=0.0, options=None, by_rank=0):
+    model, data, rank = classifier(), points().dataset, int(os.environ["RANK"])
+    loader = DataLoader(
+        data, 4, sampler=DistributedSampler(data, 2, rank, seed=seed + by_rank * rank)
+    )
+    options = {"held_out_target": 0.3, "pin": (32, 1)} | (options or {})
+    job = Job(model, Remembering(model.parameters(), nudge), loader, **options)
+    return steps_until_stopped(folder, job, model)
+
+
+def steps_until_stopped(folder, job, model):
     def after_step(_):
         (folder / "trains").touch()
         time.sleep(0.02)
@@ -26,19 +54,32 @@ def script(folder, batch=4, nudge=0.0, options=None):
     return [it.step for it in train(job, model, after_step) if it.applied]
 
 
-def test_it_ends_only_itself(launch, tmp_path):  # noqa: F811
-    edits = {"max_steps": 10**6}, {"max_grad_norm": 0.1}, {"accumulation": 2}
-    misfits = [(8,), *((4, 0.0, each) for each in edits), (4, 1e-6)]
-    workers = [launch.start(rank, script, tmp_path) for rank in (0, 1)]
+EDITS = {"max_steps": 10**6}, {"max_grad_norm": 0.1}, {"accumulation": 2}
+CASES = {
+    "options": (script, 1, [(8,), *((4, 0.0, each) for each in EDITS), (4, 1e-6)]),
+    "stage": (sampled_script, 0, [(0, 0.0, {"stage": "two"})]),
+    "target": (sampled_script, 1, [(0, 0.0, {"held_out_target": 0.7})]),
+    "order": (sampled_script, 1, [(1,)]),
+    "order of rank 0": (sampled_script, 0, [(1,)]),
+    "moments": (sampled_script, 1, [(0, 0.5)]),
+    "moments of rank 0": (sampled_script, 0, [(0, 0.5)]),
+}
+REFUSALS = r"another model, settings|round differently|another seed"
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_it_ends_only_itself(launch, tmp_path, case):  # noqa: F811
+    script, odd, misfits = CASES[case]
+    workers = [launch.start(rank, script, tmp_path) for rank in (1 - odd, odd)]
     try:
         while not (tmp_path / "trains").exists():
             time.sleep(0.05)
         for arguments in misfits:
             workers[-1].kill()
-            workers.append(launch.start(1, script, tmp_path, *arguments))
+            workers.append(launch.start(odd, script, tmp_path, *arguments))
             workers[-1].process.join(40)
             assert not workers[-1].process.is_alive()
-            with pytest.raises(RuntimeError, match=r"another model, settings|round differently"):
+            with pytest.raises(RuntimeError, match=REFUSALS):
                 workers[-1].result()
         (tmp_path / "stop").touch()
         steps = workers[0].result()
@@ -46,3 +87,18 @@ def test_it_ends_only_itself(launch, tmp_path):  # noqa: F811
         for worker in workers:
             worker.kill()
     assert steps == list(range(1, len(steps) + 1))
+
+
+def test_ranks_that_always_had_seeds_of_their_own_are_still_replaced(launch, tmp_path):  # noqa: F811
+    (later := tmp_path / "later").mkdir()
+    workers = [launch.start(rank, sampled_script, tmp_path, 0, 0.0, None, 1) for rank in (0, 1)]
+    try:
+        while not (tmp_path / "trains").exists():
+            time.sleep(0.05)
+        workers[1].kill()
+        (later / "stop").touch()
+        workers.append(launch.start(1, sampled_script, later, 0, 0.0, None, 1))
+        assert workers[-1].result()
+    finally:
+        for worker in workers:
+            worker.kill()

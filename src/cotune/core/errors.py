@@ -9,6 +9,10 @@ class InputError(CotuneError):
     """A file, option or argument is wrong; the message names it and the cause."""
 
 
+class Unlike(CotuneError):
+    """This worker's update differs from those of the workers before it. It ends only itself."""
+
+
 class Unsound(CotuneError):
     """It ends the job on every rank, and none may save its weights."""
 

@@ -23,6 +23,7 @@ from cotune.torch import script_code
 from cotune.torch.budget import StepBudget
 from cotune.torch.checkpoint.optimizer_part import OptimizerPart
 from cotune.torch.checkpoint.replicas import OWN_NAME, OptimizerReplica
+from cotune.torch.checkpoint.shared_order import SharedOrder
 from cotune.torch.checkpoint.state import TrainingState, refuse_differing_state
 from cotune.torch.gauges import Gauges
 from cotune.torch.generators import States, mix
@@ -131,6 +132,8 @@ class Learner(Generic[Batch]):
             optimizer, self.state.optimizer_state, self.workers, self.state.slices.place
         )
         self.state.own[OWN_NAME] = self.replica
+        self._order = SharedOrder(self.batches.order, lambda: self.assignment.is_latecomer)
+        self.state.own["order"] = self._order
         self.state.own["rate by hand"] = self.hand_rate = HandRate(self.updater.schedule)
         weights = *self.gradients.parameters, *self.gradients.frozen
         self.loss_scale.has_fp16 = any(each.dtype == torch.float16 for each in weights)
@@ -327,7 +330,8 @@ class Learner(Generic[Batch]):
             sizes=np.array(sizes, np.float32),
             sketch=self.statistics.sketch(count * finite, step, setting.streams),
             norm_sketch=norm_sketch,
-            replica=self.replica.vote(step - 1 - self._opened_at),
+            replica=self.replica.vote(step - 1 - self._opened_at, self.assignment.is_latecomer),
+            order=spread(self.batches.order),
             written=spread(mix(self.buffers.unshared_writes())),
             churn=np.array([self._churn.untold], np.float32),
             used=self.gradients.used,
@@ -391,6 +395,8 @@ class Learner(Generic[Batch]):
         """Of the workers in this tally, on what they must hold alike but cannot send."""
         if len(tally.replica):
             self.replica.check_votes(tally.replica)
+        if len(tally.order) and workers > 1:
+            self._order.is_shared = digits_agree(tally.order, workers)
         if not digits_agree(tally.fingerprint, workers):
             unsent = [
                 str(name)

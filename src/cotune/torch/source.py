@@ -49,6 +49,8 @@ class Source(ABC, Generic[Batch]):
     keeps_marks = False
     # Equal on all workers if they hold the data that they should.
     fingerprint = 0
+    # Names the one order that all ranks are taken to stride through; else 0.
+    order = 0
     batch_size: int | None = None
     workers: int
 

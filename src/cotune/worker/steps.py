@@ -159,7 +159,7 @@ class Generation:
             start.pods, size, start.participants, start.machines, self._context.slices
         )
         self._lead, rank = lead, self._placement.rank
-        self._has_latecomers = start.has_latecomers
+        self._has_latecomers, self._is_latecomer = start.has_latecomers, start.is_latecomer
         self._first_step = start.configuration.effective_step
         self._holdings.neighbours = (plan.vote_parent(rank), *plan.vote_children(rank))
         self._rounds.join(start, plan, lead.decide if lead else None)
@@ -382,7 +382,9 @@ class Generation:
         self._assign(Orders())
 
     def _assign(self, orders: Orders) -> Assignment:
-        assignment = Assignment(self._plan.ranks, orders.quotas, self._plan.pod_of, orders.sizes)
+        assignment = Assignment(
+            self._plan.ranks, orders.quotas, self._plan.pod_of, orders.sizes, self._is_latecomer
+        )
         self._trainer.assign(assignment)
         return assignment
 
@@ -403,7 +405,9 @@ class Generation:
             self._holdings.left_out_of, sharing = carried.progress, None
         is_anew = not (carried or start.checkpoint)
         giver_first = sorted(self._plan.ranks, key=lambda rank: rank != start.giver)
-        self._trainer.assign(Assignment(tuple(giver_first), pods=self._plan.pod_of))
+        self._trainer.assign(
+            Assignment(tuple(giver_first), pods=self._plan.pod_of, is_latecomer=self._is_latecomer)
+        )
         offer, tally = await sharing.offer_start() if sharing else None, b""
         digest = self._digest
         if start.saving:  # No step follows, so no start is adopted.

@@ -59,6 +59,8 @@ class Assignment(Struct, frozen=True):
     # In place of quotas: the samples in a micro-batch, by rank. Each pod has its usual sum, if it
     # streams.
     sizes: tuple[int, ...] = ()
+    # This process came after another had trained.
+    is_latecomer: bool = False
 
     def quota(self, rank: int, accumulation: int) -> int:
         return self.quotas[rank] if self.quotas else accumulation

@@ -9,7 +9,7 @@ from torch import Tensor
 from torch.optim import Optimizer
 from xxhash import xxh3_64_intdigest
 
-from cotune.core.errors import InputError, Unsound
+from cotune.core.errors import InputError, Unlike, Unsound
 from cotune.core.gradients import Floats
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.tensors.memory import digest, local
@@ -37,7 +37,8 @@ class OptimizerReplica:
         """If pods are sharded, only workers at the same `place` in them hold the same state."""
         self._place = place
         self._optimizer, self._read, self._workers = optimizer, read, workers
-        self._has_updated = self._has_voted = False
+        self._has_updated = self._has_voted = self._is_unproven = False
+        self._withheld: Floats | None = None
         # That of this rank, while each pod has its own state.
         self.pod: int | None = None
         # The script was stopped where it may hold other state, which another rank saves for it.
@@ -54,21 +55,33 @@ class OptimizerReplica:
             dist.all_gather_object(digests, digests[0])
             self._require(len(set(digests)) == len(dict(digests)))
 
-    def vote(self, steps: int) -> Floats:
-        """For the tally, after so many steps of this generation: 0, 1, 2, 4 and so on."""
+    def vote(self, steps: int, is_latecomer: bool = False) -> Floats:
+        """For the tally, after so many steps of this generation: 0, 1, 2, 4 and so on.
+
+        A latecomer only compares its own with the others', so that it alone is blamed.
+        """
+        abstention = np.zeros(REPLICA_VOTE, np.float32)
+        self._withheld, self._is_unproven = None, is_latecomer and not steps
         if steps.bit_count() > 1 or not self._is_checked:
-            return np.zeros(REPLICA_VOTE, np.float32)
+            return abstention
         self._has_voted = True
         if self._place:  # A tally has room for one. Each save compares the others.
-            return np.zeros(REPLICA_VOTE, np.float32)
-        return np.append(spread(self._digest()[1]), np.float32(1))
+            return abstention
+        own = np.append(spread(self._digest()[1]), np.float32(1))
+        self._withheld = own if is_latecomer else None
+        return abstention if is_latecomer else own
 
     def check_votes(self, summed: Floats) -> None:
         """Of workers that hold one model."""
         self._require(not summed[-1] or digits_agree(summed[:-1], int(summed[-1])))
+        if self._withheld is not None and not np.array_equal(self._withheld * summed[-1], summed):
+            raise Unlike(
+                "this worker's optimizer differs from those of the workers before it, so the job "
+                "does without it. Another processor or build makes PyTorch round differently"
+            )
 
     def state_dict(self) -> dict[str, int | None]:
-        if self.abstains or not self._is_checked:
+        if self.abstains or self._is_unproven or not self._is_checked:
             return {}
         step, own = self._digest()
         return {"step": step, "pod": self.pod, "place": self._place, "digest": own}

@@ -192,7 +192,7 @@ class TrainingState:
         # The loss at which this launch aims.
         self.target = math.inf
         self.origin: snapshots.Spilled | None = None
-        self.has_stage = bool(recipe.stages)
+        self.stage = recipe.stages[-1] if recipe.stages else None
         self.slices = slices or Slices(())
         self._buffers: Stateful = buffers
         self._recipe, self._parameters = recipe, weights

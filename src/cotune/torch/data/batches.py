@@ -80,6 +80,8 @@ class Batches(Source[Batch]):
         self._doubted = anatomy.whole_loaders_within(parts) if self._guessed and workers > 1 else []
         self._doubted_digest: int | None = None
         strided = self._indexed and dealing.is_strided(loader, rank, workers)
+        if strided and (it := self._splitter):
+            self.order = mix(it.shuffle, it.shuffle and it.seed, it.total_size)
         self.elastic = self._dealt or strided or workers == 1
         self._even = self._dealing = dealing.Deal(dealing.rows_of((), workers))
         # The batch size, if any worker can also load any part of a batch; else 0.

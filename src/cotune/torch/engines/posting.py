@@ -159,7 +159,9 @@ class PostingTrainer:
     def _lacks_start(self) -> bool:
         """A job never goes behind a checkpoint, but that may be of an earlier stage."""
         state = self._learner.state
-        return self.is_set_up and not state.origin and (state.has_stage or not self.has_checkpoint)
+        return (
+            self.is_set_up and not state.origin and (bool(state.stage) or not self.has_checkpoint)
+        )
 
     def note_start_if_needed(self) -> None:
         if self._lacks_start:
@@ -350,11 +352,11 @@ class PostingTrainer:
 
     def settings(self) -> str:
         goal, updater = self._learner.goal, self._learner.updater
-        ends = goal.max_steps, goal.max_samples, goal.epochs
-        target = goal.target_loss if goal.stops_at_target else None
+        ends = goal.max_steps, goal.max_samples, goal.epochs, goal.target_loss, goal.script_judges
         # A script that splits its data itself may give its ranks unequal batches.
         batch = updater.own_accumulation, self.elastic and updater.schedule.own_batch
-        return str([float(it or 0) for it in (*ends, target, *batch, updater.max_grad_norm)])
+        numbers = [float(it or 0) for it in (*ends, *batch, updater.max_grad_norm)]
+        return str((numbers, self._learner.state.stage))
 
     def recipe(self) -> bytes:
         return self._learner.state.recipe()

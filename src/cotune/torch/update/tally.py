@@ -47,6 +47,8 @@ class Tally(Struct, frozen=True):
     replica: Floats = _NONE
     # A `spread` of what the script had written to buffers that were not broadcast.
     written: Floats = _NONE
+    # A `spread` of `Source.order`.
+    order: Floats = _NONE
     # One value: the step before's part of `Progress.churn`.
     churn: Floats = _NONE
     # For each parameter, how many workers used it.
@@ -59,7 +61,8 @@ class Tally(Struct, frozen=True):
         return np.concatenate([sums + votes, self.fingerprint, self.sizes], dtype=np.float32)
 
     def pack(self) -> Floats:
-        vectors = self.sketch, self.norm_sketch, self.replica, self.written, self.churn, self.used
+        votes = self.replica, self.written, self.order
+        vectors = self.sketch, self.norm_sketch, *votes, self.churn, self.used
         return np.concatenate([self.counts(), *vectors], dtype=np.float32)
 
     @classmethod
@@ -70,7 +73,8 @@ class Tally(Struct, frozen=True):
 
 @cache
 def _spans(norm_sketch: int) -> list[slice]:
-    lengths = SCALARS, 2 * DIGITS, SIZES, SKETCH_LENGTH, norm_sketch, REPLICA_VOTE, 2 * DIGITS, 1
+    votes = REPLICA_VOTE, 2 * DIGITS, 2 * DIGITS
+    lengths = SCALARS, 2 * DIGITS, SIZES, SKETCH_LENGTH, norm_sketch, *votes, 1
     return [slice(*edges) for edges in pairwise([0, *accumulate(lengths), None])]
 
 

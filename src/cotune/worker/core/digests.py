@@ -53,8 +53,11 @@ def unlike_latecomers(answers: Mapping[int, Present]) -> set[int]:
     return unlike
 
 
-def has_latecomers(answers: Mapping[int, Present]) -> bool:
-    return len({its.first_step for its in answers.values()}) > 1
+def latecomers(answers: Mapping[int, Present]) -> set[int]:
+    """The ranks whose processes came after another had trained."""
+    firsts = {rank: its.first_step for rank, its in answers.items()}
+    earliest = min(filter(any, firsts.values()), default=None)
+    return {rank for rank, first in firsts.items() if earliest and first != earliest}
 
 
 def differing_stashes(stashes: Iterable[Stashed]) -> set[Position]:

@@ -8,7 +8,7 @@ from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
 from cotune.core.entries import leads_to
 from cotune.core.jobs import JobSpec
-from cotune.worker.core.digests import has_latecomers
+from cotune.worker.core.digests import latecomers
 from cotune.worker.core.handover import Inventory, heirs, near, sources
 from cotune.worker.core.lead_work import Begin
 from cotune.worker.core.round_health import NON_FINITE_LIMIT
@@ -170,7 +170,7 @@ class Rendezvous:
 
         takers, giver = set[int]().union(*givers), self.giver(begin)
         assert giver is not None
-        is_mixed = has_latecomers(answers)
+        late = latecomers(answers)
 
         def sources_of(rank: int) -> tuple[Source | None, ...]:
             if rank not in takers:
@@ -204,7 +204,8 @@ class Rendezvous:
                 near_lead if rank in doors else {},
                 self.pods[rank] in lagging,
                 giver=giver,
-                has_latecomers=is_mixed,
+                has_latecomers=bool(late),
+                is_latecomer=rank in late,
             )
 
         return {rank: start(rank) for rank in self.participants}

@@ -604,6 +604,7 @@ class Start(Message, frozen=True):
     giver: int = 0
     # Some process has joined after others had trained.
     has_latecomers: bool = False
+    is_latecomer: bool = False
 
     @property
     def progress(self) -> Position:

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from cotune.core.jobs import StartCause
-from cotune.worker.core.digests import differing_step, has_latecomers, unlike_latecomers
+from cotune.worker.core.digests import differing_step, latecomers, unlike_latecomers
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.round_messages import Differing, Stop
 from cotune.worker.core.round_roster import Roster
@@ -34,7 +34,7 @@ class Dissent:
     def hear(self, differing: Differing) -> None:
         if not (self._roster.running and differing.generation == self._lead.generation):
             return
-        if not has_latecomers(self._roster.answers):
+        if not latecomers(self._roster.answers):
             return self._fail(differing.why)
         self._unexplained = differing.why
         self._end_generation("lost-worker", differing.why)
@@ -44,7 +44,7 @@ class Dissent:
         answers = self._roster.answers
         if not ((step := differing_step(answers.values())) or self._unexplained):
             return False
-        may_be_explained = self._unexplained or has_latecomers(answers)
+        may_be_explained = self._unexplained or latecomers(answers)
         if may_be_explained and self._roster.connected - self._roster.apart - answers.keys():
             return True
         if not (unlike := unlike_latecomers(answers)):

@@ -10,7 +10,7 @@ from math import inf
 import msgspec
 from msgspec.structs import replace
 
-from cotune.core.errors import CotuneError, InputError, Unsound
+from cotune.core.errors import CotuneError, InputError, Unlike, Unsound
 from cotune.core.messages import ORIGIN
 from cotune.storage.checkpoints import StoreError
 from cotune.transport import Channel, ChannelClosed, Refused
@@ -117,6 +117,8 @@ class Member:
 
     async def fail(self, error: Exception) -> None:
         """Tells the others. The trainer is whole only after an error that came from outside it."""
+        if isinstance(error, Unlike):
+            return await self._drop_out()
         why = f"rank {self._placement.rank} failed: {type(error).__name__}: {error}"
         is_of_input = isinstance(error, InputError)
         failure = self._inherited or Stop(why, is_newcomers=self._is_new, is_of_input=is_of_input)
@@ -130,6 +132,11 @@ class Member:
             await self._part(self._checkpoint_step)
         elif failure.is_unsound:
             await self._disown_weights()
+
+    async def _drop_out(self) -> None:
+        """Its last step is of no use, and the others go on as if it had been killed."""
+        self._holdings.live = None
+        await self._succession.resign()
 
     async def _disown_weights(self) -> None:
         """Neither this worker nor a launch on its machine will go on from its last step."""
@@ -311,8 +318,7 @@ class Member:
                         self._cleared.set()
                         self._spare_spine()
                 case Stop(is_expulsion=True):
-                    self._holdings.live = None
-                    await self._succession.resign()
+                    await self._drop_out()
                     return order
                 case Stop() if self._is_for_others(order):
                     await self._leave_lead(order, _LOOK_AGAIN_S)
