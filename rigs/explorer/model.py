@@ -23,6 +23,7 @@ from cotune.worker.trainer import (
     Contribution,
     Fetch,
     Sending,
+    Want,
 )
 from rigs.explorer.loop import CURRENT
 from rigs.toy import POD_SHARD, State, Toy, unpacked
@@ -54,7 +55,7 @@ class Model(Toy):
         self.cannot_load = self._crashes = self.has_stepped = False
         self.hangs_until = self.evaluates_until = 0.0
         # A signal interrupts an evaluation from then on.
-        self.interrupted_at = math.inf
+        self.interrupted_at, self._want = math.inf, Want.NONE
 
     @property
     def is_in_step(self) -> bool:
@@ -68,8 +69,12 @@ class Model(Toy):
     async def _evaluate(self) -> None:
         """A script answers no request from within an evaluation."""
         clock = self._world.loop.time
-        while clock() < min(self.evaluates_until, self.interrupted_at):
+        while clock() < min(self.evaluates_until, self.interrupted_at) and not self._want:
             await asyncio.sleep(0.25)
+
+    def borrow(self, want: Want) -> None:
+        """Its evaluation goes on afterwards."""
+        self._want = want
 
     async def resume(self) -> int:
         await self._evaluate()

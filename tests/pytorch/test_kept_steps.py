@@ -99,12 +99,7 @@ def evaluate_while_rank_1_is_ended(pin, folder):
             os._exit(abs(model.weight.item() - 100) > 5)
 
 
-MUST_SETTLE = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only its script's thread can settle a pod"
-)
-
-
-@pytest.mark.parametrize("pin", [(32, 1), pytest.param((1, 1, "split"), marks=MUST_SETTLE)])
+@pytest.mark.parametrize("pin", [(32, 1), (1, 1, "split")])
 def test_one_ranks_signal_is_saved_for_while_the_others_evaluate(launch, tmp_path, pin):  # noqa: F811
     workers = [launch.start(rank, evaluate_while_rank_1_is_ended, pin, tmp_path) for rank in (0, 1)]
     try:
@@ -113,8 +108,7 @@ def test_one_ranks_signal_is_saved_for_while_the_others_evaluate(launch, tmp_pat
         (tmp_path / "ended").touch()
         workers[0].process.join(60)
         assert workers[0].process.exitcode == 0
-        if saved != [5]:
-            pytest.fail("it was only stashed")
+        assert saved == [5]
     finally:
         for worker in workers:
             worker.kill()

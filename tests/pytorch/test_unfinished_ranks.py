@@ -126,15 +126,13 @@ def evaluate_beside_a_signal(is_split, evaluator=None):
     return train(job, model, after_step)[0].step, weights(model).tolist()
 
 
-NO_PART = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it left no stash")
-
-
 @pytest.mark.parametrize(
     ("is_split", "evaluator", "end"),
     [
         (False, 0, signal.SIGTERM),
         (True, 1, signal.SIGTERM),
-        pytest.param(False, 0, signal.SIGKILL, marks=NO_PART),
+        (False, 0, signal.SIGKILL),
+        (True, 1, signal.SIGKILL),
     ],
 )
 def test_and_after_a_save_that_left_a_busy_rank_out(launch, tmp_path, is_split, evaluator, end):  # noqa: F811
@@ -147,6 +145,4 @@ def test_and_after_a_save_that_left_a_busy_rank_out(launch, tmp_path, is_split, 
     resumed = launch.run(evaluate_beside_a_signal, is_split)
     launch.environment["COTUNE_DISABLE"] = 1
     unbroken = launch.run(evaluate_beside_a_signal, is_split)[0][1]
-    assert [first for first, _ in resumed] == [6, 6]
-    if resumed != [(6, pytest.approx(unbroken, abs=1e-6))] * 2:
-        pytest.fail("the busy rank drew other numbers")
+    assert resumed == [(6, pytest.approx(unbroken, abs=1e-6))] * 2

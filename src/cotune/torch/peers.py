@@ -12,7 +12,7 @@ import selectors
 import signal
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from enum import IntEnum
 from math import inf
@@ -230,12 +230,14 @@ def _collectives() -> int:
 
 
 @contextmanager
-def interruptible_collectives(peers: Peers | None = None) -> Iterator[None]:
+def interruptible_collectives(
+    peers: Peers | None = None, when: Callable[[], bool] = lambda: True
+) -> Iterator[None]:
     """Python runs no handler while its main thread waits in gloo, so in here that waits outside."""
     stock = vars(dist.Work)["wait"]
 
     def wait(work: Any, *timeout: Any, **options: Any) -> Any:
-        if not (timeout or options) and current_thread() is main_thread():
+        if not (timeout or options) and current_thread() is main_thread() and when():
             _watch(work, peers)
         return stock.__get__(work)(*timeout, **options)
 

@@ -122,9 +122,10 @@ class Rounds:
         self._loop = asyncio.get_running_loop()
         self.clock = self._loop.time
         self._closed = self._holds_back = self._has_lapsed = False
-        self.hurried = asyncio.Event()
+        # The pods that have sent a `Hurry`.
+        self.hurried: set[int] = set()
         self._barrier = Barrier(())
-        # Set at any news of that, of a halt, or of a link that is down.
+        # Set at any news of those, of a halt, or of a link that is down.
         self._news = asyncio.Event()
         # The share of each grant that is this launch's.
         self.ration = 1.0
@@ -288,8 +289,8 @@ class Rounds:
                     self.machine.hear(peer, decoded)
                 case Worry():
                     self.worry()
-                case Hurry():
-                    self.hurry()
+                case Hurry(pod):
+                    self.hurry(pod)
                 case Halted():
                     self._spread(self.halting.receive(peer, decoded))
                 case Arrived():
@@ -341,8 +342,8 @@ class Rounds:
         self._perform([*self._reach.link(peer), *self._parts.relink(peer)])
         self._perform([*self._pair.relink(peer), *self.halting.relink(peer)])
         self._perform([*self._barrier.relink(peer)])
-        if self.hurried.is_set():
-            self._send((peer,), Hurry())
+        for pod in sorted(self.hurried):
+            self._send((peer,), Hurry(pod))
 
     def on_trouble(self, stamp: Stamp, peer: int, why: str) -> None:
         phase = "exchanging" if self._voter else "ready" if self._ballot else "computing"
@@ -359,10 +360,11 @@ class Rounds:
             self._send(self._neighbours, Worry())
             self._on_worry()
 
-    def hurry(self) -> None:
-        if not (self.hurried.is_set() or self._closed):
-            self.hurried.set()
-            self._send(self._neighbours, Hurry())
+    def hurry(self, pod: int) -> None:
+        if not (pod in self.hurried or self._closed):
+            self.hurried.add(pod)
+            self._news.set()
+            self._send(self._neighbours, Hurry(pod))
 
     def _begin_attempt(self, spec: CodecSpec) -> None:
         stamp = self._pair.stamp(in_pod=bool(self.trip))

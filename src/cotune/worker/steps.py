@@ -117,7 +117,7 @@ class Generation:
 
     @property
     def is_hurried(self) -> bool:
-        return self._rounds.hurried.is_set()
+        return bool(self._rounds.hurried)
 
     def hears(self, rank: int) -> bool:
         """Whether a chain of the exchange's live links leads to it."""
@@ -255,8 +255,9 @@ class Generation:
                 await asyncio.sleep(TICK_S)
 
     async def _train(self, start: Start, shards: Shards) -> None:
-        verdict = await self._open(start, shards)
-        await self._obey(verdict, shards)
+        with self._haste.borrowing(start):
+            verdict = await self._open(start, shards)
+            await self._obey(verdict, shards)
         if start.configuration.why_empty and not self.finished:
             return await self._run_empty_round(start.configuration)
         self._stepping = True

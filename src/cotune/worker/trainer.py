@@ -1,6 +1,7 @@
 """What the step loop asks of whatever trains."""
 
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from enum import IntEnum
 from typing import Protocol, runtime_checkable
 
 from msgspec import Struct
@@ -418,14 +419,26 @@ class ChecksState(Protocol):
     async def vouch(self) -> None:
         """Before its state is stored. Raises `Unsavable` if what it is to store has gone bad."""
 
-    def omit_own_part(self) -> None:
-        """In place of `own_part`, so that it can still bundle the others'. It must not wait."""
+    def busy_part(self) -> bytes:
+        """In place of `own_part`, without waiting for the script. Empty if it cannot be read."""
 
     def layout_of(self, shard: Blob) -> str:
         """The same for shards that fit together; empty for those that fit any."""
 
     def check_loadable(self, shards: Sequence[bytes]) -> int:
         """From any thread: how many workers saved them, or 0. Raises if none could load them."""
+
+
+class Want(IntEnum):
+    """Which busy script a save is to interrupt: none, one whose last step is whole, or any."""
+
+    NONE, WHOLE, ANY = range(3)
+
+
+@runtime_checkable
+class LendsScript(Protocol):
+    def borrow(self, want: Want) -> None:
+        """Until the next call, such a script's thread is to answer requests. It then goes on."""
 
 
 def is_in_step(trainer: Trainer) -> bool:

@@ -11,10 +11,6 @@ from tests.lab.explorer.test_open_bugs import fails
 from tests.lab.explorer.test_stories import calm, cut_off, entered, finish, no_trials  # noqa: F401
 from tests.lab.explorer.test_ways_out import given_up, pause, unsaved
 
-ONLY_STASHED = pytest.param(
-    "evaluation", marks=fails("a rank that got no signal holds the save up")
-)
-
 
 def assert_keeps_its_steps(world):
     finish(world)
@@ -33,7 +29,7 @@ def cut(world, one, other, at, seconds, rejects=False):
 
 @pytest.mark.parametrize("has_rank_state", [False, True])
 @pytest.mark.parametrize("pod", [(0, 1), (2, 3)])
-@pytest.mark.parametrize("hindrance", [ONLY_STASHED, CONTROLLER, STORE])
+@pytest.mark.parametrize("hindrance", ["evaluation", CONTROLLER, STORE])
 def test_one_pods_stash_is_joined_with_anothers_memory(monkeypatch, hindrance, pod, has_rank_state):
     world = unsaved(monkeypatch, steps=40 if hindrance == "evaluation" else 80)
     world.has_rank_state = has_rank_state
@@ -43,11 +39,7 @@ def test_one_pods_stash_is_joined_with_anothers_memory(monkeypatch, hindrance, p
         cut_off(world, hindrance, 3, 40)
     for rank in pod:
         world.at(5, lambda rank=rank: world.ranks[rank].pre_empt())
-    assert world.run(deadline=2000) and not given_up(world)
-    assert all(worker.returned for worker in world.ranks.values())
-    assert all("was let go" in each for each in judge(world))
-    if judge(world):
-        pytest.fail("it was only stashed")
+    assert_keeps_its_steps(world)
 
 
 def test_a_pod_with_no_unsaved_step_stashes_its_part_of_the_next(monkeypatch):

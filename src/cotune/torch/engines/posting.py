@@ -1,6 +1,7 @@
 """What the step loop asks of the user's thread, and how."""
 
 import asyncio
+import logging
 from asyncio import Future
 from collections.abc import Callable, Mapping, Sequence
 from copy import deepcopy
@@ -40,12 +41,15 @@ from cotune.worker.trainer import (
     Fetch,
     Sending,
     Unsavable,
+    Want,
 )
 
 T = TypeVar("T")
 
 # The weights, two moments and a streaming pod's own weights; and some slack for the rest.
 _COPIES_IN_A_STATE, _SLACK_BYTES = 4, 1 << 22
+
+_log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -88,6 +92,10 @@ class Released:
     """The job is saved, or waiting for that is of no more use."""
 
 
+class Returned:
+    """It only wakes a script's thread that was borrowed."""
+
+
 Request = Compute | Apply | Call | Ended
 
 
@@ -95,7 +103,7 @@ class PostingTrainer:
     """The step loop's `Trainer`. It only posts requests: no other thread touches the model."""
 
     def __init__(self, learner: Learner[Any], pod: int) -> None:
-        self.requests: SimpleQueue[Request | Released] = SimpleQueue()
+        self.requests: SimpleQueue[Request | Released | Returned] = SimpleQueue()
         self._learner, self._pod = learner, pod
         self.shapes = learner.gradients.shapes
         self.sums_in_bf16 = self._is_matched = False
@@ -128,6 +136,8 @@ class PostingTrainer:
         # During a save: the script was stopped between two steps; and why it may not be done.
         self.is_interrupted, self.doubt = False, ""
         self.moment = self.earliest_moment = 0
+        self.want = Want.NONE
+        self.on_wanted: Callable[[], None] = lambda: None
         self._is_fetching = self._keeps_optimizer = self._stays_apart = False
         self._stashed: tuple[Sequence[bytes], bytes] = (), b""
 
@@ -178,6 +188,13 @@ class PostingTrainer:
 
     def close(self) -> None:
         pass
+
+    def borrow(self, want: Want) -> None:
+        before, self.want = self.want, want
+        if want and not before:
+            self.on_wanted()
+        elif before and not want:
+            self.requests.put(Returned())
 
     def assign(self, assignment: Assignment) -> None:
         self._assignment = assignment
@@ -285,24 +302,30 @@ class PostingTrainer:
 
     async def own_part(self) -> bytes:
         packs = not self._is_fetching  # Or else it is for its own restore.
-        made = await self._call(self._own_part, packs, only_reads=True)
+        made = await self._call(lambda: self._own_part(bool(self.doubt)), packs, only_reads=True)
         self._part_step, self.own_step, part = made
         return part
 
-    def omit_own_part(self) -> None:
+    def busy_part(self) -> bytes:
+        """It reads no weights, and a load takes only its generators and its place in the data."""
         progress = self._learner.state.progress
         self._part_step, self.own_step = progress.step, progress.own_steps
+        try:
+            return self._own_part(is_unfinished=True)[2]
+        except Exception:  # The data's `state_dict` may not bear another thread.
+            _log.exception("the save lacks rank %d's generators", self._learner.rank)
+            return b""
 
-    def _own_part(self) -> tuple[int, int, bytes]:
+    def _own_part(self, is_unfinished: bool) -> tuple[int, int, bytes]:
         learner, state = self._learner, self._learner.state
-        learner.replica.abstains = bool(self.doubt)
+        learner.replica.abstains = is_unfinished
         if self._is_fetching:  # No `resume` has come first.
             learner.take_buffers_back()
         # A stop that has ended the job is only a pause.
         is_unheard = learner.asks_to_stop and not learner.has_ended
         reached: Word = "reached by latest" if learner.claims_by_latest else "reached"
         word: Word = (reached if learner.claims_target else "stopped") if is_unheard else ""
-        part = state.own_part(word, is_unfinished=bool(self.doubt))
+        part = state.own_part(word, is_unfinished=is_unfinished)
         return state.progress.step, state.progress.own_steps, part
 
     def backup(self) -> bytes | None:

@@ -15,6 +15,8 @@ from typing import Any
 
 # torchrun passes on all of these.
 SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT
+# It interrupts a script that has had no signal. By default it is ignored.
+_NUDGE = signal.SIGURG
 _ALL_SIGNALS = tuple(map(int, signal.valid_signals()))
 # A script that has stayed away from the job for this long is interrupted where it is.
 _PATIENCE_S = 3.0
@@ -33,7 +35,7 @@ class Preemption:
     """`on_signal`, and `on_overdue` from time to time, run in the handler on the main thread.
 
     `when_safe` makes a call that may raise, as soon as that thread can bear it. `on_delivery` comes
-    just before the signal takes its course.
+    just before the signal takes its course. `on_nudge` runs in a handler too, after a `nudge`.
     """
 
     def __init__(
@@ -44,8 +46,9 @@ class Preemption:
         on_deadline: Callable[[], None],
         when_safe: Callable[[Callable[[], None]], None] = operator.call,
         on_delivery: Callable[[], object] = bool,
+        on_nudge: Callable[[], object] = bool,
     ) -> None:
-        self._on_delivery = on_delivery
+        self._on_delivery, self._on_nudge = on_delivery, on_nudge
         self._grace_s, self._on_signal = grace_s, on_signal
         self._on_overdue, self._on_deadline = on_overdue, on_deadline
         self._when_safe, self._pid = when_safe, os.getpid()
@@ -69,6 +72,18 @@ class Preemption:
             handler = getsignal(number)
             if handler not in (self._handle, signal.SIG_IGN, None):
                 self._theirs[number] = signal.signal(number, self._handle)
+        if getsignal(_NUDGE) == signal.SIG_DFL:
+            self._theirs[_NUDGE] = signal.signal(_NUDGE, self._handle)
+
+    def nudge(self, is_wanted: Callable[[], object]) -> None:
+        """From any thread. It does so again and again."""
+
+        def keep_nudging() -> None:
+            while is_wanted() and getsignal(_NUDGE) == self._handle:
+                signal.pthread_kill(self._main or 0, _NUDGE)
+                time.sleep(_REMIND_S)
+
+        threading.Thread(target=keep_nudging, daemon=True).start()
 
     def disarm(self) -> None:
         if threading.current_thread() is threading.main_thread():
@@ -169,6 +184,9 @@ class Preemption:
             self._delivering = False
 
     def _handle(self, number: int, frame: FrameType | None) -> None:
+        if number == _NUDGE:
+            self._on_nudge()
+            return
         reminded, self._reminded = self._reminded, False
         if self._delivering:  # The script's handler is calling the one that it found.
             return

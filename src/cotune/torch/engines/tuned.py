@@ -10,6 +10,8 @@ from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from typing import Any, TypeVar
 
+import torch
+
 from cotune.core.configuration import Setting
 from cotune.core.errors import CotuneError, Unsound
 from cotune.core.jobs import JobSpec
@@ -25,6 +27,7 @@ from cotune.torch.engines.posting import (
     PostingTrainer,
     Released,
     Request,
+    Returned,
 )
 from cotune.torch.engines.preemption import Preemption
 from cotune.torch.engines.shared_loop import SharedLoop
@@ -42,7 +45,7 @@ from cotune.worker import run_worker
 from cotune.worker.core.life import Custody, Script
 from cotune.worker.membership.notice import Notice
 from cotune.worker.placement import Placement
-from cotune.worker.trainer import Contribution
+from cotune.worker.trainer import Contribution, Want
 
 T = TypeVar("T")
 
@@ -111,7 +114,9 @@ class Tuned(Engine):
             on_deadline=self._release,
             when_safe=self._loop.outside,
             on_delivery=peers.take_leave if peers else bool,
+            on_nudge=self._lend_script,
         )
+        trainer.on_wanted = partial(self._preemption.nudge, lambda: trainer.want)
         sys.setswitchinterval(min(sys.getswitchinterval(), SWITCH_INTERVAL_S))
         mend_thread_pool()
         self._loop.start()
@@ -198,6 +203,14 @@ class Tuned(Engine):
         return self._script.is_in_job
 
     def begin(self, setting: Setting) -> None:
+        self._script.on("enter")  # No save may find the model between two sets of weights.
+        try:
+            self._begin(setting)
+        finally:
+            self._script.on("leave")
+
+    def _begin(self, setting: Setting) -> None:
+        self._holding.unseen.show()
         # A streaming pod, or a trainer, takes its own writes back.
         self._holding.begin_passes(self._script_writes and not (setting.streams or self._peers))
         self._trainer.is_in_step = True
@@ -372,7 +385,7 @@ class Tuned(Engine):
     def _answer(self, answer: Future[T], value: T) -> None:
         self._loop.post(lambda: None if answer.cancelled() else answer.set_result(value))
 
-    def _receive(self) -> Request | Released:
+    def _receive(self) -> Request | Released | Returned:
         request, self._unserved = self._unserved, None
         self._run_loop(until=lambda: bool(request) or not self._requests.empty())
         return request or self._requests.get()
@@ -384,10 +397,9 @@ class Tuned(Engine):
         self._loop.tell(bool)
 
     def _next_request(self) -> Request:
-        request = self._receive()
-        if isinstance(request, Released):
-            self._let_go()
-            return self._next_request()
+        while isinstance(request := self._receive(), Released | Returned):
+            if isinstance(request, Released):
+                self._let_go()
         return request
 
     def _serve(self, call: Call) -> None:
@@ -432,12 +444,26 @@ class Tuned(Engine):
                     self._script.on("deliver")
                     self._let_go()
 
+    def _lend_script(self) -> None:
+        """To another rank's save. A rank with a signal of its own is left to `_interrupt`."""
+        if self._script.state != "away" or not self._custody.has_step or self._preemption.pending:
+            return
+        if self._trainer.want >= (Want.ANY if self._boundary.doubt() else Want.WHOLE):
+            with self._with_copied_weights():
+                if self._save(is_lent=True) and self._preemption.pending and self._notice.released:
+                    self._script.on("deliver")
+                    self._let_go()
+
     @contextlib.contextmanager
     def _with_copied_weights(self) -> Iterator[None]:
         """A script that leaves from in here keeps the trained weights."""
         self._script.on("interrupt")
         goes_on = self._custody.state != "closing"
-        with self._holding.earlier_weights(may_settle=goes_on and self._streamed.is_unsettled):
+        with (
+            torch.inference_mode(False),  # Or else no later step could update what is made here.
+            torch.autocast("cpu", enabled=False),
+            self._holding.earlier_weights(may_settle=goes_on and self._streamed.is_unsettled),
+        ):
             yield
         self._script.on("resume")
 
@@ -466,7 +492,7 @@ class Tuned(Engine):
         is_due = self._notice.is_hurried() or self._preemption.is_nearly_too_late
         return is_due and bool(self._doubt()) and not self._streamed.is_unsettled
 
-    def _save(self) -> bool:
+    def _save(self, is_lent: bool = False) -> bool:
         """Away from `next_step`. False if this rank can take no part in a save just now."""
         trainer = self._trainer
         if self._other_state() and not self._gives_only_its_part():
@@ -478,18 +504,20 @@ class Tuned(Engine):
         if self._groups_now() != self._groups:
             _log.error("no launch could load a save, as the optimizer's groups have changed")
             return True
-        if not self._preemption.pending:
+        if not (self._preemption.pending or is_lent):
             self._loop.tell(self._notice.give)
         trainer.is_interrupted, trainer.doubt = self._boundary.is_open, doubt
         trainer.moment = self._holding.moment * self._boundary.is_open
         with self._serving():
             unserved: Request | None = None
             while not isinstance(unserved, Ended):
+                if is_lent and not (trainer.want or self._preemption.pending):
+                    break
                 if isinstance(request := self._receive(), Released):
                     break
                 if isinstance(request, Call):
                     self._serve(request)
-                else:
+                elif not isinstance(request, Returned):
                     unserved = request
             self._unserved = unserved
             trainer.is_interrupted, trainer.doubt, trainer.moment = False, "", 0

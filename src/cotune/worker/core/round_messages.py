@@ -175,7 +175,9 @@ class Arrived(Message, frozen=True):
 
 
 class Hurry(Message, frozen=True):
-    """To all: some rank can make the whole snapshot, which can wait no longer for busy scripts."""
+    """To all: a rank there is done with the step, and the save can wait no longer for others."""
+
+    pod: int
 
 
 _OfRounds = Ready | Objection | Committed | Aborted | InPod | Cut

@@ -1,6 +1,7 @@
-"""A signal's save goes on without the scripts that stay busy for half of the grace.
+"""A signal's save waits for a busy script for half of the grace, though that got no signal.
 
-No signal interrupts those. Their workers still pass votes on, and lead, but give nothing.
+The worker then gives that rank's own part without it. If the save needs more, it borrows the
+script's thread. journal/bugs/one-ranks-signal-left-only-a-stash.md has the reasons.
 """
 
 import asyncio
@@ -11,34 +12,67 @@ from typing import Any
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Start
 from cotune.worker.rounds import Rounds
+from cotune.worker.trainer import LendsScript, Want
 
 _PATIENT_SHARE = 0.5
 # A rank that has a signal of its own is interrupted within this, and then gives its own part.
 _LAST_CALL_S = 1.5
+_LOOK_S = 0.25
 
 
 class Haste:
     def __init__(self, context: Context, rounds: Rounds) -> None:
         self._context, self._holdings, self._rounds = context, context.holdings, rounds
+        # All have voted, so no rank can still be waiting for a script that is held.
+        self._has_opened = False
 
     @contextmanager
-    def calling(self, can_save_alone: bool) -> Iterator[None]:
+    def calling(self, is_finished: bool) -> Iterator[None]:
         """Around the wait for the other ranks."""
         with ExitStack() as stack:
-            if can_save_alone:
+            if is_finished:
                 stack.callback(self._context.tasks.start(self._call_when_due()).cancel)
             yield
+        self._has_opened = True
 
     async def _call_when_due(self) -> None:
+        while not self._is_due():
+            await asyncio.sleep(_LOOK_S)
+        self._rounds.hurry(self._context.placement.pod)
+
+    def _is_due(self, later_s: float = 0.0) -> bool:
         """A save for a second launch never is."""
-        holdings, grace, clock = self._holdings, self._context.placement.grace, self._rounds.clock
-        while not _PATIENT_SHARE * grace <= clock() - holdings.signals_began_at < grace:
-            await asyncio.sleep(_LAST_CALL_S / 6)
-        self._rounds.hurry()
+        waited_s = self._rounds.clock() - self._holdings.signals_began_at
+        grace = self._context.placement.grace
+        return _PATIENT_SHARE * grace + later_s <= waited_s < grace
+
+    @contextmanager
+    def borrowing(self, start: Start) -> Iterator[None]:
+        """Around all that the generation asks of the trainer."""
+        trainer = self._context.trainer
+        with ExitStack() as stack:
+            if self._may_hurry(start) and isinstance(trainer, LendsScript):
+                stack.callback(trainer.borrow, Want.NONE)
+                stack.callback(self._context.tasks.start(self._borrow(trainer, start)).cancel)
+            yield
+
+    async def _borrow(self, trainer: LendsScript, start: Start) -> None:
+        pods = {start.pods[rank] for rank in start.participants}
+        while not self._has_opened:
+            trainer.borrow(want := self._want(start, pods))
+            await asyncio.sleep(_LOOK_S)
+            while want and self._is_due() and self._want(start, pods) <= want:
+                await asyncio.sleep(_LOOK_S)
+
+    def _want(self, start: Start, pods: set[int]) -> Want:
+        """An unfinished script is left to finish, until each pod has a rank that is done."""
+        if self._needs_script(start) and self._is_due():
+            return Want.ANY if pods <= self._rounds.hurried else Want.WHOLE
+        return Want.WHOLE if self._is_due(_LAST_CALL_S) and not self._rounds.hurried else Want.NONE
 
     async def unless_late(self, start: Start, taking_up: Coroutine[Any, Any, int]) -> int | None:
         """Gives the digest, or None if the save must do without this rank's script."""
-        if not self._can_do_without(start):
+        if not self._may_hurry(start) or self._needs_script(start):
             return await taking_up
         work, late = asyncio.create_task(taking_up), asyncio.create_task(self._last_call())
         try:
@@ -49,15 +83,17 @@ class Haste:
             late.cancel()
 
     async def _last_call(self) -> None:
-        await self._rounds.hurried.wait()
+        await self._rounds.until(lambda: self._rounds.hurried)
         await asyncio.sleep(_LAST_CALL_S)
 
-    def _can_do_without(self, start: Start) -> bool:
+    def _may_hurry(self, start: Start) -> bool:
+        """Only if it need load nothing. Trainers and sharded jobs pass a signal on to all ranks."""
         live, carried, context = self._holdings.live, start.carried, self._context
         if not (start.saving and live and carried and carried.shards is None):
             return False
-        holds_it = live.position == carried.position and not any(start.sources)
-        is_needed = live.apart or carried.apart or context.has_rank_state or context.slices
-        # Only its script can tell which of a trainer's hooks a relaunch must call again.
-        is_needed = is_needed or context.spec.even_shares
-        return holds_it and not is_needed
+        holds_it = live.position == carried.position and live.apart <= carried.apart
+        return holds_it and not (any(start.sources) or context.slices or context.spec.even_shares)
+
+    def _needs_script(self, start: Start) -> bool:
+        """Only its thread can settle a streaming pod, or read its `state`."""
+        return bool(start.carried and start.carried.apart) or self._context.has_rank_state

@@ -232,13 +232,12 @@ class Shards:
         return await trainer.snapshot(index)
 
     async def own_part(self) -> bytes:
-        """One that is left out is saved as an absent one: by its backup, if it needs any."""
         assert isinstance(self._trainer, HasOwnPart)
         if not self.is_left_out:
             return await self._trainer.own_part()
-        if self._checks:
-            self._checks.omit_own_part()
-        backup = self._holdings.backups.get(self._placement.rank)
+        if self._checks and (part := self._checks.busy_part()):
+            return part
+        backup = self._holdings.backups.get(self._placement.rank)  # As for an absent rank.
         return backup.content if backup else b""
 
     def gather(self, part: OwnPart, of_absent: dict[int, bytes]) -> None:

@@ -1,0 +1,77 @@
+"""Only rank 1 gets a signal, and rank 0 stays busy until that is saved for. Both then train on."""
+
+import os
+import signal
+import time
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch.nn.functional import cross_entropy
+
+from cotune.torch import Job
+from cotune.torch.engines import preemption
+from cotune.worker.recovery import haste
+from tests.pytorch.test_resume import Holder
+from tests.pytorch.test_ways_out import launch, meet, saved_steps  # noqa: F401
+from tests.pytorch.toys import classifier, points, weights
+
+STREAMS, SUMS = (1, 1, "split"), (32, 1)
+
+
+def script(pin, place, handled):
+    preemption._PATIENCE_S, haste._PATIENT_SHARE = 0.1, 0.02
+    if place == "collective":
+        dist.init_process_group("gloo")
+    model, held = classifier(dropout=0.2), Holder(1)
+    torch.manual_seed(rank := int(os.environ["RANK"]))
+    options = {"max_steps": 12, "pin": pin, "state": {"own": held} if pin == SUMS else {}}
+    job = Job(model, torch.optim.Adam(model.parameters(), 0.01), points(200), **options)
+    signal.signal(signal.SIGTERM, lambda *_: handled.touch())
+
+    def stay_busy():
+        meet(job)
+        if rank:
+            signal.raise_signal(signal.SIGTERM)
+        while not handled.exists() and (rank or place != "collective"):
+            time.sleep(0.05)
+        if place == "collective":
+            dist.all_reduce(torch.ones(1))
+
+    def evaluate():
+        trained = {name: it.clone() for name, it in model.state_dict().items()}
+        with torch.inference_mode(), torch.autocast("cpu"):
+            model[0].weight.data.fill_(100)
+            stay_busy()
+            assert model[0].weight.unique().tolist() == [100]
+        model.load_state_dict(trained)
+
+    for number, step in enumerate(job.steps(), 1):
+        if (number, place) == (6, "top"):
+            stay_busy()
+        for inputs, labels in step:
+            loss = cross_entropy(model(inputs), labels, reduction="sum")
+            if (number, place) == (6, "pass"):
+                stay_busy()
+            step.backward(loss, count=len(labels))
+        held.values += (1 + rank) * step.commit().applied
+        if number == 5 and place in ("evaluation", "collective"):
+            job.step_done()
+            evaluate()
+    assert int(held.values[0]) == 12 * (1 + rank) and not job.progress.dropped_distances
+    return weights(model).tolist()
+
+
+@pytest.mark.parametrize("pin", [STREAMS, SUMS], ids=["streaming", "state"])
+def test_wherever_it_is_the_outcome_is_the_same(launch, issue_ticket, tmp_path, pin):  # noqa: F811
+    launch.environment["COTUNE_GRACE"], ends = 25, []
+    for place in "evaluation", "collective", "top", "pass":
+        issue_ticket(f"borrowed-{place}-{pin[0]}", launch.environment["COTUNE_TICKET"])
+        ends += launch.run(script, pin, place, tmp_path / place)
+        assert saved_steps(tmp_path).count(5) == len(ends) // 2, place
+        for mark in tmp_path.glob("met *"):
+            mark.unlink()
+    if pin == SUMS:
+        launch.environment["COTUNE_DISABLE"] = 1
+        ends += launch.run(script, pin, "", tmp_path)
+    assert ends == [pytest.approx(ends[0], abs=1e-6)] * len(ends)
