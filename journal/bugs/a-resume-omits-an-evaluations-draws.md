@@ -1,12 +1,12 @@
 # A resume omits an evaluation's random draws
 
-Id: session/13. State: open. The manual's examples no longer have it.
+Id: session/13. State: fixed for the draws before the save; open for later ones.
 
 A model found it, testing from outside. The script called `step_done()` and evaluated on a stock loader, as the manual did. Opening a loader draws a seed from
 the global generator. A signal came in that evaluation, which the relaunch did not repeat. So it had other batches and dropout, and ended 0.034 from an unbroken run.
 No row is lost or repeated.
 
-Each fix that was thought through breaks another promise. None was built.
+Each whole fix that was thought through breaks another promise.
 
 | fix | what it breaks |
 | --- | --- |
@@ -14,6 +14,12 @@ Each fix that was thought through breaks another promise. None was built.
 | Save the generators as they are at the signal | the rest of the evaluation may draw more, or put them back. Two scripts can be alike up to the signal and differ after it, so no saved state serves both. A script that isolates its draws would become wrong |
 | Save nothing if the generators have moved | every such signal costs the steps since the last checkpoint |
 
-The manual now evaluates inside `torch.random.fork_rng()`, with which the relaunch is exact.
+The second was built, with a test for isolation (`torch/lasting_draws.py`). A script can put a generator back only from a copy of its state, so the save searches the process for one that equals the state at `step_done()`, or else at the commit.
+A generator with such a copy is saved as it was then, and any other as it is now. So a relaunch is exact if the evaluation has made its draws, as one that opens a single loader has, or if it isolates them.
+A copy that is held only as pickled bytes is not recognised.
 
-Tests: in `tests/pytorch/test_aborted_writes.py`, `evaluating` passes, and `drawing_in_the_evaluation` is expected to fail.
+What is left: draws that were still to come, as from a second loader. Only running the evaluation can show those. A relaunch could repeat it by handing the script a mock of its last step, but would then repeat a `break` there too. Trainers are left as they were, as their relaunch calls some hooks again.
+
+Cost, measured once on one core: reading the generators takes 11 µs at each commit. The search takes 0.8 s with Transformers and Lightning imported, and only if a generator has moved. After 3 s it gives up, and saves the earlier states.
+
+Tests: `tests/pytorch/test_lasting_draws.py`. In `test_aborted_writes.py`, `evaluating` and `drawing_in_the_evaluation` pass, and `drawing_after_the_signal` is expected to fail.

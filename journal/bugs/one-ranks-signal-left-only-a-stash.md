@@ -1,8 +1,8 @@
-# One rank's signal leaves only a stash while the others are busy
+# One rank's signal left only a stash while the others were busy
 
-**Ids:** a part of cluster/4. **State:** fixed, but open for a job that streams, is sharded or has `state`. A model found it.
+**Ids:** a part of cluster/4. **State:** fixed. A model found it.
 
-**Cause.** Only a signalled rank's script is interrupted, and a save needs every rank. The step is kept if that rank comes back on its machine, or if the others hold all of it.
+**Cause.** Only a signalled rank's script was interrupted, and a save needs every rank. The step is kept if that rank comes back on its machine, or if the others hold all of it.
 
 **What was tried.** The lead told the others that a save waited. Each interrupted its script with SIGURG, lent the copy of `step_done()` to the save, and let the script go on (`bb86968e`).
 Another model broke that in two ways, each worse than a stash, so it was removed.
@@ -12,14 +12,22 @@ Another model broke that in two ways, each worse than a stash, so it was removed
 
 The second also [struck a signalled rank](a-returning-handler-undid-a-settling.md) whose own handler returned.
 
-**Fix.** No script is interrupted. After half of the grace, a rank that could make the whole snapshot tells the others to hurry. A worker whose script is still busy 1.5 s later goes through the save without it, and may still lead (`worker/recovery/haste.py`).
-The checkpoint lacks that rank's generators, as it would an absent one's. So it stashes them if it gets a signal before its next step.
+Next, no script was interrupted, and the save did without a busy rank. That made a wrong answer, which a model found in review: the checkpoint lacked that rank's generators. Jobs that stream or have `state` still left only a stash.
 
-**What is left.** Only a script's thread can settle a streaming pod, or read a slice or `state`.
-A trainer's rank is waited for too. The first version left one out whose hook was in native code, and a model found that the relaunch then never called that hook again.
+A thread that hands over the busy rank's whole state was not built. A pod settles in the model's own memory, which the evaluation is reading, so each step would need another copy of the weights.
 
-**Cost.** An evaluation that ends in the second half of the grace used to be waited for. If its rank is then killed before its next step, it now draws new random numbers. That is open, and its case is expected to fail.
+**Fix** (`worker/recovery/haste.py`). Nothing happens for half of the grace. Then:
 
-The explorer counts such a stash as a breach, so four of its stories are expected to fail. They still require that no step is lost.
+- A summed job with no `state` needs only the busy rank's own part. Its worker reads that from the other thread, even while the script is in native code. So it does with `state`, from the copy of `step_done()`, if the script cannot be borrowed.
+- Otherwise the worker borrows the script's thread with SIGURG, until the snapshot is copied. The settling stays hidden until the script returns to the job.
+- A script that is not done with its step is borrowed only once every pod has a rank that is. So it is never kept from finishing a step that nobody else could save.
+- A script whose step is whole waits for collectives between pods outside native code. Patching `Work.wait`, as the trainers do, was tried first, but a session may not. A borrowed one is let go when the grace ends, so no deadlock lasts.
 
-**Tests.** The third of `tests/lab/explorer/test_owed_saves.py`, the last of `tests/pytorch/test_unfinished_ranks.py`, and the last two of `tests/pytorch/test_kept_steps.py`, whose streaming case is expected to fail.
+Three more slips were found by reading, each of which could also strike a rank whose own handler returned. A save rewound the data, so at an epoch's end it took back the script's later draws.
+A step that began after a hidden settling took the old weights for a write. And a save inside `inference_mode` made tensors that no step could update.
+
+**What is left.** A streaming pod in which no script is done with the step has no whole step to save. Nor can a script be borrowed that stays in native code, as in `recv`, has its own handler for SIGURG, or trains off the main thread. A streaming job then leaves only a stash.
+
+**Cost.** A script's own collectives between pods are polled, which adds 5% to each wait, and at least 50 µs. A borrowed script stands still for the save. Neither was measured.
+
+**Tests.** `tests/pytorch/test_borrowed_scripts.py`; the first of `tests/lab/explorer/test_giving_up.py` and the third of `test_owed_saves.py`; the last of `tests/pytorch/test_unfinished_ranks.py`; and the last two of `test_kept_steps.py`.

@@ -56,6 +56,7 @@ class Model(Toy):
         self.hangs_until = self.evaluates_until = 0.0
         # A signal interrupts an evaluation from then on.
         self.interrupted_at, self._want = math.inf, Want.NONE
+        self.has_copy: Callable[[], bool] = bool
 
     @property
     def is_in_step(self) -> bool:

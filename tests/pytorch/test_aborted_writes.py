@@ -87,7 +87,7 @@ def under_accelerate(stop):
     return [*weights(model), counter.steps]
 
 
-def evaluating(stop, isolates=True):
+def evaluating(stop, isolates=True, later=0):
     torch.manual_seed(0)
     model = nn.Linear(2, 1)
     session = Session(model, torch.optim.SGD(model.parameters(), 0.1), max_steps=8)
@@ -102,11 +102,16 @@ def evaluating(stop, isolates=True):
                 if session.own_steps == stop:
                     os.kill(os.getpid(), signal.SIGTERM)
                     time.sleep(600)
+            torch.rand(later)
     return weights(model)
 
 
 def drawing_in_the_evaluation(stop):
     return evaluating(stop, isolates=False)
+
+
+def drawing_after_the_signal(stop):
+    return evaluating(stop, isolates=False, later=1)
 
 
 _OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume omits those draws")
@@ -122,7 +127,8 @@ _OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume o
         ),
         under_accelerate,
         evaluating,
-        pytest.param(drawing_in_the_evaluation, marks=_OPEN),
+        drawing_in_the_evaluation,
+        pytest.param(drawing_after_the_signal, marks=_OPEN),
     ],
 )
 def test_a_relaunch_ends_as_an_unbroken_run(issue_ticket, tmp_path, script):

@@ -26,7 +26,7 @@ def script(pin, place, handled):
     model, held = classifier(dropout=0.2), Holder(1)
     torch.manual_seed(rank := int(os.environ["RANK"]))
     options = {"max_steps": 12, "pin": pin, "state": {"own": held} if pin == SUMS else {}}
-    job = Job(model, torch.optim.Adam(model.parameters(), 0.01), points(200), **options)
+    job = Job(model, torch.optim.Adam(model.parameters(), 0.01), points(40), **options)
     signal.signal(signal.SIGTERM, lambda *_: handled.touch())
 
     def stay_busy():
@@ -58,6 +58,7 @@ def script(pin, place, handled):
         if number == 5 and place in ("evaluation", "collective"):
             job.step_done()
             evaluate()
+        torch.rand(int(number == 5))  # That step ends an epoch, where a rewind would undo this.
     assert int(held.values[0]) == 12 * (1 + rank) and not job.progress.dropped_distances
     return weights(model).tolist()
 

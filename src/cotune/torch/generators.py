@@ -62,7 +62,7 @@ class Generators:
         return some
 
     def capture(self) -> States:
-        return {name: _READERS.get(id(it), _state)(it) for name, it in self._all.items()}
+        return {name: _READERS.get(id(it), state_of)(it) for name, it in self._all.items()}
 
     def restore(self, states: States) -> None:
         if not states.keys() <= self._all.keys():
@@ -131,14 +131,20 @@ def held_by(part: object) -> list[tuple[object, object]]:
     return list(getattr(part, "__dict__", {}).items())
 
 
-def _state(generator: Any) -> bytes:
+def state_of(generator: Any) -> bytes:
     if isinstance(generator, torch.Generator):
         return to_bytes(generator.get_state())
-    if isinstance(generator, np.random.Generator):  # JSON, for integers of 128 bits.
-        return msgspec.json.encode(generator.bit_generator.state, enc_hook=np.ndarray.tolist)
+    if isinstance(generator, np.random.Generator):
+        return encode_state(generator.bit_generator.state)
     if hasattr(generator, "getstate"):
-        return msgspec.msgpack.encode(generator.getstate())
-    return msgspec.json.encode(generator.get_state(legacy=False), enc_hook=np.ndarray.tolist)
+        return encode_state(generator.getstate())
+    return encode_state(generator.get_state(legacy=False))
+
+
+def encode_state(state: Any) -> bytes:
+    if isinstance(state, dict):  # JSON, for integers of 128 bits.
+        return msgspec.json.encode(state, enc_hook=np.ndarray.tolist)
+    return to_bytes(state) if isinstance(state, Tensor) else msgspec.msgpack.encode(state)
 
 
 class _Twister:
@@ -152,7 +158,7 @@ class _Twister:
 
     def __call__(self, module: ModuleType) -> bytes:
         if not (now := self._memory(self._generator)) or now != self._known[0]:
-            self._known = now, _state(module)
+            self._known = now, state_of(module)
         return self._known[1]
 
 

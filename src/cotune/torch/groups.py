@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from datetime import timedelta
 from functools import partial, reduce
+from types import SimpleNamespace
 from typing import Any, ClassVar
 
 import numpy as np
@@ -27,8 +28,10 @@ from torch.utils._pytree import tree_leaves
 from cotune.core.environment import ticket_path
 from cotune.core.errors import InputError
 from cotune.core.tickets import Ticket, derive_key, read_ticket
+from cotune.torch.peers import watch
 from cotune.torch.rate_limiter import MESSAGE_BYTES, RateLimiter, no_gateway
 from cotune.torch.tensors.memory import raw
+from cotune.torch.tools import swapped
 
 _RECORD_BYTES, _NONCE_BYTES, _TAG_BYTES = 1 << 26, 12, 16
 _ADDED_BYTES = _NONCE_BYTES + _TAG_BYTES
@@ -69,6 +72,7 @@ _SHORT_FORMS = {
 }
 _STOCK = dict(vars(dist.ProcessGroup))
 _NOTHING = torch.empty(0)
+_waits = SimpleNamespace(are_interruptible=bool)
 
 Tensors = Sequence[Tensor]
 
@@ -92,6 +96,11 @@ def seal_coming_groups() -> None:
     if not dist.is_initialized():
         with contextlib.suppress(InputError):  # The job will say what is wrong with its ticket.
             seal_own_groups()
+
+
+def interruptible_while(is_so: Callable[[], bool]) -> contextlib.AbstractContextManager[None]:
+    """A save may need a rank that is waiting for another, which has stopped to save."""
+    return swapped(_waits, are_interruptible=is_so)
 
 
 def paced_group() -> dist.ProcessGroup | None:
@@ -261,7 +270,7 @@ class _Sealed:
         if links := self._crossing(edges):
             links = max(links, self._most_entering(far))
         for [piece] in self._paid([sealed], links * len(sealed), links, len(sealed)):
-            self._stock("broadcast", [piece], opts).wait()
+            self._run("broadcast", [piece], opts)
         if not is_root:
             self._open(sealed, tensor)
 
@@ -271,7 +280,7 @@ class _Sealed:
         sends = self._crossing((it, it + 1, self._size - 1) for it in range(self._size))
         # Gloo's ring passes each part on in two halves.
         for piece, *pieces in self._paid([own, *sealed], sends * len(own), 2 * sends, len(own)):
-            self._stock("allgather", [pieces], [piece]).wait()
+            self._run("allgather", [pieces], [piece])
         for each, output in zip(sealed, outputs[0], strict=True):
             self._open(each, output)
 
@@ -294,7 +303,7 @@ class _Sealed:
         # By rank, what it sends over the spine, and what it gets.
         told = torch.tensor([[0] * self._size, [self._crossing([each]) for each in sends]])
         told[0, self._rank] = told[1].sum()
-        self._stock("allreduce", [told]).wait()
+        self._run("allreduce", [told])
         crossing = int(told[0, self._near].sum())
         entering = crossing and self._most_entering(enumerate(told[1].tolist()))
         self._exchange(outputs, inputs, crossing, math.inf, entering)
@@ -391,7 +400,7 @@ class _Sealed:
         for pieces in self._paid(both, crossing, self._far_pairs, size, entering):
             due, sent = pieces[: self._size], pieces[self._size :]
             received, sizes = torch.cat(due), list(map(len, due))
-            self._stock("alltoall_base", received, torch.cat(sent), sizes, [*map(len, sent)]).wait()
+            self._run("alltoall_base", received, torch.cat(sent), sizes, [*map(len, sent)])
             torch.split_with_sizes_copy(received, sizes, out=list(due))
         for each, output in zip(sealed, outputs, strict=True):
             self._open(each, output)
@@ -437,7 +446,7 @@ class _Sealed:
         own = self._limiter.pod_of(self._own)
         told = torch.empty(self._size, 3, dtype=torch.int32)
         said = [-1 if own is None else own, needs_gateway, self._limiter.pieces(crossing)]
-        self._stock("allgather", [told.unbind()], [told.new_tensor(said)]).wait()
+        self._run("allgather", [told.unbind()], [told.new_tensor(said)])
         ring = self._crossing((it, it + 1, 2 * (self._size - 1)) for it in range(self._size))
         self._limiter.pay(ring * MESSAGE_BYTES * self._limiter.share)
         pods, is_large, pieces = told.T
@@ -468,6 +477,12 @@ class _Sealed:
 
     def _stock(self, name: str, *arguments: Any) -> Any:
         return _STOCK[name].__get__(self._group)(*arguments)
+
+    def _run(self, name: str, *arguments: Any) -> None:
+        work = self._stock(name, *arguments)
+        if _waits.are_interruptible():
+            watch(work)
+        work.wait()
 
     def _seal(self, tensor: Tensor) -> Tensor:
         plain, sealed = raw(tensor), bytearray()

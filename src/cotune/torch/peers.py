@@ -12,7 +12,7 @@ import selectors
 import signal
 import socket
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from enum import IntEnum
 from math import inf
@@ -230,15 +230,13 @@ def _collectives() -> int:
 
 
 @contextmanager
-def interruptible_collectives(
-    peers: Peers | None = None, when: Callable[[], bool] = lambda: True
-) -> Iterator[None]:
+def interruptible_collectives(peers: Peers | None = None) -> Iterator[None]:
     """Python runs no handler while its main thread waits in gloo, so in here that waits outside."""
     stock = vars(dist.Work)["wait"]
 
     def wait(work: Any, *timeout: Any, **options: Any) -> Any:
-        if not (timeout or options) and current_thread() is main_thread() and when():
-            _watch(work, peers)
+        if not (timeout or options):
+            watch(work, peers)
         return stock.__get__(work)(*timeout, **options)
 
     dist.Work.wait = wait  # type: ignore[method-assign,assignment]
@@ -248,7 +246,10 @@ def interruptible_collectives(
         dist.Work.wait = stock  # type: ignore[method-assign]
 
 
-def _watch(work: Any, peers: Peers | None) -> None:
+def watch(work: Any, peers: Peers | None = None) -> None:
+    """Waits where a signal's handler can run."""
+    if current_thread() is not main_thread():
+        return
     try:
         future = work.get_future()
     except RuntimeError:  # A send or a receive, which goes on only inside `wait`.

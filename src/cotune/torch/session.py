@@ -36,12 +36,12 @@ from cotune.torch.engines.engine import Engine
 from cotune.torch.engines.plain import Alone, OnDDP
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.gauges import ScalarWriter
-from cotune.torch.groups import seal_groups
+from cotune.torch.groups import interruptible_while, seal_groups
 from cotune.torch.holding import Holding
 from cotune.torch.hybrid.pod import ShardedPod
 from cotune.torch.launch import Launch
 from cotune.torch.options import Options
-from cotune.torch.peers import Peers, interruptible_collectives
+from cotune.torch.peers import Peers
 from cotune.torch.source import Batch, Data, Opened
 from cotune.torch.step import SessionStep
 from cotune.torch.support import (
@@ -214,8 +214,8 @@ class Session(Generic[Batch]):
                 if self.has_group and (self.is_hosted or (self._pod and self.ticket)):
                     peers = Peers(self.launch.master.host, self.ticket.key if self.ticket else b"")
                     self.peers = stack.enter_context(closing(peers))
-                if self.has_group and self.ticket and not self.is_hosted:
-                    stack.enter_context(interruptible_collectives(when=self._can_save_from_here))
+                if self.ticket and not self.is_hosted:
+                    stack.enter_context(interruptible_while(lambda: not self.boundary.doubt()))
                 self._running = stack.enter_context(closing(self._engine(stack)))
                 yield
         except BaseException:
@@ -229,10 +229,6 @@ class Session(Generic[Batch]):
             loss = progress.loss_sum / (progress.loss_weight or math.nan)
             words = "the job missed its target of %g: its training loss is %.4g after %d steps"
             _log.warning(words, target, loss, progress.own_steps)
-
-    def _can_save_from_here(self) -> bool:
-        """A sharded pod's passes are left out, as a wait that can be interrupted is slower."""
-        return self.boundary.is_done or not (self.boundary.is_open or self._pod)
 
     def join(self) -> None:
         """Inside `running`, it restores any checkpoint sooner than `next_step` would."""
@@ -299,6 +295,7 @@ class Session(Generic[Batch]):
         if self._running and self._placement and self._placement.keeps_checkpoints:
             self.drop_copy()
             self.accept_weights()
+            self._running.note_generators()
             self.holding.hold_everything()
             self.boundary.is_done = True
 

@@ -8,6 +8,7 @@ from typing import Any, Generic, NamedTuple, Protocol, TypeVar, runtime_checkabl
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint.own_state import Stateful
 from cotune.torch.generators import Generators, States, helpers_of, mix, parts_of
+from cotune.torch.lasting_draws import lasting
 
 Batch = TypeVar("Batch")
 Part = TypeVar("Part")
@@ -53,6 +54,7 @@ class Source(ABC, Generic[Batch]):
     order = 0
     batch_size: int | None = None
     workers: int
+    _generators: Generators
 
     @abstractmethod
     def seek(self, epoch: int, position: int) -> int:
@@ -133,6 +135,13 @@ class Source(ABC, Generic[Batch]):
     def finished(self, own: Any, other: Any) -> Any:
         """The state to load, if only the script of the rank that saved `other` ended its step."""
         return own
+
+    def with_draws(self, state: Any, since: States) -> Any:
+        """A `state_dict`, with what the script has drawn for good since."""
+        return state
+
+    def drawn(self) -> States:
+        return self._generators.capture()
 
     def backup(self, anew: bool) -> Mapping[str, Any] | None:
         """With it a replacement could go on with this rank's data. None if the last still does."""
@@ -291,6 +300,9 @@ class OwnData(Source[None]):
                 f"{RESPLIT}, or begin a new `stage`"
             )
         return {**own, "reader": self._reader.resplit_state([it["reader"] for it in everyone])}
+
+    def with_draws(self, state: Any, since: States) -> Any:
+        return state if self._loaded else {**state, "generators": lasting(since, self.drawn())}
 
     def _take_up(self, saved: Mapping[str, Any], position: int) -> None:
         states = saved["generators"]

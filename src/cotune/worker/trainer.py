@@ -437,6 +437,9 @@ class Want(IntEnum):
 
 @runtime_checkable
 class LendsScript(Protocol):
+    # It has a copy of the last step, from which `busy_part` can give its `state` too.
+    has_copy: Callable[[], bool]
+
     def borrow(self, want: Want) -> None:
         """Until the next call, such a script's thread is to answer requests. It then goes on."""
 

@@ -4,7 +4,7 @@ import pytest
 
 from cotune.history.events import Regrouped
 from rigs.explorer.network import CONTROLLER, STORE
-from rigs.explorer.schedule import Faults, judge
+from rigs.explorer.schedule import Faults
 from rigs.explorer.world import World
 from tests.lab.explorer.test_losses import pre_empt_all, streaming
 from tests.lab.explorer.test_open_bugs import fails

@@ -188,6 +188,7 @@ class TrainingState:
         # What a new stage takes from the last one's checkpoint. All else goes back to `origin`.
         self._kept = [names[name] for name in ("model", *keep)]
         self.resize_data: Callable[[Any, Iterable[Any]], Any] = lambda own, _: own
+        self.revise_data: Callable[[Any], Any] = lambda own: own
         self.finish_data: Callable[[Any, Any], Any] = lambda own, _: own
         # The loss at which this launch aims.
         self.target = math.inf
@@ -257,6 +258,7 @@ class TrainingState:
         own = {name: part.state_dict() for name, part in self.own.items()}
         own["recipe"] = self._recipe.state_dict()
         own["notes"] = self._own_notes(is_unfinished)
+        own["data"] = self.revise_data(own["data"])
         facts = {"own": own, "word": word, "unsettled": self.saw_unsettled or self.awaits_script}
         notes = {"unfinished": is_unfinished, "target": self.target}
         return snapshots.pack(facts | notes | self.extra.saved(0 if self.awaits_script else room))

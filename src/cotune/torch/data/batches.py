@@ -25,6 +25,7 @@ from cotune.torch.data.sameness import OTHER_DATA, UNSPLIT_DATA, digest_dataset,
 from cotune.torch.data.stateful import Cursor, PartStates
 from cotune.torch.data.tape import Tape
 from cotune.torch.generators import States, mix, parts_of
+from cotune.torch.lasting_draws import lasting
 from cotune.torch.source import Batch, Part, Source, Worker
 
 
@@ -354,6 +355,13 @@ class Batches(Source[Batch]):
         mark.states, mark.set_by_script = theirs.states, theirs.set_by_script
         mark.attributes = theirs.attributes
         return {**own, "bookmark": mark.freeze()()}
+
+    def with_draws(self, state: Any, since: States) -> Any:
+        if self._loaded or not state["bookmark"]:
+            return state
+        mark = Bookmark.unpack(state["bookmark"])
+        mark.generators = lasting(since, self.drawn())
+        return {**state, "bookmark": mark.freeze()()}
 
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
         self._loaded_is_own &= state == self._loaded

@@ -36,6 +36,9 @@ class Engine:
     def join(self) -> None:
         """Returns once the job's checkpoint is restored, or it is known that there is none."""
 
+    def note_generators(self) -> None:
+        """The script's draws so far belong to the last step."""
+
     def note_weights(self) -> None:
         """These are the ones to save."""
 

@@ -137,6 +137,7 @@ class PostingTrainer:
         self.is_interrupted, self.doubt = False, ""
         self.moment = self.earliest_moment = 0
         self.want = Want.NONE
+        self.has_copy: Callable[[], bool] = bool
         self.on_wanted: Callable[[], None] = lambda: None
         self._is_fetching = self._keeps_optimizer = self._stays_apart = False
         self._stashed: tuple[Sequence[bytes], bytes] = (), b""
@@ -302,23 +303,26 @@ class PostingTrainer:
 
     async def own_part(self) -> bytes:
         packs = not self._is_fetching  # Or else it is for its own restore.
-        made = await self._call(lambda: self._own_part(bool(self.doubt)), packs, only_reads=True)
+        made = await self._call(self._own_part, packs, only_reads=True)
         self._part_step, self.own_step, part = made
         return part
 
     def busy_part(self) -> bytes:
-        """It reads no weights, and a load takes only its generators and its place in the data."""
+        """It reads neither the weights nor the optimizer, which the script may be using."""
         progress = self._learner.state.progress
         self._part_step, self.own_step = progress.step, progress.own_steps
         try:
-            return self._own_part(is_unfinished=True)[2]
+            return self._own_part(is_busy=True)[2]
         except Exception:  # The data's `state_dict` may not bear another thread.
+            if self.has_rank_state:
+                raise
             _log.exception("the save lacks rank %d's generators", self._learner.rank)
             return b""
 
-    def _own_part(self, is_unfinished: bool) -> tuple[int, int, bytes]:
+    def _own_part(self, is_busy: bool = False) -> tuple[int, int, bytes]:
         learner, state = self._learner, self._learner.state
-        learner.replica.abstains = is_unfinished
+        is_unfinished = not self.has_copy() if is_busy else bool(self.doubt)
+        learner.replica.abstains = is_unfinished or is_busy
         if self._is_fetching:  # No `resume` has come first.
             learner.take_buffers_back()
         # A stop that has ended the job is only a pause.
@@ -399,7 +403,10 @@ class PostingTrainer:
 
     def stand_by(self) -> None:
         self.streamed.drop_step()
-        self._learner.resume()
+        if self.is_interrupted:  # A rewind would take back what the script has yet to draw or set.
+            self._learner.forget()
+        else:
+            self._learner.resume()
         self.opened_at = self._learner.state.progress.step
 
     def _load(self, shards: Sequence[Blob], is_origin: bool) -> None:

@@ -31,6 +31,7 @@ from cotune.torch.engines.posting import (
 )
 from cotune.torch.engines.preemption import Preemption
 from cotune.torch.engines.shared_loop import SharedLoop
+from cotune.torch.generators import States
 from cotune.torch.holding import Holding
 from cotune.torch.hybrid.pod import ShardedPod
 from cotune.torch.hybrid.trainer import SlicedTrainer
@@ -101,7 +102,10 @@ class Tuned(Engine):
         self._applied_steps, self._groups = 0, self._groups_now()
         self._grace_s, self._keeps_checkpoints = grace_s, placement.keeps_checkpoints
         self._script, self._custody, self._left_at = Script(), Custody(), time.monotonic()
-        self._peers = peers
+        self._peers, self._is_hosted = peers, spec.even_shares
+        # The generators as the last step left them, until the script asks for the next.
+        self._drawn: States = {}
+        learner.state.revise_data = self._with_draws
         self._notice = notice = Notice(self._release)
         self._loop = SharedLoop(
             lambda: run_worker(placement, spec, trainer, notice=notice),
@@ -116,6 +120,7 @@ class Tuned(Engine):
             on_delivery=peers.take_leave if peers else bool,
             on_nudge=self._lend_script,
         )
+        trainer.has_copy = lambda: boundary.is_done
         trainer.on_wanted = partial(self._preemption.nudge, lambda: trainer.want)
         sys.setswitchinterval(min(sys.getswitchinterval(), SWITCH_INTERVAL_S))
         mend_thread_pool()
@@ -146,8 +151,16 @@ class Tuned(Engine):
         self._trainer.note_backup(own)
         self._loop.tell(lambda: self._trainer.on_backup())
 
+    def note_generators(self) -> None:
+        """A trainer's relaunch calls its hooks again, so their draws must not be saved."""
+        if self._boundary.is_open and not self._is_hosted:
+            self._drawn = self._learner.batches.drawn()
+
+    def _with_draws(self, data: Any) -> Any:
+        return self._learner.batches.with_draws(data, self._drawn) if self._drawn else data
+
     def next_step(self) -> Setting | None:
-        self._trainer.is_set_up = True
+        self._trainer.is_set_up, self._drawn = True, {}
         self._preemption.arm()
         self._reach(Phase.ASKED)
         with self._serving():
@@ -263,6 +276,7 @@ class Tuned(Engine):
             if result:
                 self._require_final_weights()
                 self._boundary.open()
+                self.note_generators()
                 self._signs = self._few.signs_of_writes()
             self._learner.state.saw_unsettled = self._streamed.owes_settling
             if result and result.applied:
@@ -307,7 +321,7 @@ class Tuned(Engine):
         if not self._custody.allows("close"):
             return
         self._custody.on("close")
-        error, preemption = sys.exception(), self._preemption
+        error, preemption, self._drawn = sys.exception(), self._preemption, {}
         try:
             if self._custody.has_step:
                 if self._peers and not isinstance(error, Exception):  # That ends the job by itself.

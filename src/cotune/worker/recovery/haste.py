@@ -72,7 +72,7 @@ class Haste:
 
     async def unless_late(self, start: Start, taking_up: Coroutine[Any, Any, int]) -> int | None:
         """Gives the digest, or None if the save must do without this rank's script."""
-        if not self._may_hurry(start) or self._needs_script(start):
+        if not self._may_hurry(start) or (start.carried and start.carried.apart):
             return await taking_up
         work, late = asyncio.create_task(taking_up), asyncio.create_task(self._last_call())
         try:
@@ -85,6 +85,10 @@ class Haste:
     async def _last_call(self) -> None:
         await self._rounds.until(lambda: self._rounds.hurried)
         await asyncio.sleep(_LAST_CALL_S)
+        trainer = self._context.trainer
+        has_copy = trainer.has_copy if isinstance(trainer, LendsScript) else bool
+        while self._context.has_rank_state and not has_copy():
+            await asyncio.sleep(_LOOK_S)
 
     def _may_hurry(self, start: Start) -> bool:
         """Only if it need load nothing. Trainers and sharded jobs pass a signal on to all ranks."""
@@ -95,5 +99,5 @@ class Haste:
         return holds_it and not (any(start.sources) or context.slices or context.spec.even_shares)
 
     def _needs_script(self, start: Start) -> bool:
-        """Only its thread can settle a streaming pod, or read its `state`."""
+        """Only its thread can settle a streaming pod, or read `state` of which there is no copy."""
         return bool(start.carried and start.carried.apart) or self._context.has_rank_state
