@@ -18,9 +18,9 @@ A model that tested this delayed the lead by 4 s. Another rank entered the step'
 **The first step cannot be spared.** The edit shows only once the script has made it, with whatever else its block does, and a block cannot be run twice. A read of `.grad` does not foretell it, as a clip reads too.
 Only 32 bits for every `Session` and trainer would do, and the manual promises those 16. In a plain loop of the finder's model at three seeds, one rounded step at the full rate cost 0.2%, two 0.8%, and all 200 over 140%.
 
-Only the lead's doubts count, so a tester's edit of another rank's FSDP2 shard was never heeded. That is open, and no fix has been tried.
+Only the lead's doubts counted at first, so a tester's edit of another rank's FSDP2 shard was never heeded. Each rank's next tally now says what it has seen, in 4 bytes. The lead hears a step later than it would see, so such an edit meets three rounded steps.
 More steps are rounded while no controller answers. An edit that turns the gradient by under 5% of its energy is not seen.
 
 Cost: such a job sends 32 bits, unpacked. Every `Session` and trainer on a slow link sends its first few steps so, and samples 256 values of each tensor four times in each lossy step, which runs its optimizer uncompiled. That time was not measured.
 
-Tests: `test_a_doubt_outlasts_its_launch_unless_the_owner_overrules_it`, `test_a_script_that_preconditions_its_gradient_gets_exact_sums`, `test_a_script_that_may_edit_its_gradient_takes_its_first_step_exactly`, `test_a_step_by_hand_is_an_edit_and_a_step_left_out_is_not`.
+Tests: `test_the_lead_hears_of_an_edit_that_only_another_rank_can_see`, `test_a_doubt_outlasts_its_launch_unless_the_owner_overrules_it`, `test_a_script_that_preconditions_its_gradient_gets_exact_sums`, `test_a_script_that_may_edit_its_gradient_takes_its_first_step_exactly`, `test_a_step_by_hand_is_an_edit_and_a_step_left_out_is_not`.

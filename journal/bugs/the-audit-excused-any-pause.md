@@ -50,7 +50,7 @@ All are live training for 300 s, on 4 or 5 cores of a machine that other tests w
 7. [A new bold sender sent all or nothing.](a-new-bold-sender-sent-all-or-nothing.md) Fixed.
 8. [A first step's model was not kept.](a-first-steps-model-was-not-kept.md) Fixed.
 9. After a kill of its lead and 4 s of resets, `three` went back nine steps without a pod whose cut had healed 12 s before. Not traced.
-10. A trial's NaN met the end of `fragile`, which failed. Six relaunches opened at 8 bits or 1, and failed alike. Each ended after two steps, too few to count as a divergence. Open.
+10. A trial's NaN met the end of `fragile`, which failed. Six relaunches opened at 8 bits or 1, and failed alike. Each ended after two steps, too few to count as a divergence. [Fixed](a-nan-at-the-end-blamed-no-setting.md).
 11. Fourteen of the last exports failed. Those that were read had found no leading controller in 10 s. Not traced.
 12. A spare displaced a rank with `state` in 2 s of resets. [Fixed,](waits-were-shorter-than-promised.md) as far as simulation shows.
 

@@ -1,6 +1,6 @@
 # The cautious coder harmed three recipes, Muon, and a run that nearly diverges
 
-Ids: K7. State: fixed for `min_bits=2.7` and 5. Open for a pin, and for rungs that fix their bits.
+Ids: K7. State: fixed.
 
 A model found these by [reading the coder](../breaking-the-coder-again.md). Figures are real training on two emulated pods, in percent above exact training: two seeds before, and four new ones after.
 
@@ -22,7 +22,13 @@ A model found these by [reading the coder](../breaking-the-coder-again.md). Figu
 **The churn's form was shaped on `REPEATED_INPUTS`, so that is no independent judge.** Going exact only at 256 left 2.9%, as the grid has a floor, and at 16 left 3.7%, from the first 18 steps. Looking 100 steps ahead cured that.
 Seven variants that shaped nothing ended at 0.6% or less even without it, at five seeds: other rates, lengths, warm-ups and last batches, stock Adam, and SGD. No new reader has attacked it, so it stays off by default.
 
-Guarding a pin too was built and taken back. A pinned test with one spike then sent 7.1 bits, and the manual promises that a pin does not give way. A rung that fixes its bits cannot.
+**Pins and the other rungs had no guard at first.** At the worst of a pin at 2.7, one at 0.5, and `min_bits=4`, three of these recipes ended at 2, 250 and 11,000 times exact training's loss, at one seed.
+A sender whose run cannot bear noise now codes as the safe rung would, whatever its rung. Only the sender changes, so workers that disagree still run one round. All nine runs then end within 2%.
+
+A pin does not heed the loss, as one spike made a pinned test send 7.1 bits. We first left its first step alone too. That one step cost 4 to 12%, so it is now finer unless it would double the job's bytes.
+A pin or a coarse rung now sends about 8 bits under Muon or any `step` that is not PyTorch's, Lion's too, since nothing shows whether such a step whitens.
+
+A second tester found that the churn passed over a matrix with a side under 8. It now samples any of 64 values or more.
 
 Cost: the bits above, where the tuner would go on to 16, packed. At one seed `lstm-lm` took 4.8 bits for 3.3, and `tiny-lm`, `student` and `ratings` the same as before. An optimizer with no safe bound sends about 8. Sampling the weights twice a step was not timed.
 

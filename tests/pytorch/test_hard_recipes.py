@@ -34,13 +34,16 @@ def test_the_cautious_coder_does_no_harm_to_recipes_that_were_written_to_break_i
     assert final_loss(2.7) < 1.02 * final_loss(32)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="named bits do not give way")
-def test_nor_does_it_under_a_pin():
-    def final_loss(bits):
-        job = EmulatedJob(MUON_GAP, Setting(bits, 1), 0, pin=(bits, 1))
-        return MUON_GAP.held_out_loss(trained(job, MUON_GAP.budget))
+@pytest.mark.parametrize(
+    "recipe", [MUON_GAP, REPEATED_INPUTS, NOISY_ROWS_AND_OUTLIER], ids=lambda recipe: recipe.name
+)
+def test_nor_does_it_under_a_pin_or_at_a_coarser_rung(recipe):
+    def final_loss(bits, **word):
+        job = EmulatedJob(recipe, Setting(bits, 1), 0, **(word or {"pin": (bits, 1)}))
+        return recipe.held_out_loss(trained(job, recipe.budget))
 
-    assert final_loss(2.7) < 1.02 * final_loss(32)
+    worst = max(final_loss(2.7), final_loss(0.5), final_loss(4, min_bits=4))
+    assert worst < 1.02 * final_loss(32)
 
 
 def test_a_run_that_churns_goes_exact_at_the_finest_rung_too():

@@ -9,11 +9,12 @@ from torch.nn.functional import cross_entropy, normalize
 from torch.nn.utils import clip_grad_norm_
 from torch.utils.data import DataLoader
 
+from cotune.core.configuration import Setting
 from cotune.core.harm import Doubt
 from cotune.history.events import RoundApplied
 from cotune.history.files import read_history
 from cotune.torch import Job, Resumable, Session
-from tests.pytorch.emulating import Script, emulated, trained
+from tests.pytorch.emulating import STREAMED, Script, emulated, trained
 from tests.pytorch.launching import Launcher
 from tests.pytorch.test_default import slow_link  # noqa: F401
 
@@ -92,8 +93,8 @@ def test_the_owners_word_covers_a_falling_rate(word, doubts):
     assert doubts_after(3, script) == doubts
 
 
-def doubts_after(steps, script):
-    trained(job := emulated(script), steps)
+def doubts_after(steps, script, setting=STREAMED):
+    trained(job := emulated(script, setting), steps)
     return job.pods[0].learner.updater.premises.doubts
 
 
@@ -194,8 +195,8 @@ def test_so_do_those_that_it_sees_in_a_fifth_of_its_steps():
     assert doubts_after(32, script) == (Doubt.RARE_ROWS,)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lead's doubts count")
-def test_the_lead_hears_of_an_edit_that_only_another_rank_can_see():
+@pytest.mark.parametrize("setting", [STREAMED, Setting(16, 1)], ids=str)
+def test_the_lead_hears_of_an_edit_that_only_another_rank_can_see(setting):
     def script(rank):
         model = nn.Linear(8, 8)
         given = torch.optim.SGD(model.parameters()), rows_of(rank)
@@ -203,7 +204,25 @@ def test_the_lead_hears_of_an_edit_that_only_another_rank_can_see():
         made.job._learner.updater.before_update = lambda: rank and model.weight.grad.abs_()
         return made
 
-    assert doubts_after(4, script) == (Doubt.EDITS,)
+    assert doubts_after(2, script, setting) == (Doubt.EDITS,)
+
+
+def end_on_a_lossy_nan():
+    model, last_bits = nn.Linear(256, 256), []
+    given = torch.optim.SGD(model.parameters()), DataLoader(torch.ones(40, 256))
+    for step in (job := Job(model, *given, max_steps=3)).steps():
+        is_spoiled = job.progress.own_steps > 0 and step.setting.bits < 32
+        for batch in step:
+            step.backward(model(batch).sum() * (torch.nan if is_spoiled else 1), count=1)
+        if (result := step.commit()).step == 2 and is_spoiled:
+            job.stop()
+        last_bits.append(result.setting.bits)
+    return last_bits
+
+
+def test_a_lossy_settings_nan_at_the_jobs_end_sends_it_back_to_another(run):
+    bits = run("job", end_on_a_lossy_nan)
+    assert bits[:3] == [16] * 3 and set(bits[3:]) == {32}
 
 
 def let_an_exact_rate_fall():

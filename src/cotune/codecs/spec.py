@@ -33,6 +33,7 @@ class CodecSpec(Struct, frozen=True):
     # share of what is left after the strong directions, which takes more bits.
     whitened: bool = False
     # Of the noise that the bound allows, what this sender may add. At 0 it sends exact values.
+    # Under 1, it is a share of the safe bound's at most, whatever the rung.
     noise_share: float = 1.0
     # Only for bfloat16.
     packing: Packing = Packing.NONE

@@ -92,6 +92,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     iid_data: bool = True
     # Its optimizer may magnify a matrix's weak directions, so the coder must spare them.
     whitens: bool = False
+    # Its own step may, and not only a hook on that.
+    step_whitens: bool = False
     # The widest bound of the cautious form that its optimizer is known to bear, if any.
     safe_bound: float = 0.0
     # While it streams, its script judges a running average of the weights.
@@ -172,15 +174,15 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     def noise_share(self, setting: Setting, borne: float) -> float:
         """As in `CodecSpec`, for a run that can bear this share of its safe bound's noise.
 
-        The safe rungs stay harmless at any cost in bits. Others, and a pin, are the owner's risk.
+        Every rung gives way, at any cost in bits.
         """
-        if setting == self.default:
-            return 1.0
-        if setting.is_cautious_within(SAFE_BOUND):
-            return borne * min(max(self.safe_bound, FINEST_BOUND) / setting.bound, 1.0) ** 2
-        # Its grid is the finest already, so it can only give way altogether.
-        is_finest = setting.form and setting.bits >= MILD_BITS
-        return 0.0 if is_finest and not borne else 1.0
+        if setting.bits >= MILD_BITS:  # Its grid is the finest already.
+            return float(borne > 0)
+        is_safe = setting.is_cautious_within(SAFE_BOUND)
+        if self.step_whitens or (is_safe and setting != self.default):
+            bound = setting.bound if is_safe else SAFE_BOUND
+            return borne * min(max(self.safe_bound, FINEST_BOUND) / bound, 1.0) ** 2
+        return borne
 
     def vouched(
         self,

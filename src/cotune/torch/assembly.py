@@ -35,6 +35,7 @@ from cotune.torch.update.optimizers import (
     may_magnify_rounding,
     runs_unknown_code,
     safe_bound,
+    step_may_whiten,
 )
 from cotune.torch.update.several import GroupOptions, members
 from cotune.torch.update.updater import Updater
@@ -153,13 +154,16 @@ def make_spec(
         has_stock_optimizer=is_stock(optimizer),
         iid_data=is_iid or options.iid_data or bool(options.pin) or options.min_bits is not None,
         whitens=may_magnify_rounding(optimizer),
+        step_whitens=step_may_whiten(optimizer),
         safe_bound=safe_bound(optimizer),
         target_is_held_out=options.held_out_target is not None,
         averages=averages,
         heeded=tuple(it.value for it in Doubt if it in heeded),
     )
     spec = limits.vouch(spec)
-    learner.state.average.is_wanted, learner.could_code = averages, limits.codes_safely
+    learner.state.average.is_wanted, learner.could_code = averages, limits.opens_coder
+    if limits.pin:
+        learner.pinned_bits = spec.default.bits * (spec.length or math.inf)
     if launch.workers > 1 and options.mode == "full":
         learner.updater.premises.heeded = heeded
     if pod or share_memory(gradients.parameters) or have_extremes(gradients.parameters):

@@ -31,7 +31,13 @@ from cotune.torch.source import Batch, Sizes, Source
 from cotune.torch.tensors.buffers import Buffers, Offered, Value, refuse_differing
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.memory import is_sharded, local
-from cotune.torch.update.caution import noise_share, note_step, runs_short
+from cotune.torch.update.caution import (
+    churn_share,
+    noise_share,
+    note_step,
+    pinned_share,
+    runs_short,
+)
 from cotune.torch.update.churn import Churn
 from cotune.torch.update.hand_rate import HandRate, refuse_doubt
 from cotune.torch.update.loss_scale import LossScale
@@ -103,6 +109,8 @@ class Learner(Generic[Batch]):
     ends_together: bool = False
     # The job may come to code its sums, so its exact steps count towards its churn too.
     could_code: bool = False
+    # If it is pinned: the bits that this allows a value, over all of its steps.
+    pinned_bits: float | None = None
     statistics: Statistics = field(init=False)
     _churn: Churn = field(init=False)
     # The next batch is so short that what a coder still owes would swamp its gradient.
@@ -159,7 +167,9 @@ class Learner(Generic[Batch]):
     def noise_share(self) -> float:
         if self._runs_short or self.updater.edits.are_seen:
             return 0.0
-        return noise_share(self.state.progress, self._churn.untold)
+        progress, pinned = self.state.progress, self.pinned_bits
+        by_loss = noise_share(progress) if pinned is None else pinned_share(progress, pinned)
+        return min(by_loss, churn_share(progress.churn, self._churn.untold))
 
     @property
     def has_ended(self) -> bool:
@@ -334,6 +344,7 @@ class Learner(Generic[Batch]):
             order=spread(self.batches.order),
             written=spread(mix(self.buffers.unshared_writes())),
             churn=np.array([self._churn.untold], np.float32),
+            edits=np.array([self.updater.edits.has_turned], np.float32),
             used=self.gradients.used,
         )
         offered = offer.pack() if micro_batches else None
@@ -354,7 +365,8 @@ class Learner(Generic[Batch]):
         if tally.micro_batches and not digits_agree(tally.written, workers):
             return self.redo_with_broadcast(result)
         self.state.progress.churn += float(tally.churn.sum()) / workers
-        self._churn.untold, minds_churn = 0.0, self.could_code or setting.form == "cautious"
+        self._churn.untold, minds_churn = 0.0, self.could_code or bool(setting.form)
+        self.updater.edits.has_turned |= bool(tally.edits.any())
         average.notice_writes()
         if tally.reached_by_latest:
             average.start_over()

@@ -96,18 +96,18 @@ class Limits:
         # The tuner would take one that fixes its bits just when a safe one has had to send more.
         least = self.min_bits or 0
         kept = (it for it in spec.harmless if it.bound or not least < it.bits < MILD_BITS)
-        return replace(spec, harmless=tuple(kept)) if self.codes_safely else spec
+        codes_safely = self.opens_coder and least >= SAFE_BITS
+        return replace(spec, harmless=tuple(kept)) if codes_safely else spec
 
     @property
-    def codes_safely(self) -> bool:
-        """Whether `min_bits` opens the cautious form, and nothing coarser than its safe rungs."""
-        return not self.pin and SAFE_BITS <= (self.min_bits or 0) < MILD_BITS
+    def opens_coder(self) -> bool:
+        return not self.pin and self.min_bits is not None and self.min_bits <= MILD_BITS
 
     @property
     def heeded(self) -> frozenset[Doubt]:
         """Bits that the owner has named are their own risk. A tolerance covers a falling rate."""
         if self.pin or self.min_bits is not None:
-            return frozenset({Doubt.EDITS} if self.codes_safely else ())
+            return frozenset({Doubt.EDITS} if self.opens_coder else ())
         return frozenset(Doubt) - (set() if self.gives_no_word else {Doubt.FALLING_RATE})
 
     @property

@@ -207,8 +207,9 @@ class BoundedCoder:
     ) -> None:
         self._layout = layout = _Layout(spec, shapes, typical)
         self.spec, self.size = spec, spec.expected_bytes(shapes)
-        self.own = Sender(spec, layout, (seed, pod_index, 0))
-        self.merged = Sender(rule.merged_spec(spec), layout, (seed, pod_index, 1))
+        self._guarded = guarded = rule.guarded_spec(spec)
+        self.own = Sender(guarded, layout, (seed, pod_index, 0))
+        self.merged = Sender(rule.merged_spec(guarded), layout, (seed, pod_index, 1))
         self._agreement, self._step = Agreement(layout.sample), 0
         # Until the next `finish`, it holds what this pod's payload decodes to.
         self._begun = NOWHERE
@@ -218,7 +219,7 @@ class BoundedCoder:
         self.merged.take_over(other.merged)
         self._agreement = other._agreement
         self._agreement.abandon()
-        if (other.spec.form, self.spec.form) == (Form.BOLD, Form.CAUTIOUS):
+        if (other._guarded.form, self._guarded.form) == (Form.BOLD, Form.CAUTIOUS):
             # Many steps' gradient may wait there, and would arrive all at once.
             self.scale_residuals(0)
 

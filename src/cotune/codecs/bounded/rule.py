@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from cotune.codecs.bounded.format import Flags, Ints
 from cotune.codecs.bounded.records import CHOICE, Records, Survey
 from cotune.codecs.spec import CodecSpec, Form
+from cotune.core.configuration import SAFE_BOUND
 from cotune.core.gradients import Floats
 
 # A running size is the root of a value's mean square over about so many steps.
@@ -155,6 +156,14 @@ def swung(swing: float, steps: int, energy: float, last_energy: float) -> Swing:
     ratio = max(energy / last_energy, last_energy / energy)
     swing += (min(ratio**0.5 - 1, 1) ** 2 - swing) / min(steps + 1, SWING_STEPS)
     return Swing(swing, ratio)
+
+
+def guarded_spec(spec: CodecSpec) -> CodecSpec:
+    """What a sender really codes by. Only the cautious form at a safe bound has every guard."""
+    if not 0 < spec.noise_share < 1:
+        return spec
+    bound = min(spec.bound or SAFE_BOUND, SAFE_BOUND)
+    return replace(spec, form=Form.CAUTIOUS, bound=bound, bits=None)
 
 
 def merged_spec(spec: CodecSpec) -> CodecSpec:

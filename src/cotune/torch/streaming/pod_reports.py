@@ -61,6 +61,8 @@ class Extra(NamedTuple):
     opening: dict[str, bytes]
     # By parameter, those that land whole.
     distances: dict[int, bytes]
+    # Its script has turned the gradient.
+    has_edits: bool = False
 
 
 def written_in_pod(tally: Tally, workers: int) -> float:

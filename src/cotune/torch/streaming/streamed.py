@@ -141,6 +141,9 @@ class Streamed:
         if heard.is_void:
             return self._take_back(result)
         self._judge_clips(heard)
+        learner.updater.premises.note(
+            Doubt.EDITS, any(it.has_edits for it in heard.extras.values())
+        )
         offer.next_opening = self._next_opening(heard, offer)
         batch_shares = arrivals.batch_shares or arrivals.shares
         self._match.observe(heard.samples, batch_shares)
@@ -606,7 +609,7 @@ class Streamed:
     ) -> Contribution:
         # The first offer wins, so a pod that did not step makes none.
         opening = {} if update.applied else offer.next_opening
-        extra = pod_reports.Extra(opening, distances)
+        extra = pod_reports.Extra(opening, distances, bool(tally.edits.any()))
         packed = pod_reports.pack(self._step + 1, update, tally, self._last_readings, extra)
         is_finite, offered = not math.isinf(update.grad_norm), update.applied
         gain = 1.0 if update.needs_latest else gain_at(self._step + 1)

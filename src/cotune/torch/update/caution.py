@@ -25,7 +25,7 @@ _EXACT_CHURN = 16
 # Feedback cancels little while weights change fast, so the churn counts as it soon will be.
 _FORESEEN_STEPS = 100
 # Adam's first step follows each value's sign alone, and no loss has yet shown how long it is.
-_FIRST_SHARE = 1 / 256
+_FIRST_SHARE, _FIRST_BITS = 1 / 256, 8
 # A sound run's gradient can grow so much. Beyond that, its square follows the loss.
 _USUAL_GROWTH, _NORM_STEPS = 2.0, 20
 # A residual has about 1% of a batch's noise, and so a sixth of one's that is so many times shorter.
@@ -38,11 +38,10 @@ def note_step(progress: Progress, loss: float, norm: float) -> None:
     progress.norm += (norm - progress.norm) / _NORM_STEPS
 
 
-def noise_share(progress: Progress, untold_churn: float = 0.0) -> float:
+def noise_share(progress: Progress) -> float:
     """Of the usual. Noise grows with the loss, and what a hump leaves behind outlasts the hump.
 
-    So from twice the first loss, each doubling quarters it. So does each of the churn, from 2: the
-    noise that a run of any length gathers is then that of a churn of 3.
+    So from twice the first loss, each doubling quarters it.
     """
     if (first := progress.first_loss) is None:
         return _FIRST_SHARE
@@ -51,10 +50,22 @@ def noise_share(progress: Progress, untold_churn: float = 0.0) -> float:
     if rise > 0 and progress.first_norm:  # A constant in the loss would hide how far it has risen.
         growth = progress.norm / progress.first_norm / _USUAL_GROWTH
         ratio = max(ratio, growth * growth)
-    churn = progress.churn + untold_churn
-    ratio = max(ratio, churn + _FORESEEN_STEPS * untold_churn)
-    bears_any = ratio < _EXACT_RATIO and churn < _EXACT_CHURN
-    return 0.25 ** int(math.log2(ratio)) if bears_any else 0.0
+    return _share(ratio)
+
+
+def pinned_share(progress: Progress, bits: float) -> float:
+    """A pin is to send about its `bits` in all, so it cannot give way to every spike."""
+    return _FIRST_SHARE if progress.first_loss is None and bits > _FIRST_BITS else 1.0
+
+
+def churn_share(told: float, untold: float) -> float:
+    """Each doubling quarters it, so a run of any length gathers the noise of a churn of 3."""
+    churn = told + untold
+    return _share(max(churn + _FORESEEN_STEPS * untold, 1)) if churn < _EXACT_CHURN else 0.0
+
+
+def _share(ratio: float) -> float:
+    return 0.25 ** int(math.log2(ratio)) if ratio < _EXACT_RATIO else 0.0
 
 
 def runs_short(coming: int | None, samples: int, micro_batches: int) -> bool:

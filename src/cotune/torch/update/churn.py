@@ -18,11 +18,13 @@ from cotune.torch.tensors.memory import local, to_array
 
 # Of at most so many matrices, so many rows and as many columns are sampled.
 _MATRICES, _SIDE = 32, 16
+# A matrix of fewer values is left out.
+_FEWEST = 64
 
 
 class Churn:
     def __init__(self, weights: Sequence[Tensor]) -> None:
-        matrices = [each for each in weights if each.ndim > 1 and min(_sides(each)) >= _SIDE // 2]
+        matrices = [each for each in weights if each.ndim > 1 and local(each).numel() >= _FEWEST]
         chosen = np.random.default_rng(0).permutation(len(matrices))[:_MATRICES]
         self._places = {matrices[index]: _grid(*_sides(matrices[index])) for index in chosen}
         # A row that decays to nothing would seem to churn, so none counts as less than at first.

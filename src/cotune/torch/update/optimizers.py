@@ -42,9 +42,13 @@ def is_stock(optimizer: Optimizer) -> bool:
 
 def may_magnify_rounding(optimizer: Optimizer) -> bool:
     """One that whitens a matrix's gradient gives its rounding error the weight of a signal."""
-    if isinstance(optimizer, Optimizers):
-        return any(map(may_magnify_rounding, optimizer.members))
-    return runs_unknown_code(optimizer) or _home_of_step(optimizer).endswith("muon")
+    return runs_unknown_code(optimizer) or step_may_whiten(optimizer)
+
+
+def step_may_whiten(optimizer: Optimizer) -> bool:
+    """Whatever its hooks do."""
+    homes = map(_home_of_step, members(optimizer))
+    return any(home.endswith("muon") or not home.startswith("torch.optim.") for home in homes)
 
 
 def safe_bound(optimizer: Optimizer) -> float:

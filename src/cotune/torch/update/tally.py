@@ -51,6 +51,8 @@ class Tally(Struct, frozen=True):
     order: Floats = _NONE
     # One value: the step before's part of `Progress.churn`.
     churn: Floats = _NONE
+    # One value: how many workers have seen their script turn the gradient, or their shard of it.
+    edits: Floats = _NONE
     # For each parameter, how many workers used it.
     used: Floats = _NONE
 
@@ -62,8 +64,8 @@ class Tally(Struct, frozen=True):
 
     def pack(self) -> Floats:
         votes = self.replica, self.written, self.order
-        vectors = self.sketch, self.norm_sketch, *votes, self.churn, self.used
-        return np.concatenate([self.counts(), *vectors], dtype=np.float32)
+        vectors = self.sketch, self.norm_sketch, *votes, self.churn, self.edits
+        return np.concatenate([self.counts(), *vectors, self.used], dtype=np.float32)
 
     @classmethod
     def unpack(cls, values: Floats, setting: Setting) -> "Tally":
@@ -74,7 +76,7 @@ class Tally(Struct, frozen=True):
 @cache
 def _spans(norm_sketch: int) -> list[slice]:
     votes = REPLICA_VOTE, 2 * DIGITS, 2 * DIGITS
-    lengths = SCALARS, 2 * DIGITS, SIZES, SKETCH_LENGTH, norm_sketch, *votes, 1
+    lengths = SCALARS, 2 * DIGITS, SIZES, SKETCH_LENGTH, norm_sketch, *votes, 1, 1
     return [slice(*edges) for edges in pairwise([0, *accumulate(lengths), None])]
 
 

@@ -23,6 +23,8 @@ class Health:
         # The setting of the first of the present run of bad steps.
         self._suspect: Setting | None = None
         self._diverged_under: list[Setting | None] = []
+        # Of those steps, and of the one that left them their weights.
+        self._involved: set[Setting] = set()
 
     def begin(self, restored_step: int) -> None:
         if restored_step != self._restored_step:
@@ -42,14 +44,24 @@ class Health:
         )
         self._non_finite = 0 if finite else self._non_finite + (not excused)
         self._skipped = self._skipped + 1 if measurement.skipped else 0
+        is_sound = finite and loss is not None
+        self._involved = {measurement.setting, *(() if is_sound else self._involved)}
         if self._non_finite >= NON_FINITE_LIMIT:
             sign = f"the loss was not finite in {self._non_finite} steps in a row"
         elif self._skipped >= SKIP_LIMIT:
             sign = f"{self._skipped} steps in a row were skipped"
         else:
             return None
+        return self._blame(measurement.step, sign)
+
+    def diverged_at_end(self, step: int, own: Setting) -> str | None:
+        """No step is left to clear weights in doubt, but the `own` setting may mend them."""
+        return self._blame(step, "the last loss was not finite") if self._involved - {own} else None
+
+    def _blame(self, step: int, sign: str) -> str:
         self._diverged_under.append(self._suspect)
-        return f"training diverged by step {measurement.step}, at {self._suspect}: {sign}"
+        self._involved = set()
+        return f"training diverged by step {step}, at {self._suspect}: {sign}"
 
     @property
     def hopeless(self) -> bool:

@@ -307,9 +307,12 @@ class JobLead:
             return
         self._share_setback(measurement)
         is_saved = applied.finished and self._placement.keeps_checkpoints
-        if why := self._health.diverged(measurement):
+        why, is_in_doubt = self._health.diverged(measurement), self._lead.weights_in_doubt
+        if is_saved and is_in_doubt and not why:
+            why = self._health.diverged_at_end(measurement.step, steering.spec.default)
+        if why:
             self._on_divergence(why)
-        elif is_saved and self._lead.weights_in_doubt:
+        elif is_saved and is_in_doubt:
             self._shutdown.end_job(Stop(self._unsaved(measurement.step, "its loss was not finite")))
         elif is_saved and not self._course.is_stopping:
             self._last_step = measurement.step
