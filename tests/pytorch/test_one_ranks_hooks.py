@@ -4,12 +4,15 @@ import os
 import signal
 import time
 from functools import partial
+from operator import call
 
 import lightning.pytorch as pl
 import pytest
 import torch
 import transformers
 
+from cotune.history.events import GenerationEntered
+from cotune.history.files import read_history
 from cotune.lightning import Trainer
 from cotune.torch.engines import preemption
 from cotune.worker.core.lead import Lead
@@ -40,14 +43,14 @@ class Writer:
         self.written |= {step: drawn} if step >= STEP else {}
 
 
-def lightning(hook, is_signalled, _):
+def lightning(hook, is_signalled, _, pin=(32, 1)):
     class Module(Averaged):
         def validation_step(self, batch, batch_idx):
             pass
 
     writer = Writer(is_signalled)
     hooks = {hook: lambda _, trainer, __: writer.write(trainer.global_step)}
-    options = {"callbacks": [type("Hook", (pl.Callback,), hooks)()], "cotune": {"pin": (32, 1)}}
+    options = {"callbacks": [type("Hook", (pl.Callback,), hooks)()], "cotune": {"pin": pin}}
     pl.seed_everything(0, verbose=False)
     Trainer(**QUIET, **options, devices=2, max_epochs=3).fit(Module(), points(24), points(8))
     return writer.written
@@ -82,22 +85,34 @@ def test_all_ranks_resume_from_before_it(script, hook, launcher, tmp_path):  # n
     assert STEP in unbroken[0] and launcher(job).run(as_torchrun, again, tmp_path) == unbroken
 
 
-def without_a_leader(folder):
+def on_own_machine(script, folder):
+    os.environ["COTUNE_STASH"] += os.environ["RANK"]
+    return script(folder)
+
+
+def without_a_leader(script, folder):
     request = Lead.request_generation
 
     def only_the_first(lead, *arguments, **options):
         return [] if lead._generation else request(lead, *arguments, **options)
 
     Lead.request_generation = only_the_first
-    hugging_face("on_evaluate", True, folder)
+    script(folder)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/one-ranks-hook-was-never-finished.md"
+@pytest.mark.parametrize(
+    ("script", "hook", "place"),
+    [
+        (hugging_face, "on_evaluate", call),
+        (lightning, "on_validation_end", on_own_machine),
+        (partial(lightning, pin=(1, 1, "split")), "on_train_epoch_end", call),
+    ],
 )
-def test_so_they_do_from_stashes(launcher, tmp_path):  # noqa: F811
-    (first := launcher("lone-stash")).environment["COTUNE_GRACE"] = 15
-    ended(first, without_a_leader, tmp_path)
-    again = partial(hugging_face, "on_evaluate", False)
-    relaunched = launcher("lone-stash").run(as_torchrun, again, tmp_path)
+def test_so_they_do_from_stashes(script, hook, place, launcher, tmp_path):  # noqa: F811
+    job, again = f"stash-{hook}".replace("_", "-"), partial(script, hook, False)
+    (first := launcher(job)).environment["COTUNE_GRACE"] = 15
+    ended(first, partial(without_a_leader, partial(place, partial(script, hook, True))), tmp_path)
+    relaunched = launcher(job).run(as_torchrun, partial(place, again), tmp_path)
     assert relaunched == launcher(None).run(as_torchrun, again, tmp_path)
+    history = read_history(first.environment["COTUNE_HISTORY"])
+    assert STEP in (it.after_step for it in history if isinstance(it, GenerationEntered))

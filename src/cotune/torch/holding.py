@@ -132,6 +132,11 @@ class Holding:
         self._before_hooks.append(Copies(states, {}, held.options))
         self.moment = len(self._before_hooks)
 
+    @property
+    def moments(self) -> int:
+        self._holds()
+        return len(self._before_hooks)
+
     @contextmanager
     def back_at(self, moment: int) -> Iterator[None]:
         """A save in here is from before the hook in which another rank was stopped."""

@@ -419,6 +419,12 @@ class ChecksState(Protocol):
     async def vouch(self) -> None:
         """Before its state is stored. Raises `Unsavable` if what it is to store has gone bad."""
 
+    async def stashed_part(self) -> bytes:
+        """As `own_part`, with that of each earlier `moment` too."""
+
+    def go_back_to(self, moment: int) -> None:
+        """Unless that is 0, the next `restore` takes such a part of then."""
+
     def busy_part(self) -> bytes:
         """In place of `own_part`, without waiting for the script. Empty if it cannot be read."""
 

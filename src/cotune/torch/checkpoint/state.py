@@ -12,7 +12,7 @@ from torch import Tensor
 
 from cotune.collective import cores
 from cotune.core.errors import InputError
-from cotune.torch.checkpoint import snapshots
+from cotune.torch.checkpoint import before_hooks, snapshots
 from cotune.torch.checkpoint.average import Average
 from cotune.torch.checkpoint.compiled import named_like
 from cotune.torch.checkpoint.own_notes import own_notes, with_own_notes
@@ -188,6 +188,8 @@ class TrainingState:
         # What a new stage takes from the last one's checkpoint. All else goes back to `origin`.
         self._kept = [names[name] for name in ("model", *keep)]
         self.resize_data: Callable[[Any, Iterable[Any]], Any] = lambda own, _: own
+        # The hook from before which the next load takes a stash, or 0.
+        self.stashed_moment = 0
         self.revise_data: Callable[[Any], Any] = lambda own: own
         self.finish_data: Callable[[Any, Any], Any] = lambda own, _: own
         # The loss at which this launch aims.
@@ -204,6 +206,9 @@ class TrainingState:
     def scripts_objects(self) -> dict[str, Stateful]:
         shared = (name for name in self._parts if name.startswith("shared ") and name != TRAINERS)
         return {name: self._parts[name] for name in shared} | dict(self.extra.objects)
+
+    def shared_parts(self) -> dict[str, Any]:
+        return {name: part.state_dict() for name, part in self._parts.items()}
 
     def optimizer_state(self) -> tuple[int, Mapping[str, Any]]:
         """As a save would hold it, with its step."""
@@ -368,6 +373,10 @@ class TrainingState:
 
     def load(self, shards: Sequence[Blob]) -> Any:
         tree, own_parts = self.slices.unpack(shards)
+        moment, self.stashed_moment = self.stashed_moment, 0
+        if moment and (mine := (tree["progress"]["step"], self._rank)) in own_parts:
+            own_parts[mine], earlier = before_hooks.go_back(own_parts[mine], moment)
+            tree["parts"] |= earlier
         unlanded = self.pod_shards.take(tree)
         progress = msgspec.convert(tree["progress"], Progress)
         # The remedy for large `state` that differs by rank is to pass it in `shared`.

@@ -17,11 +17,12 @@ from cotune.collective import cores
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.errors import CotuneError, Unsound
 from cotune.core.gradients import Values
-from cotune.torch.checkpoint import own_state, snapshots
+from cotune.torch.checkpoint import before_hooks, own_state, snapshots
 from cotune.torch.checkpoint.soundness import Soundness
 from cotune.torch.checkpoint.state import Word
 from cotune.torch.engines.matching import without_digests
 from cotune.torch.engines.start import AgreedStart
+from cotune.torch.holding import Holding, is_same
 from cotune.torch.learner import Learner
 from cotune.torch.rate_limiter import RateLimiter
 from cotune.torch.streaming import pod_reports
@@ -101,6 +102,8 @@ Request = Compute | Apply | Call | Ended
 
 class PostingTrainer:
     """The step loop's `Trainer`. It only posts requests: no other thread touches the model."""
+
+    holding: Holding
 
     def __init__(self, learner: Learner[Any], pod: int) -> None:
         self.requests: SimpleQueue[Request | Released | Returned] = SimpleQueue()
@@ -306,6 +309,25 @@ class PostingTrainer:
         made = await self._call(self._own_part, packs, only_reads=True)
         self._part_step, self.own_step, part = made
         return part
+
+    async def stashed_part(self) -> bytes:
+        part = await self.own_part()
+        return before_hooks.with_earlier(part, await self._call(self._earlier, only_reads=True))
+
+    def _earlier(self) -> list[tuple[bytes, dict[str, Any]]]:
+        """Only a streaming pod needs shared parts. Others take those of the earliest stash."""
+        state, earlier = self._learner.state, []
+        shared = state.shared_parts if state.pod_shards.pods() else dict[str, Any]
+        moments = range(1, self.earliest_moment or self.moment or self.holding.moments + 1)
+        now = shared() if moments else {}
+        for moment in moments:
+            with self.holding.back_at(moment):
+                changed = {name: it for name, it in shared().items() if not is_same(it, now[name])}
+                earlier.append((self._own_part()[2], changed))
+        return earlier
+
+    def go_back_to(self, moment: int) -> None:
+        self._learner.state.stashed_moment = moment
 
     def busy_part(self) -> bytes:
         """It reads neither the weights nor the optimizer, which the script may be using."""

@@ -120,7 +120,7 @@ class Tuned(Engine):
             on_delivery=peers.take_leave if peers else bool,
             on_nudge=self._lend_script,
         )
-        trainer.has_copy = lambda: boundary.is_done
+        trainer.has_copy, trainer.holding = lambda: boundary.is_done, holding
         trainer.on_wanted = partial(self._preemption.nudge, lambda: trainer.want)
         sys.setswitchinterval(min(sys.getswitchinterval(), SWITCH_INTERVAL_S))
         mend_thread_pool()

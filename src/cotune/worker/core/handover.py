@@ -141,6 +141,12 @@ class Inventory:
     def lagging(self, position: Position | None) -> dict[int, set[int]]:
         return self._lagging if position and self._is_stashed(position) else {}
 
+    def moment(self, position: Position | None) -> int:
+        """The earliest of a trainer's hooks in which a rank has stashed that state, or 0."""
+        best = self.stashed if position and self._is_stashed(position) else None
+        moments = (self._stashes[rank].moment for rank in self._level(best)) if best else ()
+        return min(filter(None, moments), default=0)
+
     def _is_stashed(self, position: Position) -> bool:
         return self.stashed is not None and self.stashed.position == position
 

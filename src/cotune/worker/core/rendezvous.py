@@ -170,6 +170,7 @@ class Rendezvous:
 
         takers, giver = set[int]().union(*givers), self.giver(begin)
         assert giver is not None
+        moment = self._inventory.moment(begin.carried)
         late = latecomers(answers)
 
         def sources_of(rank: int) -> tuple[Source | None, ...]:
@@ -204,6 +205,7 @@ class Rendezvous:
                 near_lead if rank in doors else {},
                 self.pods[rank] in lagging,
                 giver=giver,
+                moment=moment,
                 has_latecomers=bool(late),
                 is_latecomer=rank in late,
             )

@@ -343,6 +343,8 @@ class Stashed(Struct, frozen=True, order=True):
     shares: tuple[tuple[int, float], ...] = ()
     # Of a streaming pod's own weights after that step, if this worker took it.
     pod_digest: int = 0
+    # From 1, the trainer's hook from before which it is.
+    moment: int = 0
 
     @property
     def is_tombstone(self) -> bool:
@@ -351,7 +353,8 @@ class Stashed(Struct, frozen=True, order=True):
 
     @property
     def merit(self) -> tuple[object, ...]:
-        return self.life, self.progress, self.position, self.revised, not self.updated
+        earliest = bool(self.moment), -self.moment
+        return self.life, self.progress, self.position, self.revised, not self.updated, earliest
 
     def precedes(self, later: "Stashed") -> bool:
         """Whether streaming pods went from this state to that one in one step."""
@@ -607,6 +610,8 @@ class Start(Message, frozen=True):
     # Some process has joined after others had trained.
     has_latecomers: bool = False
     is_latecomer: bool = False
+    # The earliest in the stashes that it begins from, or 0.
+    moment: int = 0
 
     @property
     def progress(self) -> Position:

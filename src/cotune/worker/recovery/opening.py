@@ -108,6 +108,8 @@ class Opening:
             self._trainer.stay_apart(start.is_apart)
             own = landing.unpack_stash(await self.relay.get(pieces)) if start.lags else ([], b"")
             self._trainer.keep_stashed(*own)
+        if isinstance(self._trainer, ChecksState):
+            self._trainer.go_back_to(start.moment)
         self._restoring, self._start = True, start
         self._holdings.landed = self._holdings.opening = None
         count = len(start.sources) + len(self._own_shards)
@@ -257,6 +259,8 @@ class Opening:
         state = Stashed(live.position, live.progress, self._trainer.shards, *variant, has_backups)
         shares = tuple(live.spread.shares.items()) if live.spread and live.pods else ()
         state = replace(state, digest=digest, pods=live.pods, shares=shares)
+        if isinstance(trainer, ChecksState):
+            state = replace(state, moment=trainer.earliest_moment or trainer.moment)
         if live.pods and (applied := self._holdings.digests):
             state = replace(state, pod_digest=applied.of_pod)
         return state
@@ -279,13 +283,17 @@ class Opening:
         self,
         index: int,
         position: Position,
-        backups: Mapping[int, bytes] = {},
+        backups: Mapping[int, bytes] | None = None,
         of_pod: bool = False,
     ) -> bytes:
+        """Only a stash has `backups`."""
         trainer = self._trainer
         if isinstance(trainer, HasOwnPart) and index == trainer.shards - 1:
-            own = await trainer.own_part()
-            return trainer.bundle(position[1], {**backups, self._placement.rank: own})
+            if backups is not None and isinstance(trainer, ChecksState):
+                own = await trainer.stashed_part()
+            else:
+                own = await trainer.own_part()
+            return trainer.bundle(position[1], {**(backups or {}), self._placement.rank: own})
         if of_pod and isinstance(trainer, Streams):
             return b"".join(await trainer.lend(index, apart=True))
         return await trainer.snapshot(index)

@@ -35,6 +35,7 @@ _POLL_S, _STALE_S = 0.1, 1.0
 # The labels of earlier releases lack these, and their files must keep their names.
 _NEW_DEFAULTS, _NO_DIGEST = b',"life":0,"has_keepsakes":false', b',"digest":0'
 _NO_PODS = b',"pods":[],"shares":[],"pod_digest":0'
+_NO_MOMENT = b',"moment":0'
 
 _log = logging.getLogger(__name__)
 
@@ -162,7 +163,7 @@ class Folder:
     def _file(self, label: Label) -> Path:
         text = msgspec.json.encode(label).replace(_NEW_DEFAULTS, b"").replace(_NO_DIGEST, b"")
         name, kind = (
-            xxhash.xxh3_64_hexdigest(text.replace(_NO_PODS, b"")),
+            xxhash.xxh3_64_hexdigest(text.replace(_NO_PODS, b"").replace(_NO_MOMENT, b"")),
             "unsound" if label.state.is_tombstone else "stash",
         )
         return self._path / f"step-{label.state.position[1]}-{name}.{kind}"
