@@ -71,7 +71,7 @@ The seeds were 0, 1 and 2, in that order, and none was dropped. All ran on six c
 | the slice on 0.5.0 | 68 | 29 | | 4 had wrong weights, and 6 hung or timed out; 18 only lacked Accelerate's newer methods; 1 twin hung |
 | its Accelerate cells on 0.5.0, with stand-ins for those methods | 10 | 9 | | 6 had wrong rows, 3 of them wrong weights and 1 wrong rates too; 1 overwrote a file; 2 hung |
 
-**The open bug:** under Lightning, a sampler whose state changes as it is read is refused on another number of workers. No fix was tried. Its cells read `WRONG`, so the command fails at seeds that have one.
+**The open bug** of those runs was [Lightning's refusal to resize a sampler with state](bugs/connectors-refused-what-was-promised.md). It is fixed.
 
 The rig's mistakes at seed 0 were places beyond a ragged epoch, a signal to one rank after the job's end, files that stock writes for a shorter run too, and a tie that stock ends.
 Three more were documented behaviour: a callback's own stop is a pause, `job.stop()` takes one more step, and Hugging Face refuses orders that differ by rank. It also misread one refusal, and one optimizer's options.

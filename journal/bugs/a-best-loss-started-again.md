@@ -20,9 +20,16 @@ With that line the values are written back, from the same checkpoint. So a wrong
 
 A second model broke the first version: comparing a list with a NumPy number raised, and a long list of losses, a NumPy bool or a path was refused as too large. Only best weights that are kept in memory are refused so now.
 
-Still open: a variable that is first set inside the loop, which has a test that is expected to fail; and a checkpoint of 0.5.0, which noted none.
+A model then looked again for a rule with no guess, and found none that old programs would survive. Each option above refuses every script that keeps a `last.pt` or a history, and a patience writes no file at all. So the guess stays, and sees more:
 
-Cost: such a script needs one more line to resume, even if it only prints its best loss. Each step reads the watched variables. The time was not measured.
+- A variable that is first set inside the loop, if the code reads it above that place, asks whether it exists, or calls it "best".
+- One that begins infinite, or is a float called "best", though only a helper compares it.
+- A checkpoint of 0.5.0 noted none. If the script has such a variable, it is refused until that is registered and begins finite.
+- Only rank 0 may judge. If it died, it got another rank's untouched best loss, even a registered one. A rank now sends the others any watched variable that seldom changes.
+
+Still open, with a test that is expected to fail: a variable that shows none of these signs.
+
+Cost: such a script needs one more line to resume, even if it only prints its best loss, or seeks a best threshold anew in each epoch. Each step reads the watched variables. The time was not measured.
 
 Tests: `tests/pytorch/test_accelerate_variables.py`, and `test_a_best_loss_in_a_plain_variable_outlasts_a_relaunch`.
 

@@ -1,10 +1,22 @@
-# Under Accelerate, two uses of the loader draw other random numbers than stock's
+# Under Accelerate, some uses of the loader drew other random numbers than stock's
 
-State: open.
+State: fixed, but for what the end says.
 
-A model found these, testing from outside. A script that reads its training loader under `no_grad` between epochs gets other shuffles from then on. With `use_stateful_dataloader`, the rows are stock's, but dropout's draws are not.
+A model found these, testing from outside.
 
-In the first case the job takes the next epoch's order from the generators as the last step left them, so the reading in between does not move it. That is also what lets a relaunch, or a step that comes again, open the same epoch.
-Taking them later would have to change those paths too, and was not tried. The second case's cause was not traced.
+| how it showed | cause | fix |
+| --- | --- | --- |
+| After a reading under `no_grad` between epochs, shuffles were others | the next order came from the generators as the last step left them | rank 0 gives them as the script opens the epoch |
+| So they were with `use_seedable_sampler` | stock tells a sampler how often the loader was read, and the job told it the epoch | it is told stock's count, which a checkpoint holds |
+| With `use_stateful_dataloader`, dropout drew otherwise | that loader draws its first seed as it is prepared, and the job drew it again | the job takes that seed |
 
-Test: `test_the_loaders_other_uses_draw_what_stocks_do`, which is expected to fail.
+A stateful loader with processes also draws its first order as it is prepared, before stock has shared the generator or swapped the sampler. With ranks seeded apart, stock's first epoch then had 17 of 23 rows. The job does not follow that.
+
+Cost: one more small broadcast for each epoch. It was not measured.
+
+Still open, each with a test that is expected to fail. Neither repeats or omits a row, and no fix was built:
+
+- A reading in the middle of a trained epoch. The job's order has a copy of the sampler's generator to itself, which is what keeps a new rank's order like the others'.
+- Stock loads each batch one ahead, so a dataset's draws from a global generator fall elsewhere among dropout's. A checkpoint would have to hold that batch.
+
+Tests: `test_the_loaders_other_uses_draw_what_stocks_do`, and `test_it_draws_what_stocks_does`.

@@ -149,7 +149,6 @@ def test_stock_goes_on_from_the_loaders_place_in_save_state(tmp_path):
     assert then["rows"][0] == first["rows"][0][16:]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job opens the loader by itself")
 @pytest.mark.parametrize("habit", ["reads it again", "stateful loader"])
 def test_the_loaders_other_uses_draw_what_stocks_do(runs, habit):
     if habit == "stateful loader":

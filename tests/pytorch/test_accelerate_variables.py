@@ -1,8 +1,11 @@
 """A relaunch under Accelerate never goes on with another best loss, or a scheduler that lags."""
 
+import signal
 import time
 from copy import deepcopy
+from functools import partial
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -12,18 +15,20 @@ from torch.utils.data import DataLoader
 from tqdm import tqdm
 
 from cotune.core.errors import InputError
+from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher
 
 pytest.importorskip("accelerate")
 
+from cotune.accelerate.variables import Variables
 from tests.pytorch.accelerate_scripts import make_accelerator
 
-lowest = None
+lowest, NO_LIMIT = None, np.inf
 
 
 class Stopper:
-    def __init__(self):
-        self.low, self.waited = np.inf, 0
+    def __init__(self, worst):
+        self.low, self.waited = worst, 0
 
     def improves(self, loss):
         is_lower = loss < self.low
@@ -31,7 +36,7 @@ class Stopper:
         return is_lower or self.waited == 4
 
 
-def train(kind, folder, resumes, names=(), skips=True, budget=True, breaks=False):
+def train(kind, folder, resumes, names=(), skips=True, budget=True, breaks=False, worst=np.inf):
     """The epochs after the third that it would save, and their rates. The second is the best."""
     global lowest
     options = {"pin": (32, 1)} | {"epochs": 6 if budget else None, "resume": resumes and folder}
@@ -47,10 +52,11 @@ def train(kind, folder, resumes, names=(), skips=True, budget=True, breaks=False
     }
     scheduler = schedulers.get(kind, bool)()
     model, prepared, loader = accelerator.prepare(model, optimizer, DataLoader(torch.ones(4, 1)))
-    least, lowest, stopper, losses = torch.tensor(np.inf), None, Stopper(), []
-    books, found = {"run": SimpleNamespace(top=-np.inf)}, {}
+    least, lowest, stopper, losses = torch.tensor(worst), None, Stopper(worst), []
+    books, found = {"run": SimpleNamespace(top=-worst)}, {}
     is_best, best_path, mean, history = False, None, [], []
     steps, logged_at, total, best_weights = 0, time.time(), 0.0, None
+    record = worst if kind == "helper" else None
     if kind == "in model":
         model.best = np.inf
     if names:
@@ -78,6 +84,14 @@ def train(kind, folder, resumes, names=(), skips=True, budget=True, breaks=False
             saves, books["run"].top = -loss > books["run"].top, max(-loss, books["run"].top)
         if kind in ("in model", "late") and (saves := loss < getattr(model, "best", np.inf)):
             model.best = loss
+        if kind == "late local" and (saves := not epoch or loss < floor):  # noqa: F821
+            floor = loss  # noqa: F841
+        if kind == "late best":
+            if not epoch:
+                best = loss
+            saves, best = loss < best, min(loss, best)
+        if kind == "helper" and (saves := bool(np.less(loss, record))):
+            record = loss
         if kind == "list":
             losses.append(loss)
             saves = loss <= min(losses)
@@ -101,6 +115,10 @@ NAMES = {
     "global": ["lowest"],
     "nested": ["books.run.top"],
     "in model": ["model.best"],
+    "late": ["model.best"],
+    "late local": ["floor"],
+    "late best": ["best"],
+    "helper": ["record"],
     "list": ["losses"],
     "object": ["stopper.low"],
     "plateau": [],
@@ -134,20 +152,61 @@ def test_a_relaunch_decides_as_an_unbroken_run_or_names_the_line_to_add(tmp_path
     Launcher(tmp_path, "cotune", 1).run(relaunch_each, tmp_path, habits)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any temporary")
-def test_so_it_does_by_a_variable_that_is_first_set_in_the_loop(tmp_path):
-    launcher, folder = Launcher(tmp_path, "cotune", 1), tmp_path / "export"
-    assert launcher.run(train, "late", folder, False) == launcher.run(train, "late", folder, True)
+def relaunch_with_none_noted(folder):
+    with patch.object(Variables, "state_dict", lambda _: None):  # As up to 0.5.0.
+        unbroken = train("local", folder, False)
+    names = ["books.run.top", "least", "stopper.low"]
+    for given in (), names:
+        with pytest.raises(InputError, match=r"0\.5\.0.*least"):
+            train("local", folder, True, given)
+    assert train("local", folder, True, names, worst=1.0) == unbroken
 
 
-def count_to_the_end(folder, resumes, names=(), skipped=0):
+def test_a_checkpoint_that_noted_no_best_loss_needs_to_be_given_it(tmp_path):
+    Launcher(tmp_path, "cotune", 1).run(relaunch_with_none_noted, tmp_path / "export")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that it decides")
+def test_a_finite_best_loss_that_only_a_helper_compares_outlasts_a_relaunch(tmp_path):
+    launcher, run = Launcher(tmp_path, "cotune", 1), partial(train, "helper", tmp_path, worst=99.0)
+    assert launcher.run(run, False) == launcher.run(run, True)
+
+
+def judge_on_rank_0(dies):
+    accelerator, model = make_accelerator({"pin": (32, 1), "epochs": 4}), torch.nn.Linear(1, 1)
+    parts = model, torch.optim.SGD(model.parameters()), DataLoader(torch.ones(8, 1))
+    model, optimizer, loader = accelerator.prepare(*parts)
+    best, steps = np.inf, 0
+    accelerator.register_variables("best", "steps")
+    for loss in 3.0, 1.0, 4.0, 2.0:
+        for rows in loader:
+            if dies and steps == 10 and accelerator.is_main_process:
+                signal.raise_signal(signal.SIGKILL)
+            accelerator.backward(model(rows).sum())
+            optimizer.step()
+            steps += 1
+        assert dies or loss != 1 or accelerator.is_catching_up
+        if accelerator.is_main_process and not accelerator.is_catching_up:
+            best = min(best, loss)
+    accelerator.end_training()
+    return best, steps
+
+
+def test_a_rank_that_died_gets_its_own_best_loss_back(issue_ticket, tmp_path):
+    launcher = on_cluster(issue_ticket, tmp_path)
+    for worker in [launcher.start(rank, judge_on_rank_0, True) for rank in (0, 1)]:
+        worker.process.join()
+    assert launcher.run(judge_on_rank_0, False) == [(1, 16), (np.inf, 16)]
+
+
+def count_to_the_end(folder, resumes, names=()):
     options = {"pin": (32, 1), "max_steps": 8} | ({"resume": folder} if resumes else {})
     accelerator, model, steps = make_accelerator(options), torch.nn.Linear(1, 1), 0
     parts = model, torch.optim.SGD(model.parameters()), DataLoader(torch.ones(4, 1))
     model, optimizer, loader = accelerator.prepare(*parts)
     accelerator.register_variables(*names)
     while steps < 8:
-        for rows in accelerator.skip_first_batches(loader, skipped):
+        for rows in accelerator.skip_first_batches(loader, 0):
             accelerator.backward(model(rows).sum())
             optimizer.step()
             steps += 1
@@ -162,8 +221,6 @@ def test_a_loop_that_waits_for_steps_that_it_has_missed_does_not_spin_for_ever(t
     launcher.run(count_to_the_end, folder, False)
     with pytest.raises(RuntimeError, match="still asks for batches"):
         launcher.run(count_to_the_end, folder, True)
-    with pytest.raises(RuntimeError, match="skip_first_batches is not supported"):
-        launcher.run(count_to_the_end, folder, True, (), 2)
     assert launcher.run(count_to_the_end, folder, True, ["steps"]) == [8]
 
 

@@ -56,8 +56,8 @@ def test_the_first_hook_that_changes_moments_can_be_interrupted(issue_ticket, tm
     assert Table(tmp_path).run(cell, issue_ticket, launches) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the relaunch is refused")
-def test_lightning_resizes_a_sampler_that_has_state(issue_ticket, tmp_path):
-    launches = Launch((Fault("signal", "pass", 21),)), Launch(size=ALONE)
+@pytest.mark.parametrize("visit", [21, 33], ids=["in an epoch", "between epochs"])
+def test_lightning_resizes_a_sampler_that_has_state(issue_ticket, tmp_path, visit):
+    launches = Launch((Fault("signal", "pass", visit),)), Launch(size=ALONE)
     cell = Cell("ReshufflesItsOrder", "lightning", "resize", 0)
     assert Table(tmp_path).run(cell, issue_ticket, launches) == []

@@ -1,6 +1,7 @@
 """The stock accelerator. With a ticket, its first loader gives a job's micro-batches."""
 
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -69,26 +70,20 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
             take_from_rank_0(it for name, it in differing_by_rank(model).items() if name not in own)
         return model
 
-    def prepare_data_loader(self, *args: Any, **kwargs: Any) -> Any:
-        loader = super().prepare_data_loader(*args, **kwargs)
-        if (loop := self._loop) and loop.loader is None:
-            loop.loader, stock = loader, type(loader)
-
-            def read(_: object) -> Iterator[Any]:
-                as_stock = partial(stock.__iter__, loader)
-                return loop.epoch(as_stock) if torch.is_grad_enabled() else as_stock()
-
-            # It gives its own `__class__` as that of the loader which it wraps.
-            vars(object)["__class__"].__set__(
-                loader, type(stock.__name__, (stock,), {"__iter__": read})
-            )
-        return loader
+    def prepare_data_loader(self, data_loader: Any, *args: Any, **kwargs: Any) -> Any:
+        if not (loop := self._loop) or loop.loader is not None:
+            return super().prepare_data_loader(data_loader, *args, **kwargs)
+        with loop.shuffling.preparing(data_loader, self.use_seedable_sampler):
+            loop.loader = super().prepare_data_loader(data_loader, *args, **kwargs)
+        return _read_by(loop, loop.loader)
 
     def prepare_optimizer(self, *args: Any, **kwargs: Any) -> Any:
         optimizer = super().prepare_optimizer(*args, **kwargs)
         if (loop := self._loop) and "step" not in vars(optimizer):
-            why = "a job has those of its first batch. Give each training a launch of its own"
-            refuse("preparing another optimizer once training has begun", loop.job, why)
+            if loop.job:
+                why = "a job has one model. Give each training a launch of its own"
+                refuse("another optimizer after free_memory", len(self._optimizers) == 1, why)
+                loop.late_optimizers.take_up(optimizer)
 
             def step(wrapper: Any, closure: object = None) -> None:
                 refuse("a closure", closure, "the gradients are exchanged before the step")
@@ -143,8 +138,13 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
     def skip_first_batches(self, dataloader: Any, num_batches: int = 0) -> Any:
         if not (self._loop and dataloader is self._loop.loader):
             return super().skip_first_batches(dataloader, num_batches)
-        refuse("skip_first_batches", num_batches, _RESUMES)
-        return dataloader
+        if not num_batches:
+            return dataloader
+        rest = super().skip_first_batches(dataloader, num_batches)
+        with suppress(TypeError):  # It has no length.
+            if num_batches >= len(dataloader):  # A job has no empty epoch.
+                return rest
+        return _read_by(self._loop, rest, num_batches)
 
     def end_training(self) -> None:
         if self._loop:
@@ -156,3 +156,15 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
             self._loop.accumulates = True
         else:
             super()._do_sync()
+
+
+def _read_by(loop: Loop, loader: Any, skipped: int = 0) -> Any:
+    stock = type(loader)
+
+    def read(_: object) -> Iterator[Any]:
+        as_stock = partial(stock.__iter__, loader)
+        return loop.epoch(as_stock, skipped) if torch.is_grad_enabled() else as_stock()
+
+    # It gives its own `__class__` as that of the loader which it wraps.
+    vars(object)["__class__"].__set__(loader, type(stock.__name__, (stock,), {"__iter__": read}))
+    return loader

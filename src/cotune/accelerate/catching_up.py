@@ -3,6 +3,7 @@
 All state is loaded at the place in the script where it was saved, and nothing earlier counts.
 """
 
+import math
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any, Literal
@@ -72,7 +73,7 @@ class CatchUp:
         self.epoch, self.was_left = place.epoch, was_left
         # Of that epoch: the batches before the checkpoint, or None for all; and those given again.
         self.batches = job.batches_done if self.epoch == job.progress.epoch else None
-        self.given = 0
+        self.given = self.skipped = 0
         # Since the loader was last read.
         self.has_muted_a_save = self.was_asked = False
         # It has come to that place, but may not go on.
@@ -91,7 +92,8 @@ class CatchUp:
 
     def has_given_all(self, passes: int) -> bool:
         """The model then holds the weights that it had here."""
-        return passes == self.epoch + 1 and self.given == (self.batches or self._job.data.per_epoch)
+        whole = (self._job.data.per_epoch or math.inf) - self.skipped
+        return passes == self.epoch + 1 and self.given == (self.batches or whole)
 
     def is_over(self, passes: int) -> bool:
         """If the script ends now, having begun to read its loader so often."""

@@ -1,10 +1,9 @@
 """Accelerate's batches from a plain loader, which a job can deal, skip in and resume."""
 
-import math
 from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from copy import copy, deepcopy
+from copy import copy
 from functools import partial
 from itertools import chain, cycle, islice, repeat, tee
 from typing import Any
@@ -49,7 +48,7 @@ def unprepare(prepared: Any) -> tuple[Iterable[Any], bool]:
         return loader, not (is_whole or isinstance(prepared, DataLoaderDispatcher))
     batches = shard.batch_sampler
     if type(batches) is BatchSampler and (shard.even_batches or batches.drop_last):
-        samples = _Evened(
+        samples = Evened(
             batches.sampler, batches.batch_size * shard.num_processes, batches.drop_last
         )
         batches = BatchSampler(samples, batches.batch_size, drop_last=False)
@@ -102,37 +101,9 @@ def follow_accelerate(
     job.reader.told = [it for it in parts if hasattr(it, "set_epoch")]
 
 
-def even_resized_epochs(job: TrainerAdapter, loader: object) -> None:
-    """An epoch's rest may not divide among other workers. It is filled as stock fills an epoch."""
-    whole, size = job.reader.as_epoch, job.data.batch_size or 1
-    samples = getattr(getattr(loader, "batch_sampler", None), "sampler", None)
-
-    def as_epoch(items: Iterator[Any]) -> Iterator[Any]:
-        if not (done := job.progress.position // size % job.workers):
-            return whole(items)
-        real = len(samples.sampler) / size if isinstance(samples, _Evened) else math.inf
-        return _in_rounds(whole(items), job.workers, done, real)
-
-    job.reader.as_epoch = as_epoch
-
-
-def _in_rounds(items: Iterator[Any], workers: int, done: int, real: float) -> Iterator[Any]:
-    """Rounds begin after `done` items. Those after the `real` ones only fill."""
-    first, given = [], 0
-    for item in items:
-        if given < workers:
-            first.append(deepcopy(item))
-        if given < real or (given - done) % workers:
-            given += 1
-            yield item
-    yield from islice(cycle(first), (done - given) % workers)
-
-
-def begin_epoch(prepared: Any, job: TrainerAdapter) -> None:
-    """`gather_for_metrics` drops the rows that fill the last round."""
-    prepared.begin()
-    if prepared.remainder >= 0 and job.data.batch_size:
-        prepared.remainder = (prepared.remainder - job.progress.position) % job.data.span(1)
+def drops_last(prepared: Any) -> bool:
+    shard = getattr(prepared, "batch_sampler", None)
+    return bool(prepared._drop_last or getattr(shard, "drop_last", False))
 
 
 def as_dispatched(prepared: Any, items: Iterator[Any]) -> Iterator[Any]:
@@ -206,15 +177,17 @@ def _once(items: Iterator[int]) -> Iterator[int]:
     yield from map(next, repeat(items))
 
 
-class _Evened(Sampler[int]):
+class Evened(Sampler[int]):
     """Cut short, or filled from its own start, so that each worker has as many whole batches."""
 
     def __init__(self, sampler: Any, multiple: int, drops: bool) -> None:
         self.sampler, self._multiple, self._drops = sampler, multiple, drops
+        # If set, it drops only down to a multiple of this, as rounds begin elsewhere.
+        self.unit: int | None = None
 
     def __len__(self) -> int:
-        size = len(self.sampler)
-        return size - size % self._multiple if self._drops else size + -size % self._multiple
+        size, multiple = len(self.sampler), self.unit or self._multiple
+        return size - size % multiple if self._drops else size + -size % multiple
 
     def __iter__(self) -> Iterator[int]:
         return self._evened(iter(self.sampler), len(self))

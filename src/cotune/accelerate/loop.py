@@ -22,18 +22,20 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from cotune.accelerate.catching_up import CatchUp, Place
 from cotune.accelerate.data import (
-    begin_epoch,
-    even_resized_epochs,
     follow_accelerate,
     note_place,
     share_generators,
     shuffles,
     unprepare,
 )
+from cotune.accelerate.epochs import Epochs
+from cotune.accelerate.late_optimizers import LateOptimizers
+from cotune.accelerate.shuffling import Shuffling
 from cotune.accelerate.variables import Variables
 from cotune.core.errors import CotuneError, InputError
 from cotune.torch import Step
-from cotune.torch.adapter import TrainerAdapter, refuse
+from cotune.torch.adapter import TrainerAdapter, rank_0s, refuse
+from cotune.torch.checkpoint.own_state import LATE_OPTIMIZERS
 from cotune.torch.generators import helpers_of
 from cotune.torch.holding import Copies, copied
 from cotune.torch.tools import at_exit
@@ -63,8 +65,12 @@ class _Job(TrainerAdapter):
     def __init__(self, place: Place, prepared: list[object], *parts: Any, **options: Any) -> None:
         """Stock steps the `prepared` schedulers once for each worker."""
         place.job, self._prepared, self._variables = self, prepared, place.variables
-        super().__init__(*parts, own={"place": place, "variables": place.variables}, **options)
-        self.has_objects = bool(options["shared"] or options.get("state"))
+        self.epochs = Epochs()
+        own: dict[str, Any] = {"place": place, "variables": place.variables, "epochs": self.epochs}
+        super().__init__(*parts, own=own, **options)
+        self.has_objects = bool(
+            options["shared"].keys() - {LATE_OPTIMIZERS} or options.get("state")
+        )
         self._learner.ends_together = True
 
     def stop(self, *, reached_target: bool = False) -> None:
@@ -85,6 +91,10 @@ class _Job(TrainerAdapter):
         if not self.holding.has_copy:
             self._variables.note()
         super().step_done()
+
+    def back_up_variables(self, step: int) -> None:
+        if self.workers > 1 and (backup := self._variables.backup(step)):
+            self.back_up({"variables": backup})
 
     def make_rates(self, *parts: Any) -> Rates:
         rates = Rates(*parts)
@@ -111,8 +121,9 @@ class Loop:
         self.job: _Job | None = None
         self._running, self._update = ExitStack(), ExitStack()
         self._step: Step[Any] | None = None
-        # How often the script has begun to read the loader.
-        self._passes = 0
+        # How often the script has begun to read the loader; and the batches that it last skipped.
+        self._passes = self._skipped = 0
+        self.shuffling = Shuffling()
         # Of the present micro-batch, until its backward pass: those of the owner's step.
         self._weight: int | None = None
         self._unstepped: list[Optimizer] = []
@@ -142,8 +153,9 @@ class Loop:
         past.has_muted_a_save = True
         return True
 
-    def epoch(self, as_stock: Callable[[], Iterator[Any]]) -> Iterator[Any]:
+    def epoch(self, as_stock: Callable[[], Iterator[Any]], skipped: int) -> Iterator[Any]:
         job, epoch, self._passes = self.job or self._start(), self._passes, self._passes + 1
+        self._skipped = skipped
         with self._ending_at_errors():
             try:
                 yield from self._pass(job, epoch, as_stock)
@@ -170,9 +182,11 @@ class Loop:
             raise InputError(_SPINS)
         if job.is_running:
             self.variables.look()
+            job.back_up_variables(job.progress.step + 1)
+            self.late_optimizers.require_all()
         # A script that skips what is past may have skipped its `break` too.
         has_left = past and past.was_left and past.was_asked and self._place.word == "left"
-        begin_epoch(self.loader, job)
+        job.epochs.begin(epoch)
         while job.is_running and job.progress.epoch <= epoch and not has_left:
             if step := job.next_step():
                 self._refuse_lost_changes(job)
@@ -180,12 +194,18 @@ class Loop:
             else:
                 self._running.close()
         if job.progress.finished:
+            self._give_loader_back(job)
             self.finish()
         else:
             self._leave(job)
 
+    def _give_loader_back(self, job: _Job) -> None:
+        job.epochs.end(self._passes - 1)
+        self.shuffling.as_stock()
+
     def _leave(self, job: _Job) -> None:
         """What the script now does is in no checkpoint until a further step is done."""
+        self._give_loader_back(job)
         job.drop_copy()
         job.buffers.catch_up()
         job.accept_weights()
@@ -215,6 +235,9 @@ class Loop:
         self.end_update()
         share_generators(self.loader)
         self._away.close()
+        job.epochs.open(epoch, self._skipped)
+        if epoch and epoch == job.progress.epoch and not job.progress.position:
+            job.data.open_next_from(rank_0s)
         changed, self._changed = self._changed, Copies()
         if changed.weights or changed.states.keys() - {"data"}:
             self._changed_in = epoch - 1
@@ -286,6 +309,9 @@ class Loop:
             self._unstepped.remove(optimizer)
             if not self._unstepped:
                 self.end_update()
+        elif self.job and not self.job.is_running and self.late_optimizers.has(optimizer):
+            why = "give each training a launch of its own"
+            refuse("stepping another optimizer once the job has ended", True, why)
         elif self._open_step and self._accelerator.gradient_accumulation_steps > 1:
             why = "stock would step for each batch. Put the step in `accelerator.accumulate(model)`"
             refuse("gradient_accumulation_steps with no accumulate", not self.accumulates, why)
@@ -359,27 +385,32 @@ class Loop:
 
     def _start(self) -> _Job:
         accelerator, options = self._accelerator, self._options
-        share_generators(self.loader)
         models, (loader, sharded) = accelerator._models, unprepare(self.loader)
+        self.shuffling.close_first_epoch(self.loader.base_dataloader, loader)
+        share_generators(self.loader)
         schedulers = [each.scheduler for each in accelerator._schedulers]
         saved = enumerate((*schedulers, *accelerator._custom_objects))
         shared = {f"object {number}": each for number, each in saved} | options.get("shared", {})
+        self.late_optimizers = LateOptimizers(accelerator._optimizers)
+        if accelerator.num_processes == 1:
+            shared[LATE_OPTIMIZERS] = self.late_optimizers
         objects = *shared.values(), *options.get("state", {}).values()
         first = [(it, copied(it.state_dict())) for it in objects if hasattr(it, "state_dict")]
-        self.job = job = _Job(
-            self._place,
-            schedulers if accelerator.step_scheduler_with_optimizer else [],
-            models[0] if len(models) == 1 else nn.ModuleList(models),
-            [each.optimizer for each in accelerator._optimizers],
-            loader,
-            accumulation=accelerator.gradient_accumulation_steps,
-            sharded=sharded,
-            **{"iid_data": shuffles(self.loader), **options, "shared": shared},
-        )
+        with self.shuffling.making_job():
+            self.job = job = _Job(
+                self._place,
+                schedulers if accelerator.step_scheduler_with_optimizer else [],
+                models[0] if len(models) == 1 else nn.ModuleList(models),
+                [each.optimizer for each in accelerator._optimizers],
+                loader,
+                accumulation=accelerator.gradient_accumulation_steps,
+                sharded=sharded,
+                **{"iid_data": shuffles(self.loader), **options, "shared": shared},
+            )
         self.variables.watch(objects, job.rates.own_batch)
         follow_accelerate(job, accelerator, self.loader, loader, "broadcast_buffers")
-        if not sharded:
-            even_resized_epochs(job, loader)
+        job.epochs.attach(job, self.loader, loader, sharded)
+        self.shuffling.attach(job)
         job.fix(gradient_accumulation_steps=lambda: accelerator.gradient_accumulation_steps)
         is_uneven = (job.data.per_epoch or 1) % accelerator.gradient_accumulation_steps
         spans = is_uneven and not accelerator.gradient_state.sync_with_dataloader
@@ -414,42 +445,50 @@ class Loop:
             for each in self._accelerator._optimizers
         )
 
-    def _batches(self, job: TrainerAdapter, step: Step[Any]) -> Iterator[Any]:
+    def _batches(self, job: _Job, step: Step[Any]) -> Iterator[Any]:
         own, self._step, self._done = self._accelerator.gradient_accumulation_steps, step, None
         # As under the stock accelerator, an epoch's short last step has a smaller gradient.
-        left = (job.data.per_epoch or math.inf) - job.batches_done // own * own
+        left = (job.data.per_epoch or math.inf) - self._skipped - job.batches_done // own * own
         weight = len(step.peek(own)) if step.is_own else int(min(own, left))
         job.holding.begin_step(step.setting.streams)
         for batch in step:
             self._weight, self._accelerator.sync_gradients = weight, not step.has_more
             self.loader.end_of_dataloader = not (step.has_more or job.data.more)
-            note_place(self.loader, job.batches_done + step.taken - len(step.loaded))
+            given = job.batches_done + step.taken - len(step.loaded)
+            note_place(self.loader, self._skipped + given)
             yield batch
             if self._weight:
                 raise CotuneError(_NO_BACKWARD)
             self.end_update()
             job.refuse_changes()
-        if not step.committed:  # This worker had no batch.
+        if not step.committed and job.data.drops_short_round:  # None has a batch, after a resize.
+            step.commit()
+        elif not step.committed:
             raise CotuneError("all workers must have as many batches: leave even_batches on")
         self._end_step(job)
 
-    def _end_step(self, job: TrainerAdapter) -> None:
+    def _end_step(self, job: _Job) -> None:
         """The script has run its code for the step's batches, and will again if it was aborted."""
         if self._step and self._step.result.outcome == "aborted":
             job.holding.take_back_step()
         else:
             self.variables.note(after_step=True)
+            job.back_up_variables(job.progress.step)
         self._step = None
 
     def _replay(
         self, past: CatchUp, as_stock: Callable[[], Iterator[Any]], most: int | None
     ) -> Iterator[Any]:
         own = self._accelerator.gradient_accumulation_steps
-        past.given, past.has_muted_a_save = 0, False
+        past.given, past.skipped, past.has_muted_a_save = 0, self._skipped, False
         for batch in islice(as_stock(), most if self._replays else 0):
             past.given, past.has_muted_a_save = past.given + 1, False
             past.was_asked = False
             is_last = self.loader.end_of_dataloader
+            if self._skipped:
+                is_last = self.loader.end_of_dataloader = (
+                    self.loader.gradient_state.end_of_dataloader
+                )
             self._accelerator.sync_gradients = past.given % own == 0 or is_last
             yield batch
 

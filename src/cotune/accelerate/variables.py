@@ -5,19 +5,20 @@ registered, and a scheduler's. journal/bugs/a-best-loss-started-again.md says wh
 """
 
 import ctypes
+import math
 import pathlib
 import sys
 from collections import Counter, deque
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import cache, reduce
 from itertools import islice, product
 from logging import Logger
-from types import FrameType
+from types import FrameType, SimpleNamespace
 from typing import Any
 
 import numpy as np
-from accelerate import Accelerator
+from accelerate import Accelerator, PartialState
 from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
@@ -37,6 +38,7 @@ Path = tuple[Any, ...]
 _DEPTH, _NUMBERS = 4, 1000
 _JOBS_OWN = Tensor, Optimizer, DataLoader, Dataset, Sampler, Accelerator, Session, Logger
 _TOO_LARGE, _HAS_TENSORS, _PATH = "<too large>", "tensors", "<path>"
+_UNSET = "<unset>"
 _UNCHANGED = None, None, False
 
 
@@ -50,6 +52,10 @@ class Variables:
         self._compared: set[Path] = set()
         self._restored: set[Path] = set()
         self._of_schedulers: set[Path] = set()
+        # Those that look like a best loss or score, each with the type of what holds it.
+        self._bests: dict[Path, type] = {}
+        # By the step from which on they hold, what other ranks keep for this one.
+        self._backups: dict[int, list[Any]] = {0: []}
         # The steps that changed it, less those that did not.
         self._moves: Counter[Path] = Counter()
         # The first value, that of the last whole step, and whether it is a counter.
@@ -59,13 +65,16 @@ class Variables:
         self._batch = self._noted_batch = 0
 
     def watch(self, saved: Collection[object], batch: int) -> None:
-        """What a loop carries from one round to the next was given a value before it."""
+        """What a loop carries into its next round has a value before it, or is read before that."""
         compared, seen = script_code.compared_in(script_code.codes()), set(map(id, saved))
         scopes, unknown = _scopes(), set(self.registered)
         named = dict(_places_of(self.registered, scopes.values()))
         variables = script_code.compared_variables()
+        late = {it for it in variables if "best" in it.lower()}
+        late |= variables & script_code.read_before_set()
+        late_keys = script_code.compared_in(script_code.codes(), "<>") & script_code.asked_about()
         for scope, (_, names) in scopes.items():
-            for path, holder, value in _walk(scope, names, seen):
+            for path, holder, value in _walk(scope, names, seen, late, late_keys):
                 kind: Any = type(holder)
                 key = path[-1]
                 if name := named.get((id(_table(holder)), str(key))):
@@ -76,8 +85,14 @@ class Variables:
                 among = variables if holder is names else compared
                 if isinstance(holder, LRScheduler):
                     self._of_schedulers.add(path)
-                elif (is_own or is_best) and (key in among or key in _compared_by(kind)):
+                elif (is_own or is_best or value is _UNSET) and (
+                    key in among or key in _compared_by(kind) or _is_worst(key, value)
+                ):
                     self._compared.add(path)
+                    if (is_best or _is_infinite(value)) and not isinstance(
+                        value, bool | list | dict
+                    ):
+                        self._bests[path] = kind
                 elif not (is_best or name):
                     continue
                 if is_best or _size(value) <= _NUMBERS:
@@ -106,14 +121,34 @@ class Variables:
             has_changed = not _is_same(value, first := self._first[path])
             self._noted[path] = (first, value, counts) if has_changed else _UNCHANGED
 
+    def backup(self, step: int) -> dict[int, list[Any]] | None:
+        """If it is news. A rank may judge alone, but its counters are as the others'."""
+        seldom = (it for it in self._last if self._moves[it] <= 0 and it not in self._of_schedulers)
+        changed = (it for it in seldom if not _is_same(self._last[it], self._first[it]))
+        now = [[list(path), self._first[path], self._last[path], False] for path in changed]
+        if _is_same(now, self._backups[max(self._backups)]):
+            return None
+        before = max(it for it in self._backups if it < step or not it)
+        self._backups = {0: [], before: self._backups[before], step: now}
+        return {at: [*filter(_is_storable, its)] for at, its in self._backups.items()}
+
+    def of_all(self, given: Any, of_rank: Callable[[int], Any], _: int, at: Any) -> Any:
+        """A rank that died was `given` another's, but may have left a backup."""
+        own = of_rank(PartialState().process_index)
+        if not (given and own) or "noted" in own:
+            return given
+        return given | {"noted": given["noted"] + own[max(it for it in own if it <= at.step)]}
+
     def take_up(self, epochs: int) -> InputError | None:
         """At the checkpoint's place. Gives a refusal, if the script would go on otherwise."""
         self.look()
+        if not self._noted_batch:
+            return self._without_notes()
         lost, decides = {}, False
         for path, own_first in self._first.items():
             noted = self._noted.get(path, _UNCHANGED)
             first, value, counts = (own_first, own_first, False) if noted == _UNCHANGED else noted
-            if path not in self._noted or _is_same(value, self._last[path]):
+            if path not in self._noted or _is_same(value, self._last[path]) or value is _UNSET:
                 continue
             if path in self._of_schedulers:
                 count = (*path[:-1], "last_epoch")
@@ -126,7 +161,11 @@ class Variables:
                         "again, as it was not prepared: step it while accelerator.is_catching_up"
                     )
             elif _is_too_large(value):
-                if _HAS_TENSORS in value and "best" in _name(path).lower():
+                if (
+                    _HAS_TENSORS in value
+                    and own_first is not _UNSET
+                    and "best" in _name(path).lower()
+                ):
                     lost[_name(path)], decides = value, decides or bool(self.registered)
             elif path in self._restored:
                 _write(path, value)
@@ -135,6 +174,25 @@ class Variables:
                 lost[_name(path)] = value
                 decides |= path in self._compared and not counts
         return _refusal({it: lost[it] for it in sorted(lost)}) if decides else None
+
+    def _without_notes(self) -> InputError | None:
+        """Only the script's owner can say what its best loss was."""
+        methods = (script_code.methods_of(it) for it in {*self._bests.values()})
+        changing = script_code.set_again(script_code.codes().union(*methods))
+        lost = {
+            _name(path)
+            for path, first in self._first.items()
+            if path in self._bests
+            and (path[-1] in changing or (len(path) > 2 and "best" in _name(path).lower()))
+            and (path not in self._restored or not _is_number(first) or _is_infinite(first))
+            and (first is not _UNSET or not self.registered)
+        }
+        if not (names := sorted(lost)):
+            return None
+        return InputError(
+            f"the checkpoint is of 0.5.0, and lacks the script's {', '.join(names)}. Before the "
+            f"loop, give each the value that it had then, and add {_line(names)}"
+        )
 
     def state_dict(self) -> dict[str, Any]:
         noted = [[list(path), *its] for path, its in self._noted.items() if _is_storable(its)]
@@ -156,9 +214,26 @@ def _refusal(lost: dict[str, Any]) -> InputError:
     values = ", ".join(f"{name} was {it!r:.40}" for name, it in lost.items())
     return InputError(
         f"the script decides by variables that this launch has not brought back: at the checkpoint "
-        f"{values}. Add `accelerator.register_variables({', '.join(map(repr, lost))})` before "
-        "the loop"
+        f"{values}. Add {_line(lost)} before the loop"
     )
+
+
+def _line(names: Iterable[str]) -> str:
+    return f"`accelerator.register_variables({', '.join(map(repr, names))})`"
+
+
+def _is_number(value: object) -> bool:
+    is_single = isinstance(value, float | np.floating | Tensor) and _size(value) == 1
+    return is_single or type(value) is int
+
+
+def _is_infinite(value: Any) -> bool:
+    return _is_number(value) and bool(abs(value) == math.inf)
+
+
+def _is_worst(key: object, first: object) -> bool:
+    """Whether it begins as a best loss or score does, which a helper may be what compares."""
+    return _is_infinite(first) or (type(first) is float and "best" in str(key).lower())
 
 
 def _scopes() -> dict[str, tuple[FrameType, Any]]:
@@ -183,8 +258,11 @@ def _places_of(
         yield (id(_table(names)), key), name
 
 
-def _walk(scope: str, names: Any, seen: set[int]) -> Iterator[tuple[Path, object, object]]:
-    """Each path, with what holds its value, and that value."""
+def _walk(
+    scope: str, names: Any, seen: set[int], late: set[str], late_keys: set[str]
+) -> Iterator[tuple[Path, object, object]]:
+    """Each path, with what holds its value, and that value. The `late` ones need not be set yet."""
+    yield from (((scope, name), names, _UNSET) for name in late.difference(names))
     waiting = deque[tuple[Path, object, object]](
         ((scope, name), names, it) for name, it in names.items() if not name.startswith("__")
     )
@@ -193,6 +271,9 @@ def _walk(scope: str, names: Any, seen: set[int]) -> Iterator[tuple[Path, object
         yield path, holder, value
         if not (len(path) > _DEPTH or id(value) in seen or issubclass(type(value), _JOBS_OWN)):
             seen.add(id(value))
+            if len(path) <= 3 and (held_by(value) or isinstance(value, dict | SimpleNamespace)):
+                unset = late_keys.difference(key for key, _ in held_by(value))
+                yield from (((*path, key), value, _UNSET) for key in unset)
             waiting += (
                 ((*path, key), value, it) for key, it in held_by(value) if key != "_modules"
             )

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from importlib import metadata
 from itertools import chain, islice
-from typing import Any, cast
+from typing import Any, TypeVar, cast
 
 import torch
 import torch.distributed as dist
@@ -29,6 +29,8 @@ from cotune.torch.peers import interruptible_collectives
 from cotune.torch.step import StepResult
 from cotune.torch.tools import swapped
 from cotune.torch.update.rates import Rates
+
+T = TypeVar("T")
 
 WHOLE_MODEL = "every worker must hold the whole model, unless the script calls `fully_shard` on it"
 # The trainer's own process group cannot go on without a member.
@@ -212,9 +214,8 @@ class TrainerAdapter(Job[Any]):
         """Drops the rest of the epoch. Call it between steps, on every rank."""
         self.drop_copy()
         # The last step of a whole epoch carries these. Stock Accelerate broadcasts them too.
-        if self.has_group and all(generators := [self.data.offer()]):
-            dist.broadcast_object_list(generators)
-            self.data.adopt(*generators)
+        if self.has_group and (generators := self.data.offer()):
+            self.data.adopt(rank_0s(generators))
         self.progress.pass_data(0, epoch_ends=True)
         self.progress.finished |= self.goal.met(self.progress)
 
@@ -291,6 +292,11 @@ def differing_by_rank(model: torch.nn.Module) -> dict[str, Tensor]:
     dist.all_gather_object(digests, digests[0])
     by_tensor = zip(tensors.items(), zip(*digests, strict=True), strict=True)
     return dict(named for named, by_rank in by_tensor if len(set(by_rank)) > 1)
+
+
+def rank_0s(own: T) -> T:
+    dist.broadcast_object_list(held := [own])
+    return held[0]
 
 
 def take_from_rank_0(tensors: Iterable[Tensor]) -> None:

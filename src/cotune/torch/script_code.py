@@ -3,6 +3,7 @@
 import dis
 import inspect
 import sys
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from functools import cache
 from types import CodeType, FrameType, FunctionType
@@ -78,6 +79,38 @@ def compared_variables() -> set[str]:
     for code in codes():
         own = code.co_varnames[code.co_argcount + code.co_kwonlyargcount :]
         found |= compared_in([code]).difference(() if code in running else own)
+    return found
+
+
+def read_before_set() -> set[str]:
+    """The variables of the frames that their code reads above where it first sets them."""
+    found = set()
+    for code in {frame.f_code for frame in frames()}:
+        is_read: dict[str, bool] = {}
+        for step in dis.get_instructions(code):
+            verb, _, kind = step.opname.partition("_")
+            if verb in ("LOAD", "STORE") and kind.startswith(("FAST", "NAME", "GLOBAL", "DEREF")):
+                was_read = is_read.setdefault(step.argval, verb == "LOAD")
+                found |= {step.argval} if was_read and verb == "STORE" else set()
+    return found
+
+
+def set_again(among: Iterable[CodeType]) -> set[str]:
+    """The variables, and the attributes, that are set in more than one place."""
+    steps = (it for code in among for it in dis.get_instructions(code))
+    stores = Counter((it.argval, "ATTR" in it.opname) for it in steps if "STORE_" in it.opname)
+    return {name for (name, _), places in stores.items() if places > 1}
+
+
+def asked_about() -> set[str]:
+    """The attributes and keys that it reads in a way that allows for their absence."""
+    found = set[str]()
+    for code in codes():
+        steps = [*dis.get_instructions(code)]
+        for at, step in enumerate(steps):
+            names = {*_operands(steps, at)} if step.opname in ("CALL", "CONTAINS_OP") else set()
+            if step.opname == "CONTAINS_OP" or names & {"getattr", "hasattr", "get", "setdefault"}:
+                found |= {it for it in code.co_consts if type(it) is str} & names
     return found
 
 

@@ -16,7 +16,9 @@ from cotune.worker.trainer import ANY_STEP, Blob
 # Every rank sends its own part to the lead, in one message.
 OWN_EXTRA_BYTES = 256 * 1024
 # In `shared`. Checkpoints up to 0.5.0 lack them, and still open.
-LATER_PARTS = REFERENCE, COMPLETIONS = "trainer's reference model", "trainer's completions"
+REFERENCE, COMPLETIONS = "trainer's reference model", "trainer's completions"
+LATE_OPTIMIZERS = "trainer's late optimizers"
+LATER_PARTS = REFERENCE, COMPLETIONS, LATE_OPTIMIZERS
 
 # Ranks' own parts, by step and rank.
 Parts = Mapping[tuple[int, int], bytes]

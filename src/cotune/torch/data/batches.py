@@ -92,6 +92,8 @@ class Batches(Source[Batch]):
         self._opening: _Opening | None = None
         # If set, the workers' first batches of a dealt stream must be equal, however augmented.
         self.compares_streams = False
+        # If set, an epoch ends where a batch can no longer be dealt to each worker.
+        self.drops_short_round = False
         self._data_digest: int | None = None
         self._backed_up: object = None
 
@@ -295,6 +297,16 @@ class Batches(Source[Batch]):
     def adopt(self, opening: States) -> None:
         self._next_opening = opening
 
+    def open_next_from(self, share: Callable[[States], States]) -> None:
+        """The script may have drawn since the last step's offer. `share` gives all ranks one's."""
+        if not self._dealt:
+            return
+        self._next_opening = share(self._generators.capture())
+        if self._loaded and self._loaded["bookmark"]:
+            mark = Bookmark.unpack(self._loaded["bookmark"])
+            mark.next_opening = self._next_opening
+            self._loaded = {**self._loaded, "bookmark": mark.freeze()()}
+
     def offer_doubted(self) -> int | None:
         if self._doubted and self._doubted_digest is None:
             each = (digest_whole(it, self._generators, self._origins) for it in self._doubted)
@@ -475,6 +487,8 @@ class Batches(Source[Batch]):
 
     def _has_order_of(self, mark: Bookmark) -> bool:
         """Whether this worker reads what the one that saved it did, and not another part."""
+        if mark.layout.workers != self.workers and self.reader.parts.order_is_whole:
+            return True
         return not self._sharded or mark.layout.same_place(self._layout)
 
     def _take_up_format_1(self, epoch: int, position: int) -> int:
@@ -563,7 +577,9 @@ class Batches(Source[Batch]):
             self.fingerprint = mix(contents.digest(first), self._data_digest, self._guessed and own)
         elif self.compares_streams:
             self.fingerprint = mix(contents.digest([each.batch for each in first]))
-        rows = chain([(row, first)], hands)
+        rows: Iterable[Any] = chain([(row, first)], hands)
+        if self.drops_short_round:
+            rows = (it for it in rows if len(it[0]) == len(it[1]))
         return chain.from_iterable(deal.take(self._rank, *each) for each in rows)
 
     def _is_out_of_step(self, position: int) -> bool:

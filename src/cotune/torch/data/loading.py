@@ -59,6 +59,8 @@ def fetch(dataset: Any, key: Any, is_batched: bool = True) -> Any:
 class Loading:
     def __init__(self, loader: DataLoader[Any]) -> None:
         self.processes = Processes()
+        # If the script's loader has drawn the first epoch's seed already, the state before that.
+        self.first_seeding = b""
         self._user_loader = loader
         self._feed = _Feed()
         self._loader: DataLoader[Any] | None = None
@@ -75,8 +77,10 @@ class Loading:
     def draws_seed(self, epoch: int) -> bool:
         return epoch == 0 or not self._user_loader.persistent_workers
 
-    def draw_seed(self) -> bytes:
+    def draw_seed(self, epoch: int) -> bytes:
         """Moves the script's generator as opening its loader would; returns the state before."""
+        if self.first_seeding and not epoch:
+            return self.first_seeding
         before = bytes(raw(self.seeder.get_state()))
         torch.empty((), dtype=torch.int64).random_(generator=self.seeder)
         return before

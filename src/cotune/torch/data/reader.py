@@ -73,6 +73,7 @@ class Reader:
         )
         # The job calls their `set_epoch`, unless a trainer has opened that epoch.
         self.told = [it for it in (*direct, *anatomy.inner_parts(held)) if hasattr(it, "set_epoch")]
+        self.number_of: Callable[[int], int] = int
         self.opened_by_trainer: int | None = None
         # The parts' states are then of after those calls.
         self.trainer_tells = False
@@ -85,7 +86,7 @@ class Reader:
         # The last that this process has read, and whether it has since a checkpoint, to its end.
         self._epoch: int | None = None
         self._has_caught_up = False
-        self._draws: Draws | None = None
+        self.draws: Draws | None = None
 
     @property
     def is_trainers(self) -> bool:
@@ -205,7 +206,7 @@ class Reader:
     ) -> Order:
         """Draws from the generators just as `iter(loader)` does."""
         loader, loading = self._loader, self.loading
-        self._epoch, self._draws, self._has_caught_up = epoch, draws, False
+        self._epoch, self.draws, self._has_caught_up = epoch, draws, False
         before = loading.seeder.get_state() if loading else None
         # Hashing all of a stream would cost too much, and another order shows at once.
         checked = math.inf if self.is_indexed else 0 if isinstance(loader, Sequence) else 1
@@ -220,7 +221,7 @@ class Reader:
         if self.is_indexed and loading and loading.draws_seed(epoch) and not resumed:
             assert before is not None
             if before.equal(loading.seeder.get_state()):  # The order had another rank's generator.
-                loading.begin_epoch(loading.draw_seed())
+                loading.begin_epoch(loading.draw_seed(epoch))
         return order
 
     def kept(self, samples: int | None, batch: Any) -> Loaded:
@@ -233,13 +234,13 @@ class Reader:
             return self._batches(epoch, passed)
         sampler = loader.sampler if loader.batch_sampler is None else loader.batch_sampler
         indices: Iterator[Any] = iter(sampler)
-        seeding = loading.draw_seed() if loading.draws_seed(epoch) else None
+        seeding = loading.draw_seed(epoch) if loading.draws_seed(epoch) else None
         if not resumed:
             loading.begin_epoch(seeding)
         if not self.is_indexed:
             return starmap(self.kept, loading.stream())
         if refit:
-            return refit.batches(sampler, self._generators)
+            return refit.batches(sampler, self._generators, self.parts)
         indices = iter(sampler) if seeding and loader.num_workers else indices
         if type(sampler) is BatchSampler:
             return indices
@@ -258,7 +259,7 @@ class Reader:
 
     def _tell(self, epoch: int, parts: Iterable[Any]) -> None:
         for part in parts:
-            part.set_epoch(epoch)
+            part.set_epoch(self.number_of(epoch))
         if any(not type(part).__module__.startswith("torch.") for part in self.told):
             self._generators.add(parts_of(self._loader, "loader"))  # It may have made new ones.
 
@@ -282,7 +283,7 @@ class Reader:
         elif not (self._is_stock or self.data_order == "any"):
             assert self._epoch is not None
             processes = self.loading.processes if self.loading else Processes()
-            own = Bookmark(layout, {}, {}, self._draws, {}, processes, **self.saved(self._draws))
+            own = Bookmark(layout, {}, {}, self.draws, {}, processes, **self.saved(self.draws))
             self._replay([self._epoch], 1, own, layout, reads_all=self.is_indexed)
 
     def _read_last_epoch(self, epoch: int, mark: Bookmark, draws: Draws, layout: Layout) -> None:

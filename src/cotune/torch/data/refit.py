@@ -12,6 +12,7 @@ from torch.utils.data import BatchSampler, DistributedSampler
 from cotune.core.errors import InputError
 from cotune.torch.data.bookmark import Layout, refuse_mid_epoch
 from cotune.torch.data.order import Draws
+from cotune.torch.data.stateful import StatefulParts
 from cotune.torch.generators import Generators
 from cotune.torch.source import RESPLIT
 
@@ -68,7 +69,9 @@ class Refit:
     # Splits the order, if it is now to split it between another number of workers.
     splitter: DistributedSampler[Any] | None
 
-    def batches(self, batching: BatchSampler, generators: Generators) -> Iterator[list[Any]]:
+    def batches(
+        self, batching: BatchSampler, generators: Generators, parts: StatefulParts
+    ) -> Iterator[list[Any]]:
         """Those of `batching`. It reads the sampler once, unless that is split anew."""
         size, reads = self.then.batch_size or 1, max(self.draws.reads - 1, 0)
         if self.splitter is None:
@@ -77,9 +80,11 @@ class Refit:
             most = max(reads * size * self.then.workers, self.position) + self.now.workers
             # It reads a little further, to learn whether a split would drop any of those.
             spare, before = self.then.workers + self.now.workers, generators.capture()
+            states = parts.capture()
             with _unsplit(self.splitter, batching.sampler):
                 whole = list(islice(batching.sampler, most + spare))
             generators.restore(before)
+            parts.restore(states)
             ends = self.splitter.drop_last if len(whole) < most + spare else None
             whole = whole[:most] if ends is None else whole
             earlier = whole if self.was_dealt else _part(whole, self.then, ends)

@@ -47,6 +47,11 @@ class StatefulParts:
         # One is a dataset or a collate function, say. A trainer's own part is not counted.
         self.see_samples = len(self.parts) > len(self.unread)
 
+    @property
+    def order_is_whole(self) -> bool:
+        """Those that give an order are inside Lightning's wrapper, which splits what they give."""
+        return bool(self.unread) and all(".dataset._sampler" in path for path in self.unread)
+
     def capture(self) -> PartStates:
         states = {path: _pack(path, part) for path, part in self.parts.items()}
         _require_room("the loader's parts", sum(map(len, states.values())))
