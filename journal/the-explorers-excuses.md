@@ -19,6 +19,12 @@ The first attempt to narrow the judges also gave them new excuses. Those are gon
 | pods are split between memory and disk; a stash was later taken up, or lagged | judged |
 | any divergence excuses any unsaved step | only weights that have gone bad |
 | replaced workers, relaunches, and evictions beside harmless faults | judged |
+| a moment's hindrance excuses a stash for the whole grace | before the grace ends, the pod or rank must be away even then. At its end, P15's faults must have taken half of it |
+| a kill beside a moment's fault of the store excuses a stash | it does not |
+| any pause in the grace excuses anything | only one in its last second. Any other counts for its length |
+| a new launch waits 8 s | as long as the steps took, 8 to 120 s |
+| a holder is silent while it is cut off from any worker | only while it is paused, or it or its lead is cut off from the controller |
+| different pods' absences add up, as do those under 1 s apart | one pod's unbroken absence |
 
 ## What stays
 
@@ -40,13 +46,13 @@ The judges name these promises.
 | W27 | No step vouches for a save on a signal. |
 | X28, X29 | A pod's last worker costs the steps since the checkpoint. One that is away is waited for up to 60 s, or half of `checkpoint_every`. |
 
-A model that changed none of them found these **still wider than those words:**
+These are **still wider than those words:**
 
-- A new launch need wait only 8 s, where W24 says as long as the steps took. A worker counts as silent while it is cut off from any other, even if the leader hears it.
-- A moment's hindrance, from 1 s before a signal, excuses a stash for the whole grace. So does an absent store before a kill that takes a part; for a streaming job both are wider than in 0.5.0.
-- X29's wait counts hung pods too, and adds up different pods' absences that are under 1 s apart.
+- X29's wait counts for a hung pod too, which W18 sets aside.
+- "In time" is taken to be half of the grace, though most saves need far less.
+- A script's own error excuses its rank's unsaved step. The toy raises only inside a step.
 
-A step with a bad batch may also stay unsaved beside nearly any other fault.
+A step with a bad batch may also stay unsaved beside any other fault that can end a generation.
 
 ## What they found
 
@@ -55,9 +61,9 @@ A step with a bad batch may also stay unsaved beside nearly any other fault.
 - [Eight waits that were too short](bugs/waits-were-shorter-than-promised.md), and [two relaunches that waited for ranks that were there](bugs/a-relaunch-waited-for-ranks-that-were-there.md).
 - In the explorer itself, a rejecting firewall reset no channel if its two directions were cut in one order. It was then only a silent cut.
 
-## The campaign
+## The campaigns
 
-The seeds were fixed beforehand, and each ran once. **Five of the 2,000 failed.** The excuse for a kill was narrowed after this run.
+The seeds were fixed beforehand, and each ran once. **Five of the 2,000 failed.** The judges were narrowed after this run.
 
 | seeds | options | failed |
 | --- | --- | --- |
@@ -68,14 +74,10 @@ The seeds were fixed beforehand, and each ran once. **Five of the 2,000 failed.*
 | 6101700 to 6101849 | `--grows` | |
 | 6101850 to 6101999 | `--machines` | |
 
-These are expected failures, with two from other runs. No fix was tried, for lack of time, and the causes are read from their logs.
+[Two lost steps to a new launch](bugs/a-new-launch-began-behind-holders.md), and [two left a stash too soon](bugs/a-lead-gives-up-on-absent-holders-early.md). Those are fixed. These are expected failures:
 
 | seed | what happens |
 | --- | --- |
-| 6100082 | **Nine steps are lost.** The lead's script fails while a second launch waits, under a new leader. That launch begins as soon as the failure is recorded, 0.4 s before the others have stashed. |
-| 6100264 | **Fourteen are lost.** A new leader knows only a checkpoint of the generation, so a relaunch waits about 7 s for a paused holder. |
-| 289 | **Five are lost.** The lead cannot reach a pod's only worker, and drops it. Another lead would have kept every pod. |
-| 6100043, 6101652 | A kill meets a signal while the store is cut off. The rest leave with a stash, before their grace is over. |
 | 6100222 | A hang takes 20 s to find, and a slow store the rest of the grace. P15 may allow that stash. |
 | 8812, `--grows` | Flapping links take 10 s of the grace, and a slow store the rest. P15 may allow that too. |
 

@@ -31,6 +31,7 @@ from benchmarks.audit.samples import (
     model_in,
 )
 from cotune.torch import Job
+from cotune.torch.streaming.weights import PodWeights
 
 COMPUTE_S = 0.03
 # Slow, so that failovers fall among the bad trials.
@@ -70,6 +71,19 @@ class Trail:
         self.value = state["value"]
 
 
+class Aims:
+    """Where each average was moved towards. A last commit then settles, which hides that (X26)."""
+
+    def __init__(self):
+        self.last, average = {}, PodWeights.average
+
+        def watched(weights, *arguments):
+            self.last = {"aim_corner": corner_of(weights.agreed.shaped[0].numpy())}
+            average(weights, *arguments)
+
+        PodWeights.average = watched
+
+
 def work(plan: JobPlan, rank: int, run: Plan, group: int, out: Path, environment: dict) -> None:
     """One process. The kernel counts its bytes by its group ID."""
     os.environ.update(environment)
@@ -95,7 +109,7 @@ def train(plan: JobPlan, rank: int, run: Plan, note) -> None:
     model.ballast = torch.nn.Parameter(model.scales * model.weight.data) if plan.ballast else None
     optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
     loader = torch.utils.data.DataLoader(range(10**8), batch_size=MICRO_BATCH)
-    bookmark = Bookmark(note)
+    bookmark, aims = Bookmark(note), Aims()
     options = {"lr_scaling": "none", "checkpoint_every": CHECKPOINT_EVERY_S, "iid_data": True}
     options |= plan.options
     trails = {"own": Trail(rank), "common": Trail(None)}
@@ -116,6 +130,7 @@ def train(plan: JobPlan, rank: int, run: Plan, note) -> None:
         after = latest_of(job, model)
         got = {"outcome": result.outcome, "loss": result.loss, "after": digest(after)}
         got |= average_in(weights_of(model), after) | {"latest_corner": corner_of(after)}
+        got |= aims.last if step.setting.streams else {}
         if result.applied:
             got |= describe(before - after, samples, result.samples_seen - bookmark.seen)
             got |= {"in_proportion": is_in_proportion(model), "borrows": reads_shared_memory()}

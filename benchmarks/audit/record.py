@@ -245,8 +245,10 @@ class JobRecord:
             last["at"] < up and down < until for down, up in cuts
         )
 
-    def was_silent(self, last: dict, until: float, healed_after: float) -> bool:
-        """It was paused or cut off for long enough to be dropped (W12)."""
+    def was_silent(
+        self, last: dict, until: float, healed_after: float, awaited_s: float = 0.0
+    ) -> bool:
+        """It was paused or cut off for long enough to be dropped (W12), and for `awaited_s`."""
         signals = (it for it in self.of("signal") if process_of(it) == process_of(last))
         pauses = [it for it in signals if it["action"] in ("pause", "replace")]
         faults = self.record.of("fault", host=PODS[self.pod_of(last)])
@@ -254,7 +256,7 @@ class JobRecord:
         kinds = (pauses, DROPS_PAUSED_S), (cuts, DROPS_CUT_OFF_S)
         healed_after = max(healed_after, last["at"] - CLOCKS_AGREE_S)
         return any(
-            min(end, until) - start >= least and end > healed_after
+            min(end, until) - start >= max(least, awaited_s) and end > healed_after
             for events, least in kinds
             for start, end in _spells(events)
         )

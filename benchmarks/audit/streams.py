@@ -60,21 +60,31 @@ def averages_follow(job: JobRecord):
             shown = {each.got.get("average") for each in runs}
             # A new average is just the latest weights, until a settling moves those.
             shown |= {each.got["after"] for each in runs if "average" not in each.got}
+            shown |= {None} if _was_united(job, event) else set()
             yield unless(event.get("average") in shown, f"not one of {shown} is in {event}")
+
+
+def _was_united(job: JobRecord, event: dict) -> bool:
+    """X20: the latest weights are shown again once it sums, and it saved that step only then."""
+    saved = (it for it in job.entries if it.checkpoint == event["step"])
+    opening = job.generations.get(next((it.generation for it in saved), 0))
+    return bool(opening) and opening[0].resumes == event["step"] and not opening[0].setting[2]
 
 
 def _has_followed(job: JobRecord, each: Round, is_last: bool) -> bool:
     gain = max(AVERAGED_PART / (each.step + AVERAGED_PART - 1), 1 / MOST_AVERAGED)
     if is_last and job.plan.outcome == "reached":  # It ends with the very model that was judged.
         gain = 0.0
-    # X26: a last commit also settles, so the record has only about where the average aimed.
-    slack = gain * _MOST_DEVIATIONS * max(_left(each, pod) for pod in each.by_pod) * is_last
-    average, latest = corner_in(each.got, "average"), corner_in(each.got, "latest")
+    # X26: a last commit also settles, which moves the latest weights once more.
+    average = corner_in(each.got, "average")
+    latest = corner_in(each.got, "aim" if is_last else "latest")
+    if abs(latest - corner_in(each.got, "latest")).max() > _MOST_DEVIATIONS * _most_left(each):
+        return False
     # A launch may have shown the script only the latest weights, and yet kept the average.
     gots = (it.got for it in job.rounds_at[each.step - 1] if it.streams)
     starts = (corner_in(got, "average" if "average" in got else "latest") for got in gots)
     errors = (abs(start + gain * (latest - start) - average).max() for start in starts)
-    return any(error < EXACT + slack for error in errors)
+    return any(error < EXACT for error in errors)
 
 
 def pods_count_each_sample_once(job: JobRecord):
@@ -167,15 +177,15 @@ def _how_it_follows(job: JobRecord, each: Round, digest: str, corner: np.ndarray
     following = (it for pod in each.by_pod for it in job.attempts(each.step + 1, digest, pod))
     if is_agreed and any(sent["at"] > each.began - CLOCKS_AGREE_S for sent in following):
         return "agreed"
-    left = max(_left(each, pod) for pod in each.by_pod)
     error = corner - right_mean(each)
     # X26 allows half of a tensor's step, and streaming.md now only an eighth.
     is_rounding = abs(error).max() <= job.longest_step / 8 + EXACT
-    if is_rounding and np.sqrt(np.square(error).mean()) <= SETTLED * left:
+    if is_rounding and np.sqrt(np.square(error).mean()) <= SETTLED * _most_left(each):
         return "settled"
     return "agreed" if is_agreed else None
 
 
-def _left(each: Round, pod: int) -> float:
-    """What a pod has to settle: its distance before the step, and the step."""
-    return np.sqrt(each.by_pod[pod][0]["distance"] + 1 / (each.shares[pod] * len(each.samples)))
+def _most_left(each: Round) -> float:
+    """That a pod has to settle: its distance before the step, and the step."""
+    steps = {pod: 1 / (share * len(each.samples)) for pod, share in each.shares.items()}
+    return max(np.sqrt(each.by_pod[pod][0]["distance"] + step) for pod, step in steps.items())

@@ -19,6 +19,7 @@ _MOST_OWED = 2, 16
 _DIVERGED_STEPS = 4
 # A holder whose cut had healed this long before the job went on was within reach.
 _RETURN_S = 10.0
+_LEAST_WAIT_S, _LONGEST_WAIT_S = 8.0, 120.0
 
 
 def one_configuration_a_round(job: JobRecord):
@@ -139,8 +140,11 @@ def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | No
     if max(Counter(sent["rank"] for sent in bad).values(), default=0) >= _DIVERGED_STEPS:
         return "divergence"  # W25: the loss is not finite in 4 steps in a row.
     is_gone = {*map(process_of, last.gots)}.isdisjoint(map(process_of, left))
-    if is_gone and (not left or last.step == following.step):
-        return "all holders lost"  # P11. While any is left, W11 allows one step.
+    if is_gone and last.step == following.step:
+        return "one step's holders lost"  # W11, W12.
+    awaited_s = _holders_awaited_s(job, last, following)
+    if all(job.was_silent(sent, gone, healed_after, awaited_s) for sent in alive):
+        return "all holders lost"  # P11, W24.
     if job.plan.has_state and len(alive) < len(job.plan.pods):
         return "a rank with state was killed"  # W15.
     if job.plan.has_state and _was_signalled_a_step_apart(job, last, gone):
@@ -152,6 +156,16 @@ def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | No
         if new.undoes and since < new.seen and new.absent < until:
             return "trial undone"  # W25: it goes back to a copy or its checkpoint.
     return None
+
+
+def _holders_awaited_s(job: JobRecord, last: Round, following: Round) -> float:
+    """W24: 120 s within one launch, and in a new one as long as the steps took, but 8 s or more."""
+    veterans = {process_of(sent) for sent in job.of("sent") if sent["at"] < last.got["at"]}
+    if not veterans.isdisjoint(map(process_of, following.sends)):
+        return _LONGEST_WAIT_S
+    lost = (it for it in job.explained_rounds if following.step <= it.step <= last.step)
+    took_s = {it.step: it.got["at"] - it.began for it in lost if it.began <= last.began}
+    return min(max(_LEAST_WAIT_S, sum(took_s.values())), _LONGEST_WAIT_S)
 
 
 def _was_signalled_a_step_apart(job: JobRecord, last: Round, until: float) -> bool:

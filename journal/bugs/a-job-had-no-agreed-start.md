@@ -15,6 +15,6 @@ Each process noted its own first state, before any weights were shared, or noted
 
 `ready_to_join` stays, as it only notes that state sooner, while the others still train. A trainer is set up only after it has joined, so if its launch began from a stash, that stash is the start to which it goes back.
 
-Cost: each process of a launch with a `stage` writes one state to a temporary file, as does, once more, a rank whose first weights differed. A job with no checkpoint and no rank that began it waits for rank 0. No time was measured.
+Cost: each process of a launch with a `stage` writes one state to a temporary file, as does, once more, a rank whose first weights differed. A job with no checkpoint and no rank that began it [may wait for rank 0](replacements-waited-for-rank-0.md). No time was measured.
 
 Tests: `tests/pytorch/test_agreed_start.py`, `tests/lab/explorer/test_first_weights.py`.

@@ -25,5 +25,4 @@ It stopped none of the late steps, as the pod that was cut off had the lead, and
 
 Jobs with `state`, to which such a step can cost far more, [now wait for each other](pods-can-stash-different-steps.md). For the rest, a round trip in every step would cost more than the one step that it saves.
 
-The audit's seed 6202 met it twice under resets of 1.3 and 4.3 s, as a reset drops a worker sooner than silence does. That wait was not lengthened, since a killed process can reset its channel too.
-`test_a_firewall_that_rejects_for_two_seconds_costs_no_worker` is expected to fail.
+The audit's seed 6202 met it twice under resets of 1.3 and 4.3 s, as a reset dropped a worker sooner than silence does. [It no longer does.](a-lead-gives-up-on-absent-holders-early.md)

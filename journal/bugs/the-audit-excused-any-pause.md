@@ -7,13 +7,13 @@ A model found it by reading. Any pause or cut, however short, counted as a lost 
 ## The judge now
 
 - A holder is lost only if it died, was paused for 7 s, or was cut off for 3.5 s (W12). A firewall's resets count as a cut; for a while, 1 s of those was enough.
+- That excuses one step, or a streaming pod. Otherwise a job may go back only if each holder is dead, or has been silent for as long as W24 says.
 - A job with `state` is excused for a death (W15), or for a signal during a cut that left its ranks a step apart (W10).
 - A step that only one side of a cut applied has no excuse of its own. C4's "a lost worker costs one step" may cover it, but the excuse was not put back after runs had failed on it.
-- A settling may lose an eighth of a step, an aborted try must leave no trace, and the last average must follow too.
+- A settling may lose an eighth of a step, an aborted try must leave no trace, and every average must follow exactly, the last too. A step that is first saved after the job has gone back to sums has no average (X20).
 - A sum under 1 bit must hold every rank (C7), and those of a pod equally. Pods code apart, so nothing promises them equal shares. X8 does promise that what is left out arrives later, which `left_out_values_arrive` now checks.
 - Ranks begin from different weights, two jobs evaluate for 70 s, and firewalls reject.
 
-One rule is weaker than in 0.5.0: the average of a step after a `stop` has a settling's slack even if the job then went back.
 The audit still has no optimizer with state, no extra training, and no job of over four workers.
 
 ## Why spoilers were missed
@@ -46,7 +46,7 @@ All are live training for 300 s, on 4 or 5 cores of a machine that other tests w
 3. Streaming jobs went back about 2 s into a firewall's resets. [Fixed.](waits-were-shorter-than-promised.md)
 4. The judge was wrong about which step was a job's last, where the job had then gone back.
 5. [A new lead forgot the absent pod.](a-new-lead-forgot-the-absent-pod.md) Fixed.
-6. [One pod applied a step alone.](one-pod-can-apply-a-last-step-alone.md) Open. Resets drop its workers too soon: `test_a_firewall_that_rejects_for_two_seconds_costs_no_worker` is expected to fail.
+6. [One pod applied a step alone.](one-pod-can-apply-a-last-step-alone.md) Resets no longer drop its workers too soon.
 7. [A new bold sender sent all or nothing.](a-new-bold-sender-sent-all-or-nothing.md) Fixed.
 8. [A first step's model was not kept.](a-first-steps-model-was-not-kept.md) Fixed.
 9. After a kill of its lead and 4 s of resets, `three` went back nine steps without a pod whose cut had healed 12 s before. Not traced.

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Hashable, Iterable, Iterator, Mapping
 from pathlib import Path
 from random import Random
 
@@ -104,6 +104,13 @@ class Cluster:
         self.term = 0
         self.leader: Replica | None = None
         self.seen: Counter[str] = Counter()
+
+    @property
+    def holding_leads(self) -> list[Hashable]:
+        """The nodes of the leads that last said that they hold steps."""
+        return [
+            it._process.node for it in self.uplinks if it._last_report and it._last_report.holds
+        ]
 
     def fail_over(self, gap: float, linger: float = 0.0) -> None:
         """The old leader may `linger`, unaware that it has been replaced."""

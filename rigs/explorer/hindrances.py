@@ -2,14 +2,29 @@
 
 from math import inf
 
-# A fault counts for this long after its end. Faults that are closer count as one.
+# What a job decided in a fault may take this long to show.
 CALM_S = 1.0
 LOOK_EVERY_S = 0.25
 
 
+class Looks:
+    """Those that found some fault."""
+
+    def __init__(self) -> None:
+        self._times: list[float] = []
+
+    def note(self, now: float, is_so: bool) -> None:
+        self._times += [now] * is_so
+
+    def seconds_since(self, start: float, *others: "Looks") -> float:
+        times = {at for it in (self, *others) for at in it._times if at >= start}
+        return LOOK_EVERY_S * len(times)
+
+
 class Absences:
     def __init__(self) -> None:
-        self._began = self.last_at = self._pending_at = -inf
+        self.began_at = self._pending_at = -inf
+        self._is_away = False
         # Of those on which the job may have acted, without the ledger having said so yet.
         self._longest_s = -inf
 
@@ -17,10 +32,11 @@ class Absences:
         if now - self._pending_at > CALM_S:
             self._longest_s = -inf
         if is_away:
-            self._began = self._began if now - self.last_at <= CALM_S else now
-            self.last_at, self._longest_s = now, max(self._longest_s, now - self._began)
+            self.began_at = self.began_at if self._is_away else now
+            self._longest_s = max(self._longest_s, now - self.began_at)
         if is_away or is_ledger_away:
             self._pending_at = now
+        self._is_away = is_away
 
     def have_lasted(self, seconds: float) -> bool:
         """Each began and ended between two looks."""

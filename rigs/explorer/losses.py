@@ -11,9 +11,7 @@ from cotune.history.events import (
     RoundApplied,
     StepMeasured,
 )
-from rigs.explorer.world import World
-
-_HARMLESS = {"slow_down", "slow_store", "evaluate"}
+from rigs.explorer.world import HARMLESS, World
 
 
 def judge_losses(world: World) -> list[str]:
@@ -121,7 +119,7 @@ def _evictions(world: World) -> list[str]:
     entries = world.cluster.entries
     undone = any(entry.configuration.undoes for entry in entries)
     # P15 and W10 allow a stash or a loss for the other faults, and `_ways_out` judges those.
-    if undone or world.launch != 1 or world.faults - _HARMLESS != {"relaunch"}:
+    if undone or world.launch != 1 or world.faults - HARMLESS != {"relaunch"}:
         return []
     saved = {entry.checkpoint.position for entry in entries if entry.checkpoint}
     trained = {each.stamp.generation for each in world.of(RoundApplied)}

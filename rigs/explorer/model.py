@@ -53,7 +53,7 @@ class Model(Toy):
         self.on_waking: dict[float, Position] = {}
         self._began, self.has_joined = 0.0, False
         self.cannot_load = self._crashes = self.has_stepped = False
-        self.hangs_until = self.evaluates_until = 0.0
+        self.hung_at = self.hangs_until = self.evaluates_until = 0.0
         # A signal interrupts an evaluation from then on.
         self.interrupted_at, self._want = math.inf, Want.NONE
         self.has_copy: Callable[[], bool] = bool
@@ -115,7 +115,8 @@ class Model(Toy):
             raise ScriptError(BUG)
         world.front = max(world.front, (self.configuration.generation, step))
         if self.rank in world.hangs:
-            self.hangs_until = world.loop.time() + world.hangs.pop(self.rank)
+            self.hung_at = world.loop.time()
+            self.hangs_until = self.hung_at + world.hangs.pop(self.rank)
         await self._hang()
         seconds = world.long_steps.pop((self.rank, step), world.step_s)
         seconds *= self._weight(self.rank) / (self.rank % 4 + 1) * world.slowness.get(self.rank, 1)

@@ -11,7 +11,6 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Hashable, Sequence
 from functools import partial
-from itertools import combinations, product
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, TypeVar
@@ -40,7 +39,7 @@ from cotune.worker.placement import GRACE_S, Placement
 from cotune.worker.recovery.stash import Label
 from rigs.explorer.cluster import Cluster, Folder, Relay, Store, Uplink
 from rigs.explorer.exchange import Exchange
-from rigs.explorer.hindrances import CALM_S, LOOK_EVERY_S, Absences
+from rigs.explorer.hindrances import CALM_S, LOOK_EVERY_S, Absences, Looks
 from rigs.explorer.loop import Process, VirtualLoop
 from rigs.explorer.machines import Memory, NamedMachine, SharingExchange
 from rigs.explorer.model import INTERRUPTED_S, StreamingModel
@@ -55,7 +54,8 @@ PATIENCE_S = 60.0
 CAPACITY = 1e8
 UNKNOWN_POD = 99
 POD_AWAITED_S, HOLDER_AWAITED_S, OWN_HOLDER_AWAITED_S = 60.0, 8.0, 120.0
-UNEXPLAINED_S = 40.0
+UNEXPLAINED_S, HANG_FOUND_S = 40.0, 20.0
+HARMLESS = {"slow_down", "slow_store", "evaluate"}
 STORE = StoreAccess(endpoints=(), bucket="", region="", own_network=True)
 TICKET = Ticket(
     job=JOB, key=b"", controllers=(Address("", 0),), store=STORE, control_interval=INTERVAL_S
@@ -83,12 +83,14 @@ class Worker:
         self._world, self._notice = world, Notice(self._on_released)
         self._stays, self._signalled_at = False, 0.0
         self.unsaved, self.away_s, self.silences = 0, 0.0, Absences()
+        # When a fault that P15 lists stood in the way of its save; and its own hang, of any.
+        self.hindrances, self.hangs = Looks(), Looks()
         self._disk = world.disks.setdefault(Path(str(rank)), {})
         if (before := world.ranks.get(rank)) and before.has_stashed:
             self.model.applied = before.model.applied
         self._inherited, self.returned = self.model.applied, False
         self.error: Exception | None = None
-        self.ended_at, self.was_killed = math.inf, False
+        self.ended_at = math.inf
         self.process.on_death.append(lambda: setattr(self, "ended_at", world.loop.time()))
         placement = Placement(
             ticket=world.ticket,
@@ -126,16 +128,20 @@ class Worker:
     def has_state_of(self, step: int) -> bool:
         return self.holds_in_memory(step) or self._has_on_disk(step)
 
+    def may_hold_part_of(self, step: int) -> bool:
+        _, applied = self.model.applied or (0, 0)
+        return applied >= step - 1 and bool(applied or self.model.has_joined)
+
     def holds_in_memory(self, step: int) -> bool:
         return self.process.alive and self.model.state.step == step
 
     def _run_out_of_grace(self, since: float) -> None:
-        # W10: a process that was paused in its grace could write neither store nor stash.
-        if self.process.running and self.process.woke_at < since and self._notice.waits:
-            world = self._world
-            # P15: the store cannot be reached in time, or a hang is yet to be found out.
-            hangs = (it.model.hangs_until for it in world.workers if it.process.alive)
-            was_hindered = max(world.hindered_at, *hangs) >= self._signalled_at
+        # W10: a process that is paused as its grace ends can write neither store nor stash.
+        world, process = self._world, self.process
+        if process.running and process.woke_at < world.loop.time() - CALM_S and self._notice.waits:
+            # P15: faults that it lists have taken half of the grace, or a put that was in time has.
+            hangs = (it.hangs for it in world.workers if it.process.alive)
+            was_hindered = self.hindrances.seconds_since(since, *hangs) >= GRACE_S / 2
             is_store_late = any(
                 since <= began < since + GRACE_S / 2 and until >= since + GRACE_S
                 for began, until in world.cluster.delayed_puts
@@ -151,14 +157,8 @@ class Worker:
 
     def _note_unsaved(self, may_stash: bool) -> None:
         applied, world = self.model.applied, self._world
-        step = applied[1] if applied else 0
-        # P15: a streaming pod, or a rank for which no other can stand in, is out of touch.
-        streams = not world.streamed_by.keys().isdisjoint((step, step + 1))
-        away_at = max(world.rank_away_at, world.pod_absences.last_at if streams else -math.inf)
-        may_stash |= away_at >= self._signalled_at - CALM_S
-        # P15: the store was out of reach until a kill took a part, after which none can save.
-        is_short = world.lacks_part_of(step, [it for it in world.workers if not it.was_killed])
-        may_stash |= is_short and world.hindered_at >= self._signalled_at
+        # P15: a streaming pod, or a rank with `state`, is out of touch even now.
+        may_stash |= bool(world.parts_away.seconds_since(world.loop.time() - CALM_S))
         may_stash |= applied == self._inherited  # That stash was judged when it was left.
         if applied and applied[1] > world.saved_step and not world.may_not_save(applied):
             self.unsaved = 0 if may_stash and self._has_on_disk(applied[1]) else applied[1]
@@ -249,12 +249,10 @@ class World:
         self.hangs: dict[int, float] = {}
         # By rank, how long its script stays away before its next step.
         self.evaluations: dict[int, float] = {}
-        # When a fault last stood in the way of a checkpoint.
-        self.hindered_at = -1.0
-        # Of all workers of some pod.
-        self.pod_absences = Absences()
-        # When a rank for which no other can stand in was last out of touch.
-        self.rank_away_at = -math.inf
+        # By pod, those of all its workers.
+        self._pod_absences = defaultdict[int, Absences](Absences)
+        # When a streaming pod, or a rank with `state`, was out of touch.
+        self.parts_away = Looks()
         # By step, the shares for which some pod has updated.
         self.shares: dict[int, list[dict[int, float]]] = defaultdict(list)
         # By step, the pods that last took it, if they streamed; and in which generation.
@@ -299,7 +297,6 @@ class World:
     def kill(self, rank: int, back_after: float) -> None:
         worker = self.ranks[rank]
         if worker.process.alive:
-            worker.was_killed = True
             worker.process.kill()
             self.restart(worker, back_after)
 
@@ -313,7 +310,7 @@ class World:
         generation, step = held
         # P13: only a further step can vouch for one with no finite loss, and a fault may bar that.
         is_skipped = any(bad == step for _, bad in self.bad_batches)
-        if is_skipped and not self.faults <= {"bad_batch", "pre_empt_all", "relaunch"}:
+        if is_skipped and self.faults - HARMLESS - {"bad_batch", "pre_empt_all", "relaunch"}:
             return True
         # A later generation has left that step or gone on from it, and was judged as it began.
         stepped = any(e.measurement.generation > generation for e in self.of(StepMeasured))
@@ -321,12 +318,12 @@ class World:
         # W10: the weights have gone bad.
         states = (it.model.state for it in self.workers if it.model.applied == held)
         is_bad = any(state.doomed_from is not None for state in states)
-        return stepped or went_back or is_bad or self.lacks_part_of(step, self.workers)
+        return stepped or went_back or is_bad or self._lacks_part_of(step)
 
-    def lacks_part_of(self, step: int, workers: Collection[Worker]) -> bool:
-        return self._lacks_rank_state(step, workers) or self._lacks_pod_state(step, workers)
+    def _lacks_part_of(self, step: int) -> bool:
+        return self._lacks_rank_state(step) or self._lacks_pod_state(step)
 
-    def _lacks_pod_state(self, step: int, workers: Collection[Worker]) -> bool:
+    def _lacks_pod_state(self, step: int) -> bool:
         """X28: some pod that streamed that step has lost its last worker, and left no stash."""
         # An earlier generation's stash of a later step is of a path that the job has left.
         since = self.streamed_in.get(step, 0)
@@ -340,17 +337,18 @@ class World:
             can_land |= any(it.state.position == (since, step - 1) for it in updates)
             return can_land or worker.holds_in_memory(step) or worker._has_on_disk(step, since)
 
-        holding = {self.pods[it.rank] for it in workers if has_it(it)}
+        holding = {self.pods[it.rank] for it in self.workers if has_it(it)}
         return not holding.issuperset(self.streamed_by.get(step, ()))
 
     def has_waited_for_part_of(self, step: int) -> bool:
         """X29: a paused or cut-off pod is waited for up to 60 s, or half of `checkpoint_every`."""
         wait_s = min(POD_AWAITED_S, self.checkpoint_every / 2)
-        return step in self.streamed_by and self.pod_absences.have_lasted(wait_s)
+        pods = self.streamed_by.get(step, ())
+        return any(self._pod_absences[pod].have_lasted(wait_s) for pod in pods)
 
-    def _lacks_rank_state(self, step: int, workers: Collection[Worker]) -> bool:
+    def _lacks_rank_state(self, step: int) -> bool:
         """W15: some rank has its `state` of that step neither in memory nor on its disk."""
-        holders = (worker.rank for worker in workers if worker.has_state_of(step))
+        holders = (worker.rank for worker in self.workers if worker.has_state_of(step))
         return self.has_rank_state and len(set(holders)) < len(self.pods)
 
     def exited(self, worker: Worker) -> None:
@@ -392,9 +390,7 @@ class World:
             self.collected.add(saved.position)
         _, last = max((it.model.applied for it in self.workers if it.model.applied), default=(0, 0))
         is_behind = event.entry.kind == "generation" and begun.effective_step <= last
-        if is_behind and (
-            self.lacks_part_of(last, self.workers) or self.has_waited_for_part_of(last)
-        ):
+        if is_behind and (self._lacks_part_of(last) or self.has_waited_for_part_of(last)):
             self.cluster.went_back.add(begun.generation)
         if event.entry.kind != "generation":
             return
@@ -404,14 +400,22 @@ class World:
             is_ahead = held and held[1] >= begun.effective_step + REDONE_STEPS
             if not (held and is_ahead and worker.model.has_stepped) or self.may_not_save(held):
                 continue
-            if not worker.silences.have_lasted(self._holder_awaited_s(held)):
+            wait_s = self._holder_awaited_s(held, begun.effective_step, worker.silences.began_at)
+            if not worker.silences.have_lasted(wait_s):
                 self.passed_over.append((begun.generation, worker))
 
-    def _holder_awaited_s(self, held: Position) -> float:
-        """W24: for 120 s of silence within one launch, and in a new launch perhaps only for 8 s."""
+    def _holder_awaited_s(self, held: Position, first: int, silent_at: float) -> float:
+        """W24: 120 s of silence within one launch, and in a new one as long as the steps took.
+
+        P9: those that it took while no leader could hear it do not count.
+        """
         *_, begun = (it for it in self.of(RecipeDeclared) if it.generation == held[0])
         asking = {it.launch for it in self.of(GenerationAsked) if it.at > begun.at}
-        return HOLDER_AWAITED_S if asking != {begun.launch} else OWN_HOLDER_AWAITED_S
+        if asking == {begun.launch}:
+            return OWN_HOLDER_AWAITED_S
+        heard = (it.measurement for it in self.of(StepMeasured) if it.at < silent_at)
+        took_s = {it.step: it.step_s for it in heard if first <= it.step <= held[1]}
+        return min(max(HOLDER_AWAITED_S, sum(took_s.values())), OWN_HOLDER_AWAITED_S)
 
     def _look_at_status(self) -> None:
         now, leader = self.loop.time(), self.cluster.leader
@@ -437,31 +441,49 @@ class World:
         lacks_ledger = bool(not cluster.leader or cluster.doubt or cluster.loss)
         lacks_ledger |= not self._reaches(CONTROLLER, nodes)
         for worker in live:
-            is_silent = not (worker.process.running and self._reaches(worker.process.node, nodes))
-            is_unheard = is_silent or not self._reaches(CONTROLLER, [worker.process.node])
-            worker.silences.note(now, is_unheard, lacks_ledger)
-            if (is_silent or worker.model.is_in_step) and (self.has_rank_state or not self.elastic):
-                self.rank_away_at = now
-        self.pod_absences.note(now, self._is_a_pod_away(live), lacks_ledger)
+            # W24: a leader hears a holder only through its lead.
+            node = worker.process.node
+            leads = (lead for lead in cluster.holding_leads if self._reaches(node, [lead]))
+            is_heard = worker.process.running and self._reaches(CONTROLLER, [node, *leads])
+            worker.silences.note(now, not is_heard, lacks_ledger)
+        _, last = max((it.model.applied for it in live if it.model.applied), default=(0, 0))
+        holders = [it for it in live if it.may_hold_part_of(last)]
+        pods_away = self._out_of_touch(holders, self.pods)
+        for pod in set(self.pods):
+            self._pod_absences[pod].note(now, pod in pods_away, lacks_ledger)
+        lacks_pod = bool(pods_away) and not self.streamed_by.keys().isdisjoint((last, last + 1))
+        needs_all = self.has_rank_state or not self.elastic
+        lacks_rank = needs_all and bool(self._out_of_touch(holders, range(len(self.pods))))
+        self.parts_away.note(now, lacks_pod or (lacks_rank and self.has_rank_state))
         # P8: no checkpoint is acknowledged without the ledger.
-        if lacks_ledger or cluster.store_is_full or not self._reaches(STORE_NODE, nodes):
-            self.hindered_at = now
+        lacks_store = lacks_ledger or cluster.store_is_full or not self._reaches(STORE_NODE, nodes)
+        is_hindered = lacks_store or lacks_pod or lacks_rank
+        all_hang = all(it.model.is_in_step for it in holders)
+        for worker in live:
+            worker.hindrances.note(now, is_hindered or not worker.process.running)
+            # P15: a hung worker is left out of a save once it is found out, if any other is left.
+            is_awaited = all_hang or now - worker.model.hung_at < HANG_FOUND_S
+            worker.hangs.note(now, worker.model.is_in_step and is_awaited)
 
     def _reaches(self, node: Hashable, others: Collection[Hashable]) -> bool:
         is_open = partial(self.network.is_open_both_ways, node)
         return not self.network.is_cut or all(map(is_open, others))
 
-    def _is_a_pod_away(self, live: Collection[Worker]) -> bool:
-        """All that hold its part of the last step are hung, paused, or cut off from another's."""
-        steps = {it: it.model.applied[1] if it.model.applied else 0 for it in live}
-        _, last = max((it.model.applied for it in live if it.model.applied), default=(0, 0))
+    def _out_of_touch(self, holders: Collection[Worker], groups: Sequence[int]) -> set[int]:
+        """The groups whose holders are all hung, paused, or cut off from all of another group's."""
         able: dict[int, list[Hashable]] = {}
-        for worker in (it for it in live if steps[it] >= last - 1):
-            if worker.model.applied or worker.model.has_joined:
-                is_able = worker.process.running and not worker.model.is_in_step
-                able.setdefault(self.pods[worker.rank], []).extend([worker.process.node] * is_able)
-        pairings = (combinations(nodes, 2) for nodes in product(*able.values()))
-        return not any(all(self._reaches(a, [b]) for a, b in pairs) for pairs in pairings)
+        held = {groups[it.rank] for it in holders}
+        # A group that has none left may have a new process, which finds the part in a stash.
+        heirs = (it for it in self.workers if it.process.alive and groups[it.rank] not in held)
+        for worker in (*holders, *(it for it in heirs if it._disk)):
+            is_able = worker.process.running and not worker.model.is_in_step
+            able.setdefault(groups[worker.rank], []).extend([worker.process.node] * is_able)
+
+        def is_in_touch(node: Hashable) -> bool:
+            others = filter(None, able.values())
+            return all(any(self._reaches(node, [it]) for it in nodes) for nodes in others)
+
+        return {group for group, nodes in able.items() if not any(map(is_in_touch, nodes))}
 
     def _count_bytes(self) -> None:
         for pod in self._sent:

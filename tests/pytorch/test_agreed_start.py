@@ -2,14 +2,17 @@
 
 import math
 import os
+import random
 import signal
 import time
 
+import numpy as np
 import pytest
 import torch
 from torch.nn.functional import cross_entropy
 
 from cotune.torch import Job
+from cotune.worker.core.lead import Lead
 from tests.pytorch.test_resume import Holder
 from tests.pytorch.test_ways_out import STEPS, launch  # noqa: F401
 from tests.pytorch.toys import classifier, points, train, weights
@@ -43,6 +46,47 @@ def test_without_rank_0_a_job_goes_back_to_rank_0s_weights_and_order(launch):  #
     finally:
         for worker in workers:
             worker.kill()
+
+
+def outlives_both(role, is_alike, mark):
+    """A replacement is left alone, and must then go back."""
+    if is_alike:
+        random.seed(0)
+        np.random.seed(0)
+    if is_alike and role != "alone":
+        Lead.save_soon = lambda _: None  # As if the store were away.
+    model = classifier(seed=0 if is_alike else int(os.environ.get("RANK", 0)))
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    accumulation = 2 if role == "alone" else 1
+    options = {"accumulation": accumulation, "pin": (32, accumulation), "quorum": 0.5}
+    job, taken = Job(model, optimizer, points(20000, shuffle=True), max_steps=400, **options), 0
+    for step in job.steps():
+        if (role, taken) == ("first to go", 2) or (role == "next to go" and mark.exists()):
+            os.kill(os.getpid(), signal.SIGKILL)
+        time.sleep(0.15 * (role == "next to go"))
+        scale = math.nan if role == "replacement" and 5 <= taken < 9 else 1
+        for inputs, labels in step:
+            loss = cross_entropy(model(inputs), labels, reduction="sum")
+            step.backward(loss * scale, count=len(labels))
+        taken += step.commit().outcome != "aborted"
+        if role == "replacement" and taken:
+            mark.touch()
+    return weights(model).tolist(), taken
+
+
+@pytest.mark.parametrize("is_alike", [True, False])
+def test_a_replacement_goes_back_though_no_rank_that_began_is_left(launch, tmp_path, is_alike):  # noqa: F811
+    rest, roles = (is_alike, tmp_path / "joined"), enumerate(("next to go", "first to go"))
+    workers = [launch.start(rank, outlives_both, role, *rest) for rank, role in roles]
+    try:
+        workers[1].process.join(60)
+        workers.append(launch.start(1, outlives_both, "replacement", *rest))
+        ended, taken = workers[2].result()
+    finally:
+        for worker in workers:
+            worker.kill()
+    assert ended == pytest.approx(outlives_both("alone", *rest)[0], abs=1e-5)
+    assert taken > 400
 
 
 def first_stage():

@@ -25,6 +25,7 @@ from cotune.worker.core.round import TALLY_TYPE
 from cotune.worker.core.round_messages import (
     ABSTAINS,
     Activity,
+    Beginning,
     Committed,
     Differing,
     Held,
@@ -411,6 +412,9 @@ class Generation:
         )
         offer, tally = await sharing.offer_start() if sharing else None, b""
         digest = self._digest
+        if is_anew and self._lead and self._would_give_another_start(start, offer):
+            self._lead.await_rank_0()
+            await asyncio.Event().wait()
         if start.saving:  # No step follows, so no start is adopted.
             offer, tally = shards.candidacy(), shards.tally()
             digest = ABSTAINS if shards.is_unfinished else digest
@@ -430,6 +434,7 @@ class Generation:
             digest = NO_DIGEST
         with self._haste.calling(start.saving and not shards.is_unfinished):
             verdict = await self._rounds.compare(digest, offer, tally)
+        was_shared = verdict is None
         if verdict is None:
             if not (is_anew and sharing):
                 raise WeightsDiffer("the workers' weights differ before the first step")
@@ -441,6 +446,7 @@ class Generation:
         elif sharing and is_anew:  # Until then it holds a state of its own, and not the job's.
             await self._adopt_start(sharing, verdict, giver_first)
             self._holdings.has_start = True
+            self._holdings.beginning = Beginning.of(self._digest, verdict.offer, was_shared)
         goes_on = carried if carried and carried.shards is None else None
         self._opening.opened(keeps_copy=goes_on is not None)
         if not goes_on:
@@ -455,6 +461,12 @@ class Generation:
             entered = *position, self._digest, carried.position[0] if carried else 0
             self._context.recorder.record(GenerationEntered, self._placement.rank, *entered)
         return verdict
+
+    def _would_give_another_start(self, start: Start, offer: bytes | None) -> bool:
+        known, stands_in = start.beginning, 0 < start.giver == self._placement.rank
+        if not (known and stands_in) or self._holdings.has_start:
+            return False
+        return known != Beginning.of(self._digest, offer, known.may_differ)
 
     async def _adopt_start(
         self, trainer: SharesWeights, verdict: Committed, giver_first: list[int]

@@ -2,12 +2,11 @@
 
 import pytest
 
-from cotune.history.events import Regrouped
+from cotune.history.events import Regrouped, StepMeasured
 from rigs.explorer.network import CONTROLLER, STORE
 from rigs.explorer.schedule import Faults
 from rigs.explorer.world import World
 from tests.lab.explorer.test_losses import pre_empt_all, streaming
-from tests.lab.explorer.test_open_bugs import fails
 from tests.lab.explorer.test_stories import calm, cut_off, entered, finish, no_trials  # noqa: F401
 from tests.lab.explorer.test_ways_out import given_up, pause, unsaved
 
@@ -153,10 +152,65 @@ def test_a_spare_does_not_displace_a_rank_with_state_that_a_firewall_rejects():
     assert_keeps_its_steps(world)
 
 
-@fails("a reset and a refusal are taken for a death, unless the job would have to go back")
-def test_a_firewall_that_rejects_for_two_seconds_costs_no_worker():
+@pytest.mark.parametrize("seconds", [2, 3.5])
+@pytest.mark.parametrize("side", [{0}, {0, 1}, {3}])
+def test_a_firewall_that_rejects_for_a_few_seconds_costs_no_worker(side, seconds):
     world = unsaved(steps=40)
-    cut(world, {0, 1}, {2, 3}, 5, 2, rejects=True)
+    cut(world, side, {0, 1, 2, 3} - side, 5, seconds, rejects=True)
     finish(world)
-    if any(each.absent for each in world.of(Regrouped)):
-        pytest.fail("they were dropped")
+    assert not any(each.absent for each in world.of(Regrouped))
+
+
+@pytest.mark.parametrize(("rank", "seconds"), [(1, 1), (2, 1), (2, 30)])
+def test_a_new_rank_0_waits_for_a_pods_last_worker_whose_rank_was_started_again(
+    monkeypatch, rank, seconds
+):
+    for seed in range(10 if rank == 1 else 3):
+        world = unsaved(monkeypatch, steps=30, seed=seed)
+        world.pods, world.quorum = [0, 0, 1], 1
+        world.at(3, world.kill, 0, 0)
+        world.at(3, world.start, rank)
+        cut_off(world, rank, 3, seconds)
+        assert world.run() and not given_up(world)
+
+
+@pytest.mark.parametrize("fault", ["cut", "kill"])
+def test_a_signalled_pod_uses_all_of_its_grace_to_wait_for_another(monkeypatch, fault):
+    world = unsaved(monkeypatch, steps=30)
+    if fault == "cut":
+        cut(world, {0, 1}, {2, 3}, 3, 17)
+    else:
+        cut_off(world, STORE, 3, 8)
+        world.at(10, lambda: [world.kill(rank, 10) for rank in (2, 3)])
+    pre_empt_all(world, 3.5)
+    finish(world)
+    assert world.workers[0].ended_at > 20
+
+
+def test_but_not_for_one_that_died_before_it_could_stash(monkeypatch):
+    world = unsaved(monkeypatch, steps=30)
+    world.at(3, lambda: [world.kill(rank, 30) for rank in (2, 3)])
+    pre_empt_all(world, 3.1)
+    finish(world)
+    assert world.workers[0].ended_at < 15
+
+
+@pytest.mark.parametrize("ends", [(0, 3), (3, 0), (1, 3), (2, 4)])
+@pytest.mark.parametrize("every", [0.2, 600])
+def test_one_cut_link_sets_a_worker_aside_whose_pod_has_others(monkeypatch, ends, every):
+    world = streaming(monkeypatch, steps=60, checkpoint_every=every)
+    world.pods, world.step_s = [0, 0, 0, 1, 1][: 4 + (4 in ends)], 1.5
+    world.at(9, world.network.cut, blocks := world.between(*({end} for end in ends)))
+    world.at(50, world.network.heal, blocks)
+    assert_keeps_its_steps(world)
+    assert any(35 < it.at < 50 for it in world.of(StepMeasured))
+
+
+def test_a_new_leader_lets_a_new_launch_wait_as_long_as_steps_took_that_it_never_heard_of():
+    world = unsaved(steps=150)
+    for rank in range(4):
+        world.at(25, lambda rank=rank: pause(world, world.workers[rank], 20))
+    world.at(25, world.cluster.fail_over, 0.1)
+    world.at(25.5, Faults(world).fire, "relaunch")
+    assert_keeps_its_steps(world)
+    assert 0 not in entered(world)[1:]

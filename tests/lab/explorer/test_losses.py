@@ -285,8 +285,9 @@ def test_pods_settle_for_a_signal_or_else_each_stash_their_own(monkeypatch, sett
         return await settle(streaming, spread)
 
     monkeypatch.setattr(Streaming, "settle", slowly)
-    # That delay stands for a cut between the pods.
-    monkeypatch.setattr(world, "_is_a_pod_away", lambda _: not settles and world.loop.time() < 10)
+    # That delay stands for a cut between the pods, which outlasts their first processes.
+    away = {0, 1} if not settles else ()
+    monkeypatch.setattr(world, "_out_of_touch", lambda *_: () if world.workers[4:] else away)
     pre_empt_all(world, 3)
     assert_no_step_again(world)
     for before in world.workers[:4]:

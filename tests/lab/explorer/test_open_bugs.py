@@ -72,38 +72,3 @@ def test_a_restore_ends_though_faults_come_faster_than_one_shard(monkeypatch):
     finish(world)
     if not any(10 < each.at < 60 for each in world.of(StepMeasured)):
         pytest.fail("each download began anew")
-
-
-@fails("a reset counts as a hang-up, after which a worker gets only a second")
-def test_a_firewall_that_rejects_for_two_seconds_costs_no_worker():
-    world = calm(steps=40)
-    for blocks in world.between({0, 1}, {2, 3}), world.between({2, 3}, {0, 1}):
-        world.at(5, world.network.cut, blocks, True)
-        world.at(7, world.network.heal, blocks)
-    finish(world)
-    if any(each.absent for each in world.of(Regrouped)):
-        pytest.fail("live workers were dropped")
-
-
-@fails("a lead that is new cannot know that a new process has a living predecessor")
-def test_a_new_rank_0_waits_for_a_pods_last_worker_whose_rank_was_started_again(monkeypatch):
-    for seed in range(10):
-        world = unsaved(monkeypatch, steps=30, seed=seed)
-        world.pods, world.quorum = [0, 0, 1], 1
-        world.at(3, world.kill, 0, 0)
-        world.at(3, world.start, 1)
-        cut_off(world, 1, 3, 1)
-        if world.run() and any(entry.given_up for entry in world.cluster.entries):
-            pytest.fail("it went back")
-
-
-@fails("a lead that lacks a part of the step releases its workers at once")
-def test_a_signalled_pod_uses_all_of_its_grace_to_wait_for_a_cut_to_heal(monkeypatch):
-    world = unsaved(monkeypatch, steps=30)
-    for blocks in world.between({0, 1}, {2, 3}), world.between({2, 3}, {0, 1}):
-        world.at(3, world.network.cut, blocks)
-        world.at(20, world.network.heal, blocks)
-    world.at(3.5, lambda: [worker.pre_empt() for worker in world.workers])
-    finish(world)
-    if world.workers[0].ended_at < 20:
-        pytest.fail("it left with only a stash")

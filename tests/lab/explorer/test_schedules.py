@@ -38,8 +38,8 @@ def test_no_schedule_breaks_a_promise_or_hangs():
     # In few does a worker ask twice to be saved, or a lead save for another group of its launch.
     outcomes.append(explore(27, ("split", "pre_empt"), workers=3))
     outcomes += [explore(seed, ("pre_empt", "isolate"), workers=3) for seed in (62, 65, 115, 161)]
-    outcomes += map(comes_late, range(4))
-    assert [outcome[:2] for outcome in outcomes if outcome.breaches] == []
+    outcomes.append(explore(587, ("pre_empt_all", "isolate", "slow_store"), workers=3))
+    assert [it[:2] for it in (*outcomes, *map(comes_late, range(4))) if it.breaches] == []
     seen = sum((outcome.seen for outcome in outcomes), Counter())
     assert all(
         seen[name] >= 10 for name in (*FAULTS, "aborts", "deferral entries", "streamed steps")
@@ -141,10 +141,11 @@ def test_racing_launches_give_up_no_step_whose_holders_are_in_reach():
 
 
 def test_no_schedule_breaks_a_promise_while_extra_workers_come_and_go():
-    outcomes = [explore(seed, grows=True) for seed in range(52)]
-    assert [outcome[:2] for outcome in outcomes if outcome.breaches] == []
-    seen = sum((outcome.seen for outcome in outcomes), Counter())
-    assert seen["generations: short of workers"] > 100 and seen["generations: rejoined"] > 40
+    # A job of two has no extra one.
+    drawn, larger = ([explore(it, workers=n, grows=True) for it in range(52)] for n in (None, 6))
+    assert [outcome[:2] for outcome in drawn + larger if outcome.breaches] == []
+    seen = sum((outcome.seen for outcome in larger), Counter())
+    assert seen["generations: short of workers"] > 130 and seen["generations: rejoined"] > 52
 
 
 @pytest.mark.parametrize("has_rank_state", [False, True])
@@ -167,22 +168,24 @@ def test_a_new_leader_waits_for_steps_of_which_it_has_not_heard():
     assert explore(7144, PINNED_LATER).breaches == []
 
 
-@fails("journal/the-explorers-excuses.md")
 @pytest.mark.parametrize(
-    ("seed", "options", "known"),
+    ("seed", "options"),
     [
-        (6100043, {}, "was let go"),
-        (6100222, {}, "was let go"),
-        (6101652, {"has_rank_state": True}, "was let go"),
-        (8812, {"grows": True}, "was let go"),
-        (6100082, {}, "began behind"),
-        (6100264, {}, "began behind"),
-        (289, {}, "lost work"),
+        *((seed, {}) for seed in (289, 9171, 6100043, 6100082, 6100264)),
+        *((seed, {"has_rank_state": True}) for seed in (6101652, 6105500)),
+        (6102963, {"is_patient": True}),
+        (6103378, {"is_patient": True, "has_rank_state": True}),
     ],
 )
-def test_the_schedules_that_the_last_campaigns_failed(seed, options, known):
+def test_the_schedules_that_earlier_campaigns_failed(seed, options):
+    assert explore(seed, PINNED_LATER, **options).breaches == []
+
+
+@fails("journal/the-explorers-excuses.md")
+@pytest.mark.parametrize(("seed", "options"), [(6100222, {}), (8812, {"grows": True})])
+def test_a_save_ends_in_time_though_a_slow_store_meets_another_fault(seed, options):
     breaches = explore(seed, PINNED_LATER, **options).breaches
-    assert all(known in each for each in breaches)
+    assert all("was let go" in each for each in breaches)
     if breaches:
         pytest.fail(breaches[0])
 

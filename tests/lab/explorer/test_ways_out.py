@@ -12,7 +12,13 @@ from cotune.core.configuration import Grant, Reason, Setting
 from cotune.core.entries import GivenUp
 from cotune.core.errors import InputError
 from cotune.history.check import check
-from cotune.history.events import CheckpointAcknowledged, Regrouped, RoundApplied, StepMeasured
+from cotune.history.events import (
+    CheckpointAcknowledged,
+    GenerationEntered,
+    Regrouped,
+    RoundApplied,
+    StepMeasured,
+)
 from cotune.history.results.regroups import regroups
 from cotune.storage.checkpoints import StoreRefused
 from cotune.tuning.policy import Decision
@@ -45,6 +51,17 @@ def pause(world, worker, seconds):
     world.at(seconds, worker.process.resume)
 
 
+def replace_one_and_silence(world, holder):
+    """Just as the replacement is to get the state."""
+    world.pods = [0, 1]
+    world.at(2, world.kill, 1 - holder, 3)
+    when(
+        world,
+        lambda: len(world.of(Regrouped)) == 2,
+        lambda: pause(world, world.ranks[holder], 1000),
+    )
+
+
 def given_up(world):
     return [entry.given_up for entry in world.cluster.entries if entry.given_up]
 
@@ -62,6 +79,9 @@ def stashed(world):
 def test_a_replacement_that_holds_nothing_waits_for_the_silent_holder(seconds):
     world = unsaved()
     world.pods = [0, 1]
+    if seconds > LONGEST_WAIT_S:  # Only one that has nothing to begin from waits so long.
+        world.first_weights = lambda rank: 7 + rank
+        cut_off(world, STORE, 0, 6)
     world.at(2, world.kill, 1, 3)
     when(
         world, lambda: len(world.of(Regrouped)) == 2, lambda: pause(world, world.ranks[0], seconds)
@@ -69,39 +89,41 @@ def test_a_replacement_that_holds_nothing_waits_for_the_silent_holder(seconds):
     assert_no_step_again(world)
 
 
-def test_it_goes_back_after_a_bounded_wait_and_says_so(caplog):
+@pytest.mark.parametrize("holder", [0, 1])
+def test_it_goes_back_after_a_bounded_wait_and_says_so(caplog, holder):
     world = unsaved()
-    world.pods = [0, 1]
-    world.at(2, world.kill, 0, 3)  # No other replacement has the weights with which the job began.
-    when(world, lambda: len(world.of(Regrouped)) == 2, lambda: pause(world, world.ranks[1], 1000))
+    replace_one_and_silence(world, holder)
     world.run(deadline=LONGEST_WAIT_S + 30)
     assert world.of(Regrouped)[2].at > LONGEST_WAIT_S and entered(world)[-1] == 0
-    held = world.workers[1].model.applied[1]
+    assert world.ranks[1 - holder].model.has_stepped
+    held = world.workers[holder].model.applied[1]
     assert given_up(world) == [GivenUp(held, "silent")]
     assert f"steps 1 to {held} are given up: no worker that held them came back" in caplog.text
 
 
 def test_one_that_lacks_the_first_weights_fails_after_a_bounded_wait_and_names_rank_0():
     world = unsaved()
-    world.pods, world.first_weights = [0, 1], lambda rank: 7 + rank
-    world.at(2, world.kill, 1, 3)
-    when(world, lambda: len(world.of(Regrouped)) == 2, lambda: pause(world, world.ranks[0], 1000))
+    world.first_weights = lambda rank: 7 + rank
+    replace_one_and_silence(world, 0)
+    cut_off(world, STORE, 0, 6)
     world.run(deadline=LONGEST_WAIT_S + PATIENCE_S + 10)
     assert world.ranks[1].ended_at > LONGEST_WAIT_S and not world.ranks[1].model.has_stepped
     assert "ranks [0] have been out of reach" in str(world.ranks[1].error)
     assert given_up(world) == [GivenUp(world.workers[0].model.applied[1], "silent")]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="only workers that have begun the job keep its first weights"
-)
-def test_it_would_rather_begin_again_from_rank_0s_weights():
+NOWHERE = pytest.mark.xfail(strict=True, reason="rank 0's weights have reached no other machine")
+
+
+@pytest.mark.parametrize("store_away_s", [0, pytest.param(6, marks=NOWHERE)])
+def test_it_would_rather_begin_again_from_rank_0s_weights(store_away_s):
     world = unsaved()
-    world.pods, world.first_weights = [0, 1], lambda rank: 7 + rank
-    world.at(2, world.kill, 1, 3)
-    when(world, lambda: len(world.of(Regrouped)) == 2, lambda: pause(world, world.ranks[0], 1000))
+    world.first_weights = lambda rank: 7 + rank
+    replace_one_and_silence(world, 0)
+    cut_off(world, STORE, 0, store_away_s + 0.1)
     world.run(deadline=LONGEST_WAIT_S + 30)
     assert world.ranks[1].model.has_stepped
+    assert {it.digest for it in world.of(GenerationEntered) if not it.after_step} == {7}
 
 
 def test_a_job_whose_workers_all_died_waits_for_none_and_names_its_steps():

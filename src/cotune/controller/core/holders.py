@@ -10,18 +10,20 @@ from cotune.core.messages import GenerationRequest, Report
 LONGEST_WAIT_S = 120.0
 # A lead that gives way to another, which has no rank for it, leads again within this.
 _TURNED_AWAY_S = 4.0
+# After a holder was last seen, for it to go and for a new process to find what it has stashed.
+_FINDING_STASH_S = 3.0
 
 
 class Holders:
     """None of this is saved: leads repeat it. A word stands for `lasts_s` unless they do."""
 
-    __slots__ = ("_asked_at", "_claims", "_deserted", "_lasts_s", "_sighted_until")
+    __slots__ = ("_asked_at", "_claims", "_deserted", "_lasts_s", "_sighted_at")
 
     def __init__(self, lasts_s: float) -> None:
         self._lasts_s = lasts_s
         # By generation: the latest step that a lead says it can save, and until when that stands.
         self._claims: dict[int, tuple[int, float]] = {}
-        self._asked_at, self._sighted_until = inf, -inf
+        self._asked_at, self._sighted_at = inf, -inf
         # A request's token, and the generation at whose doors its lead found no later step.
         self._deserted = 0, 0
 
@@ -36,7 +38,7 @@ class Holders:
             if report.deserted:
                 self._deserted = report.request.token, report.deserted
             if report.sighted == generation:
-                self._sighted_until = now + self._lasts_s
+                self._sighted_at = now
 
     def hung_up(self, now: float, last: Report) -> None:
         """Another of its workers may be about to take the lead, and speak for the same step."""
@@ -56,9 +58,12 @@ class Holders:
     def are_gone(self, request: GenerationRequest, generation: int) -> bool:
         return self._deserted == (request.token, generation)
 
+    def have_just_gone(self, now: float) -> bool:
+        return now < self._sighted_at + _FINDING_STASH_S
+
     def may_answer(self, now: float, is_worth_waiting: bool) -> bool:
         """Whether to wait on for one that is not gone. Its door gets the time to be tried."""
         waited_s = self.waited_s(now)
-        if now < self._sighted_until:
+        if now < self._sighted_at + self._lasts_s:
             return waited_s < LONGEST_WAIT_S
         return waited_s < ANSWER_S or is_worth_waiting

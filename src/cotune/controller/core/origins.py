@@ -16,7 +16,8 @@ from cotune.core.entries import GivenUp, LossCause, Manifest, leads_to
 from cotune.core.jobs import StartCause
 from cotune.core.messages import REDONE_STEPS, TOKEN_BITS, GenerationRequest
 
-_TIMED_STEPS = 10
+# The steps of this long may be missing from the ledger.
+_UNSAVED_S = 30.0
 
 
 class Origin(NamedTuple):
@@ -102,18 +103,24 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
         return None
     if job.trains_on(now):
         return front
-    if not (job.live and doors and spec):
+    # The workers of a job that has failed go on to save their last step, or stash it.
+    has_failed = job.outcome == "failed" and not (is_level or origin.lost == "unsound")
+    if not ((job.live or has_failed) and doors and spec):
         return None
     wait_s = 0.0 if goes_back or is_level else _worth_s(job, request, max(front[1] - reach, 0))
-    # A leader that is new may not have heard of the generation's steps.
+    # A leader that is new may not have heard of the generation's last steps.
     saved = job.latest.unacknowledged or job.checkpoint
     is_known = job.generation in (job.trace.position[0], saved and saved.generation)
+    is_unheard = job.holds_share and not job.progress.announced
+    is_known &= not is_unheard
     if job.holders.are_gone(request, job.generation):
+        if job.holders.have_just_gone(now) and wait_s:
+            return front
         if (not wait_s and (goes_back or is_known)) or len(doors) >= spec.workers:
             return None
         wait_s = job.lease.silent_after_s / 2  # For one whose door is not on file to speak up.
     elif not (goes_back or is_known):
-        wait_s = max(wait_s, job.lease.awaited_s)
+        wait_s = max(min(wait_s + _UNSAVED_S * is_unheard, LONGEST_WAIT_S), job.lease.awaited_s)
     return front if job.holders.may_answer(now, job.lease.silence(now) < wait_s) else None
 
 
@@ -163,8 +170,7 @@ def _worth_s(job: Job, request: GenerationRequest, steps: int) -> float:
     """A new launch waits no longer than doing the steps again takes: their holders may be dead."""
     if _is_same_launch(job, request):
         return LONGEST_WAIT_S
-    recent = [span.seconds for span in job.trace.last_steps(_TIMED_STEPS)]
-    redo_s = steps * sum(recent) / max(len(recent), 1)
+    redo_s = job.trace.seconds_of_last(steps)
     return min(LONGEST_WAIT_S, max(redo_s, job.lease.awaited_s * bool(steps)))
 
 

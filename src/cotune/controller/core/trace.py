@@ -126,6 +126,13 @@ class Trace(Struct):
     def last_steps(self, count: int = RECENT_STEPS) -> list[Span]:
         return list(map(_unpack, self.recent[-count:]))
 
+    def seconds_of_last(self, steps: int) -> float:
+        seconds = 0.0
+        for span in reversed(self.spans() if steps > RECENT_STEPS else self.last_steps(steps)):
+            taken = min(steps, span.steps)
+            seconds, steps = seconds + span.seconds * taken / span.steps, steps - taken
+        return seconds
+
     def spans(self) -> list[Span]:
         """All of them, oldest first."""
         filling = [copy(self.filling)] if self.filling else []

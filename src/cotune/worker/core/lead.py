@@ -316,6 +316,9 @@ class Lead:
         """The generation has begun from a step without a finite loss."""
         self._snapshots.in_doubt = True
 
+    def save_soon(self) -> None:
+        self._snapshots.skip_wait()
+
     def hurry(self) -> None:
         """No step will follow the snapshot, so none can vouch for it."""
         self._hurried = True

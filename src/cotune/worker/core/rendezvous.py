@@ -12,7 +12,7 @@ from cotune.worker.core.digests import latecomers
 from cotune.worker.core.handover import Inventory, heirs, near, sources
 from cotune.worker.core.lead_work import Begin
 from cotune.worker.core.round_health import NON_FINITE_LIMIT
-from cotune.worker.core.round_messages import Held, Present, Source, Start
+from cotune.worker.core.round_messages import Beginning, Held, Present, Source, Start
 
 UNKNOWN_POD = -1
 
@@ -50,9 +50,9 @@ class Rendezvous:
         # The generation is only to save the state.
         self.saving = is_asked_to_save and not tries_first
         # A transfer may outlast a signal's grace. So a save waits for one only for a while, and
-        # only if the rank has a part of its own to add.
-        behind = inventory.behind if self.saving else set()
-        adding = {rank for rank in behind if answers[rank].live or inventory.has_rank_state}
+        # only if the rank has a part of its own to add. None can be made without a rank's `state`.
+        behind = inventory.behind if self.saving and not inventory.has_rank_state else set()
+        adding = {rank for rank in behind if answers[rank].live}
         self.awaited = {rank for rank in behind if rank == lead or (has_time and rank in adding)}
         if left_out := behind - self.awaited:
             answers = {rank: its for rank, its in answers.items() if rank not in left_out}
@@ -66,7 +66,7 @@ class Rendezvous:
         # One that has never come is counted in the pods of those that do its work.
         stand_ins = cycle(answers[rank].pod for rank in sorted(answers))
         self.pods = tuple(next(stand_ins) if pod == UNKNOWN_POD else pod for pod in known)
-        self._old_pods = set(pods)
+        self._old_pods, self.beginning = set(pods), beginning_of(answers)
         self.absent = tuple(rank for rank in range(len(pods)) if rank not in answers)
         # With the absent ranks, so that the tuner sees the same job through a fault. An extra one
         # may never return, so it counts among the regular ones, and keeps no other link booked.
@@ -137,7 +137,9 @@ class Rendezvous:
         """The rank whose weights, buffers and order all begin with; None if none has the job's."""
         if begin.carried or begin.checkpoint:
             return self.participants[0]
-        return start_holder(self.answers, by_pod=bool(self._inventory.slices))
+        holder = start_holder(self.answers, by_pod := bool(self._inventory.slices))
+        # The lead's script may have made the very same, which it finds out as it opens.
+        return self.participants[0] if holder is None and self.beginning and not by_pod else holder
 
     def redone(self, begin: Begin) -> int:
         """The micro-batches of the first step, if it was aborted after some pod's update."""
@@ -208,6 +210,7 @@ class Rendezvous:
                 moment=moment,
                 has_latecomers=bool(late),
                 is_latecomer=rank in late,
+                beginning=self.beginning,
             )
 
         return {rank: start(rank) for rank in self.participants}
@@ -254,6 +257,11 @@ def start_holder(answers: Mapping[int, Present], by_pod: bool = False) -> int | 
     lacking = {its.pod for its in answers.values() if by_pod and not its.has_start}
     held = (rank for rank, its in answers.items() if its.has_start and its.pod not in lacking)
     return min(held, default=0 if 0 in answers else None)
+
+
+def beginning_of(answers: Mapping[int, Present]) -> Beginning | None:
+    told = {its.last_generation: its.beginning for its in answers.values() if its.beginning}
+    return told[max(told)] if told else None
 
 
 def newest_of(answers: Mapping[int, Present]) -> tuple[int, int]:

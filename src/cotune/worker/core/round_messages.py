@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from typing import Literal
+from zlib import crc32
 
 from msgspec import Struct, field
 
@@ -382,6 +383,19 @@ class Uploading(Struct, frozen=True, array_like=True):
     pod_shards: int = 0
 
 
+class Beginning(Struct, frozen=True, array_like=True):
+    """Of the weights, buffers and order with which a job began."""
+
+    digest: int
+    offer: int
+    # A replacement's script may not make the same. Only weights are compared between ranks.
+    may_differ: bool = False
+
+    @classmethod
+    def of(cls, digest: int, offer: bytes | None, was_shared: bool) -> "Beginning":
+        return cls(digest, crc32(offer or b""), was_shared or bool(offer))
+
+
 class Present(Message, frozen=True):
     """Answers a roll call: this rank is in no generation, and is ready for the next."""
 
@@ -426,6 +440,10 @@ class Present(Message, frozen=True):
     first_step: Position = (0, 0)
     # Of the earlier launch that left `stashed`, if that is known.
     stashed_workers: int = 0
+    # Those of the heirs, told as `last_pods` are.
+    last_doors: dict[int, Address] = {}
+    # As in `Holdings`.
+    beginning: Beginning | None = None
 
 
 class Given(Message, frozen=True):
@@ -612,6 +630,7 @@ class Start(Message, frozen=True):
     is_latecomer: bool = False
     # The earliest in the stashes that it begins from, or 0.
     moment: int = 0
+    beginning: Beginning | None = None
 
     @property
     def progress(self) -> Position:

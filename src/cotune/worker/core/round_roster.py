@@ -32,6 +32,8 @@ from cotune.worker.core.round_messages import (
 LOST_AFTER_S = 1.0
 # A firewall's reset shows this much sooner than a silent cut, and must get no shorter a wait.
 RESET_SOONER_S = 3.0
+# After a reset, unless the worker is seen to be dead. It may take a moment to call again.
+RESET_AWAITED_S = LOST_AFTER_S + RESET_SOONER_S + 0.5
 # For workers to find a lead that has only just begun to lead. If the one before hung up, they have
 # all noticed at once, and get half as long. Either way it goes on while more of them keep coming.
 FINDING_S = 3.0
@@ -39,6 +41,8 @@ FINDING_S = 3.0
 MINORITY_WAITS_S = 10.0
 # Those that never got the state give a lost rank this long to come back, as it may have stashed it.
 RESTART_S = 120.0
+# After a wait for a part, for a survey to show whether another lead would reach it.
+_SURVEY_S = 6.0
 TOO_LATE = Stop("the job has already finished")
 
 # (rank, message). Mail for a rank that is not connected may be dropped: see `Roster.hello`.
@@ -64,8 +68,9 @@ class Roster:
         restart_s: float = RESTART_S,
         extras: int = 0,
         save_waits_s: float = inf,
+        grace_s: float = inf,
     ) -> None:
-        self._save_waits_s = save_waits_s
+        self._save_waits_s, self._grace_s = save_waits_s, grace_s
         self._workers, self.least, self.restart_s = workers, least, restart_s
         self._fingerprint, self._regulars = fingerprint, range(workers - extras)
         # The newest step that is known to have committed.
@@ -81,6 +86,8 @@ class Roster:
         self._sought, self._sought_until = set(range(workers)) - set(gone), now + FINDING_S
         # If a firewall may have ended the last lead, no wait for a part counts from before then.
         self._reset_until = -inf
+        # By rank whose channel was reset, until when it is not lost for that.
+        self._spared: dict[int, float] = {}
         self._present: dict[int, Present] = {}
         self.recovery = Recovery()
         # By rank of the group, while a generation runs.
@@ -89,10 +96,14 @@ class Roster:
         self._senders = set(range(workers))
         # Those that have, or died. They may only have given this lead up, or have left a stash.
         self.strays: set[int] = set()
+        # Those of them that died too soon to have left one.
+        self.stashless: set[int] = set()
         # By rank that has a new process, since when the last group's is away, if that may yet live.
         self.predecessors: dict[int, float] = {}
         # Until when no group is gathered, unless one of these ranks answers.
         self._awaited: dict[int, float] = {}
+        # The last roll call in which a survey has found no better lead.
+        self.surveyed_in: int | None = None
         self._ration = Ration(1.0)
         # By rank that is about to be ended, since when it waits for the job's state to be saved.
         self._leaving: dict[int, float] = {}
@@ -254,8 +265,12 @@ class Roster:
         self._sought.discard(rank)
         if is_dead:
             self._note_hang_up(rank)
+            self._spared.pop(rank, None)
         if rank in self._lost_at:
             self._lost_at[rank] = min(self._lost_at[rank], now)
+
+    def note_reset(self, at: float, rank: int) -> None:
+        self._spared[rank] = at + RESET_AWAITED_S
 
     def take_back(self, now: float, needed: set[int]) -> bool:
         """Ends the probation of those that are in touch, and says whether any was on one."""
@@ -291,9 +306,11 @@ class Roster:
         return is_so
 
     def _is_waiting(self, now: float) -> bool:
-        is_due = any(now < until for until in self._awaited.values())
+        spare_s = _SURVEY_S * (self.least < self._workers and self.surveyed_in != self.call)
+        is_due = any(now < until + spare_s for until in self._awaited.values())
         if self._awaited and self._leaving:  # Without them, the step can only be stashed.
-            is_due = self.save_can_wait(now)
+            may_help = self._awaited.keys() - self.stashless
+            is_due = self.leaving_for(now) < (self._grace_s if may_help else self._save_waits_s)
         if not is_due:
             return False
         away = (self.unheard | self.strays) - {*self._present}
@@ -360,6 +377,7 @@ class Roster:
             del self.predecessors[rank]
         self._senders |= {rank} if stays else set()
         self._lost_at.pop(rank, None)
+        self._spared.pop(rank, None)
         self._present.pop(rank, None)
         self._leaving.pop(rank, None)
         self._blamed.discard(rank)
@@ -368,7 +386,6 @@ class Roster:
             self._processes[rank] = hello.process
             self._displaced.setdefault(rank, set()).add(before)
             self._apart.pop(rank, None)
-            self.strays.discard(rank)
             self.probation.forget(rank)
         if not self._starts:
             return [(rank, self._call)]
@@ -393,6 +410,8 @@ class Roster:
         self._present[rank] = present
         if present.stashed:
             self.stop_waiting()
+        elif rank in self._displaced:  # A new process has found none.
+            self.strays.discard(rank)
         # A dead process's hello may arrive late, but only a live one answers.
         self._retired |= self._displaced.pop(rank, set()) - {self._processes[rank]}
         if present.last_generation and self.cause == "first":
@@ -451,7 +470,7 @@ class Roster:
         self._starts, self._senders, self.recovery = starts, set(starts), Recovery()
         self._awaited, self._blamed, self._sought = {}, self._blamed - starts.keys(), set()
         self.isolations += self._was_isolated
-        self.strays, self._silenced, self.predecessors = set(), set(), {}
+        self.strays, self.stashless, self._silenced, self.predecessors = set(), set(), set(), {}
         self._apart = {rank: until for rank, until in self._apart.items() if rank not in starts}
         return [*(self.share(self._ration) if self._ration.share < 1 else ()), *starts.items()]
 
@@ -494,7 +513,8 @@ class Roster:
 
     def lost(self, now: float) -> set[int]:
         sought = self._sought if now < self._sought_until else ()
-        return {rank for rank, at in self._lost_at.items() if at <= now and rank not in sought}
+        lost = {rank for rank, at in self._lost_at.items() if at <= now and rank not in sought}
+        return lost - {rank for rank, until in self._spared.items() if now < until}
 
     def suffice(self, now: float, participants: Collection[int]) -> bool:
         if (is_quorum := self.is_quorum(participants)) or not self.is_asked_to_save:

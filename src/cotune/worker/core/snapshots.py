@@ -83,6 +83,10 @@ class Snapshots:
         if step == self._restored_step and not self.is_under_way:
             self._began_at = self._taken_at = now
 
+    def skip_wait(self) -> None:
+        if not self.is_under_way:
+            self._wait = 0.0
+
     def due(self, now: float, step: int, every: float) -> bool:
         """If so, it counts as uploading."""
         step_s = (now - self._began_at) / max(step - self._restored_step, 1)

@@ -85,6 +85,18 @@ class Survey:
         return cuts
 
 
+def group_with_all_pods(
+    weights: Mapping[int, int], cuts: Cuts, pods: Iterable[Collection[int]]
+) -> set[int] | None:
+    """As `largest_group`, but with some rank of each of these, if one is found."""
+    weights, heavy = dict(weights), sum(weights.values())
+    for ranks in (pods := list(pods)):
+        if there := [rank for rank in ranks if rank in weights]:
+            weights[min(there, key=lambda rank: len(cuts.get(rank, ())))] += heavy
+    group = largest_group(weights, cuts)
+    return None if any(map(group.isdisjoint, pods)) else group
+
+
 def largest_group(weights: Mapping[int, int], cuts: Cuts) -> set[int]:
     """The heaviest set of the ranks in `weights` that has no cut inside it."""
     # Ranks that are cut from the same others go or stay together, so a pod is mostly one choice.

@@ -123,6 +123,7 @@ class Convener:
         if self._roster.launch.state == "standing by":
             self.rendezvous = None
             return self._shutdown.give_way() if self._roster.leaving else None
+        self._shutdown.save_for_the_absent()
         live = (its.live.position[1] for its in self._roster.answers.values() if its.live)
         newest = max(live, default=0)
         if is_saved := 0 < newest <= self._lead.saved_step:  # Going back then costs nothing.
@@ -137,7 +138,7 @@ class Convener:
         if not (held := self._take_stock(answers)):
             return
         lost = [self._ranks_of(pod) for pod in held.lost_pods]
-        if self._roster.take_back(now, {rank for ranks in lost for rank in ranks}):
+        if self._roster.take_back(now, held.without_state.union(*lost)):
             return self.request()
         if not is_saved and self._seeks_parts(answers, held):
             return

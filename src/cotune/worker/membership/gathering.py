@@ -72,6 +72,9 @@ class Gathering:
         self._doors: dict[int, Address] = {}
         # Of the last group, as far as a new lead knows them.
         self.earlier_doors: dict[int, Address] = {}
+        self._doors_of, self._sent_on = 0, set[int]()
+        # Ranks with a new process, whose earlier one has had no door that this lead knows of.
+        self._doorless: set[int] = set()
         # By rank that another process wants, since when its holder has said nothing.
         self._silent_since: dict[int, float] = {}
         self._naps = Naps(self._clock())
@@ -88,6 +91,8 @@ class Gathering:
     def probe(self, doubt: Doubt) -> None:
         """Call at each tick of a pulse. Hangs up on silent ranks, if it could do without them."""
         self._naps.count(self._clock())
+        while self._doorless and self._clock() >= self._takes_spares_at:
+            self._roster.predecessors.pop(self._doorless.pop(), None)
         before, self._doubt, self._was_short = self._doubt, doubt, None
         if not (doubt or before):
             return
@@ -128,9 +133,14 @@ class Gathering:
             self._leave(rank)
 
     def send_newcomers_on(self) -> None:
-        """They look for a lead again."""
-        for rank, its in list(self._roster.answers.items()):
-            if not its.last_generation and rank != self._own_rank:
+        """They look for a lead again. So, once, does each that could bring it the whole state."""
+        answers, is_whole = self._roster.answers, not self._context.has_rank_state
+        newest = max((its.live.progress for its in answers.values() if its.live), default=None)
+        for rank, its in list(answers.items()):
+            can_bring = is_whole and its.live and its.live.progress == newest and not its.live.pods
+            is_of_use = not its.last_generation or (can_bring and rank not in self._sent_on)
+            if is_of_use and rank != self._own_rank:
+                self._sent_on.add(rank)
                 self._drop(rank, "another lead has more use for it", silent=True).close()
 
     async def see_off(self) -> None:
@@ -203,6 +213,8 @@ class Gathering:
             )
             if is_holder and channel.was_closed_by_peer:
                 self._context.holdings.exited.add(rank)
+            elif is_holder:
+                self._roster.note_reset(self._clock(), rank)
         finally:
             if self._channels.get(rank) is channel:
                 self._drop(rank, why)
@@ -211,19 +223,40 @@ class Gathering:
     def _note_new_process(self, hello: Hello) -> None:
         rank = hello.rank
         door = self._doors.pop(rank, self.earlier_doors.pop(rank, None))
-        may_live = (door or hello.is_spare) and not hello.last_generation
+        is_first = rank not in self._processes and rank != self._own_rank
+        may_live = (door or hello.is_spare or is_first) and not hello.last_generation
         since = self._silent_since.pop(rank, self._clock())
-        if may_live and self._roster.note_newcomer(since, rank) and door:
-            has_exited = rank in self._context.holdings.exited
-            self._context.tasks.start(self._look_for_predecessor(rank, door, has_exited))
+        if not (may_live and self._roster.note_newcomer(since, rank)):
+            return
+        if door:
+            self._seek_predecessor(rank, door)
+        elif not hello.is_spare:
+            self._doorless.add(rank)
+
+    def _learn_doors(self, present: Present) -> None:
+        """A lead that is a new process has them from those that were in the last group."""
+        if present.last_doors and self._doors_of < present.last_generation:
+            self._doors_of = present.last_generation
+            self.earlier_doors |= present.last_doors
+            for rank in self._doorless & present.last_doors.keys():
+                self._seek_predecessor(rank, present.last_doors[rank])
+
+    def _seek_predecessor(self, rank: int, door: Address) -> None:
+        self._doorless.discard(rank)
+        has_exited = rank in self._context.holdings.exited
+        self._context.tasks.start(self._look_for_predecessor(rank, door, has_exited))
 
     async def _look_for_predecessor(self, rank: int, door: Address, has_exited: bool) -> None:
         place, predecessors = self._context.placement, self._roster.predecessors
+        # To the new process, as the door last refused. A firewall would have reset that too.
+        channel: Channel | None = None
         while rank in predecessors and not self._closed:
             is_vacant, new = await probe_door(place, door) == "vacant", self._doors.get(rank)
-            if new == door or (is_vacant and (has_exited or self.is_beside(door, rank))):
+            beside = [rank] if channel and channel is self._channels.get(rank) else []
+            if new == door or (is_vacant and (has_exited or self.is_beside(door, *beside))):
                 predecessors.pop(rank, None)
                 return None if self._closed else self._on_change()
+            channel = self._channels.get(rank) if is_vacant else None
             await asyncio.sleep(TICK_S)
 
     def is_beside(self, door: Address, *ranks: int) -> bool:
@@ -279,6 +312,7 @@ class Gathering:
         match message:
             case Present():
                 self._doors[rank] = message.ports.door
+                self._learn_doors(message)
                 self._roster.answer(rank, message)
                 self._on_arrival()
             case Given():

@@ -23,7 +23,7 @@ from cotune.worker.core.heartbeat import TICK_S, Doubt, Senses
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.life import CourseEvent
 from cotune.worker.core.pauses import PauseDetector
-from cotune.worker.core.rendezvous import newest_of
+from cotune.worker.core.rendezvous import Rendezvous, newest_of
 from cotune.worker.core.round import Sequel
 from cotune.worker.core.round_health import NON_FINITE_LIMIT, Health
 from cotune.worker.core.round_messages import (
@@ -90,6 +90,7 @@ class JobLead:
             restart_s=min(RESTART_S, place.patience / 2),
             extras=place.extras,
             save_waits_s=OVERDUE_SHARE * place.grace,
+            grace_s=place.grace,
         )
         self._course, self._launch = self._roster.course, self._roster.launch
         if last and last.participants[0] != place.rank:
@@ -103,6 +104,7 @@ class JobLead:
             context, self._lead, self._roster, self._gathering, self._perform, self._review
         )
         self.fail, self.hurry = self._shutdown.fail, self._roster.hurry
+        self.note_reset = self._roster.note_reset
         self.send_newcomers_on = self._gathering.send_newcomers_on
         self._health = Health(context.spec.default.accumulation)
         self._spine_wait, self._uploads = SpineWait(), Uploads(self._trainer.shards)
@@ -384,6 +386,21 @@ class JobLead:
             self._course.regroup("rejoined", f"ranks {joiners} have joined")
         return bool(joiners)
 
+    def await_rank_0(self) -> None:
+        """This worker was to give the first weights, and has found that its own are others."""
+        self._note_lack_of_start(self._generation + 1)
+        self._end_generation("lost-worker", "its first weights were missing")
+
+    def _note_lack_of_start(self, generation: int) -> None:
+        _log.warning("waiting for rank 0, as no other here has the job's first weights")
+        self._roster.lacked_start, self._convener.rendezvous = generation, None
+
+    def _may_lose_start(self, rendezvous: Rendezvous) -> bool:
+        """Ranks that lack the first weights, and may not make them, would be a quorum."""
+        known, answers = rendezvous.beginning, rendezvous.answers.items()
+        lacking = [*rendezvous.absent, *(rank for rank, its in answers if not its.has_start)]
+        return bool(known and known.may_differ and self._roster.is_quorum({*lacking} - {0}))
+
     def _begin(self, begin: ledger_side.Begin) -> None:
         rendezvous, roster = self._convener.rendezvous, self._roster
         if not (rendezvous and self._convener.is_gathered()):  # So this generation stays unused.
@@ -393,9 +410,10 @@ class JobLead:
         if rendezvous.saving and step <= self._lead.saved_step:
             return self._shutdown.release(step, unused=generation)
         if rendezvous.giver(begin) is None:
-            _log.warning("waiting for rank 0, as no other here has the job's first weights")
-            roster.lacked_start, self._convener.rendezvous = generation, None
+            self._note_lack_of_start(generation)
             return self._perform(self._lead.end_generation(self._clock()))
+        if self._may_lose_start(rendezvous) and not (self._lead.saved_step or rendezvous.saving):
+            self._lead.save_soon()
         self._convener.pods, carried = (
             rendezvous.pods,
             rendezvous.carried(begin, self._placement.rank),

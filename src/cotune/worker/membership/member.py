@@ -264,6 +264,8 @@ class Member:
             except ChannelClosed:
                 if led_by is not None and channel.was_closed_by_peer:
                     self._holdings.exited.add(led_by)
+                elif led_by is not None:
+                    self._succession.note_reset(led_by)
                 return None
             match order:
                 case Goodbye():
@@ -415,8 +417,10 @@ class Member:
             has_stashed_update=bool(holdings.stash.update),
             opening=holdings.opening,
             has_start=holdings.has_start,
+            beginning=holdings.beginning,
             stashed_workers=holdings.stash.workers,
             last_pods=self._succession.bequeathed_pods,
+            last_doors=start.heirs if start and rank in start.heirs else {},
             is_unfinished=has_doubt or holdings.was_left_out,
             first_step=holdings.first_step or ORIGIN,
         )
@@ -445,6 +449,7 @@ class Member:
                 _log.warning(words, self._placement.rank, first, live.position[1])
             self._hello = replace(self._hello, is_spare=False, standby=None)
             self._holdings.exited.clear()
+            self._holdings.beginning = start.beginning
             self._succession.started(start)
             here = as_seen_from_here(start, self._placement.lead)
             generation.start(here, self._succession.lead, self._uploader, self._saved_parts)

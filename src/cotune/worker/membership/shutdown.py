@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Iterable
+from math import inf
 
 import msgspec
 from msgspec.structs import replace
@@ -60,11 +61,20 @@ class Shutdown:
         self._order: StandBy | None = None
         self._stood_by_after = 0
         self._recorded, self._led_at = asyncio.Event(), self._clock()
-        self._unhindered_at = self._clock()
+        self._unhindered_at, self._saved_for = self._clock(), -inf
 
     @property
     def save_can_wait(self) -> bool:
         return self._roster.save_can_wait(self._clock())
+
+    def save_for_the_absent(self) -> None:
+        """A signalled worker that is set aside cannot ask for its save, and these cannot train."""
+        now, signalled_at = self._clock(), self._holdings.signals_began_at
+        is_owed = max(self._saved_for, now - self._placement.grace) < signalled_at
+        is_stuck = is_owed and not self._roster.is_asked_to_save and not self._has_quorum
+        if is_stuck and self._launch.allows("save"):
+            self._saved_for = signalled_at
+            self._launch.save(now)
 
     def offer_newest(self) -> None:
         """Lets the controller know which step another group must wait for."""
@@ -226,6 +236,12 @@ class Shutdown:
         self._lead.outlive(generation)
         self._launch.outlive()
         self._review()
+
+    @property
+    def _has_quorum(self) -> bool:
+        """With those that may yet be on their way."""
+        lost = self._roster.lost(self._clock())
+        return self._roster.is_quorum({*range(self._placement.workers)} - lost)
 
     @property
     def _could_go_on(self) -> bool:

@@ -67,6 +67,8 @@ class Succession:
         # The door of a lead that has no room for this worker, and until when it keeps away.
         self._apart: tuple[Address | None, float] = None, -math.inf
         self._silent_at = -math.inf
+        # When a channel to a lead was last reset, and that one's rank.
+        self._reset = -math.inf, 0
         # Until when it leaves the lead to others.
         self._abstains = -math.inf
         # How often it has made way for a larger group, and when it may again.
@@ -104,6 +106,9 @@ class Succession:
         if self._inquiry:
             self._inquiry.cancel()
         self.door.known |= {rank: door for rank, door in start.heirs.items() if rank}
+
+    def note_reset(self, lead: int) -> None:
+        self._reset = self._clock(), lead
 
     def note_silence(self) -> None:
         """Of the lead that it follows."""
@@ -174,7 +179,7 @@ class Succession:
 
     def _whereabouts(self) -> Whereabouts:
         rank, door, live = self._placement.rank, self.door.address, self._context.holdings.live
-        holds = live.position if live and not self._exit.is_final else None
+        holds = live.position if live and self._exit.state != "unsound" else None
         own = Whereabouts(rank, door, "waits", holds=holds, home=self._placement.lead)
         own = replace(own, kind=(self._placement.workers, self._fingerprint))
         if self.lead:
@@ -198,6 +203,7 @@ class Succession:
         self.lead = JobLead(self._context, self._fingerprint, self._start, self._senses)
         if self._start and not self._suspects:
             self.lead.hurry()
+            self.lead.note_reset(*self._reset)
         self._context.tasks.start(self._lead_until_outdone(self.lead))
 
     def _makes_way(self, lead: JobLead) -> bool:

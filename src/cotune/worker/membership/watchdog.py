@@ -15,7 +15,8 @@ from cotune.worker.core.round_messages import Hung, Pong, Probed, Start
 from cotune.worker.core.round_roster import Roster
 from cotune.worker.core.standstill import DEAD_LINK_S, Progress, listed
 from cotune.worker.core.stragglers import Outages, lagging
-from cotune.worker.core.survey import Site, Survey, largest_group
+from cotune.worker.core.survey import Site, Survey, group_with_all_pods, largest_group
+from cotune.worker.membership.departure import OVERDUE_SHARE
 from cotune.worker.membership.discovery import probe_door
 from cotune.worker.membership.gathering import Gathering
 
@@ -224,6 +225,9 @@ class Watchdog:
             self._roster.give_up(self._clock(), rank, is_dead)
             if is_dead and self._clock() > self._holdings.may_stash_until:
                 self._roster.strays.discard(rank)
+            stash_at = self._holdings.signals_began_at + OVERDUE_SHARE * self._placement.grace
+            if is_dead and self._clock() < stash_at:
+                self._roster.stashless.add(rank)
             self._review()
 
     def _note_sites(self) -> None:
@@ -269,21 +273,33 @@ class Watchdog:
         cuts = survey.cuts(self._progress.links_down(now - DEAD_LINK_S) if roster.running else ())
         alive, connected, inside = survey.alive, roster.connected, set(roster.participants)
 
+        live, sites = self._holdings.live, self._sites.items()
+        pods = [{r for r, it in sites if it.pod == pod} for pod in (live.pods if live else ())]
+
         def largest(ranks: Iterable[int]) -> set[int]:
-            """Between equals, the one that changes least."""
+            """One that keeps all streaming pods. Between equals, the one that changes least."""
             each = self._placement.workers + 1
-            return largest_group({rank: each + (rank in inside) for rank in sorted(ranks)}, cuts)
+            weights = {rank: each + (rank in inside) for rank in sorted(ranks)}
+            if any(map((group := largest_group(weights, cuts)).isdisjoint, pods)):
+                whole = group_with_all_pods(weights, cuts, pods)
+                return whole if whole and roster.is_quorum(whole) else group
+            return group
+
+        def merit(ranks: set[int]) -> tuple[bool, int]:
+            return roster.is_quorum(ranks) and not any(map(ranks.isdisjoint, pods)), len(ranks)
 
         kept = largest(alive & connected - cuts.get(own, frozenset()))
         best = largest(alive - set(roster.probation.waiting))
-        is_better = own not in best and len(best) > len(kept) and bool(best & connected)
+        is_better = own not in best and merit(best) > merit(kept) and bool(best & connected)
         # One that is away though the lead reaches its machine would not come under another either.
-        is_better &= len(best & (connected | cuts.get(own, frozenset()))) > len(kept)
+        is_better &= merit(best & (connected | cuts.get(own, frozenset()))) > merit(kept)
         self.is_outnumbered = is_better and self._is_enough(best)
+        is_open = self.is_outnumbered or (connected & self._sites.keys()) - survey.ranks
+        roster.surveyed_in = None if is_open else roster.call
         apart = (connected & survey.ranks) - kept
         if not (dropped := apart & inside):
             roster.set_apart(now, apart, kept, self._whole_at)
-        elif (self._is_cut(survey.began) or len(kept) > len(inside)) and self._is_enough(kept):
+        elif (self._is_cut(survey.began) or merit(kept) > merit(inside)) and self._is_enough(kept):
             roster.set_apart(now, apart, kept, self._whole_at)
             why = f"ranks {listed(dropped)} cannot reach all of the others, and are set aside"
             self._end_generation(why)

@@ -15,7 +15,7 @@ from cotune.codecs.streaming import Piece
 from cotune.core.configuration import Configuration, Position, Stamp
 from cotune.worker.core.own_parts import newest_by_rank
 from cotune.worker.core.pod_state import LONGEST_WAIT_S
-from cotune.worker.core.round_messages import Digests, Held, OwnPart
+from cotune.worker.core.round_messages import Beginning, Digests, Held, OwnPart
 from cotune.worker.recovery.room import Room
 from cotune.worker.recovery.stash import Stash
 from cotune.worker.trainer import Applied, Arrivals, Assignment
@@ -48,6 +48,8 @@ class Holdings:
         self.copy: Held | None = None
         # The trainer can go back to the weights with which the job began.
         self.has_start = False
+        # By which one that cannot tells whether its own script has made the same.
+        self.beginning: Beginning | None = None
         # Of the last step that it applied, until a generation has opened since.
         self.digests: Digests | None = None
         self.first_step: Position | None = None
