@@ -1,15 +1,16 @@
 # Retention went by old facts
 
-Ids: operator4/stopped_then_nan, operator4/cancel_adopted, operator4/stale_none. State: fixed.
+Ids: operator4/stopped_then_nan, operator4/cancel_adopted, operator4/stale_none, record4/waiting_job_deleted. State: fixed.
 
-A model found these, testing from outside. In each, `ended_jobs_kept` deleted a job's checkpoints before its turn.
+Models found these, testing from outside. In each, `ended_jobs_kept` deleted a job's checkpoints before its turn.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
 | A stopped job was launched on bad data, skipped four steps and failed | Those rounds counted as unsaved, so it was no longer stopped; but not as training, so it kept its old age | Rounds that made no step leave a job saved |
 | An adopted job was revoked | It had been exempt, and joined the queue at its old age. So did one whose own newest step was adopted | It ends when the operator says so |
 | The store refused listings as a job ended with its first checkpoint | The leader's last look, from before that, said that it had none | A look holds only for the checkpoint that it was of |
+| A lead was killed, and too few were left to train. They waited for a replacement | The job read `failed`, and after ten minutes that end was written | While a lead speaks for waiting workers, the job reads `stalled` or `restarting`. It ends when they leave |
 
 Cost: such jobs are kept longer.
 
-Tests: the last three of tests/controller/test_lives.py, which failed before.
+Tests: the last four of tests/controller/test_lives.py, which failed before.

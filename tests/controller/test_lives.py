@@ -16,6 +16,7 @@ from cotune.controller.core.status import explain
 from cotune.controller.core.work import Adopt, Cancel, Delete, Reserve, Seed
 from cotune.core.entries import Ending
 from cotune.core.errors import InputError
+from cotune.core.messages import Report
 from cotune.storage.checkpoints import Store, StoreError
 from tests.controller.core.world import FAST
 from tests.controller.stored_world import with_store
@@ -811,3 +812,26 @@ async def test_a_look_at_the_store_from_before_a_checkpoint_says_nothing_of_it(m
     world.is_cut_off = False
     await world.rest()
     assert world.holds(saved)
+
+
+@pytest.mark.parametrize("is_cut_off_at_first", [False, True])
+@with_store
+async def test_a_job_whose_workers_wait_for_its_dead_lead_has_not_ended(make, is_cut_off_at_first):
+    world = make(kept=1)
+    saved = await world.checkpoint(job := await world.launch("run"), 10)
+    heirs = Report(job.last_report.witnessed, phase="between", left=1, holds=(1, 13))
+    world.kill(job)
+    for seconds in (5, FORSAKEN_AFTER_S + 1)[: 1 + is_cut_off_at_first]:
+        await wait(world, seconds)
+    for _ in range(3):
+        world.do(world.controller.report(world.now, "run", heirs))
+        await wait(world, FORSAKEN_AFTER_S / 2)
+    await world.train("other")
+    assert world.holds(saved)
+    assert world.status("run").state == "restarting"
+    world.controller.hung_up(world.now, "run", heirs)
+    world.controller.disconnected("run")
+    assert world.status("run").state == "failed"
+    await wait(world, FORSAKEN_AFTER_S + 1)
+    await world.fail_over()
+    assert world.holds(saved), "it was the last to end"

@@ -92,6 +92,10 @@ class Job:
         self._standstill: tuple[Standstill | None, float] = None, now
         # It has reported from the newest generation, and sent every measurement.
         self.in_touch = False
+        # A lead that is connected speaks for workers that wait to go on.
+        self._has_waiters = False
+        # When those gave up, which is its true end.
+        self.abandoned_at = 0.0
         # As in `Report`.
         self.joining = frozenset[int]()
         self.ended_generation = 0
@@ -161,6 +165,11 @@ class Job:
     @property
     def is_stopped(self) -> bool:
         return self.latest.has_exited and self.with_account(self.latest).is_stopped
+
+    @property
+    def only_seems_ended(self) -> bool:
+        """Its lead has died, but others wait for a replacement."""
+        return self._has_waiters and self.ending == EXITED and not self.cancelled
 
     @property
     def holds_share(self) -> bool:
@@ -356,6 +365,8 @@ class Job:
         newest = self.newest
         if newest is None:
             return False
+        is_waiting = report.phase != "finished" and bool(report.holds or report.standstill)
+        self._note_waiters(now, is_waiting)
         self._confirm(now, newest, report.committed)
         self.holders.hear(now, report, newest.generation)
         if report.left == newest.generation:
@@ -434,7 +445,7 @@ class Job:
         self.in_touch = False
 
     def disconnected(self) -> None:
-        self.in_touch, self._standstill = False, (None, -inf)
+        self.in_touch, self._has_waiters, self._standstill = False, False, (None, -inf)
         self._ask(None)
 
     def withdraw(self, last: Report) -> None:
@@ -445,6 +456,7 @@ class Job:
         """The process that sent `last` has exited. Its gateways may send on for `unnoticed_s`."""
         held_s = unnoticed_s if last.phase == "running" else 0.0
         self.holders.hung_up(now, last)
+        self._note_waiters(now, False)
         token = last.request.token if last.request else None
         self.withdraw(last)
         asked_for_it = last.request and token == self.latest.token
@@ -466,7 +478,8 @@ class Job:
             if lapse == "silent" and may_be_sending:
                 self.fell_silent()
             self.lapsed, self.must_save = lapse, True
-        if self.lapsed == "exited" and now - self.progress.heard_at > FORSAKEN_AFTER_S:
+        is_forsaken = now - self.progress.heard_at > FORSAKEN_AFTER_S and not self._has_waiters
+        if self.lapsed == "exited" and is_forsaken:
             self.finishing = self.finishing or EXITED
         # Or leaders that each last less than a lease would keep a second launch waiting for ever.
         silence, is_awaited = self.lease.silence(now), self.request and self.evicting
@@ -629,6 +642,11 @@ class Job:
         if not request:
             self._evicting_since = inf
             self.holders.forget_request()
+
+    def _note_waiters(self, now: float, are_there: bool) -> None:
+        if self.only_seems_ended and not are_there:
+            self.abandoned_at, self.must_save = now, True
+        self._has_waiters = are_there
 
     def _unbook(self, generation: int) -> None:
         """The launch of this generation is no longer silent: it has stopped, or is back."""

@@ -163,6 +163,7 @@ class Retention:
         """Move the oldest ended jobs out of `jobs`, and the oldest of all out of the archive."""
         self.is_due = False
         ended = [job for job in jobs.values() if job.latest.has_ended and not job.is_catching_up]
+        ended = [job for job in ended if not job.only_seems_ended]
         all_ages = {job.name: _End.of(job.latest) for job in ended}
         over = (job for job in ended if not (job.is_stopped or job.latest.end_is_unknown))
         ages = {job.name: all_ages[job.name] for job in over}

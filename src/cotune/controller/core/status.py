@@ -185,7 +185,7 @@ def job_status(job: Job, now: float) -> JobStatus:
     return JobStatus(
         name=job.name,
         state=_state(job, now),
-        failure=(job.ending and job.ending.why) or None,
+        failure=None if job.only_seems_ended else (job.ending and job.ending.why) or None,
         workers=spec.workers if spec else 0,
         pods=tuple(sorted(spec.pod_sizes)) if spec else (),
         mode=spec.mode if spec else None,
@@ -335,11 +335,14 @@ def _state(job: Job, now: float) -> JobState:
         return "forked" if job.latest.checkpoints else "starting"
     if job.is_stopped:
         return "stopped"
+    is_stalled = (standstill := job.standstill(now)) and standstill.is_fault
+    if job.only_seems_ended:
+        return "stalled" if is_stalled else "restarting"
     if outcome := job.outcome:
         return outcome
     if job.in_touch and not job.running:
         return "restarting"
-    if (standstill := job.standstill(now)) and standstill.is_fault:
+    if is_stalled:
         return "stalled"
     silent = now - job.progress.heard_at > job.lease.silent_after_s
     return "running" if job.running and not silent else "out-of-reach"
