@@ -103,6 +103,7 @@ def script(options, habits, folder, epochs=4, stop=None):
         NEVER_FREED.append(torch.distributed.group.WORLD)
     NEVER_FREED.extend((wrapped, accelerator))
     rank = accelerator.process_index
+    NEVER_FREED.insert(0, group := "has a group" in habits and torch.distributed.new_group())
     found = {"first": weights(model), "rows": {}, "gathered": {}, "caught up": False}
     counter = Counter()
     record = Counter() if "unsaved best" in habits else counter
@@ -128,6 +129,8 @@ def script(options, habits, folder, epochs=4, stop=None):
                 optimizer.zero_grad()
             found["rows"].setdefault(epoch, []).extend(rows.tolist())
             gathered = [] if "is quiet" in habits else accelerator.gather_for_metrics(rows).tolist()
+            if group:
+                torch.distributed.all_reduce(torch.ones(1), group=group)
             found["gathered"].setdefault(epoch, []).extend(gathered)
             if accelerator.sync_gradients:
                 if stop == f"torn {counter.steps}":

@@ -71,9 +71,12 @@ def test_a_streaming_job_is_saved_if_a_rank_exits_alone(issue_ticket, tmp_path, 
     assert runs.run(options, ["is quiet"])[0]["caught up"]
 
 
-def test_a_rank_that_exits_alone_does_not_wait_for_one_in_a_collective(tmp_path):
+@pytest.mark.parametrize("habits", [[], ["is quiet", "has a group"]], ids=str)
+def test_a_rank_that_exits_alone_does_not_wait_for_one_in_a_collective(tmp_path, habits):
     launcher = Launcher(tmp_path, "cotune")
-    workers = [launcher.start(rank, script, {}, [], tmp_path, 4, "exit 4 on 1") for rank in (0, 1)]
+    workers = [
+        launcher.start(rank, script, {}, habits, tmp_path, 4, "exit 4 on 1") for rank in (0, 1)
+    ]
     try:
         while workers[0].process.is_alive() and not (tmp_path / "best.safetensors").exists():
             workers[0].process.join(0.05)

@@ -35,6 +35,8 @@ def script(kind, epochs, options, folder=None):
                 rates[accelerator.job.progress.samples] = optimizer.param_groups[0]["lr"]
                 if kind != "by epoch":
                     scheduler.step()
+            elif "by batch" in kind:
+                scheduler.step()
         if folder and accelerator.job.progress.epoch == epochs:
             accelerator.job.export(folder)
         if kind == "by epoch":
@@ -61,4 +63,11 @@ def test_so_do_fewer_if_it_is_stepped_once_an_epoch(tmp_path):
 
 def test_one_that_the_job_cannot_pace_is_refused(tmp_path):
     with pytest.raises(RuntimeError, match="was not prepared"):
-        resized(tmp_path, "registered", 1, 2)
+        resized(tmp_path, "registered by batch", 1, 2)
+
+
+@pytest.mark.parametrize(("first", "second"), [(1, 2), (2, 1)])
+def test_one_that_is_only_registered_keeps_its_course(tmp_path, first, second):
+    old, new = 4 * first, 4 * second
+    course = {end: 0.1 * (1 - (end - new) // old / 64) for end in range(128 + new, 257, new)}
+    assert resized(tmp_path, "registered", first, second) == pytest.approx(course)

@@ -71,6 +71,19 @@ def test_a_metric_that_was_too_large_to_save_gives_no_figure_and_steers_nothing(
     assert resumed == pytest.approx(weights, abs=1e-6)
 
 
+def test_nor_does_it_at_a_validation_that_goes_by_the_first_epochs_figure(tmp_path, monkeypatch):
+    class Late(Ranking):
+        def configure_callbacks(self):
+            return [EarlyStopping("logged", patience=9, check_on_train_epoch_end=False)]
+
+    options = {"check_val_every_n_epoch": 2}
+    weights = fit(pl.Trainer, Late({}), **options)
+    leaving = "on_before_backward", [1], lambda _: options
+    assert fit_twice(tmp_path, monkeypatch, lambda: Late({}), *leaving) == pytest.approx(
+        weights, abs=1e-6
+    )
+
+
 class Counting(Module):
     def __init__(self):
         super().__init__()

@@ -18,6 +18,7 @@ trl = pytest.importorskip("trl")
 WORDS = ["pad", "end", *"abcdefghijklmn"]
 _OPTIONS = {
     "": {},
+    "as a stage": {},
     "that syncs": {"sync_ref_model": True, "ref_model_sync_steps": 1},
     "that iterates": {"num_iterations": 2},
     "that generates ahead": {"steps_per_generation": 3},
@@ -75,7 +76,8 @@ def trained(kind, folder, is_tuned, after_step=int, signals=None):
     if is_tuned:
         make, parts["cotune"] = (
             type("Mine", (Trainer, make), {}),
-            {"pin": (32, 2), "checkpoint_every": 0.01},
+            {"pin": (32, 2), "checkpoint_every": 0.01}
+            | ({"stage": kind} if "stage" in variant else {}),
         )
 
     class Calls(transformers.TrainerCallback):
@@ -119,6 +121,12 @@ def test_it_equals_stock_through_a_kill(issue_ticket, tmp_path, kind):
     for tuned, first_step in killed_and_relaunched(launcher, launched, kind, tmp_path, True):
         assert first_step > 1
         np.testing.assert_allclose(tuned, stock, atol=1e-6)
+
+
+def test_a_stage_refuses_a_reference_model_of_the_weights_before(issue_ticket, tmp_path):
+    (launcher := on_cluster(issue_ticket, tmp_path)).run(launched, "SFT", tmp_path, True)
+    with pytest.raises(RuntimeError, match="reference model holds a copy"):
+        launcher.run(launched, "DPO as a stage", tmp_path, True)
 
 
 @pytest.mark.parametrize("kind", ["RLOO that iterates", "RLOO that generates ahead"])

@@ -35,6 +35,8 @@ class Place:
         self.variables = variables
         self._word: Word = ""
         self._said_at = 0.0
+        # The script has gone on from one that it left early, so it may be counting their batches.
+        self.cuts_epochs = False
 
     @property
     def word(self) -> Word:
@@ -51,14 +53,15 @@ class Place:
         is_owed = progress.epoch and not progress.position and self.word != "closed"
         return progress.epoch - bool(is_owed)
 
-    def state_dict(self) -> dict[str, Word]:
-        return {"word": self.word}
+    def state_dict(self) -> dict[str, Any]:
+        return {"word": self.word, "cuts epochs": self.cuts_epochs}
 
     def load_state_dict(self, saved: Any, /) -> None:
         """Up to 0.5.0, only a job that had spent its budget was saved before that code."""
         goal, progress = self.job.goal, self.job.progress
         has_budget = goal.epochs or goal.max_steps or goal.max_samples
         is_spent = goal.met(progress) or (progress.finished and has_budget)
+        self.cuts_epochs |= bool(saved and saved.get("cuts epochs"))
         self.say(saved["word"] if saved else "" if is_spent else "closed")
 
 

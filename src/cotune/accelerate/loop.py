@@ -10,10 +10,11 @@ import os
 import sys
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
-from functools import partial
+from functools import partial, partialmethod
 from itertools import islice
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 from accelerate.utils import gather_object
 from torch import Tensor, nn
@@ -101,14 +102,16 @@ class _Job(TrainerAdapter):
         rates.by_worker = self._prepared
         return rates
 
-    def refuse_unpaced_schedulers(self) -> None:
-        """The script steps the others once for each update, whatever that now stands for."""
-        self.rates.follow(self.progress)
+    def unpaced_schedulers(self) -> list[Any]:
+        """The script steps these once for each update, which now stands for another batch."""
+        counts = zip(self.rates.follow(self.progress), self.rates.course.moving, strict=False)
+        own = {it: n for n, it in counts if self._batch_ratio != 1 and it not in self._prepared}
         refuse(
-            "another global batch with a scheduler that was not prepared",
-            self._batch_ratio != 1 and set(self.rates.course.moving).difference(self._prepared),
+            "another global batch with a scheduler that was not prepared, and counts micro-batches",
+            any(count > self.progress.own_steps + 1 for count in own.values()),
             "fit its length to the new number of steps, or keep the batch",
         )
+        return [*own]
 
 
 class Loop:
@@ -128,6 +131,8 @@ class Loop:
         self._weight: int | None = None
         self._unstepped: list[Optimizer] = []
         self._deferred: list[Callable[[], None]] = []
+        # Schedulers' steps that wait for the update to show how many are due.
+        self._early: list[Callable[[], None]] = []
         self.variables = Variables()
         self._place = Place(self.variables)
         # The script has used `accumulate`; and this launch began from a checkpoint.
@@ -241,14 +246,21 @@ class Loop:
         changed, self._changed = self._changed, Copies()
         if changed.weights or changed.states.keys() - {"data"}:
             self._changed_in = epoch - 1
+        self._place.cuts_epochs |= job.progress.epoch < epoch
         if step := self._open_step:
             self._drop(job, step)
         if job.progress.epoch < epoch and not job.progress.finished:  # It was left by a `break`.
             if not self._place.word:  # The script has kept its iterator, so there is no copy.
-                self._place.say("closed")
+                self._close(job)
             job.end_epoch()
         if job.progress.finished:
             self.finish()
+
+    def _close(self, job: _Job) -> None:
+        """From now on a checkpoint is from after the code that closed the epoch."""
+        self._place.say("closed")
+        self.variables.note()
+        job.back_up_variables(job.progress.step + bool(self._open_step))
 
     def _drop(self, job: _Job, step: Step[Any]) -> None:
         """Stock would carry its gradient into the next epoch, which no step of a job spans."""
@@ -259,7 +271,7 @@ class Loop:
         self._weight, step.micro_batches = None, 0
         job.buffers.begin()  # The empty round must not undo what the script has since written.
         step.forget()
-        self._place.say("closed")
+        self._close(job)
         job.holding.release()
         step.commit()
 
@@ -331,6 +343,18 @@ class Loop:
                 if not hasattr(inner, "total_steps") or inner._step_count <= inner.total_steps:
                     inner.step(*args, **kwargs)
 
+    def _pace(
+        self, among: list[Any], kind: Any, stock: Any, it: Any, *args: Any, **named: Any
+    ) -> None:
+        step, make_one = self._step, partial(stock, it, *args, **named)
+        if not (step and type(it) is kind and it in among):
+            make_one()
+        elif self._unstepped or not step.committed:
+            self._early.append(partial(self._pace, among, kind, stock, it, *args, **named))
+        else:
+            for _ in range(step.schedule_steps):
+                make_one()
+
     def end_update(self) -> None:
         if self._unstepped:
             self._unstepped = []
@@ -342,6 +366,8 @@ class Loop:
         self._update.close()
         if self._step and self._step.committed and self._step.result.outcome == "aborted":
             self._accelerator.sync_gradients = False  # So that the script does not count it.
+        if not self._open_step:
+            self._deferred, self._early = self._deferred + self._early, []
         while self._deferred:
             self._deferred.pop(0)()
 
@@ -418,7 +444,10 @@ class Loop:
         with ExitStack() as joined:
             joined.enter_context(job.running())
             job.join()
-            job.refuse_unpaced_schedulers()
+            unpaced = job.unpaced_schedulers()
+            for kind in set[Any](map(type, unpaced)):  # Its own attributes are its state.
+                paced = partialmethod(partial(self._pace, unpaced, kind, kind.step))
+                joined.enter_context(patch.object(kind, "step", paced))
             self._running.enter_context(job.begin_training(hooks_lag=lambda: True))
             self._running.enter_context(joined.pop_all())
         at_exit(self._finish_at_exit)
@@ -481,7 +510,9 @@ class Loop:
     ) -> Iterator[Any]:
         own = self._accelerator.gradient_accumulation_steps
         past.given, past.skipped, past.has_muted_a_save = 0, self._skipped, False
-        for batch in islice(as_stock(), most if self._replays else 0):
+        for batch in islice(
+            as_stock(), most if self._replays or (most and self._place.cuts_epochs) else 0
+        ):
             past.given, past.has_muted_a_save = past.given + 1, False
             past.was_asked = False
             is_last = self.loader.end_of_dataloader

@@ -44,9 +44,8 @@ def _compute(metric: Metric, stock: Callable[[], Any]) -> Any:
 
 @contextmanager
 def unmonitored(trainer: Any) -> Iterator[None]:
-    """Over such an epoch's end, so that no early stop or scheduler takes NaN for a bad epoch."""
-    module, metrics = trainer.lightning_module, trainer._logger_connector._callback_metrics
-    before, schedule = dict(metrics), module.lr_scheduler_step
+    """In here, no early stop or scheduler takes NaN for a bad epoch."""
+    schedule = (module := trainer.lightning_module).lr_scheduler_step
 
     def check(stopping: EarlyStopping, _: object) -> None:
         if not _is_nan(trainer.callback_metrics.get(stopping.monitor)):
@@ -61,10 +60,15 @@ def unmonitored(trainer: Any) -> Iterator[None]:
         for each in trainer.early_stopping_callbacks:
             stack.enter_context(swapped(each, _run_early_stopping_check=partial(check, each)))
         yield
-    for name in [name for name, value in metrics.items() if _is_nan(value)]:
-        del metrics[name]
-        if name in before:  # A validation's checks go by the last that is known.
-            metrics[name] = before[name]
+
+
+@contextmanager
+def passing_over(trainer: Any) -> Iterator[None]:
+    """Such an epoch's end. A validation's checks then go by the last figure, if there was one."""
+    before = dict(metrics := trainer._logger_connector._callback_metrics)
+    with unmonitored(trainer):
+        yield
+    metrics |= {name: value for name, value in before.items() if _is_nan(metrics.get(name))}
 
 
 def _is_nan(value: object) -> bool:

@@ -16,7 +16,12 @@ from torch import Tensor
 from torchmetrics import Metric
 
 from cotune.core.errors import InputError
-from cotune.lightning.incomplete_metrics import is_incomplete, mark_incomplete, unmonitored
+from cotune.lightning.incomplete_metrics import (
+    is_incomplete,
+    mark_incomplete,
+    passing_over,
+    unmonitored,
+)
 from cotune.lightning.rank_sums import COUNT, Sharing, Sums, counts
 from cotune.torch.checkpoint.trees import fingerprint
 from cotune.torch.tools import swapped
@@ -38,6 +43,8 @@ class Tallies:
         self._has_begun = False
         # The open epoch's logged figures lack some rank's sums.
         self._lacks_a_rank = False
+        # The last epoch's figures lacked any.
+        self._had_gap = False
         # The counts of updates at each `back_up` for the last step; and what other ranks hold.
         self._marks: list[dict[str, int]] = []
         self._backups: dict[int, Sums] = {}
@@ -74,9 +81,10 @@ class Tallies:
 
         def end_epoch() -> None:
             has_gap = any(is_incomplete(each._update_count) for each in self._metrics.values())
-            with unmonitored(self._trainer) if has_gap or self._lacks_a_rank else nullcontext():
+            has_gap |= self._lacks_a_rank
+            with passing_over(self._trainer) if has_gap else nullcontext():
                 stock_end()
-            self._lacks_a_rank = False
+            self._lacks_a_rank, self._had_gap = False, has_gap
 
         loop = self._trainer.fit_loop
         stock_end, ending = loop.on_advance_end, swapped(loop, on_advance_end=end_epoch)
@@ -123,7 +131,8 @@ class Tallies:
         if not self._noted:
             self.back_up()
         before, self._noted = self._noted, self._noted or self._now()
-        yield
+        with unmonitored(self._trainer) if self._had_gap else nullcontext():
+            yield
         self._noted = before
 
     def take_back(self) -> None:
@@ -131,6 +140,7 @@ class Tallies:
         if not (noted := self._noted):
             return
         self._noted, self._marks = None, noted.get("marks", [])
+        self._had_gap = noted.get("had a gap", False)
         self._results.reset()
         if noted["logged"]:  # Or it would take the next batch for the first, and clear them.
             self._trainer._logger_connector._first_loop_iter = True
@@ -177,7 +187,11 @@ class Tallies:
                 logged[key] = [options, syncs, _sums(item) if item.is_tensor else None]
         metrics = {n: _sums(it) for n, it in self._metrics.items() if is_whole or it._update_count}
         sums = {"logged": logged, "metrics": metrics, "lacks a rank": self._lacks_a_rank}
-        return sums | {"epoch": self._trainer.fit_loop.open_epoch, "marks": self._marks}
+        return sums | {
+            "epoch": self._trainer.fit_loop.open_epoch,
+            "marks": self._marks,
+            "had a gap": self._had_gap,
+        }
 
     def _restore(self, key: str, options: Any, syncs: list[bool], sums: Any) -> None:
         if key not in self._results:

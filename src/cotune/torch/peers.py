@@ -22,6 +22,7 @@ from typing import Any
 import torch.distributed as dist
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from torch.distributed.distributed_c10d import _world
 
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import derive_key
@@ -224,9 +225,9 @@ def _connect(host: str, secret: bytes) -> tuple[list[socket.socket], _Seal]:
 
 
 def _collectives() -> int:
-    """Those that this rank has begun in the default group."""
-    group: Any = dist.group.WORLD
-    return int(group._get_sequence_number_for_group()) if group else 0
+    """Those that this rank has begun in groups of all ranks."""
+    groups: list[Any] = [it for it in _world.pg_map if it.size() == dist.get_world_size()]
+    return sum(int(it._get_sequence_number_for_group()) for it in groups)
 
 
 @contextmanager

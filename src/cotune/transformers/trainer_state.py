@@ -84,6 +84,12 @@ class SavedTrainerState:
         )
         self._waits = [(it, it.early_stopping_patience_counter) for it in stoppers]
 
+    def callbacks_states(self) -> dict[str, object]:
+        """What may have copied the weights before a new stage has loaded its own."""
+        reference = getattr(self._trainer, "ref_model", None)
+        is_shared = getattr(self._trainer.args, "sync_ref_model", False)
+        return {} if reference is None or is_shared else {"reference model": reference.state_dict()}
+
     def overlook_eval_on_start(self) -> None:
         """An unbroken run has no evaluation here, so it stands in for none, and ends no run."""
         control = self._trainer.control
