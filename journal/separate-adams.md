@@ -73,6 +73,6 @@ Figures are percent above exact training, with the pods emulated, at one or two 
 | a match that follows sooner | 11, 24 | 0.7, 3.1 |
 | a match for each tensor, by rescaling its second moment from 64 sampled values | 3.5, 8.8 | 1.6, 6.6 |
 
-- **No premise shows it.** Four models of the corpus have a matrix at 0.82 to 0.84 too, and are hardly harmed.
+- **That share alone does not show it.** Four models of the corpus have a matrix at 0.82 to 0.84 too, and are hardly harmed. [Rehearsals](rehearsals.md) weigh it by how steeply the loss falls.
 - **A match for each value** cured it in a bare loop on four pods, at -0.4. It adds a share of the momentum's square to the second moment, so it needs no sample. But it serves only Adam's kind, and would take a swinging gradient for noise. It [left 2 to 4%](bugs/streaming-harmed-rare-classes.md) on rare classes, and was not built.
 - **A longer memory** lessens the drift from skewed noise. It was 1.68 times DDP's with a memory of 50 steps, 1.41 with 100 and 1.21 with 200. That changes the owner's optimizer fourfold, and still leaves a bias.

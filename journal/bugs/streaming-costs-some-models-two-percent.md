@@ -1,6 +1,6 @@
 # Streaming costs some models two percent, and each restart a little more
 
-Ids: K3, K4, K17. State: the restarts are fixed; the harm of few bits stays.
+Ids: K3, K4, K17. State: fixed. A job with a tolerance now [sums while its loss falls steeply](../rehearsals.md), as `student`'s always does.
 
 The models that measured streaming found it. `resnet` ended 1.8 ± 0.4% above exact training on two pods, `ctc-speech` 3.2% on four, and each restart added about 0.25%.
 
@@ -31,4 +31,4 @@ Its match rises through the run while Adam still remembers its first gradients. 
 | blocks while noise is under a quarter of the gradient; and with half of those on time | 2.2; 1.9 |
 | blocks throughout, for twice the bytes | 1.6 |
 
-Tests: `test_a_stiff_model_ends_as_near_to_exact_training_as_in_0_5`, which is expected to fail; `test_a_restart_keeps_what_every_pods_momentum_holds` and the one after it.
+Tests: `test_a_stiff_model_ends_as_near_to_exact_training_as_in_0_5`; `test_a_restart_keeps_what_every_pods_momentum_holds` and the one after it.

@@ -1,6 +1,6 @@
 # Streaming harmed classifiers whose classes a pod seldom sees
 
-Ids: u-numerics/1, K6. State: such jobs stop streaming. Their first steps still cost up to 7%.
+Ids: u-numerics/1, K6. State: fixed by [rehearsals](../rehearsals.md), so such jobs no longer begin to stream. What follows is the first fix, which still watches a job that streams.
 
 A model found it, testing from outside with `tolerance=0.02`. With 1,000 equally common classes, AdamW and a batch of 128, a job ended 7% above DDP on two pods and 17% on four. We then found a long tail of classes to be far worse.
 

@@ -126,7 +126,7 @@ def bits_of_each_step(kind):
 
     Stream.code, loader = noted, DataLoader(torch.randn(4000, 512), 8, shuffle=True)
     optimizer = getattr(torch.optim, kind)(model.parameters(), 1)
-    job = Job(model, optimizer, loader, max_steps=12, tolerance=0.02)
+    job = Job(model, optimizer, loader, max_steps=12, min_bits=0.35)
     for step in job.steps():
         for batch in step:
             step.backward((model(batch) - batch).square().sum(), count=batch.numel())

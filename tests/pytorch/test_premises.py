@@ -5,7 +5,7 @@ from itertools import count
 import pytest
 import torch
 from torch import nn
-from torch.nn.functional import cross_entropy, normalize
+from torch.nn.functional import cross_entropy
 from torch.nn.utils import clip_grad_norm_
 from torch.utils.data import DataLoader
 
@@ -177,22 +177,6 @@ def test_classes_that_a_pod_seldom_sees_end_streaming(classes, kind):
 
     centres = torch.randn(classes, 16, generator=torch.Generator().manual_seed(0))
     assert doubts_after(32, script) == (Doubt.RARE_ROWS,) * (classes > 100 and kind != "table")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="most classes have come by step 9")
-def test_so_do_those_that_it_sees_in_a_fifth_of_its_steps():
-    def loss_of(model, labels):
-        inputs = normalize(centres[labels] + torch.randn(len(labels), 64))
-        logits = 20 * inputs @ normalize(model.weight).T
-        return cross_entropy(logits, labels, reduction="sum"), len(labels)
-
-    def script(_):
-        model = nn.Linear(64, 1000, bias=False)
-        loader = DataLoader(torch.randint(1000, (20_000,)), 192, shuffle=True)
-        return Script(model, torch.optim.Adam(model.parameters()), loader, loss_of)
-
-    centres = torch.randn(1000, 64, generator=torch.Generator().manual_seed(0))
-    assert doubts_after(32, script) == (Doubt.RARE_ROWS,)
 
 
 @pytest.mark.parametrize("setting", [STREAMED, Setting(16, 1)], ids=str)

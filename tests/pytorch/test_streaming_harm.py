@@ -1,8 +1,7 @@
-"""The harm that `tolerance=0.02` still does, in real training on two emulated pods."""
+"""`tolerance=0.02` holds for recipes that streaming would harm. The two pods are emulated."""
 
 import math
 
-import pytest
 import torch
 from torch import nn
 from torch.nn.functional import binary_cross_entropy_with_logits, cross_entropy
@@ -17,8 +16,16 @@ from tests.pytorch.emulating import SUMMED, Script, emulated, trained
 TOLERATED, STEPS, ROWS, HELD_OUT = Setting(0.35, 1, landing="split"), 400, 60_000, 8000
 
 
-def is_open(entry):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/{entry}.md")
+def as_tuned(job, steps, setting=TOLERATED):
+    """It streams whenever its lead lets it. A change takes two steps to land."""
+    coming = [SUMMED] * 2
+
+    def obey(_):
+        is_free = job.signals.rehearsed_pods and not job.pods[0].learner.updater.premises.doubts
+        coming.append(setting if is_free else SUMMED)
+        job.setting = coming.pop(0)
+
+    return trained(job, steps, obey)
 
 
 def excess(make_model, loss_of):
@@ -31,16 +38,12 @@ def excess(make_model, loss_of):
         return Script(model, *given, scheduler=LambdaLR(optimizer, rate), tolerance=0.02)
 
     def final_loss(setting):
-        def obey(_):
-            job.setting = SUMMED if job.pods[0].learner.updater.premises.doubts else setting
-
-        job = emulated(script, setting)
-        return loss_of(trained(job, STEPS, obey), torch.arange(HELD_OUT))[0].item()
+        model = as_tuned(emulated(script, SUMMED), STEPS, setting)
+        return loss_of(model, torch.arange(HELD_OUT))[0].item()
 
     return final_loss(TOLERATED) / final_loss(SUMMED) - 1
 
 
-@is_open("bugs/streaming-harmed-rare-classes")
 def test_the_steps_that_show_a_long_tail_of_classes_do_no_harm():
     def loss_of(model, rows):
         return cross_entropy(model(inputs[rows]), labels[rows], reduction="sum"), len(rows)
@@ -55,7 +58,6 @@ def test_the_steps_that_show_a_long_tail_of_classes_do_no_harm():
     assert excess(model, loss_of) < 0.02
 
 
-@is_open("separate-adams")
 def test_a_noisy_layer_keeps_its_pace_under_a_larger_one_with_no_noise():
     def loss_of(model, rows):
         given = model(inputs[rows]), torch.zeros(len(rows), 300).scatter_(1, tags[rows], 1)
@@ -70,11 +72,10 @@ def test_a_noisy_layer_keeps_its_pace_under_a_larger_one_with_no_noise():
     assert excess(model, loss_of) < 0.02
 
 
-@is_open("bugs/streaming-costs-some-models-two-percent")
 def test_a_stiff_model_ends_as_near_to_exact_training_as_in_0_5():
     def final_loss(setting):
-        job = EmulatedJob(STUDENT, setting, 100, average_weights=False)
+        job = EmulatedJob(STUDENT, SUMMED, 100, max_steps=STUDENT.budget, tolerance=0.02)
         job.spares = True
-        return STUDENT.held_out_loss(trained(job, STUDENT.budget))
+        return STUDENT.held_out_loss(as_tuned(job, STUDENT.budget, setting))
 
     assert final_loss(TOLERATED) < 1.01 * final_loss(SUMMED)

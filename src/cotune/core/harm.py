@@ -22,7 +22,7 @@ IID_ADVICE = (
 # Of a tolerance, what the harm that has been measured may take up.
 _MARGIN = 0.875
 # Streaming has been shown harmless on so many pods, and has been measured on so many.
-_HARMLESS_PODS, _MEASURED_PODS = 4, 8
+_HARMLESS_PODS, MEASURED_PODS = 4, 8
 # The share of extra data that lowers a final loss by a share of itself.
 _DATA_PER_LOSS = 5.0
 # Lion was harmed this many times more than any of PyTorch's own optimizers.
@@ -38,6 +38,7 @@ class Doubt(StrEnum):
     IDLE_TENSORS = "some of its tensors have a gradient only now and then"
     SWINGING_STATISTICS = "each step upsets its running statistics"
     RARE_ROWS = "much of a gradient comes from classes that a pod seldom sees"
+    REHEARSAL = "a rehearsal shows that streaming could cost more than its tolerance"
 
 
 def streaming_harm(bits: float, pods: float) -> float:
@@ -68,6 +69,11 @@ class Terms(NamedTuple):
         """Had its owner given the usual tolerance, and no more."""
         return self._replace(tolerance=USUAL_TOLERANCE, extra_training=0.0)
 
+    @property
+    def allowance(self) -> float:
+        """The harm that is either tolerated or made up for."""
+        return self.tolerance + self.extra_training / _DATA_PER_LOSS
+
     def shortfall(self, setting: Setting) -> float:
         """The share of extra training that would bring a setting's harm within the tolerance."""
         if not self._cover(setting) or setting.is_cautious_within(self.safe_bound):
@@ -87,7 +93,7 @@ class Terms(NamedTuple):
         if self.is_doubted or not (setting.streams and (self.tolerance or self.extra_training)):
             return False
         are_wide = self.tolerance > USUAL_TOLERANCE or self.extra_training > 0
-        most_pods = _MEASURED_PODS if are_wide else _HARMLESS_PODS
+        most_pods = MEASURED_PODS if are_wide else _HARMLESS_PODS
         # With nothing on time, a stiff model can collapse.
         is_measured = self.pods <= most_pods and setting.parts()[0] > 0
         return is_measured and self.shortfall(setting) <= self.extra_training

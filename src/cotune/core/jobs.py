@@ -100,6 +100,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     averages: bool = False
     # Only its first steps can show whether its script bears any rounding, so it opens as written.
     opens_as_written: bool = False
+    # It cannot make up for harm, so it streams only once its lead says that a rehearsal has passed.
+    rehearses: bool = False
     # To store nodes, which can then cap an upload that has to leave it. Workers of 0.5.0 do not.
     names_its_pod: bool = False
     # Each `Doubt` that it has raised; and all that its owner's options do not overrule.

@@ -61,6 +61,8 @@ class Signals(Struct, frozen=True, array_like=True):
     is_sparse: bool = False
     # For each value: what the bounded coder's payloads really took, or what the lead streamed.
     sent_bits: float | None = None
+    # On how many pods its last rehearsal of streaming passed, or 0. None before this lead's first.
+    rehearsed_pods: int | None = None
 
 
 class Parts(Struct, frozen=True, array_like=True):

@@ -37,6 +37,7 @@ from cotune.torch.update.optimizers import (
     safe_bound,
     step_may_whiten,
 )
+from cotune.torch.update.rehearsal import Rehearsal
 from cotune.torch.update.several import GroupOptions, members
 from cotune.torch.update.updater import Updater
 from cotune.worker.core.outliers import OutlierCheck
@@ -168,6 +169,9 @@ def make_spec(
         learner.updater.premises.heeded = heeded
     if pod or share_memory(gradients.parameters) or have_extremes(gradients.parameters):
         spec = spec.as_one_model()
+    can_stream = spec.may_stream and spec.iid_data and spec.terms.allowance
+    if is_finite and can_stream and learner.updater.premises.minds(Doubt.REHEARSAL):
+        learner.rehearsal = Rehearsal(gradients.shapes, spec.terms.allowance, spec.length)
     has_terms = codes and (options.tolerance or options.extra_training)
     allowed = filter(spec.terms._replace(pods=2).allow, spec.offered)
     would_stream = has_terms and any(each.streams for each in allowed)

@@ -17,7 +17,8 @@ from cotune.codecs.spec import FP32
 from cotune.collective.core.statistics import contributors
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
-from cotune.core.harm import Terms
+from cotune.core.gradients import Floats
+from cotune.core.harm import Doubt, Terms
 from cotune.core.measurements import Signals
 from cotune.torch import script_code
 from cotune.torch.budget import StepBudget
@@ -41,11 +42,12 @@ from cotune.torch.update.caution import (
 from cotune.torch.update.churn import Churn
 from cotune.torch.update.hand_rate import HandRate, refuse_doubt
 from cotune.torch.update.loss_scale import LossScale
+from cotune.torch.update.rehearsal import Rehearsal
 from cotune.torch.update.statistics import Statistics
 from cotune.torch.update.tally import Tally, digits_agree, spread
 from cotune.torch.update.updater import Goal, StepResult, Updater, Updating, smooth_loss
 from cotune.worker.core.outliers import OutlierCheck
-from cotune.worker.core.quotas import share_out
+from cotune.worker.core.quotas import pod_shares, share_out
 from cotune.worker.trainer import Assignment, Blob, Commit, Contribution
 
 NO_BATCH = "the loader gave no batch"
@@ -111,6 +113,7 @@ class Learner(Generic[Batch]):
     could_code: bool = False
     # If it is pinned: the bits that this allows a value, over all of its steps.
     pinned_bits: float | None = None
+    rehearsal: Rehearsal | None = None
     statistics: Statistics = field(init=False)
     _churn: Churn = field(init=False)
     # The next batch is so short that what a coder still owes would swamp its gradient.
@@ -347,6 +350,10 @@ class Learner(Generic[Batch]):
             edits=np.array([self.updater.edits.has_turned], np.float32),
             used=self.gradients.used,
         )
+        if self.rehearsal:
+            place = self._pods[self.rank], sorted(self.pod_shares)
+            sample = self.rehearsal.sample(self.gradients.own, step, *place)
+            tally = msgspec.structs.replace(tally, rehearsal=sample)
         offered = offer.pack() if micro_batches else None
         # A busy rank gives the buffers, but the next epoch's order is still the lead's.
         gives_order = self.leads and not micro_batches and self.batches.is_used_up
@@ -354,9 +361,29 @@ class Learner(Generic[Batch]):
         load = self.resizer.load
         return Contribution(tally.pack(), finite, compute_s, offered, load=load, leads_word=word)
 
+    @property
+    def _pods(self) -> Sequence[int]:
+        return self.assignment.pods or range(self.workers)
+
+    @property
+    def pod_shares(self) -> dict[int, float]:
+        return pod_shares(self.assignment.participants, self.assignment.quotas, self._pods)
+
+    def read(self, commit: Commit, setting: Setting) -> tuple[Tally, Offer]:
+        parameters = len(self.gradients.parameters)
+        return Tally.unpack(commit.tally, setting, parameters), Offer.of(commit)
+
+    def rehearse(self, samples: Floats, count: float, setting: Setting) -> None:
+        """Given all pods' `samples` of the step under way, if it has any."""
+        if self.rehearsal and self.leads and len(samples) and count:
+            progress, streams = self.state.progress, setting.streams
+            given = samples / np.float32(count), self.pod_shares, progress.loss_curve
+            self.rehearsal.observe(progress.step + 1, *given, streams)
+            self.updater.premises.note(Doubt.REHEARSAL, streams and self.rehearsal.passed_on == 0)
+
     def apply(self, commit: Commit, setting: Setting) -> Updating[tuple[StepResult, Signals]]:
         """Moves the model by the sum of all workers' gradients, or skips the step."""
-        tally, offer = Tally.unpack(commit.tally, setting), Offer.of(commit)
+        tally, offer = self.read(commit, setting)
         result = self.skipped_step(setting, commit.non_finite_ranks)
         workers, average = len(self.assignment.participants), self.state.average
         if self.some_have_ended(tally, workers):
@@ -372,6 +399,7 @@ class Learner(Generic[Batch]):
             average.start_over()
         if tally.count > 0 and not commit.non_finite_ranks:
             self.estimate_noise(tally)
+            self.rehearse(tally.rehearsal, tally.count, setting)
             self.updater.lookahead.watch(tally.norm_sketch)
             with self.replica.over_update(), self._churn.over_update(minds_churn):
                 result = yield from self.updater.update(self.state.progress, tally, result)
@@ -455,6 +483,7 @@ class Learner(Generic[Batch]):
             progress.rate_batch = float(self.updater.ramped(progress, setting))
             smooth_loss(progress, result.loss, tally.micro_batches / self.workers)
             note_step(progress, result.loss, result.grad_norm)
+            progress.loss_curve.add(progress.step, result.loss)
             clipped = min(result.grad_norm, self.updater.max_grad_norm or math.inf)
             progress.spikes.observe(result.loss, result.lr, clipped)
             self._look_for_outliers(tally)
@@ -498,6 +527,7 @@ class Learner(Generic[Batch]):
             loss = tally.loss / tally.count if routine else None
             return Signals(loss, own_steps=own_steps, ends_sound=self._ends_sound(result, tally))
         held_out_loss, self.held_out_loss = self.held_out_loss, None
+        place = self.state.progress.own_steps, result.setting.streams
         return Signals(
             loss=result.loss,
             noise_scale=self.state.progress.noise_scale,
@@ -506,6 +536,7 @@ class Learner(Generic[Batch]):
             rate_has_fallen=self.state.progress.rate_has_fallen,
             counts_steps=self.state.progress.counts_steps,
             held_out_loss=held_out_loss,
+            rehearsed_pods=self.rehearsal.verdict(*place) if self.rehearsal else None,
         )
 
     def _ends_sound(self, result: StepResult, tally: Tally) -> bool:

@@ -105,8 +105,8 @@ class Limits:
 
     @property
     def heeded(self) -> frozenset[Doubt]:
-        """Bits that the owner has named are their own risk. A tolerance covers a falling rate."""
-        if self.pin or self.min_bits is not None:
+        """Bits that are named with no tolerance are the owner's risk. One covers a falling rate."""
+        if self.pin or (self.min_bits is not None and not self.tolerance):
             return frozenset({Doubt.EDITS} if self.opens_coder else ())
         return frozenset(Doubt) - (set() if self.gives_no_word else {Doubt.FALLING_RATE})
 

@@ -350,6 +350,7 @@ class Session(Generic[Batch]):
         if self._placement is None and self.workers > 1:
             if not self.launch.disabled and self.rank == 0:
                 warnings.warn("COTUNE_TICKET is not set: training on plain DDP", stacklevel=5)
+            learner.rehearsal = None
             return OnDDP(learner, default, self.model, self.launch, self._pod)
         stack.enter_context(learner.gradients.collected_during_backward())
         if self._placement is None:
@@ -362,7 +363,8 @@ class Session(Generic[Batch]):
         if not may_stream(optimizer):
             self._spec = self._spec.as_one_model()
         may_edit = (self.script_steps or self.is_hosted) and self._limits.gives_no_word
-        self._spec = msgspec.structs.replace(self._spec, opens_as_written=may_edit)
+        caution = {"opens_as_written": may_edit, "rehearses": bool(learner.rehearsal)}
+        self._spec = msgspec.structs.replace(self._spec, **caution)
         saving = self.launch.grace_s, self.boundary, self.holding
         return Tuned(learner, self._placement, self._spec, *saving, self._pod, self.peers)
 

@@ -48,6 +48,8 @@ def why_not(spec: JobSpec, setting: Setting, recent: Sequence[Measurement]) -> s
     if _upsets_count(spec, setting, recent):
         return "its script sets the rate by a count of steps, so the batch must stay"
     if not spec.needs_evidence(setting):
+        if spec.rehearses and setting.streams and not _has_rehearsed(recent[-1]):
+            return "no rehearsal shows that streaming would stay within its tolerance"
         return "its gain is too small, too unsure or too costly to other jobs"
     options = as_typed(options_for(spec, setting))
     return "it is not shown to be harmless" + f"; allow it with {options}" * bool(options)
@@ -103,10 +105,16 @@ def terms_of(spec: JobSpec) -> str:
         terms[0] += f" ({as_typed(to_stream)} would let it stream)"
     if spec.extra_training:
         terms.append(f"extra_training={spec.extra_training:g} to make up for harm")
+    if spec.rehearses and spec.may_stream and not spec.doubts:
+        terms.append("streaming only while its rehearsals pass")
     if spec.target_is_held_out:
         terms.append(f"held_out_target={spec.target_loss:g}")
     terms += [f"sums of floats only, as {doubt}" for doubt in spec.doubts]
     return ", ".join(terms)
+
+
+def _has_rehearsed(step: Measurement) -> bool:
+    return step.setting.streams or bool(step.signals.rehearsed_pods)
 
 
 def _upsets_count(spec: JobSpec, setting: Setting, recent: Sequence[Measurement]) -> bool:

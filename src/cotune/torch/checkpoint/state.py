@@ -15,6 +15,7 @@ from cotune.core.errors import InputError
 from cotune.torch.checkpoint import before_hooks, snapshots
 from cotune.torch.checkpoint.average import Average
 from cotune.torch.checkpoint.compiled import named_like
+from cotune.torch.checkpoint.loss_curve import LossCurve
 from cotune.torch.checkpoint.own_notes import own_notes, with_own_notes
 from cotune.torch.checkpoint.own_state import (
     LATER_PARTS,
@@ -109,6 +110,7 @@ class Progress(msgspec.Struct):
     # Checkpoints hold it under this name.
     spikes: SpikeDetector = msgspec.field(default_factory=SpikeDetector, name="calm")
     gradient_baseline: Baseline = msgspec.field(default_factory=Baseline)
+    loss_curve: LossCurve = msgspec.field(default_factory=LossCurve)
 
     @property
     def own_steps(self) -> int:

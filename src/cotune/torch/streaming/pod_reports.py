@@ -63,6 +63,14 @@ class Extra(NamedTuple):
     distances: dict[int, bytes]
     # Its script has turned the gradient.
     has_edits: bool = False
+    # From `rehearsed`.
+    rehearsal: bytes = b""
+
+
+def rehearsed(tally: Tally, pods: int) -> bytes:
+    """The pod's own sample, cut to 16 bits a value. The other pods' rows are still zero."""
+    own = tally.rehearsal.reshape(pods, -1).sum(axis=0)
+    return bytes((own.view(np.uint32) >> 16).astype(np.uint16))
 
 
 def written_in_pod(tally: Tally, workers: int) -> float:
@@ -121,6 +129,12 @@ class Heard:
         are_alike = len(written) == 1 and _DIFFERING not in written
         # As a rank has used a buffer that DDP would have replaced with the lead's.
         self.is_void = bool(self.tally.micro_batches) and not are_alike
+
+    @property
+    def rehearsal(self) -> Floats:
+        """As in the tally of a sum."""
+        halves = np.frombuffer(b"".join(it.rehearsal for it in self.extras.values()), np.uint16)
+        return (halves.astype(np.uint32) << 16).view(np.float32)
 
     @property
     def norms(self) -> list[float]:

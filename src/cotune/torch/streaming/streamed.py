@@ -109,7 +109,7 @@ class Streamed:
         self, commit: Commit, setting: Setting, sending: Sending
     ) -> Updating[tuple[Contribution, list[Piece]]]:
         learner, gradients = self._learner, self._learner.gradients
-        tally, offer = Tally.unpack(commit.tally, setting), Offer.of(commit)
+        tally, offer = learner.read(commit, setting)
         if not learner.some_have_ended(tally, len(sending.ranks)):  # `land` takes that back.
             learner.check_agreement(tally, offer, len(sending.ranks))
         self._is_alone, self._is_apart = len(sending.ranks) == 1, True
@@ -141,6 +141,7 @@ class Streamed:
         if heard.is_void:
             return self._take_back(result)
         self._judge_clips(heard)
+        learner.rehearse(heard.rehearsal, tally.count, setting)
         learner.updater.premises.note(
             Doubt.EDITS, any(it.has_edits for it in heard.extras.values())
         )
@@ -609,7 +610,8 @@ class Streamed:
     ) -> Contribution:
         # The first offer wins, so a pod that did not step makes none.
         opening = {} if update.applied else offer.next_opening
-        extra = pod_reports.Extra(opening, distances, bool(tally.edits.any()))
+        rehearsed = pod_reports.rehearsed(tally, len(self._learner.pod_shares))
+        extra = pod_reports.Extra(opening, distances, bool(tally.edits.any()), rehearsed)
         packed = pod_reports.pack(self._step + 1, update, tally, self._last_readings, extra)
         is_finite, offered = not math.isinf(update.grad_norm), update.applied
         gain = 1.0 if update.needs_latest else gain_at(self._step + 1)

@@ -106,6 +106,9 @@ class Belief:
 
     def observe(self, step: Measurement) -> None:
         memory, index = self.memory, self.grid.index.get(step.setting)
+        if (pods := step.signals.rehearsed_pods) is not None:
+            self._unseen += pods != memory.rehearsed_pods
+            memory.rehearsed_pods = pods
         if index is None:
             # An operator's pin. It is not ours to choose or to time, but it may be to blame.
             self.family.news += self._observer.observe(step, step.setting.accumulation)
@@ -202,6 +205,8 @@ class Belief:
         enough to show that its final loss would be within the promise."""
         barred = self._other_batch & (self.spec.fixed_batch or self._signals.counts_steps)
         has_fallen = self.memory.trace.is_cooling or self._signals.rate_has_fallen
+        if self.spec.rehearses and self.memory.rehearsed_pods < len(self.spec.pod_sizes):
+            barred = barred | self.grid.streams
         if not self.spec.iid_data:
             barred = barred | self.grid.streams & self.trials.can_hurt
         return np.asarray(barred | self.trials.can_hurt & (self.spec.finite or has_fallen))

@@ -46,6 +46,8 @@ class JobMemory(Struct, array_like=True):
     held_out_gap: Mean = field(default_factory=Mean)
     # Under which all but the failures were measured. Empty in the memory of 0.5.0.
     recipe: str = ""
+    # As in `Signals`.
+    rehearsed_pods: int = 0
 
     def under(self, recipe: str) -> "JobMemory":
         """Another recipe or stage has another loss curve, and its steps take another time."""

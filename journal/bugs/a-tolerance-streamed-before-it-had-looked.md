@@ -1,0 +1,13 @@
+# A job with a tolerance streamed before it had seen that it could
+
+Ids: K6, K4, u-numerics/1, v-numerics/1 and 2. State: fixed for a `tolerance`. A pin, or `min_bits` alone, still has the harm.
+
+Models found these, testing from outside with `tolerance=0.02`. A tagger ended 10 and 23% high on two and four pods. Rare classes cost 7% before a check acted, and 7.7% where it missed them. `student` ended 2.9% high.
+
+Each check looked for one known cause, and only once the job was streaming. `student`'s rise from 1.0% came with [the match's new units](a-switch-changed-the-length-of-adams-steps.md), as far as we can tell: that was argued, and not bisected.
+
+The job now sums until [rehearsals](../rehearsals.md) pass, and goes back if a later one fails. The lead's verdict travels with each step's report, and the tuner keeps it in the job's memory.
+
+Cost: such jobs send 16 bits, packed, for much or all of their run. That page has the counts. A rehearsed step's vote has 4 kB more for each pod, or 2 kB while streaming. Its time was not measured.
+
+Tests: `tests/pytorch/test_rehearsals.py` and `test_streaming_harm.py`.

@@ -1,0 +1,123 @@
+"""A job with a tolerance sums until it has seen that streaming would keep to that."""
+
+from itertools import count
+
+import pytest
+import torch
+from torch import nn
+from torch.nn.functional import cross_entropy, normalize
+from torch.utils.data import DataLoader
+
+from cotune.core.harm import Doubt
+from cotune.torch import Job
+from tests.pytorch.emulating import STREAMED, SUMMED, Script, emulated
+from tests.pytorch.test_default import slow_link  # noqa: F401
+from tests.pytorch.test_premises import run  # noqa: F401
+
+GRADIENTS = {
+    "plain": lambda noise: noise - 1,
+    "partly quiet": lambda noise: noise * torch.tensor([0, 1])[:, None, None] - 0.1,
+    "skewed": lambda noise: noise**4 - 3,
+    "rare": lambda noise: (noise > 2).float() - 0.02,
+    "opposite": lambda noise: noise + 1,
+    "none": torch.zeros_like,
+}
+
+
+def given_gradients(kind_at, loss_at=lambda _: 1.0, pods=2, setting=SUMMED, **options):
+    def script(rank):
+        random, steps = torch.Generator().manual_seed(rank), count(1)
+
+        def loss_of(model, _):
+            noise = torch.randn(2, 64, 64, generator=random)
+            pull = (torch.stack([*model]) * GRADIENTS[kind_at(step := next(steps))](noise)).sum()
+            return pull - pull.detach() + loss_at(step), 1
+
+        model = nn.ParameterList(torch.zeros(64, 64) for _ in range(2))
+        given = torch.optim.Adam(model.parameters()), DataLoader(range(999), shuffle=True), loss_of
+        return Script(model, *given, **{"tolerance": 0.02, **options})
+
+    return emulated(script, setting, pods)
+
+
+def first_pass(job, steps=64):
+    return next((job.steps for _ in range(steps) if job.step() and job.signals.rehearsed_pods), 0)
+
+
+@pytest.mark.parametrize("kind", ["plain", "partly quiet", "skewed", "rare", "none"])
+def test_only_gradients_that_the_pods_optimizers_would_follow_as_one_does_pass(kind):
+    assert first_pass(given_gradients(lambda _: kind)) == 32 * (kind == "plain")
+
+
+@pytest.mark.parametrize(
+    ("kind", "loss_at", "passes"),
+    [
+        ("plain", lambda step: step**-0.5, False),
+        ("plain", lambda step: -(step**0.5), False),
+        ("partly quiet", lambda step: 1 + 0.5**step * 9, True),
+        ("partly quiet", lambda step: 1 + 9 * (1 < step < 6), False),
+    ],
+    ids=["steep", "steep and negative", "levelled", "a hump"],
+)
+def test_a_gap_weighs_as_much_as_the_loss_may_still_fall(kind, loss_at, passes):
+    assert bool(first_pass(given_gradients(lambda _: kind, loss_at))) == passes
+
+
+def test_nor_does_one_that_swings_from_step_to_step():
+    assert not first_pass(given_gradients(lambda step: ["plain", "opposite"][step % 2]))
+
+
+def test_no_job_begins_to_stream_just_before_its_end():
+    assert not first_pass(given_gradients(lambda _: "plain", max_steps=80))
+
+
+def test_a_wider_tolerance_bears_a_wider_gap():
+    assert first_pass(given_gradients(lambda _: "partly quiet", tolerance=0.1)) == 32
+
+
+@pytest.mark.parametrize("word", [{}, {"min_bits": 1}], ids=list)
+@pytest.mark.parametrize("later", ["plain", "rare"])
+def test_the_pods_rehearse_on_while_they_stream(later, word):
+    def kind_at(step):
+        return later if step > 32 else "plain"
+
+    job = given_gradients(kind_at, pods=3, setting=STREAMED, **word)
+    for _ in range(48):
+        job.step()
+    assert job.pods[0].learner.updater.premises.doubts == (Doubt.REHEARSAL,) * (later == "rare")
+
+
+def test_classes_that_a_pod_sees_in_a_fifth_of_its_steps_do_not_pass():
+    def loss_of(model, labels):
+        inputs = normalize(centres[labels] + torch.randn(len(labels), 64))
+        logits = 20 * inputs @ normalize(model.weight).T
+        return cross_entropy(logits, labels, reduction="sum"), len(labels)
+
+    def script(_):
+        model = nn.Linear(64, 1000, bias=False)
+        loader = DataLoader(torch.randint(1000, (20_000,)), 192, shuffle=True)
+        return Script(model, torch.optim.Adam(model.parameters()), loader, loss_of, tolerance=0.02)
+
+    centres = torch.randn(1000, 64, generator=torch.Generator().manual_seed(0))
+    assert not first_pass(emulated(script, SUMMED))
+
+
+def fit_noise(is_rare):
+    torch.manual_seed(0)
+    model = nn.Linear(96, 96)
+    loader = DataLoader(torch.randn(9000, 2, 96), 16, shuffle=True)
+    optimizer, streams = torch.optim.AdamW(model.parameters(), 1e-5), []
+    for step in (job := Job(model, optimizer, loader, max_steps=900, tolerance=0.02)).steps():
+        for batch in step:
+            goals = 30.0 * (batch[:, 1] > 2.7) if is_rare else batch[:, 1]
+            step.backward((model(batch[:, 0]) - goals).square().sum(), count=goals.numel())
+        streams.append(step.commit().setting.streams)
+        if any(streams) or (is_rare and len(streams) > 50):
+            job.stop()
+    return streams
+
+
+def test_a_job_streams_after_its_rehearsals_and_a_relaunch_needs_no_more(run):  # noqa: F811
+    assert run("job", fit_noise, False).index(True) >= 32
+    assert all(run("job", fit_noise, False))
+    assert not any(run("rare", fit_noise, True))
