@@ -4,6 +4,7 @@ python make.py format-1.tar.xz    # 0.1.0
 python make.py format-2.tar.xz    # 0.2.0
 python make.py release-0.3.0.tar.xz
 python make.py release-0.4.0.tar.xz
+python make.py release-0.5.0.tar.xz
 """
 
 import json
@@ -26,6 +27,7 @@ LEFT_OUT += ("peer_list", "data_layout", "reserve")
 SIMULATED_EVENTS = 2500
 
 ENVIRONMENT = os.environ | {"COTUNE_CLUSTER": str(FOLDER / "cluster"), "OMP_NUM_THREADS": "1"}
+ROOT = str(Path(__file__).resolve().parents[2])
 
 
 def cotune(*arguments):
@@ -38,8 +40,8 @@ def free_port():
         return str(probe.getsockname()[1])
 
 
-def start(job, *arguments, script=TRAIN, **variables):
-    """Two workers in two pods."""
+def start(job, *arguments, script=TRAIN, pods="01", **variables):
+    """Two workers."""
     ticket = FOLDER / "tickets" / job
     ticket.parent.mkdir(exist_ok=True)
     cotune("ticket", job, "--out", ticket)
@@ -55,8 +57,8 @@ def start(job, *arguments, script=TRAIN, **variables):
     }
     command = [sys.executable, script, json.dumps(arguments)]
     return [
-        subprocess.Popen(command, env=shared | {"RANK": r, "COTUNE_POD": r}, stdout=subprocess.PIPE)
-        for r in "01"
+        subprocess.Popen(command, env=shared | {"RANK": r, "COTUNE_POD": p}, stdout=subprocess.PIPE)
+        for r, p in zip("01", pods, strict=True)
     ]
 
 
@@ -118,30 +120,36 @@ def release_0_3():
     shutil.rmtree(FOLDER / "live-history")
 
 
-def release_0_4():
-    """Jobs that were pre-empted in mid-epoch, and what each rank ends with when 0.4.0 resumes."""
+def preempted(script, jobs, exports, in_one_pod=()):
+    """Jobs that were stopped in mid-epoch, and how each rank ends when the release resumes."""
 
     def printed(job, *arguments, **variables):
-        workers = start(job, *arguments, script=SCRIPTS_0_4, **variables)
+        pods = "00" if arguments[0] in in_one_pod else "01"
+        workers = start(job, *arguments, script=script, pods=pods, PYTHONPATH=ROOT, **variables)
         return [worker.communicate()[0] for worker in workers]
 
     def results(*arguments, **variables):
         return [json.loads(text.splitlines()[-1]) for text in printed(*arguments, **variables)]
 
-    jobs = "stateful", "sampled", "streamed", "hugging-face", "lightning", "stashed"
     stopped = FOLDER.with_name("cotune-release-stopped")
     cotune("up", "--detach")
     try:
-        for job in jobs:
-            if job == "stashed":  # It takes the cluster down.
-                cotune("export", "stateful", FOLDER / "export")
-                cotune("backup", FOLDER / "stopped.backup")
+        stashed = [job for job in jobs if job.endswith("stashed")]
+        for job in (job for job in jobs if job not in stashed):
+            printed(job, job, 17, COTUNE_GRACE="10")
+        for name, job in exports.items():
+            cotune("export", job, FOLDER / name)
+        cotune("backup", FOLDER / "stopped.backup")
+        for job in stashed:  # Each takes the cluster down.
+            cotune("down")
+            cotune("up", "--detach")
             printed(job, job, 17, COTUNE_GRACE="10")
         cotune("down")
         shutil.copytree(FOLDER, stopped, ignore=shutil.ignore_patterns("*.sock"))
         cotune("up", "--detach")
         ends = {job: results(job, job) for job in jobs}
-        ends["export"] = results("export", "stateful", COTUNE_RESUME=str(FOLDER / "export"))
+        for name, job in exports.items():
+            ends[name] = results(name, job, COTUNE_RESUME=str(FOLDER / name))
     finally:
         cotune("down")
     shutil.rmtree(FOLDER)
@@ -150,8 +158,24 @@ def release_0_4():
     shutil.copytree("examples", FOLDER / "examples", ignore=shutil.ignore_patterns("__pycache__"))
 
 
+def release_0_4():
+    jobs = "stateful", "sampled", "streamed", "hugging-face", "lightning", "stashed"
+    preempted(SCRIPTS_0_4, jobs, {"export": "stateful"})
+
+
+def release_0_5():
+    sys.path.insert(0, ROOT)
+    from tests.released import scripts_0_5 as scripts
+
+    exports = {"export": "stateful", "export-sharded": "fsdp"}
+    preempted(scripts.__file__, scripts.JOBS, exports, scripts.SHARDED)
+
+
 def main(pack):
     FOLDER.mkdir()
+    if Path(pack).name == "release-0.5.0.tar.xz":
+        release_0_5()
+        return write(pack)
     if Path(pack).name == "release-0.4.0.tar.xz":
         release_0_4()
         return write(pack)

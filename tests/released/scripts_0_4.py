@@ -203,9 +203,9 @@ def as_under_torchrun():
     os.environ.update(TORCHELASTIC_RUN_ID="none")
 
 
-def run(job, signal_after=None):
+def run(job, signal_after=None, jobs=JOBS):
     as_under_torchrun()
-    script, options = JOBS[job]
+    script, options = jobs[job]
     return script(signal_after, **options)
 
 
