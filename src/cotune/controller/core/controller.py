@@ -18,7 +18,7 @@ from cotune.controller.core.commands import apply_command, require_at_rest, unkn
 from cotune.controller.core.findings import Findings, Located
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
-from cotune.controller.core.origins import awaited_by
+from cotune.controller.core.origins import awaited_by, is_outdone
 from cotune.controller.core.records import FleetRecord, JobRecord
 from cotune.controller.core.retention import WHOLE_ENDED_JOBS, Retention, keeps_all_checkpoints
 from cotune.controller.core.shelf import load_jobs
@@ -428,6 +428,8 @@ class Controller:
         is_fresh = not (request.live or job.is_catching_up)
         if is_fresh and (why := job.findings.refusal(job.latest)):
             return Reason("refused", why)
+        if is_outdone(request, job.request):
+            return None
         repeated = job.request and job.request.token == request.token
         absence = self._absence(job)
         if repeated or self.is_emptying(job.name) or (absence and self._is_unsurveyed(job)):

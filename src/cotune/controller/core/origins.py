@@ -124,6 +124,13 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
     return front if job.holders.may_answer(now, job.lease.silence(now) < wait_s) else None
 
 
+def is_outdone(request: GenerationRequest, waiting: GenerationRequest | None) -> bool:
+    """It lacks a part of its last step, and a group that asked before it can go on from there."""
+    if not (request.lost and request.holds and waiting and waiting.live and not waiting.lost):
+        return False
+    return request.lost != "unsound" and waiting.live[1] + REDONE_STEPS >= request.holds[1]
+
+
 def given_up(job: Job, request: GenerationRequest, origin: Origin) -> GivenUp | None:
     own = request.holds[1] if request.holds and _leads_to(request.holds, job) else 0
     if (last := max(_front(job)[1], own)) <= origin.step:
