@@ -835,3 +835,24 @@ async def test_a_job_whose_workers_wait_for_its_dead_lead_has_not_ended(make, is
     await wait(world, FORSAKEN_AFTER_S + 1)
     await world.fail_over()
     assert world.holds(saved), "it was the last to end"
+
+
+@with_store
+async def test_a_second_restore_takes_no_job_back_to_an_earlier_generation(make):
+    world = make()
+    await world.checkpoint(job := await world.launch("run"), 10)
+    older = dict(world.ledger)
+    for setting in (FAST, job.configuration.setting) * 5:
+        world.change(job, setting)
+    newer = dict(world.ledger)
+    world.kill(job)
+    await world.restore(older)
+    await wait(world, FORSAKEN_AFTER_S)
+    for _ in range(2):
+        between = await world.train("run")
+    await world.restore(newer)
+    await wait(world, FORSAKEN_AFTER_S)
+    last = await world.train("run")
+    assert last.position > between.position and world.holds(last)
+    found = world.controller.checkpoint(world.now, "run", None, await world.survey("run"))
+    assert found.shards == last.shards

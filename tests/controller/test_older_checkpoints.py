@@ -5,7 +5,7 @@ from math import inf
 import pytest
 
 from cotune.controller.core import retention
-from cotune.controller.core.work import Adopt
+from cotune.controller.core.work import Adopt, Cancel
 from tests.controller.stored_world import with_store
 from tests.controller.test_lives import FORSAKEN_AFTER_S, wait
 
@@ -145,3 +145,18 @@ async def test_one_uploads_retries_cost_one_checkpoint_and_not_the_oldest(make):
         await wait(world, 2.5)
     after = await forkable(world, "job", saved)
     assert (len(after), after[0]) == (len(before) - 1, before[0])
+
+
+@with_store
+async def test_to_cancel_a_job_that_failed_long_ago_costs_it_no_checkpoint(make, monkeypatch):
+    monkeypatch.setattr(retention, "WHOLE_ENDED_JOBS", 1)
+    runner, saved = await trained(world := make(), "bad", 4)
+    runner.finish("failed", "diverged")
+    await world.rest()
+    world.kill(runner)
+    await world.train("a")
+    before = await forkable(world, "bad", saved)
+    await world.order(Cancel("bad"))
+    await world.train("b")
+    await world.fail_over()
+    assert await forkable(world, "bad", saved) == before

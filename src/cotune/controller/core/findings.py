@@ -101,8 +101,11 @@ class Findings(Struct, frozen=True):
         is_later = theirs.number > ours.number and theirs.generation >= ours.generation
         if is_later or ours.entry is None:
             return replace(theirs, cancelled=ours.cancelled)
-        # The ledger has gone on meanwhile, and lacks only the checkpoints.
         number, newest = max(ours.number, theirs.number) + 1, theirs.checkpoints[-1]
+        if theirs.entry and theirs.generation > ours.generation:  # It ran under an older backup.
+            entry = replace(theirs.entry, number=number)
+            return replace(theirs, entry=entry, cancelled=ours.cancelled)
+        # The ledger has gone on meanwhile, and lacks only the checkpoints.
         entry = replace(ours.entry, number=number, checkpoint=newest)
         return replace(ours, entry=entry, checkpoints=theirs.checkpoints, account=theirs.account)
 

@@ -228,7 +228,7 @@ class Retention:
 
 def keeps_all_checkpoints(job: Job) -> bool:
     """It has failed or was stopped, so no later job may cost it a checkpoint."""
-    return job.outcome == "failed" or job.is_stopped
+    return bool(job.ending and job.ending.outcome == "failed") or job.is_stopped
 
 
 def _account(record: JobRecord) -> tuple[Totals, int]:
