@@ -1,15 +1,29 @@
 # An aborted pass left its write to a trained weight
 
-Ids: protocol3/1. State: fixed, but for a process's first such write, and for sharded jobs.
+Ids: protocol3/1. State: no write is made twice. Some such jobs still fail, as the end says.
 
 A model found it, testing from outside. A forward pass normalised a trained weight, as EDM2's does. If only some ranks had begun the step when a signal or a kill came, their weights differed, and nothing was saved. If all had, the write was made twice.
 
 Each step's hash already shows whether a script writes to its weights. From then on, a `Session` or `Job` copies them before the passes, and an abort or a save goes by that copy.
 
-Still open: there is no copy in the step of the first write. To have one, every job would copy its weights in every step.
-Two more of that model's cases still fail the job. In one it trains on without a killed rank, probably as ranks then make unequal numbers of passes, and so of writes. In the other it streams, and its signal handler returns.
+That left four cases.
 
-Cost: a copy of the trained weights in each step, for scripts that write to them, even between steps. Not measured.
+| case | cause | fix |
+| --- | --- | --- |
+| the first step that writes is aborted | there was no copy yet | each launch copies until it has applied a summed step, and so does any step at whose top the script has written. Sharded jobs do too |
+| writes begin later, in an aborted step | a signal made the job accept the written weights | the hash shows the write, and the launch fails unsaved, as under a trainer |
+| a rank is lost or slow | ranks make unequal numbers of passes, and so of writes | see below |
+| a streamed step is aborted | the pod kept the write, which only some of its ranks had made | it copies its own weights in a launch's first step, and in all after one that wrote |
 
-Test: `to_a_trained_weight` in tests/pytorch/test_aborted_writes.py, which failed before. `first_in_that_step` is expected to fail.
-`test_a_job_trains_on_without_a_rank[Writing]` is expected to fail too, with `WeightsDiffer`.
+A step's tally already shows whether the ranks' weights match. If they do not and the quotas are unequal, the step is done again. From then on a slow rank keeps its micro-batches, and a rank that stands in for a lost one
+makes that one's passes from the step's first weights. Doing so from the start was rejected: a script that writes only in a step's first pass is right without it, and would be wrong with it.
+
+Still open, though none gives a wrong model:
+
+- The second case costs the steps since the checkpoint. To avoid that, every job would copy its weights in every step, and hold a copy more than is promised.
+- A rank with too few batches at an epoch's end cannot make its writes, and no round carries weights. The job fails with `WeightsDiffer`.
+- So does a streaming pod whose ranks have unequal quotas, as its tally has no hash from after the passes.
+
+Cost: a copy of the trained weights in each launch's first step; and in every step, for scripts that write to them. With a lost or slow rank, up to three steps are aborted, and a slow rank is then waited for. Not measured.
+
+Tests: tests/pytorch/test_aborted_writes.py. Each row of the table has one that failed before. `first_in_that_step` and the last are expected to fail.

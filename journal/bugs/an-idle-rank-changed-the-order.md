@@ -7,8 +7,7 @@ A model found it from outside, with `DataLoader(shuffle=True, generator=g)`. Ran
 An idle rank read none of the order, so its generator missed the sampler's draws. Once it had batches again, all ranks opened the next epoch from that generator.
 
 It now reads and drops each step's part of the order. Winding to the end only as the epoch closes would not do: a sampler with replacement, or a stream, also draws in mid-epoch.
-It offers its generators at the epoch's end too, so that ranks which are seeded apart keep rank 0's order. That offer also carries buffers, so if training changes any, a busy rank makes it.
-If ranks are seeded apart, such a job's next shuffle then comes from that rank's random numbers, as it does when rank 0 is absent.
+It offers its generators at the epoch's end too, so that ranks which are seeded apart keep rank 0's order. They now [travel apart from the buffers](an-idle-lead-lost-the-order.md).
 
 Cost: an idle rank loads a dealt stream at every step, as all others do, where it used to catch up on its return. For an indexed dataset it reads only indices. Neither was measured.
 

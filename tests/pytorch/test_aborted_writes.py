@@ -123,7 +123,7 @@ _OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume o
         in_a_session,
         to_a_trained_weight,
         pytest.param(
-            first_in_that_step, marks=pytest.mark.xfail(strict=True, reason="it has no copy")
+            first_in_that_step, marks=pytest.mark.xfail(strict=True, reason="it goes back")
         ),
         under_accelerate,
         evaluating,
@@ -167,10 +167,7 @@ def losing_a_rank(kind):
     return weights(model)
 
 
-_FAILS = pytest.mark.xfail(strict=True, raises=RuntimeError, reason="ranks make unequal passes")
-
-
-@pytest.mark.parametrize("kind", [Still, pytest.param(Writing, marks=_FAILS)])
+@pytest.mark.parametrize("kind", [Still, Writing, Shrinking])
 def test_a_job_trains_on_without_a_rank(issue_ticket, tmp_path, kind):
     launcher = on_cluster(issue_ticket, tmp_path, 3)
     workers = [launcher.start(rank, losing_a_rank, kind) for rank in range(3)]
@@ -181,3 +178,70 @@ def test_a_job_trains_on_without_a_rank(issue_ticket, tmp_path, kind):
             worker.kill()
     unbroken = Launcher(tmp_path, "ddp", 1).run(losing_a_rank, kind)
     np.testing.assert_allclose(found, 2 * unbroken, atol=1e-6)
+
+
+def with_a_slow_rank():
+    model, idle = Writing(), 0
+    optimizer, data = torch.optim.SGD([model.query], 0.1), Resumable(DataLoader(range(99)))
+    session = Session(model, optimizer, data, max_steps=20, pin=(32, 1))
+    for step in session.steps():
+        idle += not step.micro_batches
+        for _ in step:
+            time.sleep(0.6 * (session.rank == 1 and not idle))
+            (loss := model()).backward()
+            step.record(loss)
+        step.commit()
+    assert idle or session.rank != 1
+    return weights(model)
+
+
+def test_a_slow_rank_keeps_its_passes(issue_ticket, tmp_path):
+    found = on_cluster(issue_ticket, tmp_path, 3).run(with_a_slow_rank)
+    np.testing.assert_allclose(found, 3 * [with_a_slow_rank()], rtol=1e-4)
+
+
+def going_on(pin, at, first=0, signals=True):
+    """Its handler returns. The passes write from step `first`, and rank 2 is late for step `at`."""
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    model = nn.Linear(64, 64, False)
+    nn.init.ones_(model.weight)
+    session = Session(model, torch.optim.SGD(model.parameters(), 1e-3), max_steps=8, pin=pin)
+    for step in session.steps():
+        is_due = signals and session.own_steps == at
+        for _ in step:
+            if session.own_steps >= first and not (is_due and session.rank == 2):
+                model.weight.data.mul_(0.9)
+            (loss := model.weight.mean()).backward()
+            step.record(loss)
+            if is_due:
+                signals = preempt(step)
+        step.commit()
+    return model.weight.mean().item()
+
+
+@pytest.mark.parametrize(("pin", "at"), [((32, 1), 0), ((4, 1, "split"), 5)])
+def test_a_job_goes_on_after_a_signal_with_one_write_a_step(issue_ticket, tmp_path, pin, at):
+    found = on_cluster(issue_ticket, tmp_path, 3).run(going_on, pin, at)
+    assert found == pytest.approx(3 * [0.9**8], rel=0.01)
+
+
+def test_a_write_that_cannot_be_taken_back_is_not_made_twice(issue_ticket, tmp_path):
+    launcher = on_cluster(issue_ticket, tmp_path, 1)
+    with pytest.raises(RuntimeError, match="launch it again"):
+        launcher.run(going_on, (32, 1), 5, 5)
+    assert launcher.run(going_on, (32, 1), 5, 5, False) == pytest.approx([0.9**3], rel=0.01)
+
+
+def with_a_batch_too_few():
+    model = Writing()
+    optimizer, data = torch.optim.SGD([model.query], 0.1), Resumable(DataLoader(range(5)))
+    for step in Session(model, optimizer, data, epochs=2, pin=(32, 1)).steps():
+        for _ in step:
+            (loss := model()).backward()
+            step.record(loss)
+        step.commit()
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="a rank with no batch makes no write")
+def test_an_epoch_may_end_with_no_batch_for_a_rank(tmp_path):
+    Launcher(tmp_path, "cotune").run(with_a_batch_too_few)

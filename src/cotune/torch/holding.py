@@ -21,6 +21,7 @@ from cotune.torch.checkpoint.optimizer_undo import simple_state
 from cotune.torch.checkpoint.state import Stateful
 from cotune.torch.checkpoint.trees import fingerprint
 from cotune.torch.learner import Learner
+from cotune.torch.pass_writes import put_back
 from cotune.torch.streaming.unseen import UnseenMove
 from cotune.torch.tensors import memory
 from cotune.torch.tensors.hashes import Hashed
@@ -71,6 +72,8 @@ class Holding:
         self.unseen = UnseenMove(learner.gradients.parameters)
         # What has changed since the last commit, though there is no copy of it.
         self._lost = ""
+        # The hash of the weights before the passes under way, unless they were copied.
+        self._uncopied: int | None = None
         # A trainer's, since the last commit; and which of them is under way, counted from 1.
         self._before_hooks: list[Copies] = []
         self.moment = 0
@@ -168,9 +171,7 @@ class Holding:
     def put_back(self, only: Collection[str] | None = None) -> None:
         """The weights, and all parts or `only` some. The data goes back as it is next read."""
         held = self._holds()
-        for weight, old in held.weights.items():
-            if not are_equal(weight, old):
-                weight.data.copy_(old)
+        put_back(held.weights)
         for name in only or held.states:
             if name != "data" and not is_same(held.states[name], self._now(name)):
                 self._parts[name].load_state_dict(self.state_of(name))
@@ -213,23 +214,32 @@ class Holding:
         self.hold(now := Copies(states, self._as_they_are(weights), options))
         self._undo, self._has_begun = now, True
 
-    def begin_passes(self, writes_trained: bool) -> None:
-        """Where no trainer has begun the step. A forward pass may move a frozen teacher."""
+    def begin_passes(self, writes_trained: bool, digest: int | None) -> dict[Tensor, Tensor]:
+        """Where no trainer has begun the step. A forward pass may move a frozen teacher.
+
+        Returns the copies. `digest` is the job's last, and shows a write that they lack.
+        """
         self._holds()
+        self._uncopied = None if writes_trained else digest
         if (self.untrained.weights or writes_trained) and not self._undo.options:
             self._look()
             moving = self.untrained.weights * self.untrained.moves
             moving += self._learner.gradients.parameters * writes_trained
-            self.hold(now := Copies(weights=_copies(moving)))
+            self.hold(now := Copies(weights=self._as_they_are(moving)))
             options = copied(swap_options(self._optimizer))
             self._undo, self._has_begun = replace(now, options=options), True
+        return self._undo.weights
 
     def take_back_passes(self) -> None:
         """They were aborted. What the script does until it begins them again is its own affair."""
         self._holds()
+        digest = self._uncopied
         if self._undo.options:
             self.take_back_step()
             self.release()
+        if digest not in (None, self._learner.state.digest()):
+            self._lost = "trained parameters"
+            self.take_back_step()
 
     def note_writes(self) -> None:
         """Just before a commit. What this step has written is copied before each later one."""
@@ -261,8 +271,7 @@ class Holding:
         undo, self._undo = self._undo, Copies()
         if not is_same(undo.options, swap_options(self._optimizer)):
             swap_options(self._optimizer, deepcopy(undo.options))
-        for weight, old in undo.weights.items():
-            weight.data.copy_(old)
+        put_back(undo.weights)
         for name, state in undo.states.items():
             if not is_same(state, self._now(name)):
                 self._parts[name].load_state_dict(copied(state))
@@ -314,7 +323,7 @@ class Holding:
 
     def release(self) -> None:
         self._held = self._undo = Copies()
-        self._has_begun, self._lost = False, ""
+        self._has_begun, self._lost, self._uncopied = False, "", None
         self._trained.end()
         self._optimizer_state.end()
 

@@ -28,6 +28,7 @@ from cotune.torch.checkpoint.shared_order import SharedOrder
 from cotune.torch.checkpoint.state import TrainingState, refuse_differing_state
 from cotune.torch.gauges import Gauges
 from cotune.torch.generators import States, mix
+from cotune.torch.pass_writes import PassWrites
 from cotune.torch.source import Batch, Sizes, Source
 from cotune.torch.tensors.buffers import Buffers, Offered, Value, refuse_differing
 from cotune.torch.tensors.gradients import Gradients
@@ -107,6 +108,8 @@ class Learner(Generic[Batch]):
     counts_skipped: bool = False
     # A trainer's hooks may change the data before an epoch, so only its first step opens it.
     hooks_open_epochs: bool = False
+    # Another library's loop makes the passes, and takes them back.
+    is_hosted: bool = False
     # A rank that ends the job alone must not pass for one with no batch.
     ends_together: bool = False
     # The job may come to code its sums, so its exact steps count towards its churn too.
@@ -128,6 +131,7 @@ class Learner(Generic[Batch]):
     _was_spoiled: bool = False
     _large_state: dict[str, int] = field(default_factory=dict)
     _budget: StepBudget = field(init=False)
+    pass_writes: PassWrites = field(default_factory=PassWrites)
     hand_rate: HandRate = field(init=False)
     replica: OptimizerReplica = field(init=False)
     # The step after which the generation began.
@@ -267,6 +271,7 @@ class Learner(Generic[Batch]):
         """Drops what no checkpoint holds, and so may differ between workers."""
         self.updater.reset()
         self.resizer.forget()
+        self.pass_writes.tries = 0
         self._forget_statistics()
 
     def begin(self, setting: Setting) -> int:
@@ -415,12 +420,23 @@ class Learner(Generic[Batch]):
         self.buffers.begin_broadcasts()
         return aborted
 
+    def redo_uneven(self, setting: Setting, is_matched: bool) -> tuple[StepResult, Signals] | None:
+        """If unequal numbers of passes may be why the ranks' weights are not matched."""
+        ranks, quota = self.assignment.participants, self.assignment.quota
+        if is_matched:
+            self.pass_writes.tries = 0
+            return None
+        is_uneven = not self.is_hosted and len({quota(rank, 0) for rank in ranks}) > 1
+        is_redone = is_uneven and self.pass_writes.try_again()
+        return self._abort(self.skipped_step(setting, ())) if is_redone else None
+
     def refuse_lone_end(self, skipped: StepResult) -> tuple[StepResult, Signals]:
         self.state.refusal = InputError(_ENDED_ALONE)
         self.state.progress.finished = self.stop_requested = False
         return self._abort(skipped)
 
     def _abort(self, skipped: StepResult) -> tuple[StepResult, Signals]:
+        self.pass_writes.take_back()  # Before the step's hash is taken.
         self.buffers.undo()
         self.batches.rewind()
         self._step_is_open = False

@@ -154,7 +154,7 @@ class Session(Generic[Batch]):
 
     def _defer_to_host(self) -> None:
         learner = self._learner
-        learner.counts_skipped = learner.hooks_open_epochs = True
+        learner.counts_skipped = learner.hooks_open_epochs = learner.is_hosted = True
         learner.loss_scale.is_given_sums, self.boundary = False, StepBoundary(str)
         self._spec = msgspec.structs.replace(self._spec, even_shares=True)
         self.holding.add_trainer(self.hosts_state)
@@ -371,6 +371,7 @@ class Session(Generic[Batch]):
     def on_commit(self, result: StepResult) -> None:
         learner = self._learner
         learner.gauges.setting = result.setting
+        learner.pass_writes.begin({}, 0)
         if result.outcome == "aborted" and not self.is_hosted:
             self.holding.take_back_passes()
         if result.applied and learner.leads and learner.goal.reached_target(self.progress):

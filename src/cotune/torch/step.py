@@ -54,11 +54,13 @@ class SessionStep(Generic[Batch]):
                 yield batch
             if self._awaits_loss:
                 raise CotuneError("call step.record(loss) for each micro-batch")
+        self._learner.pass_writes.end()
 
     def next_batch(self) -> Batch:
         """Call it only if the step `has_more`. Iterating also lets the backward pass be sent."""
         self.peek(1)
         self._begin()
+        self._learner.pass_writes.before_pass()
         self._awaits_loss = True
         return self.loaded.popleft()
 
@@ -121,6 +123,7 @@ class SessionStep(Generic[Batch]):
         learner, counted = self._learner, self._learner.state.progress.first_batches
         self.committed, self._awaits_loss = True, False
         self._begin()
+        learner.pass_writes.end()
         self._engine.end_backward()
         contribution = learner.contribute(
             self._count, self._loss, self.taken, self._samples, self._started, self.setting

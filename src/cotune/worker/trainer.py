@@ -128,6 +128,8 @@ class Applied(Struct, frozen=True):
     is_matched: bool = False
     # All that this launch has shown against its lossy settings.
     doubts: tuple[Doubt, ...] = ()
+    # Each pass writes to the weights, so a slow worker must keep its micro-batches.
+    needs_all_passes: bool = False
 
 
 class Sending(Struct, frozen=True):

@@ -212,7 +212,9 @@ class PostingTrainer:
 
     async def apply(self, commit: Commit) -> Applied:
         commit, self._is_matched = without_digests(commit, len(self._assignment.participants))
-        applied = await self._in_commit(partial(apply_sum, self._learner, commit))
+        applied = await self._in_commit(
+            partial(apply_sum, self._learner, commit, is_matched=self._is_matched)
+        )
         self._learner.gradients.alternate()
         self._learner.replica.pod = None
         return self._unless_outlier(applied)

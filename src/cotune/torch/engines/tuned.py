@@ -96,7 +96,10 @@ class Tuned(Engine):
         self._few = Glimpse(learner.gradients.parameters)
         # Of the weights at the last commit, unless they have been hashed since.
         self._signs: int | None = None
-        self._script_writes = False
+        # Of the weights as the script was given its step.
+        self._signs_at_top = 0
+        # Only a summed step shows whether its passes write.
+        self._script_writes = self._has_summed = False
         # Of the weights, if the script wrote to them just before this streamed step.
         self._written = 0
         self._applied_steps, self._groups = 0, self._groups_now()
@@ -177,6 +180,7 @@ class Tuned(Engine):
                     self._trainer.note_start_if_needed()
                     self._computing, self._learner.assignment = request, request.assignment
                     self._reach(Phase.ASKED)  # A restore may have moved the step.
+                    self._signs_at_top = self._few.signs_of_writes()
                     return request.setting
 
     def _reach(self, phase: Phase) -> None:
@@ -225,7 +229,13 @@ class Tuned(Engine):
     def _begin(self, setting: Setting) -> None:
         self._holding.unseen.show()
         # A streaming pod, or a trainer, takes its own writes back.
-        self._holding.begin_passes(self._script_writes and not (setting.streams or self._peers))
+        learner = self._learner
+        is_ours = not (setting.streams or learner.is_hosted)
+        has_written = is_ours and self._signs_at_top != self._few.signs_of_writes()
+        may_write = is_ours and (self._script_writes or has_written or not self._has_summed)
+        copies = self._holding.begin_passes(may_write, self._digest if is_ours else None)
+        own_passes = setting.accumulation if learner.assignment.quotas else 0
+        learner.pass_writes.begin(copies if is_ours else {}, own_passes)
         self._trainer.is_in_step = True
         self._reach(Phase.COMPUTING)
         if setting.streams:
@@ -308,11 +318,13 @@ class Tuned(Engine):
     def _apply(self, request: Apply, setting: Setting) -> Updating[StepResult | None]:
         self._custody.on("update")
         given, self._digest = self._digest, None
+        voted = self._learner.voted_digest
         result, answer = yield from request.work(setting)
         self._digest = answer.digest or None if result else None
         self._custody.on("updated")
-        if result and answer.digest_before not in (0, given):
+        if result and not setting.streams and voted != given:
             self._script_writes = True
+        self._has_summed |= bool(result and result.applied and not setting.streams)
         self._answer(request.answer, answer)
         return result
 

@@ -33,7 +33,7 @@ from cotune.torch.streaming.metadata import UNCODED, apart, take_uncoded, uncode
 from cotune.torch.streaming.pod_reports import Heard, Readings, Update
 from cotune.torch.streaming.weights import PodWeights
 from cotune.torch.tensors.flat import copy_tensors
-from cotune.torch.tensors.hashes import Hashed
+from cotune.torch.tensors.hashes import Glimpse, Hashed
 from cotune.torch.tensors.memory import to_array
 from cotune.torch.update.optimizers import is_stock, may_magnify_rounding
 from cotune.torch.update.tally import Tally
@@ -68,6 +68,11 @@ class Streamed:
         parameters, self._pods = learner.gradients.parameters, 0
         self._moments = moments.Moments(parameters, optimizer, self._sharding.pending_state)
         self._drops_told, self._is_sparse = 0, False
+        # Whether the script's passes write to the own weights. None until a step has shown that.
+        self._passes_write: bool | None = None
+        self._few, self._signs = Glimpse(parameters), 0
+        # If they may: those weights before the step under way.
+        self._unwritten: Floats | None = None
         self._ramps = not may_magnify_rounding(optimizer)  # Muon only lost by it.
         self._clips, self._swings = symptoms.UnevenClips(), symptoms.SwingingStatistics()
         self._idleness = symptoms.IdleTensors([each.numel() for each in parameters])
@@ -102,7 +107,10 @@ class Streamed:
         is_written, weights = self._take_writes(), self._started()
         self._average.notice_writes()
         self._frozen_digest = self._frozen.digest()
+        if self._passes_write is not False:
+            self._unwritten = weights.committed.values.copy()
         weights.use_own()
+        self._signs = self._few.signs_of_writes()
         return is_written
 
     def update(
@@ -112,6 +120,8 @@ class Streamed:
         tally, offer = learner.read(commit, setting)
         if not learner.some_have_ended(tally, len(sending.ranks)):  # `land` takes that back.
             learner.check_agreement(tally, offer, len(sending.ranks))
+        self._passes_write = self._passes_write or self._signs != self._few.signs_of_writes()
+        self._unwritten = self._unwritten if self._passes_write else None
         self._is_alone, self._is_apart = len(sending.ranks) == 1, True
         gradients.take_pods_for_total()
         (weights := self._started()).share(self._sharding.group)
@@ -145,6 +155,7 @@ class Streamed:
         learner.updater.premises.note(
             Doubt.EDITS, any(it.has_edits for it in heard.extras.values())
         )
+        self._unwritten = None
         offer.next_opening = self._next_opening(heard, offer)
         batch_shares = arrivals.batch_shares or arrivals.shares
         self._match.observe(heard.samples, batch_shares)
@@ -188,11 +199,18 @@ class Streamed:
         self._stream.recall()
         weights.show_agreed()
         self.take_update_back()
+        self._take_passes_back()
         learner = self._learner
         result, signals = (learner.refuse_lone_end if ends else learner.redo_with_broadcast)(
             skipped
         )
         return result, self._applied(signals)
+
+    def _take_passes_back(self) -> None:
+        unwritten, self._unwritten = self._unwritten, None
+        if unwritten is not None:
+            (weights := self._started()).stop_sharing()
+            np.copyto(weights.committed.values, unwritten)
 
     def take_update_back(self) -> None:
         """Once no pod can land the aborted step, whose samples may now go to other pods."""
@@ -275,6 +293,7 @@ class Streamed:
             if self._weights.holds_own:
                 self._weights.keep_writes()
                 self._weights.show_agreed()
+            self._take_passes_back()
             if not self._is_apart:  # Summed steps may follow, with no restore between.
                 self._weights = None
 

@@ -11,14 +11,15 @@ from cotune.worker.trainer import Applied, Commit
 
 
 def apply_sum(
-    learner: Learner[Any], commit: Commit, setting: Setting
+    learner: Learner[Any], commit: Commit, setting: Setting, is_matched: bool = True
 ) -> Updating[tuple[StepResult, Applied]]:
     before, learner.voted_digest = learner.voted_digest or learner.state.digest(), 0
     sharding = learner.updater.sharding
     sharding.compare(before)
     own = learner.gradients.values(learner.gradients.is_halved)  # The update may overwrite it.
     is_sparse = bool(setting.form and learner.leads) and learner.statistics.is_sparse(own)
-    result, signals = yield from learner.apply(commit, setting)
+    redone = learner.redo_uneven(setting, is_matched)
+    result, signals = redone or (yield from learner.apply(commit, setting))
     if is_sparse:
         signals = replace(signals, is_sparse=True)
     share = learner.updater.clipping.take_residual_share()
@@ -26,4 +27,6 @@ def apply_sum(
     ends = learner.has_ended, learner.reached_target
     one_model = learner.updater.needs_one_model
     applied = Applied(signals, digest, *ends, share, needs_one_model=one_model)
+    applied = replace(applied, needs_all_passes=learner.pass_writes.are_seen)
+    before = digest if redone else before
     return result, replace(applied, digest_before=before, doubts=learner.updater.premises.doubts)

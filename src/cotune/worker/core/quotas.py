@@ -54,12 +54,16 @@ class Quotas:
         self._benched_s: dict[int, float] = {}
         # By rank that was far slower in its last timing, since when it has been.
         self._crawls_since: dict[int, float] = {}
+        self._by_accumulation: dict[tuple[int, bool], tuple[int, ...]]
         self.regroup(participants, pods)
 
     @property
     def far_slower(self) -> set[int]:
         slow = {rank for rank, times in self.slowness.items() if times >= _FAR_SLOWER}
         return set() if self._is_even else slow.intersection(self._participants if slow else ())
+
+    def keep_even(self) -> None:
+        self._is_even, self._by_accumulation = True, {}
 
     def regroup(
         self, participants: Sequence[int], pods: Sequence[int], new: Iterable[int] = ()
@@ -70,7 +74,7 @@ class Quotas:
             for record in (self._ratios, self.slowness, self._benched_s, self._crawls_since):
                 record.pop(rank, None)
         self._asked_at = -inf
-        self._by_accumulation: dict[tuple[int, bool], tuple[int, ...]] = {}
+        self._by_accumulation = {}
         self._sizes: dict[tuple[int, int, bool], tuple[int, ...]] = {}
 
     def of(self, accumulation: int, streams: bool = False) -> tuple[int, ...]:

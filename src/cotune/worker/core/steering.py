@@ -29,7 +29,7 @@ class Steering:
         # The step that is to be decided next is streamed.
         self.streams = False
         self._quotas = Quotas(workers, (), spec.keeps_batch, (), spec.even_shares)
-        self._packing = PackingChoice()
+        self.keep_even, self._packing = self._quotas.keep_even, PackingChoice()
 
     @property
     def far_slower(self) -> set[int]:

@@ -272,6 +272,8 @@ class JobLead:
         self._vote = vote or self._vote
         assert self._vote
         now, steering = self._clock(), self._steering
+        if applied.needs_all_passes:
+            steering.keep_even()
         if applied.needs_one_model and steering.spec.may_stream:
             steering.spec = steering.spec.as_one_model()
             if self.running and not setting.streams and len(set(self._convener.pods)) > 1:
