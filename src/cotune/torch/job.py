@@ -36,7 +36,7 @@ class Step(SessionStep[Batch]):
     def __iter__(self) -> Iterator[Batch]:
         while self.has_more:
             yield self.next_batch()
-        self._learner.pass_writes.end()
+        self.pass_writes.end()
 
     def peek(self, most: int) -> list[Batch]:
         if not self.taken and self.can_load:

@@ -46,6 +46,7 @@ class SessionStep(Generic[Batch]):
         self.all_micro_batches, self.progress = learner.micro_batches, learner.state.progress
         self.data, self.sizes = learner.batches, learner.resizer
         self.gradients, self.buffers = learner.gradients, learner.buffers
+        self.pass_writes = learner.pass_writes
 
     def __iter__(self) -> Iterator[Batch]:
         while self.has_more:
@@ -54,13 +55,13 @@ class SessionStep(Generic[Batch]):
                 yield batch
             if self._awaits_loss:
                 raise CotuneError("call step.record(loss) for each micro-batch")
-        self._learner.pass_writes.end()
+        self.pass_writes.end()
 
     def next_batch(self) -> Batch:
         """Call it only if the step `has_more`. Iterating also lets the backward pass be sent."""
         self.peek(1)
         self._begin()
-        self._learner.pass_writes.before_pass()
+        self.pass_writes.before_pass()
         self._awaits_loss = True
         return self.loaded.popleft()
 
@@ -123,7 +124,7 @@ class SessionStep(Generic[Batch]):
         learner, counted = self._learner, self._learner.state.progress.first_batches
         self.committed, self._awaits_loss = True, False
         self._begin()
-        learner.pass_writes.end()
+        self.pass_writes.end()
         self._engine.end_backward()
         contribution = learner.contribute(
             self._count, self._loss, self.taken, self._samples, self._started, self.setting

@@ -15,10 +15,10 @@ def apply_sum(
 ) -> Updating[tuple[StepResult, Applied]]:
     before, learner.voted_digest = learner.voted_digest or learner.state.digest(), 0
     sharding = learner.updater.sharding
-    sharding.compare(before)
+    redone = learner.redo_uneven(setting, is_matched)
+    sharding.compare(0 if redone else before)
     own = learner.gradients.values(learner.gradients.is_halved)  # The update may overwrite it.
     is_sparse = bool(setting.form and learner.leads) and learner.statistics.is_sparse(own)
-    redone = learner.redo_uneven(setting, is_matched)
     result, signals = redone or (yield from learner.apply(commit, setting))
     if is_sparse:
         signals = replace(signals, is_sparse=True)
