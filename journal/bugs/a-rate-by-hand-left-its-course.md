@@ -27,3 +27,20 @@ All count the old batches, as in 0.5.0, unless they pass that option.
 Cost: a sound script whose rate is level or rising at a resize may need the option. One step's rate is extrapolated. The time was not measured.
 
 Tests: `tests/pytorch/test_scripts_schedulers.py`.
+
+## No plain rule
+
+Those refusals fall short of the promise, which has none, and their signs come from the script's bytecode. So three rules with no guess were tried in their place, on 16 scripts that double their batch:
+four shapes of rate, with fixed or fitted lengths, and a budget in epochs or fitted steps.
+
+| `own_steps` counts | right | refused | wrong, with no error |
+| --- | --- | --- | --- |
+| the old batches, as in 0.5.0 | 8 | 0 | 8 |
+| the new batches | 8 | 0 | 8 |
+| those that `max_steps` does | 8 | 0 | 8 |
+| as the rate shows, which was kept | 8 | 8 | 0 |
+
+No rule can get all right. A cut at `own_steps == 30` and one at `own_steps == len(loader)` show the job the same options, data and rates until the cut, and need different counts. Only the script's word, or its code, tells them apart.
+Refusing every such rate would need no bytecode, but would stop the manual's own loop. With `fitted_schedule` given, nothing is refused.
+
+`test_a_level_rate_of_fixed_lengths_needs_no_option` is expected to fail.

@@ -255,6 +255,12 @@ def test_the_script_must_say_if_its_rate_does_not(shape, budget, length, tmp_pat
     assert told == course_of(shape, 8)
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a fitted one would look the same")
+def test_a_level_rate_of_fixed_lengths_needs_no_option(tmp_path):
+    by_hand("late decay", 4, 240, "epochs", tmp_path, stop=80)
+    assert by_hand("late decay", 8, 240, "epochs", tmp_path) == course_of("late decay", 8)
+
+
 def test_a_rate_that_neither_count_keeps_on_its_course_is_refused(tmp_path):
     by_hand("line", 4, 240, "epochs", tmp_path, stop=80)
     with pytest.raises(InputError, match="leaves its course"):

@@ -287,6 +287,21 @@ def test_it_ends_as_plain_pytorch_does(outcomes, name):
     assert [each[name] for each in outcomes] == [sharded, 0, sharded]
 
 
+def giving_up(name):
+    """As if the generation had ended just after each worker had stepped its shard."""
+    gather = MachineGroup.gather
+    MachineGroup.gather = lambda self, phase, *rest: (
+        self.leave() if phase == "step" else gather(self, phase, *rest)
+    )
+    make_optimizer, pin, *_ = CASES[name]
+    assert_like_plain(train(make_optimizer, pin)[1], plain(make_optimizer), pin)
+
+
+def test_a_step_that_is_given_up_leaves_the_gradient_as_it_was(tmp_path):
+    (launcher := on_one_machine(tmp_path, 2))._pods = 1
+    launcher.run(giving_up, "nesterov")
+
+
 def with_noise(ports):
     """Only ranks 0 and 1 share a machine. Rank 2 is in their pod, and votes on their weights."""
     rank, loss, ends = int(os.environ["RANK"]), Model.loss, []

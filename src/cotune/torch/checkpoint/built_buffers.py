@@ -4,6 +4,7 @@ A buffer that a relaunch builds otherwise may instead have been drawn at random,
 back. Only its values tell the two apart.
 """
 
+import logging
 from collections.abc import Callable, Mapping
 
 import torch
@@ -14,6 +15,8 @@ from cotune.torch.tensors.memory import digest
 
 # No fewer random numbers than these are sure not to look like a formula's.
 _FEWEST = 8
+
+_log = logging.getLogger(__name__)
 
 
 class BuiltBuffers:
@@ -33,19 +36,24 @@ class BuiltBuffers:
 
     def admit(self, first: Mapping[str, int], saved: Mapping[str, Tensor]) -> None:
         """Before a load. It passes over any buffer that has changed since it was built."""
-        present = self._buffers()
+        present, overruled = self._buffers(), []
         for name in sorted(first.keys() & self._own.keys() & saved.keys() & present.keys()):
             was, now = saved[name], present[name]
             built = first[name], self._own[name]
             if built[0] == built[1] or built != (digest(was), digest(now)):
                 continue
-            is_alike = (was.shape, was.dtype) == (now.shape, now.dtype)
-            if is_alike and _is_computed(was) and _is_computed(now) and not _is_rounding(was, now):
+            if (was.shape, was.dtype) != (now.shape, now.dtype) or _is_rounding(was, now):
+                continue
+            if _is_computed(was) and _is_computed(now):
                 raise InputError(
                     f"the checkpoint is of another recipe: the script now computes the buffer "
                     f"{name} otherwise. Undo that to resume; or, to go on from its weights with "
                     'this recipe, pass stage="NAME"'
                 )
+            overruled.append(name)
+        if overruled:
+            words = "the buffer %s is built otherwise, and is taken for random, so it is restored"
+            _log.warning(f'{words}. If you have changed it, pass stage="NAME"', overruled[0])
 
 
 def _is_real(buffer: Tensor) -> bool:

@@ -2,7 +2,8 @@
 
 import inspect
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from itertools import groupby
 from typing import Any, NamedTuple
 
@@ -145,7 +146,9 @@ class ShardedOptimizer:
             fresh = {
                 n: dict[str, Tensor]() for n in numbers if self._units[n].tensor in state.fresh
             }
-            self._step_batch(group, {stepped[n]: fresh.get(n, states[n]) for n in numbers})
+            batch = {stepped[n]: fresh.get(n, states[n]) for n in numbers}
+            with _sparing(batch if self._optimizer.param_groups[group].get("foreach") else ()):
+                self._step_batch(group, batch)
             for number, made in fresh.items():
                 for name, tensor in made.items():
                     states[number][name].copy_(tensor)
@@ -221,3 +224,14 @@ class ShardedOptimizer:
             if start < stop:
                 yield group, range(start, stop)
                 start, size = stop, 0
+
+
+@contextmanager
+def _sparing(weights: Iterable[Tensor]) -> Iterator[None]:
+    """A `foreach` step may write to its gradients, which a whole one needs if this is given up."""
+    given = {each: each.grad for each in weights if each.grad is not None}
+    for each, gradient in given.items():
+        each.grad = gradient.clone()
+    yield
+    for each, gradient in given.items():
+        each.grad = gradient
