@@ -18,7 +18,7 @@ The second was built, with a test for isolation (`torch/lasting_draws.py`). A sc
 A generator with such a copy is saved as it was then, and any other as it is now. So a relaunch is exact if the evaluation has made its draws, as one that opens a single loader has, or if it isolates them.
 A copy that is held only as pickled bytes is not recognised.
 
-What is left: draws that were still to come, as from a second loader. Only running the evaluation can show those. A relaunch could repeat it by handing the script a mock of its last step, but would then repeat a `break` there too. Trainers are left as they were, as their relaunch calls some hooks again.
+What is left: draws that were still to come, as from a second loader. Only running the evaluation can show those. A relaunch could repeat it by handing the script a mock of its last step, but would then repeat a `break` there too. A trainer's own evaluation is not affected, as its relaunch repeats that.
 
 Cost, measured once on one core: reading the generators takes 11 µs at each commit. The search takes 0.8 s with Transformers and Lightning imported, and only if a generator has moved. After 3 s it gives up, and saves the earlier states.
 

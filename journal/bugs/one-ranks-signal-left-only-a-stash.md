@@ -26,6 +26,8 @@ A thread that hands over the busy rank's whole state was not built. A pod settle
 Three more slips were found by reading, each of which could also strike a rank whose own handler returned. A save rewound the data, so at an epoch's end it took back the script's later draws.
 A step that began after a hidden settling took the old weights for a write. And a save inside `inference_mode` made tensors that no step could update.
 
+Two were found by trying other scripts. Inside a compiled function, Dynamo traced the handler and crashed. And pods whose heads were not done with the step passed the lead around until the grace ended, as a script that had been let go no longer counted as unfinished.
+
 **What is left.** A streaming pod in which no script is done with the step has no whole step to save. Nor can a script be borrowed that stays in native code, as in `recv`, has its own handler for SIGURG, or trains off the main thread. A streaming job then leaves only a stash.
 
 **Cost.** A script's own collectives between pods are polled, which adds 5% to each wait, and at least 50 µs. A borrowed script stands still for the save. Neither was measured.

@@ -110,6 +110,28 @@ def drawing_in_the_evaluation(stop):
     return evaluating(stop, isolates=False)
 
 
+def drawing_under_accelerate(stop):
+    from tests.pytorch.accelerate_scripts import make_accelerator
+
+    accelerator = make_accelerator({"epochs": 1, "pin": (32, 1)})
+    torch.manual_seed(0)
+    model = nn.Linear(2, 1)
+    parts = model, torch.optim.SGD(model.parameters(), 0.1), DataLoader(range(8))
+    model, optimizer, loader = accelerator.prepare(*parts)
+    for number in loader:
+        accelerator.backward(model(torch.rand(2)).square().sum())
+        optimizer.step()
+        optimizer.zero_grad()
+        if job := getattr(accelerator, "job", None):
+            job.step_done()
+        for _ in DataLoader(range(1)):
+            if number.item() == stop == 5:
+                os.kill(os.getpid(), signal.SIGTERM)
+                time.sleep(600)
+    accelerator.end_training()
+    return weights(model)
+
+
 def drawing_after_the_signal(stop):
     return evaluating(stop, isolates=False, later=1)
 
@@ -128,11 +150,12 @@ _OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume o
         under_accelerate,
         evaluating,
         drawing_in_the_evaluation,
+        drawing_under_accelerate,
         pytest.param(drawing_after_the_signal, marks=_OPEN),
     ],
 )
 def test_a_relaunch_ends_as_an_unbroken_run(issue_ticket, tmp_path, script):
-    if script is under_accelerate:
+    if script in (under_accelerate, drawing_under_accelerate):
         pytest.importorskip("accelerate")
     launcher = on_cluster(issue_ticket, tmp_path, 1)
     (worker := launcher.start(0, script, 5)).process.join()

@@ -3,10 +3,12 @@
 import os
 import signal
 import time
+from contextlib import nullcontext
 
 import pytest
 import torch
 import torch.distributed as dist
+from torch._subclasses import FakeTensorMode
 from torch.nn.functional import cross_entropy
 
 from cotune.torch import Job
@@ -14,7 +16,7 @@ from cotune.torch.engines import preemption
 from cotune.worker.recovery import haste
 from tests.pytorch.test_resume import Holder
 from tests.pytorch.test_ways_out import launch, meet, saved_steps  # noqa: F401
-from tests.pytorch.toys import classifier, points, weights
+from tests.pytorch.toys import classifier, line_job, points, weights
 
 STREAMS, SUMS = (1, 1, "split"), (32, 1)
 
@@ -42,7 +44,9 @@ def script(pin, place, handled):
         trained = {name: it.clone() for name, it in model.state_dict().items()}
         with torch.inference_mode(), torch.autocast("cpu"):
             model[0].weight.data.fill_(100)
-            stay_busy()
+            # It is interrupted in a function that Dynamo watches, or under its fake tensors.
+            with FakeTensorMode() if place == "compiling" else nullcontext():
+                torch.compile(stay_busy, backend="eager", disable=place != "evaluation")()
             assert model[0].weight.unique().tolist() == [100]
         model.load_state_dict(trained)
 
@@ -55,7 +59,7 @@ def script(pin, place, handled):
                 stay_busy()
             step.backward(loss, count=len(labels))
         held.values += (1 + rank) * step.commit().applied
-        if number == 5 and place in ("evaluation", "collective"):
+        if number == 5 and place in ("evaluation", "compiling", "collective"):
             job.step_done()
             evaluate()
         torch.rand(int(number == 5))  # That step ends an epoch, where a rewind would undo this.
@@ -66,7 +70,7 @@ def script(pin, place, handled):
 @pytest.mark.parametrize("pin", [STREAMS, SUMS], ids=["streaming", "state"])
 def test_wherever_it_is_the_outcome_is_the_same(launch, issue_ticket, tmp_path, pin):  # noqa: F811
     launch.environment["COTUNE_GRACE"], ends = 25, []
-    for place in "evaluation", "collective", "top", "pass":
+    for place in "evaluation", "compiling", "collective", "top", "pass":
         issue_ticket(f"borrowed-{place}-{pin[0]}", launch.environment["COTUNE_TICKET"])
         ends += launch.run(script, pin, place, tmp_path / place)
         assert saved_steps(tmp_path).count(5) == len(ends) // 2, place
@@ -76,3 +80,24 @@ def test_wherever_it_is_the_outcome_is_the_same(launch, issue_ticket, tmp_path, 
         launch.environment["COTUNE_DISABLE"] = 1
         ends += launch.run(script, pin, "", tmp_path)
     assert ends == [pytest.approx(ends[0], abs=1e-6)] * len(ends)
+
+
+def evaluate_on_the_heads():
+    haste._PATIENT_SHARE = 0.02
+    model, job = line_job([[1]] * 80, pin=STREAMS)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+        if step.commit().step == 5:
+            if job.rank == 3:
+                signal.raise_signal(signal.SIGTERM)
+            time.sleep(600 * (job.rank in (0, 2)))
+
+
+def test_pods_are_saved_whose_heads_are_not_done_with_the_step(launch, tmp_path):  # noqa: F811
+    launch.environment |= {"WORLD_SIZE": 4, "POD_SIZE": 2, "COTUNE_GRACE": 25}
+    workers = [launch.start(rank, evaluate_on_the_heads) for rank in range(4)]
+    workers[3].process.join(90)
+    for worker in workers:
+        worker.kill()
+    assert saved_steps(tmp_path) == [5]

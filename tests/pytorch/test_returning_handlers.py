@@ -4,10 +4,12 @@ import signal
 import time
 
 import pytest
+import torch
 
 from cotune.torch.engines import preemption
+from tests.pytorch.hosting import as_torchrun
 from tests.pytorch.test_ways_out import launch, meet, saved_steps  # noqa: F401
-from tests.pytorch.toys import line_job
+from tests.pytorch.toys import classifier, line_job, points
 
 
 def evaluate_other_weights(signals):
@@ -42,3 +44,32 @@ def test_copying_the_weights_back_undoes_no_settling(launch, issue_ticket, signa
     issue_ticket(f"unswapped{signals}", launch.environment["COTUNE_TICKET"])
     *_, mean = launch.run(evaluate_other_weights, 0)[0]
     assert swapped == [([100], 0, pytest.approx(mean, abs=1e-3))] * 2
+
+
+def outlive_rank_1(its_handler):
+    from tests.pytorch.accelerate_scripts import make_accelerator
+
+    accelerator, model = make_accelerator({"epochs": 1, "pin": (32, 1)}), classifier()
+    signal.signal(signal.SIGTERM, its_handler if accelerator.process_index else lambda *_: None)
+    parts = model, torch.optim.SGD(model.parameters(), 0.1), points(160)
+    model, optimizer, loader = accelerator.prepare(*parts)
+    for number, (inputs, _) in enumerate(loader):
+        if (number, accelerator.process_index) == (5, 1):
+            signal.raise_signal(signal.SIGTERM)
+        accelerator.backward(model(inputs).square().mean())
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+@pytest.mark.parametrize("handler", [signal.SIG_DFL, signal.default_int_handler], ids=["0", "1"])
+def test_a_rank_that_outlives_another_of_its_process_group_fails(launch, tmp_path, handler):  # noqa: F811
+    pytest.importorskip("accelerate")
+    workers = [launch.start(rank, as_torchrun, outlive_rank_1, handler) for rank in (0, 1)]
+    try:
+        workers[0].process.join(90)
+        assert workers[0].process.exitcode is not None and saved_steps(tmp_path)
+        with pytest.raises(RuntimeError, match="launch all again"):
+            workers[0].result()
+    finally:
+        for worker in workers:
+            worker.kill()

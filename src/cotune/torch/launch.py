@@ -138,7 +138,14 @@ class Launch:
             grace=self.grace_s,
             stash=self.path("COTUNE_STASH") or self._state_home / "cotune",
             machine=self.environment.get("COTUNE_MACHINE", ""),
+            is_relaunched=self._has_restarts_left,
         )
+
+    @property
+    def _has_restarts_left(self) -> bool:
+        given = {"TORCHELASTIC_RESTART_COUNT": "0", "TORCHELASTIC_MAX_RESTARTS": "0"}
+        used, most = (_number(given | dict(self.environment), name) for name in given)
+        return used < most
 
     @property
     def _state_home(self) -> Path:

@@ -56,7 +56,7 @@ class Peers:
     """Make it on all ranks together. Each has a line to rank 0 at `host`, which relays."""
 
     def __init__(self, host: str, secret: bytes = b"") -> None:
-        self.has_lost_one = self._has_told = self._is_closed = False
+        self.has_lost_one = self._has_told = self._is_closed = self._is_leaving = False
         self._place, self._first_left, self._first_ended = 0, inf, inf
         self._pid, (self._lines, self._seal) = os.getpid(), _connect(host, secret)
         # The lines that may now end; and how often each, and this rank, has stayed after a signal.
@@ -78,12 +78,13 @@ class Peers:
             self._send(number)
 
     def take_leave(self) -> None:
-        """A signal now takes its course, so this process's end will be no death."""
-        self._send(_GOODBYE)
+        """A signal now takes its course, so to any rank that stays this one's end is a death."""
+        self._is_leaving = True
 
     def stay(self) -> None:
         """The script's handler has returned, and training goes on."""
         with self._hearing:
+            self._is_leaving = False
             if self.has_lost_one or self._is_closed:
                 return
             self._send(_STAYING)
@@ -123,7 +124,8 @@ class Peers:
         if self._is_closed or os.getpid() != self._pid:
             return
         self._is_closed = True  # First, as the other end hangs up when it hears this.
-        self._send(_GOODBYE)
+        if not self._is_leaving:
+            self._send(_GOODBYE)
         for line in self._lines:
             with suppress(OSError):
                 line.shutdown(socket.SHUT_RDWR)

@@ -36,6 +36,8 @@ class Placement(Struct, frozen=True, kw_only=True):
     stash: Path | None = None
     # Only workers of one pod with the same name share memory, and only if they can. None: never.
     machine: str | None = None
+    # Its launcher starts all workers again if one fails, and only then may start fewer.
+    is_relaunched: bool = False
 
     @property
     def lead_addresses(self) -> list[Address]:

@@ -405,6 +405,7 @@ class Generation:
         sharing = self._trainer if isinstance(self._trainer, SharesWeights) else None
         if carried and shards.is_left_out:
             self._holdings.left_out_of, sharing = carried.progress, None
+        self._holdings.unfinished = carried.progress if carried and shards.is_unfinished else None
         is_anew = not (carried or start.checkpoint)
         giver_first = sorted(self._plan.ranks, key=lambda rank: rank != start.giver)
         self._trainer.assign(

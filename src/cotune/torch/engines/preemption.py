@@ -13,6 +13,9 @@ from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any
 
+import torch
+from torch.utils._python_dispatch import _disable_current_modes
+
 # torchrun passes on all of these.
 SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT
 # It interrupts a script that has had no signal. By default it is ignored.
@@ -31,11 +34,19 @@ _IMPATIENT_S = 1.0
 _log = logging.getLogger(__name__)
 
 
+@contextlib.contextmanager
+def without_scripts_modes() -> Iterator[None]:
+    """Under them a save would make fake tensors, or ones that no later step could update."""
+    plain = torch.autocast("cpu", enabled=False)
+    with _disable_current_modes(), torch.inference_mode(False), plain:
+        yield
+
+
 class Preemption:
     """`on_signal`, and `on_overdue` from time to time, run in the handler on the main thread.
 
-    `when_safe` makes a call that may raise, as soon as that thread can bear it. `on_delivery` comes
-    just before the signal takes its course. `on_nudge` runs in a handler too, after a `nudge`.
+    `when_safe` makes a call that may raise, as soon as that thread can bear it. `on_nudge` runs
+    in a handler too, after a `nudge`.
     """
 
     def __init__(
@@ -45,10 +56,11 @@ class Preemption:
         on_overdue: Callable[[], None],
         on_deadline: Callable[[], None],
         when_safe: Callable[[Callable[[], None]], None] = operator.call,
-        on_delivery: Callable[[], object] = bool,
         on_nudge: Callable[[], object] = bool,
     ) -> None:
-        self._on_delivery, self._on_nudge = on_delivery, on_nudge
+        self._on_nudge = on_nudge
+        # In a compiled function, Dynamo would trace the handler, and so the whole save.
+        self._handle = torch.compiler.disable(self._hear)  # type: ignore[no-untyped-call]
         self._grace_s, self._on_signal = grace_s, on_signal
         self._on_overdue, self._on_deadline = on_overdue, on_deadline
         self._when_safe, self._pid = when_safe, os.getpid()
@@ -147,8 +159,6 @@ class Preemption:
             hear(catches_up)
 
     def deliver(self) -> None:
-        if self.pending is not None:
-            self._on_delivery()
         number, self.pending = self.pending, None
         if number is None:
             return
@@ -183,7 +193,7 @@ class Preemption:
         finally:
             self._delivering = False
 
-    def _handle(self, number: int, frame: FrameType | None) -> None:
+    def _hear(self, number: int, frame: FrameType | None) -> None:
         if number == _NUDGE:
             self._on_nudge()
             return

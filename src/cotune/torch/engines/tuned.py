@@ -10,8 +10,6 @@ from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from typing import Any, TypeVar
 
-import torch
-
 from cotune.core.configuration import Setting
 from cotune.core.errors import CotuneError, Unsound
 from cotune.core.jobs import JobSpec
@@ -29,7 +27,7 @@ from cotune.torch.engines.posting import (
     Request,
     Returned,
 )
-from cotune.torch.engines.preemption import Preemption
+from cotune.torch.engines.preemption import Preemption, without_scripts_modes
 from cotune.torch.engines.shared_loop import SharedLoop
 from cotune.torch.generators import States
 from cotune.torch.holding import Holding
@@ -106,6 +104,8 @@ class Tuned(Engine):
         self._grace_s, self._keeps_checkpoints = grace_s, placement.keeps_checkpoints
         self._script, self._custody, self._left_at = Script(), Custody(), time.monotonic()
         self._peers, self._is_hosted = peers, spec.even_shares
+        # The script's handler has returned from the signal for that loss.
+        self._has_outlived_peer = False
         # The generators as the last step left them, until the script asks for the next.
         self._drawn: States = {}
         learner.state.revise_data = self._with_draws
@@ -120,7 +120,6 @@ class Tuned(Engine):
             on_overdue=self._interrupt,
             on_deadline=self._release,
             when_safe=self._loop.outside,
-            on_delivery=peers.take_leave if peers else bool,
             on_nudge=self._lend_script,
         )
         trainer.has_copy, trainer.holding = lambda: boundary.is_done, holding
@@ -155,12 +154,15 @@ class Tuned(Engine):
         self._loop.tell(lambda: self._trainer.on_backup())
 
     def note_generators(self) -> None:
-        """A trainer's relaunch calls its hooks again, so their draws must not be saved."""
-        if self._boundary.is_open and not self._is_hosted:
+        if self._boundary.is_open:
             self._drawn = self._learner.batches.drawn()
 
     def _with_draws(self, data: Any) -> Any:
-        return self._learner.batches.with_draws(data, self._drawn) if self._drawn else data
+        """Not those of a trainer's hooks that a relaunch calls again."""
+        may_repeat = self._is_hosted and (self._holding.moments or not self._boundary.is_done)
+        if may_repeat or not self._drawn:
+            return data
+        return self._learner.batches.with_draws(data, self._drawn)
 
     def next_step(self) -> Setting | None:
         self._trainer.is_set_up, self._drawn = True, {}
@@ -423,10 +425,12 @@ class Tuned(Engine):
         self._loop.tell(bool)
 
     def _next_request(self) -> Request:
-        while isinstance(request := self._receive(), Released | Returned):
-            if isinstance(request, Released):
+        while not self._has_outlived_peer:
+            if isinstance(request := self._receive(), Released):
                 self._let_go()
-        return request
+            elif not isinstance(request, Returned):
+                return request
+        raise CotuneError("a worker is lost to the process group: launch all again")
 
     def _serve(self, call: Call) -> None:
         if not (answer := call.answer).cancelled():
@@ -486,8 +490,7 @@ class Tuned(Engine):
         self._script.on("interrupt")
         goes_on = self._custody.state != "closing"
         with (
-            torch.inference_mode(False),  # Or else no later step could update what is made here.
-            torch.autocast("cpu", enabled=False),
+            without_scripts_modes(),
             self._holding.earlier_weights(may_settle=goes_on and self._streamed.is_unsettled),
         ):
             yield
@@ -563,10 +566,13 @@ class Tuned(Engine):
         """Returns only if the script's own handler does, and then training goes on."""
         if self._preemption.pending:
             self._custody.on("let go")
+            if self._peers:
+                self._peers.take_leave()
             self._preemption.deliver()
             self._custody.on("go on")
             self._loop.tell(self._notice.withdraw)
             if self._peers:
+                self._has_outlived_peer = self._peers.has_lost_one
                 self._peers.stay()
 
 

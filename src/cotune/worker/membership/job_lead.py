@@ -117,7 +117,7 @@ class JobLead:
         self._convener = Convener(context, last, *parts, self._uploads, *callbacks)
         self._dissent = Dissent(*parts[:4], self._end_generation)
         watched = self._lead, self._roster, self._controller, self._watchdog, self._shutdown
-        self._timekeeper = Timekeeper(place, *watched, self._perform)
+        self._timekeeper = Timekeeper(context, *watched, self._perform)
         self._enter(generation=0, restored_step=0)
         self._timers = [*map(self._tasks.start, (self._timekeeper.run(), self._watch()))]
 

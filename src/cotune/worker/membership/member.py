@@ -394,6 +394,7 @@ class Member:
         unlanded = holdings.unlanded.stamp if holdings.unlanded else None
         rank, kept = self._placement.rank, holdings.backups
         has_doubt = isinstance(trainer, ChecksState) and bool(trainer.doubt)
+        has_doubt |= bool(holdings.live and holdings.live.progress == holdings.unfinished)
         return Present(
             call.call,
             self._placement.pod,

@@ -5,6 +5,7 @@ import logging
 import math
 from collections.abc import Callable, Iterable
 
+from cotune.worker.context import Context
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.lead_work import Work
 from cotune.worker.core.round_messages import Finished, Stop
@@ -12,10 +13,11 @@ from cotune.worker.core.round_roster import Roster
 from cotune.worker.membership.controller_link import ControllerLink
 from cotune.worker.membership.shutdown import Shutdown
 from cotune.worker.membership.watchdog import Watchdog
-from cotune.worker.placement import Placement
 
 # How often a job that cannot go on says what it is waiting for.
 REMINDER_S = 30.0
+# For torchrun to start a node's workers again. It drops that node only once the others fail.
+_RESTART_S = 30.0
 
 _log = logging.getLogger(__name__)
 
@@ -23,7 +25,7 @@ _log = logging.getLogger(__name__)
 class Timekeeper:
     def __init__(
         self,
-        placement: Placement,
+        context: Context,
         lead: Lead,
         roster: Roster,
         controller: ControllerLink,
@@ -31,7 +33,8 @@ class Timekeeper:
         shutdown: Shutdown,
         perform: Callable[[Iterable[Work]], None],
     ) -> None:
-        self._placement, self._lead, self._roster = placement, lead, roster
+        self._placement, self._lead, self._roster = context.placement, lead, roster
+        self._exited = context.holdings.exited
         self._controller, self._watchdog, self._shutdown = controller, watchdog, shutdown
         self._perform, self._clock = perform, asyncio.get_running_loop().time
         self._closed_at, self._last_step, self._whole_at = math.inf, 0, self._clock()
@@ -60,11 +63,17 @@ class Timekeeper:
             elif not self._roster.launch.is_closed and now - self._whole_at > patience:
                 why = f"ranks {missing} have been out of reach for {patience:g} s"
                 self._shutdown.wind_up(Stop(why))
+            elif self._must_shrink(missing) and now - self._whole_at > _RESTART_S:
+                self._shutdown.wind_up(Stop(f"ranks {missing} have gone: launch the rest again"))
             elif not roster.running:
                 self._shutdown.end_if_superseded()
             if now >= remind_at:
                 remind_at = now + REMINDER_S
                 self._say_what_is_awaited(missing if now - self._whole_at > REMINDER_S / 2 else [])
+
+    def _must_shrink(self, missing: list[int]) -> bool:
+        is_open = self._roster.launch.state == "going"
+        return is_open and self._placement.is_relaunched and not self._exited.isdisjoint(missing)
 
     def _say_what_is_awaited(self, ranks: list[int]) -> None:
         if self._roster.launch.is_closed:

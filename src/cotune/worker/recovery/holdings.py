@@ -60,6 +60,8 @@ class Holdings:
         self.signals_began_at = -inf
         # The `progress` of a state that was to be saved without this rank's own part.
         self.left_out_of: Position | None = None
+        # That of the last state for whose save its script was stopped before it was done.
+        self.unfinished: Position | None = None
         # Ranks of its last generation whose machines have closed their channel with no `Goodbye`.
         self.exited: set[int] = set()
         self.backups: dict[int, OwnPart] = {}
