@@ -8,7 +8,7 @@ import torch
 
 from cotune.torch.engines import preemption
 from tests.pytorch.hosting import as_torchrun
-from tests.pytorch.test_ways_out import launch, meet, saved_steps  # noqa: F401
+from tests.pytorch.test_ways_out import launch, meet, run_out, saved_steps  # noqa: F401
 from tests.pytorch.toys import classifier, line_job, points
 
 
@@ -73,3 +73,23 @@ def test_a_rank_that_outlives_another_of_its_process_group_fails(launch, tmp_pat
     finally:
         for worker in workers:
             worker.kill()
+
+
+def stop_at_ctrl_c():
+    preemption._PATIENCE_S = 0.1
+    model, job = line_job([[1]] * 40)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+        if step.commit().step == 5:
+            job.step_done()
+            meet(job)
+            try:
+                signal.raise_signal(signal.SIGINT)
+                time.sleep(600)
+            except KeyboardInterrupt:
+                job.stop()
+
+
+def test_a_script_may_catch_what_its_handler_raises_and_go_on(launch, tmp_path):  # noqa: F811
+    assert run_out(launch, stop_at_ctrl_c) == [0, 0] and saved_steps(tmp_path) == [5, 6]

@@ -381,6 +381,8 @@ class Loop:
         self._finish_for_good()
 
     def _finish_for_good(self) -> None:
+        if self.job and self.job.is_let_go:  # It is being ended, and a relaunch is to go on.
+            return self._running.close()
         if (job := self.job) and job.is_running and job.peers and job.has_group:
             job.peers.end_collectives()
         self.finish()

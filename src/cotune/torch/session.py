@@ -191,6 +191,11 @@ class Session(Generic[Batch]):
         return bool(self._running and self._running.is_in_job)
 
     @property
+    def is_let_go(self) -> bool:
+        """A signal's handler has raised, and the script has asked for no step since."""
+        return bool(self._running and self._running.is_let_go)
+
+    @property
     def own_steps(self) -> int:
         """The updates that your own batch would have made so far. Set your rate by this."""
         self.rates.is_followed = self.rates.count_was_read = True

@@ -25,6 +25,10 @@ class Engine:
     def is_in_job(self) -> bool:
         return False
 
+    @property
+    def is_let_go(self) -> bool:
+        return False
+
     def next_step(self) -> Setting | None:
         """Wait for the next step; None once the job has ended."""
         raise NotImplementedError

@@ -167,6 +167,10 @@ class Tuned(Engine):
     def next_step(self) -> Setting | None:
         self._trainer.is_set_up, self._drawn = True, {}
         self._preemption.arm()
+        if self.is_let_go:  # The script has caught what its handler raised.
+            self._go_on()
+            if self._script.allows("resume"):
+                self._script.on("resume")
         self._reach(Phase.ASKED)
         with self._serving():
             self._look_over()
@@ -220,6 +224,10 @@ class Tuned(Engine):
     @property
     def is_in_job(self) -> bool:
         return self._script.is_in_job
+
+    @property
+    def is_let_go(self) -> bool:
+        return self._custody.state == "let go"
 
     def begin(self, setting: Setting) -> None:
         self._script.on("enter")  # No save may find the model between two sets of weights.
@@ -569,11 +577,14 @@ class Tuned(Engine):
             if self._peers:
                 self._peers.take_leave()
             self._preemption.deliver()
-            self._custody.on("go on")
-            self._loop.tell(self._notice.withdraw)
-            if self._peers:
-                self._has_outlived_peer = self._peers.has_lost_one
-                self._peers.stay()
+            self._go_on()
+
+    def _go_on(self) -> None:
+        self._custody.on("go on")
+        self._loop.tell(self._notice.withdraw)
+        if self._peers:
+            self._has_outlived_peer = self._peers.has_lost_one
+            self._peers.stay()
 
 
 def _fail(answer: Future[Any], error: Exception) -> None:
