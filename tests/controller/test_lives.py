@@ -394,6 +394,7 @@ def test_an_exit_that_an_earlier_release_noted_is_known_as_presumed():
 @pytest.mark.parametrize("then", ["nothing", "failover", "cancel", "a failed launch"])
 @with_store
 async def test_a_killed_job_is_as_old_as_its_exit(make, then):
+    """Until it is cancelled it is kept too, as it may only be cut off, or have left a stash."""
     await exit_early(world := make(kept=1), "killed", is_saved=False)
     await world.train("good")
     if then == "failover":
@@ -404,7 +405,7 @@ async def test_a_killed_job_is_as_old_as_its_exit(make, then):
         (await world.launch("killed")).finish("failed")
         await world.rest()
     await wait(world, FORSAKEN_AFTER_S + 1)
-    assert world.names == {"good"}
+    assert world.names == ({"good"} if then == "cancel" else {"good", "killed"})
 
 
 @pytest.mark.parametrize("then", ["nothing", "a launch", "failed launches"])

@@ -94,8 +94,6 @@ class Job:
         self.in_touch = False
         # A lead that is connected speaks for workers that wait to go on.
         self._has_waiters = False
-        # When those gave up, which is its true end.
-        self.abandoned_at = 0.0
         # As in `Report`.
         self.joining = frozenset[int]()
         self.ended_generation = 0
@@ -365,8 +363,7 @@ class Job:
         newest = self.newest
         if newest is None:
             return False
-        is_waiting = report.phase != "finished" and bool(report.holds or report.standstill)
-        self._note_waiters(now, is_waiting)
+        self._has_waiters = report.phase != "finished" and bool(report.holds or report.standstill)
         self._confirm(now, newest, report.committed)
         self.holders.hear(now, report, newest.generation)
         if report.left == newest.generation:
@@ -456,7 +453,6 @@ class Job:
         """The process that sent `last` has exited. Its gateways may send on for `unnoticed_s`."""
         held_s = unnoticed_s if last.phase == "running" else 0.0
         self.holders.hung_up(now, last)
-        self._note_waiters(now, False)
         token = last.request.token if last.request else None
         self.withdraw(last)
         asked_for_it = last.request and token == self.latest.token
@@ -642,11 +638,6 @@ class Job:
         if not request:
             self._evicting_since = inf
             self.holders.forget_request()
-
-    def _note_waiters(self, now: float, are_there: bool) -> None:
-        if self.only_seems_ended and not are_there:
-            self.abandoned_at, self.must_save = now, True
-        self._has_waiters = are_there
 
     def _unbook(self, generation: int) -> None:
         """The launch of this generation is no longer silent: it has stopped, or is back."""

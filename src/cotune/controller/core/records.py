@@ -185,6 +185,11 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         return (is_adopted or self.ended_unheard) and not self.cancelled
 
     @property
+    def may_go_on(self) -> bool:
+        """Nobody has said that it is over. A lead that seems to have exited may only be cut off."""
+        return (self.has_exited and not self.cancelled) or self.end_is_unknown
+
+    @property
     def is_forking(self) -> bool:
         """Its name is taken for a fork, whose checkpoint has yet to be copied."""
         return bool(self.life) and not any(self.edition)

@@ -3,8 +3,8 @@
 The latest stay whole. An older one is archived: one record, with its last checkpoint, or with all
 of them if it failed or was stopped, as its last may then be the ruined one. Only at the operator's
 command, or under `ended_jobs_kept`, is any forgotten and its checkpoints deleted. A job is neither,
-nor does it count among those kept, until this leader has compared it with the store. One that was
-only stopped, or may have been, can be archived, but is never forgotten unasked.
+nor does it count among those kept, until this leader has compared it with the store. One whose end
+is only presumed can be archived, but is never forgotten unasked.
 """
 
 from collections import deque
@@ -165,7 +165,7 @@ class Retention:
         ended = [job for job in jobs.values() if job.latest.has_ended and not job.is_catching_up]
         ended = [job for job in ended if not job.only_seems_ended]
         all_ages = {job.name: _End.of(job.latest) for job in ended}
-        over = (job for job in ended if not (job.is_stopped or job.latest.end_is_unknown))
+        over = (job for job in ended if not job.latest.may_go_on)
         ages = {job.name: all_ages[job.name] for job in over}
         older = self._beyond(WHOLE_ENDED_JOBS, all_ages)
         older += self._unkept(ages)
@@ -186,7 +186,7 @@ class Retention:
                 self.forget(name, self._take(name))
 
     def _note_age(self, name: str, record: JobRecord) -> None:
-        if self._most_kept and not (record.is_stopped or record.end_is_unknown):
+        if self._most_kept and not record.may_go_on:
             self._ages[name] = _End.of(record)
 
     def _unkept(self, ages: Mapping[str, _End]) -> list[str]:

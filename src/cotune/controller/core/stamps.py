@@ -35,7 +35,6 @@ class Stamps:
         if job.cancelled and not record.cancelled:
             record = replace(record, cancelled=True, cancelled_at=now)
         ended_at = self._ended_at(now, job, record, is_found)
-        ended_at = ended_at and max(ended_at, job.abandoned_at)
         self._last_end = max(self._last_end, ended_at)
         return replace(job.findings.labelled(record), ended_at=ended_at)
 
