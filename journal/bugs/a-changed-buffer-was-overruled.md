@@ -11,6 +11,8 @@ so the launch is refused as another recipe. Taking the script's buffer instead w
 
 Still open, with a test that is expected to fail: a single number, or a table of no such form. Nor does a checkpoint of 0.5.0 have the hashes. The log now names such a buffer, if it has real numbers.
 
+A second model found that any table which begins at 1 passed for a formula's, so cosines of random frequencies were refused. Its first angles must now fall as powers do. A random constant, or a curve of random scale, is still refused.
+
 No exact rule exists. A script that draws 0.3 from a generator of its own, and then 0.7, shows the job just what one does whose constant was edited from 0.3 to 0.7. Equal first weights, equal global generators and equal values on all ranks were each considered as a sign of an edit.
 Each would refuse some unchanged script for good, such as one that loads pretrained weights or calls `default_rng()`, and a relaunch of that is promised to resume.
 

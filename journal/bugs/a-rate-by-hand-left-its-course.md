@@ -18,6 +18,9 @@ that one step takes the line's rate, and it is shown the other. If the next rate
 A second model broke the first version of this in three ways. The old count always came first, and lay past a fitted table's end; the smaller now does, given a sign of fitting.
 The second count had only to miss by half as much, so a warm restart passed for a fitted length; it must now meet the line too. And any scheduler in `shared`, or any object that held the optimizer, turned the check off.
 
+A third model doubled the batch two thirds into a cosine. The old count gave the same rate there, on the rising side, so the rate climbed back to its peak. At a larger batch the old count must now suit two steps.
+It also found that no count suits a rate with both kinds of length, such as an inverse square root with a fitted cooldown. That one is open, with a test that is expected to fail.
+
 That proves nothing while the rate is level, or warms up: two scripts can be alike up to the resize, and differ after it. They are refused before any step, until they pass `fitted_schedule`.
 Refusing all of them would have stopped sound scripts of 0.5.0, so it takes a sign that some length may follow the batch: a fitted `max_steps`, or a call of `len` on a loader.
 

@@ -115,13 +115,17 @@ BUFFERS = {
     "random": lambda _: torch.randn(8, 8),
     "random signs": lambda _: torch.cat([torch.ones(1), torch.randn(63).sign()]),
     "random and sorted": lambda _: torch.rand(64).sort().values,
+    "random cosines": lambda _: torch.outer(torch.arange(9.0), torch.randn(16)).cos(),
+    "random powers": lambda _: torch.rand(8) ** torch.arange(9.0)[:, None],
     "random order": lambda _: torch.randperm(64),
+    "random constant": lambda _: torch.rand(1).repeat(8),
     "scalar": torch.tensor,
 }
 SCALAR = pytest.param("scalar", marks=pytest.mark.xfail(strict=True, reason="it may be random"))
+LEVEL = pytest.param("random constant", marks=pytest.mark.xfail(strict=True, raises=InputError))
 
 
-@pytest.mark.parametrize("kind", [*[*BUFFERS][:-1], SCALAR])
+@pytest.mark.parametrize("kind", [*[*BUFFERS][:-2], SCALAR, LEVEL])
 def test_only_a_buffer_that_was_drawn_at_random_comes_back(tmp_path, kind):
     def launch(theta, **options):
         (model := Table()).register_buffer("made", BUFFERS[kind](theta), persistent=False)
@@ -277,3 +281,13 @@ def centred(way):
 def test_its_module_registers_it_anew_and_until_then_the_script_can_read_it(tmp_path, way):
     found = centred(way), *Launcher(tmp_path, "ddp").run(centred, way)
     assert found == (["nan of 1", "1 of 1", "3 of 2"],) * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its maker may not register it again")
+def test_an_aborted_step_leaves_nothing_in_a_buffer_that_it_has_registered():
+    (buffers := Buffers(model := Centre("flag"))).begin()
+    model(1)
+    buffers.undo()
+    buffers.begin()
+    model(1)
+    assert model.count == 1

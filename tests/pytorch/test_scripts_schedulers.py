@@ -341,6 +341,35 @@ def test_a_warm_restart_is_not_taken_for_a_fitted_length(tmp_path):
         by_hand("restarts", 8, 240, "epochs", tmp_path)
 
 
+def resized_by_rows(rate, stop, folder, fits_budget=False):
+    """No loader's `len` shows that its length follows the batch."""
+    for batch, options in (4, {}), (8, {"resume": folder}):
+        model, steps = Line(), 3 * ROWS // batch
+        optimizer, data = torch.optim.SGD(model.parameters()), DataLoader(torch.ones(ROWS), batch)
+        options |= {"max_steps": steps} if fits_budget else {"epochs": 3}
+        job = Session(model, optimizer, Resumable(data), **options)
+
+        def before(job=job, steps=steps, group=optimizer.param_groups[0]):
+            group["lr"] = rate(job.own_steps, steps)
+
+        rates = run(job, optimizer, bool, stop, folder, before)
+    return rates
+
+
+def test_a_cosine_that_rises_past_its_end_is_not_taken_for_the_course(tmp_path):
+    rates = resized_by_rows(lambda at, steps: 1 + math.cos(math.pi * at / steps), 60, tmp_path)
+    course = {at: 1 + math.cos(math.pi * at / 360) for at in range(240, 360, 8)}
+    assert rates == pytest.approx(course, abs=0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no one count suits both lengths")
+def test_a_rate_may_have_a_fixed_length_and_a_fitted_one(tmp_path):
+    def rate(at, steps):
+        return (at + 1) ** -0.5 * min(1, max(0, 5 - 5 * at / steps))
+
+    assert all(resized_by_rows(rate, 20, tmp_path, fits_budget=True).values())
+
+
 class Holder(torch.nn.Module):
     def __init__(self, optimizer):
         super().__init__()

@@ -15,6 +15,7 @@ from cotune.torch.update.several import as_one
 from tests.pytorch import sharded
 from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher, agreed_port
+from tests.pytorch.test_round_trips import Held
 from tests.pytorch.test_sharded import in_pods
 
 
@@ -121,6 +122,22 @@ def with_a_list(folder):
 @pytest.mark.parametrize("script", [across_shardings, with_a_list])
 def test_what_fits_another_sharding_goes_on(tmp_path, script):
     in_pods(Launcher(tmp_path, "cotune"), 2, 2).run(script, tmp_path)
+
+
+def with_a_late_whole_copy(folder):
+    mesh, held, model = sharded.mesh_of_pods(), Held(), sharded.network()
+    held.value = [it.detach().clone() for it in model.parameters()]
+    Session(model, torch.optim.SGD(model.parameters()), shared={"it": held}).export(folder)
+    dist.barrier()
+    held.value, model = None, sharded.shard(sharded.network(), mesh)
+    Session(model, torch.optim.SGD(model.parameters()), shared={"it": held}, resume=folder)
+    return {type(it).__name__ for it in held.value}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sharded one would look the same")
+def test_a_whole_average_that_is_made_late_stays_whole(tmp_path):
+    launcher = in_pods(Launcher(tmp_path, "cotune"), 2, 2)
+    assert launcher.run(with_a_late_whole_copy, tmp_path / "export") == [{"Tensor"}] * 2
 
 
 def under_lightning(steps, folder):

@@ -62,14 +62,20 @@ def _is_real(buffer: Tensor) -> bool:
 
 
 def _is_computed(buffer: Tensor) -> bool:
-    """It is a constant, a smooth curve, or a table of powers or cosines, which begins at 1."""
+    """It is a constant, a smooth curve, or some powers; or RoPE's table, whose angles are such."""
     values = buffer.detach().real.flatten().double()
     if len(values) < 2:
         return False
     steps = values.diff()
     is_curve = len(values) >= _FEWEST and _keeps_sign(steps) and _keeps_sign(steps.diff())
-    is_table = values[0] == 1 == values.abs().max() and len(torch.unique(values)) > 3
-    return bool(is_curve or is_table or not steps.any())
+    is_table = values[0] == 1 and _are_powers(values[values != 1][:_FEWEST].acos())
+    return bool(is_curve or is_table or (values[0] == 1 and _are_powers(values)) or not steps.any())
+
+
+def _are_powers(values: Tensor) -> bool:
+    """By the first four that differ, which may have been rounded to 16 bits."""
+    falls = -torch.unique_consecutive(values)[:4].log().diff()
+    return len(falls) == 3 and bool(falls.min() > 0.8 * falls.max() > 0)
 
 
 def _keeps_sign(values: Tensor) -> bool:

@@ -39,6 +39,8 @@ class HandRate:
         self._batch = rates.own_batch
         # After a resize the script is shown the new count; and the other one has failed.
         self._tries_new = self._is_last_try = False
+        # The old count has suited one step. So would a cosine that rises past its fitted end.
+        self._has_met = False
         # For the step under way: its rates, and whether the script's own had left the course.
         self._written: _Point | None = None
         self._has_missed = False
@@ -72,6 +74,7 @@ class HandRate:
 
     def settle(self) -> None:
         self._batch, self._tries_new, self._is_last_try = self._rates.own_batch, False, False
+        self._has_met = False
 
     def before_update(self, progress: Progress) -> None:
         """If the first count has left the course, this one step goes on along that."""
@@ -114,6 +117,10 @@ class HandRate:
         if has_missed:
             self._tries_new, self._is_last_try = not self._tries_new, True
             return False
+        is_sure = self._tries_new or self._is_last_try or self._has_met
+        if rates.own_batch > self._batch and not is_sure:
+            self._has_met = True
+            return False
         if is_fitted := self._tries_new:
             scale = progress.schedule_batch / rates.own_batch
             progress.recount(rates.own_batch, rates.batch_is_in_samples)
@@ -131,7 +138,7 @@ class HandRate:
         saved = {"trail": (), "batch": 0, "try": (False, False), **(saved or {})}
         self._trail = [_Point(step, tuple(rates)) for step, *rates in saved["trail"]]
         self._batch, (self._tries_new, self._is_last_try) = saved["batch"], saved["try"]
-        self._written, self._has_missed = None, False
+        self._written, self._has_missed, self._has_met = None, False, False
 
 
 def refuse_doubt() -> InputError:
