@@ -173,7 +173,7 @@ def test_a_new_leader_waits_for_steps_of_which_it_has_not_heard():
     [
         *((seed, {}) for seed in (289, 9171, 6100043, 6100082, 6100264, 6106341)),
         *((seed, {"has_rank_state": True}) for seed in (6101652, 6105500)),
-        (6102963, {"is_patient": True}),
+        *((seed, {"is_patient": True}) for seed in (6102963, 6109087)),
         (6103378, {"is_patient": True, "has_rank_state": True}),
     ],
 )

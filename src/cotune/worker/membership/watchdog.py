@@ -179,6 +179,8 @@ class Watchdog:
 
     def standstill(self) -> Standstill | None:
         now, roster, progress = self._clock(), self._roster, self._progress
+        if roster.launch.parting and roster.launch.ending and progress.is_still(now):
+            return progress.standstill(now, "saving", "it ends once its last step is stashed")
         if roster.launch.is_ending or not progress.is_still(now):
             return None
         if awaited := roster.awaited(now):
