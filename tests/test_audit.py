@@ -53,6 +53,17 @@ def test_only_a_dead_or_long_silent_pod_excuses_going_back(action, seconds, is_e
     assert any(work.no_step_done_again(job)) != is_excused
 
 
+@pytest.mark.parametrize(("seconds", "is_excused"), [(5, False), (9, True)])
+def test_a_new_launch_may_pass_over_holders_only_after_eight_seconds(seconds, is_excused):
+    cuts = [
+        {"kind": "fault", "action": "cut", "at": 12, "seconds": seconds, "host": it} for it in PODS
+    ]
+    steps = [*step_from("first", 5, 10, "last"), *step_from("first", 1, 22, "last")]
+    summed = [it | {"setting": [32, 1, ""]} for it in steps]
+    job = JobRecord(Record(summed + cuts), JobPlan("a", (0, 1), {}))
+    assert any(work.no_step_done_again(job)) != is_excused
+
+
 @pytest.mark.parametrize(("signalled_at", "is_excused"), [(0, False), (11, True), (15, False)])
 def test_a_cut_excuses_a_job_with_state_only_beside_a_signal(signalled_at, is_excused):
     *parted, _ = step_from("first", 1, 10, "last")

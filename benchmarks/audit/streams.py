@@ -81,8 +81,10 @@ def _has_followed(job: JobRecord, each: Round, is_last: bool) -> bool:
     if abs(latest - corner_in(each.got, "latest")).max() > _MOST_DEVIATIONS * _most_left(each):
         return False
     # A launch may have shown the script only the latest weights, and yet kept the average.
-    gots = (it.got for it in job.rounds_at[each.step - 1] if it.streams)
-    starts = (corner_in(got, "average" if "average" in got else "latest") for got in gots)
+    gots = [it.got for it in job.rounds_at[each.step - 1] if it.streams]
+    starts = [corner_in(got, "average" if "average" in got else "latest") for got in gots]
+    # The first step has none, so the second's begins at its own weights. Only a settling shows it.
+    starts += [latest] * (is_last and each.step == 2)
     errors = (abs(start + gain * (latest - start) - average).max() for start in starts)
     return any(error < EXACT for error in errors)
 
