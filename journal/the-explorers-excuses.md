@@ -78,8 +78,9 @@ The seeds were fixed beforehand, and each ran once. **Five of the 2,000 failed.*
 
 | seed | what happens |
 | --- | --- |
-| 6100222 | A hang takes 20 s to find, and a slow store the rest of the grace. P15 may allow that stash. |
-| 8812, `--grows` | Flapping links take 10 s of the grace, and a slow store the rest. P15 may allow that too. |
+| 6100222 | Fixed. A hang took 20 s to find, and a slow store the rest of the grace. Such a rank is now left out after half of the grace, in whichever call of the opening it hangs. |
+| 8812, `--grows` | Flapping links take 10 s of the grace, and a slow store the rest. P15 may allow that stash. |
+| 6104014 | A cut-off worker has missed a generation whose lead died, and its grace ends while it waits for that one's steps. A shorter wait would let two sides end each other's saves. |
 
 Seeds 4900392 and 4400283 pass, and so do the four that failed an earlier campaign from 5300000: 5300254, 5300824, 5301245 and 5301893.
 While the fixes were made, 1,000 of that campaign's seeds ran again, of which five failed. Seeds 7000 to 8999 ran twice, with four and three failures.

@@ -42,11 +42,30 @@ def test_only_a_generator_with_a_copy_goes_back(generators, name, copy):
     before, _held = generators.capture(), copy()
     draw()
     now = generators.capture()
-    assert lasting(before, now) == now | {name: before[name]}
+    assert lasting(generators, before) == now | {name: before[name]}
 
 
-def test_fork_rng_holds_one(generators):
+@pytest.mark.parametrize("earlier", [0, 1, 5000])
+def test_fork_rng_keeps_only_the_draws_before_it(generators, earlier):
     before = generators.capture()
+    torch.randn(earlier)
+    kept = generators.capture()["torch"]
     with torch.random.fork_rng():
-        torch.manual_seed(0)
-        assert lasting(before, generators.capture()) == before
+        torch.rand(3)
+        with torch.random.fork_rng():
+            torch.manual_seed(0)
+            assert lasting(generators, before) == {"torch": kept}
+
+
+def test_an_older_copy_counts_for_nothing(generators):
+    _held = random.getstate(), np.random.get_state(), torch.get_rng_state(), deepcopy(OWN)
+    draw()
+    before = generators.capture()
+    draw()
+    assert lasting(generators, before) == generators.capture()
+
+
+def test_nor_does_a_seed(generators):
+    before = generators.capture()
+    torch.manual_seed(0)
+    assert lasting(generators, before) == {}

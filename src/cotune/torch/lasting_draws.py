@@ -15,27 +15,48 @@ from typing import Any, get_args
 import numpy as np
 import torch
 
-from cotune.torch.generators import Generator, States, encode_state, state_of
+from cotune.torch.generators import Generator, Generators, States, encode_state, state_of
 
 # Longer collections are data.
 _LONGEST = 1000
-# After this long, all draws are taken not to last. The clock is read once for so many objects.
+# The first few may be left over from an earlier draw.
+_FOLLOWED_BYTES, _SPARE_BYTES = 1 << 24, 8
+# The clock is read once for so many objects.
 _SEARCH_S, _AT_ONCE = 3.0, 10_000
 _COLLECTIONS = list, tuple, dict, set
 _KINDS = {*map(id, (tuple, dict, torch.Tensor, *get_args(Generator)))}
 _TORCH_SHAPE = torch.Generator().get_state().shape
 
 
-def lasting(before: States, now: States) -> States:
-    """`now`, but for the generators that the script may yet set back to `before`."""
-    unheld = {state for name, state in before.items() if now.get(name) != state}
-    deadline = time.monotonic() + _SEARCH_S
-    for held in _all_objects() if unheld else ():
-        with suppress(TypeError, ValueError, RuntimeError, NotImplementedError):
-            unheld.discard(_as_state(held))
-        if not unheld or time.monotonic() > deadline:
-            return now | before
-    return now | {name: state for name, state in before.items() if state not in unheld}
+def lasting(generators: Generators, before: States) -> States:
+    """Of those that have moved, the states that they will be left in, as far as that is known.
+
+    That is the earliest which has followed from `before`, be it a copy or the present one.
+    """
+    now, found = generators.capture(), States()
+    moved = [name for name, state in before.items() if now.get(name, state) != state]
+    if not moved or (copies := _copies()) is None:
+        return {}
+    for name in moved:
+        numbers = generators.numbers_after(name, before[name], _FOLLOWED_BYTES)[_SPARE_BYTES:]
+        states = {now[name], *copies.difference(now.values())}
+        firsts = {it: generators.numbers_after(name, it, 32)[_SPARE_BYTES:] for it in states}
+        places = [(at, it) for it, its in firsts.items() if its and (at := numbers.find(its)) >= 0]
+        found |= (
+            {name: min(places, key=lambda it: (it[0], it[1] == now[name]))[1]} if places else {}
+        )
+    return found
+
+
+def _copies() -> set[bytes] | None:
+    """None if the search takes too long."""
+    found, deadline = set(), time.monotonic() + _SEARCH_S
+    for held in _all_objects():
+        with suppress(TypeError, ValueError, RuntimeError):
+            found.add(_as_state(held))
+        if time.monotonic() > deadline:
+            return None
+    return found
 
 
 def _all_objects() -> Iterator[object]:

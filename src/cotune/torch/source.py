@@ -302,7 +302,8 @@ class OwnData(Source[None]):
         return {**own, "reader": self._reader.resplit_state([it["reader"] for it in everyone])}
 
     def with_draws(self, state: Any, since: States) -> Any:
-        return state if self._loaded else {**state, "generators": lasting(since, self.drawn())}
+        drawn = {} if self._loaded else lasting(self._generators, since)
+        return {**state, "generators": state["generators"] | drawn}
 
     def _take_up(self, saved: Mapping[str, Any], position: int) -> None:
         states = saved["generators"]

@@ -398,21 +398,24 @@ class Generation:
 
     async def _open(self, start: Start, shards: Shards) -> Committed:
         stamp, carried = self._rounds.stamp, start.carried
-        pacer = self._rounds.exchange.pacer
-        taking_up = self._opening.take_up(start, shards, pacer, self._catch_up)
-        held = await self._haste.unless_late(start, taking_up)
-        self._digest, self._holds_state, shards.is_left_out = held or 0, True, held is None
         sharing = self._trainer if isinstance(self._trainer, SharesWeights) else None
+        giver_first = sorted(self._plan.ranks, key=lambda rank: rank != start.giver)
+        offer: bytes | None = None
+
+        async def take_up() -> None:
+            nonlocal offer
+            pacer, ranks, pods = self._rounds.exchange.pacer, tuple(giver_first), self._plan.pod_of
+            self._digest = await self._opening.take_up(start, shards, pacer, self._catch_up)
+            self._holds_state = True
+            self._trainer.assign(Assignment(ranks, pods=pods, is_latecomer=self._is_latecomer))
+            offer = await sharing.offer_start() if sharing else None
+
+        shards.is_left_out, self._holds_state = await self._haste.gives_up(start, take_up()), True
         if carried and shards.is_left_out:
             self._holdings.left_out_of, sharing = carried.progress, None
         self._holdings.unfinished = carried.progress if carried and shards.is_unfinished else None
         is_anew = not (carried or start.checkpoint)
-        giver_first = sorted(self._plan.ranks, key=lambda rank: rank != start.giver)
-        self._trainer.assign(
-            Assignment(tuple(giver_first), pods=self._plan.pod_of, is_latecomer=self._is_latecomer)
-        )
-        offer, tally = await sharing.offer_start() if sharing else None, b""
-        digest = self._digest
+        digest, tally = self._digest, b""
         if is_anew and self._lead and self._would_give_another_start(start, offer):
             self._lead.await_rank_0()
             await asyncio.Event().wait()

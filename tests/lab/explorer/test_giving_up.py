@@ -214,3 +214,14 @@ def test_a_new_leader_lets_a_new_launch_wait_as_long_as_steps_took_that_it_never
     world.at(25.5, Faults(world).fire, "relaunch")
     assert_keeps_its_steps(world)
     assert 0 not in entered(world)[1:]
+
+
+def test_a_spare_does_not_displace_a_rejected_pod_of_a_job_that_needs_all_ranks(monkeypatch):
+    world = unsaved(monkeypatch, steps=40)
+    world.pods, world.quorum = [0, 0, 1], 1
+    world.at(5, world.network.cut, blocks := lambda *ends: 2 in ends, True)
+    world.at(28, world.network.heal, blocks)
+    world.at(7, world.hosts.update, {2: "elsewhere"})
+    world.at(8, world.start, 2)
+    world.at(9, lambda: world.ranks.update({2: world.workers[2]}))
+    assert_keeps_its_steps(world)

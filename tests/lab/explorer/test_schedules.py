@@ -175,6 +175,7 @@ def test_a_new_leader_waits_for_steps_of_which_it_has_not_heard():
         *((seed, {"has_rank_state": True}) for seed in (6101652, 6105500)),
         *((seed, {"is_patient": True}) for seed in (6102963, 6109087)),
         (6103378, {"is_patient": True, "has_rank_state": True}),
+        (6100222, {}),
     ],
 )
 def test_the_schedules_that_earlier_campaigns_failed(seed, options):
@@ -182,7 +183,7 @@ def test_the_schedules_that_earlier_campaigns_failed(seed, options):
 
 
 @fails("journal/the-explorers-excuses.md")
-@pytest.mark.parametrize(("seed", "options"), [(6100222, {}), (8812, {"grows": True})])
+@pytest.mark.parametrize(("seed", "options"), [(6104014, {}), (8812, {"grows": True})])
 def test_a_save_ends_in_time_though_a_slow_store_meets_another_fault(seed, options):
     breaches = explore(seed, PINNED_LATER, **options).breaches
     assert all("was let go" in each for each in breaches)

@@ -372,7 +372,7 @@ class Batches(Source[Batch]):
         if self._loaded or not state["bookmark"]:
             return state
         mark = Bookmark.unpack(state["bookmark"])
-        mark.generators = lasting(since, self.drawn())
+        mark.generators |= lasting(self._generators, since)
         return {**state, "bookmark": mark.freeze()()}
 
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:

@@ -115,9 +115,10 @@ class Watchdog:
             self._roster.probation.hear(now, rank)
 
     def _on_hang_up(self, rank: int) -> None:
+        holds_part = self._has_rank_state or bool(self._holdings.live and self._holdings.live.pods)
         if rank in self._sites and self._roster.may_lose_some:
             self._tasks.start(self._see_if_dead(rank))
-        elif rank in self._holdings.exited or not self._has_rank_state:
+        elif rank in self._holdings.exited or not holds_part:
             self._roster.strays.discard(rank)
 
     def tick(self, doubt: Doubt, far_slower: set[int]) -> None:

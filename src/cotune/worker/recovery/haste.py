@@ -70,14 +70,17 @@ class Haste:
             return Want.ANY if pods <= self._rounds.hurried else Want.WHOLE
         return Want.WHOLE if self._is_due(_LAST_CALL_S) and not self._rounds.hurried else Want.NONE
 
-    async def unless_late(self, start: Start, taking_up: Coroutine[Any, Any, int]) -> int | None:
-        """Gives the digest, or None if the save must do without this rank's script."""
+    async def gives_up(self, start: Start, taking_up: Coroutine[Any, Any, None]) -> bool:
+        """Awaits that, unless the save must do without this rank's script."""
         if not self._may_hurry(start) or (start.carried and start.carried.apart):
-            return await taking_up
+            await taking_up
+            return False
         work, late = asyncio.create_task(taking_up), asyncio.create_task(self._last_call())
         try:
             await asyncio.wait([work, late], return_when=asyncio.FIRST_COMPLETED)
-            return work.result() if work.done() else None
+            if work.done():
+                work.result()
+            return not work.done()
         finally:
             work.cancel()
             late.cancel()
