@@ -8,6 +8,8 @@ Each check looked for one known cause, and only once the job was streaming. `stu
 
 The job now sums until [rehearsals](../rehearsals.md) pass, and goes back if a later one fails. The lead's verdict travels with each step's report, and the tuner keeps it in the job's memory.
 
+A model that tested this fix found that it made one case worse. With `min_bits=0.5` too, a job that might not stream fell to the bold form, and ended 25% high. Beside a tolerance, `min_bits` now opens only the safe rungs.
+
 Cost: such jobs send 16 bits, packed, for much or all of their run. That page has the counts. A rehearsed step's vote has 4 kB more for each pod, or 2 kB while streaming. Its time was not measured.
 
 Tests: `tests/pytorch/test_rehearsals.py` and `test_streaming_harm.py`.

@@ -87,6 +87,13 @@ def test_the_pods_rehearse_on_while_they_stream(later, word):
     assert job.pods[0].learner.updater.premises.doubts == (Doubt.REHEARSAL,) * (later == "rare")
 
 
+def test_beside_a_tolerance_min_bits_opens_nothing_worse_to_a_job_that_may_not_stream():
+    job = given_gradients(lambda _: "plain", min_bits=0.125).pods[0].script.job
+    harmless = job._spec.placed({0: 1, 1: 1}).harmless
+    assert {it.bits for it in harmless if not it.streams} == {32, 16, 8, 5, 2.7}
+    assert min(it.bits for it in harmless) == 0.35
+
+
 def test_classes_that_a_pod_sees_in_a_fifth_of_its_steps_do_not_pass():
     def loss_of(model, labels):
         inputs = normalize(centres[labels] + torch.randn(len(labels), 64))

@@ -92,9 +92,12 @@ class Limits:
         is_exact = spec.whitens and not (spec.tolerance or spec.extra_training)
         may_code = CAUTIOUS_BY_DEFAULT and self.tolerance is None
         local_steps = self.max_local_steps or 1
-        spec = spec.vouched(self.min_bits, frees_batch, local_steps, is_exact, may_code)
+        named = self.min_bits
+        if named is not None and self.tolerance and spec.finite:
+            named = max(named, SAFE_BITS)  # Below that, the tolerance decides.
+        spec = spec.vouched(named, frees_batch, local_steps, is_exact, may_code)
         # The tuner would take one that fixes its bits just when a safe one has had to send more.
-        least = self.min_bits or 0
+        least = named or 0
         kept = (it for it in spec.harmless if it.bound or not least < it.bits < MILD_BITS)
         codes_safely = self.opens_coder and least >= SAFE_BITS
         return replace(spec, harmless=tuple(kept)) if codes_safely else spec
