@@ -44,6 +44,20 @@ In the last round 18 runs streamed, for 12 to 84% of their steps. `student` also
   With all pieces on time the first ended at 2.2, and at 8 bits at 1.0. So late pieces feed the swing.
 - **So was the late start.** Momentum still has a sum's units for ten steps after a switch, so the match lengthens those. A run at a flat rate that ended 14 steps later was 1.2 to 2.3 high at five seeds. With no match, or 70 steps later, it was not high.
 
+Live, a clipped classifier with rare, heavy positives then passed at one seed of three, streamed for 81 steps, and ended 5.3 high. So a rehearsal now also works out the pods' clips, against the limit that already ended streaming.
+
+## The headline fleet (K4)
+
+Its six models shaped nothing. These are at seeds 61 to 63 on two emulated pods, before that last addition.
+
+| | steps streamed, of 500 | worst |
+| --- | --- | --- |
+| `ssm-audio`, `point-clouds`, `vae-strokes` | 434 to 466 | 0.4 |
+| `ctc-speech` | 0, 0, 48 | 0 |
+| `flow-policy`, `next-item` | 0 | 0 |
+
+So half of its jobs now sum, though streaming cost those only about 1.
+
 ## Not built
 
 - **A match for each value.** It left 2 to 4 on rare classes, and does nothing for the coder or the swing.

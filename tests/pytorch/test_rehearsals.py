@@ -20,6 +20,7 @@ GRADIENTS = {
     "skewed": lambda noise: noise**4 - 3,
     "rare": lambda noise: (noise > 2).float() - 0.02,
     "opposite": lambda noise: noise + 1,
+    "spiky": lambda noise: noise * (10 if noise[0, 0, 0] > 0 else 1),
     "none": torch.zeros_like,
 }
 
@@ -65,6 +66,12 @@ def test_a_gap_weighs_as_much_as_the_loss_may_still_fall(kind, loss_at, passes):
 
 def test_nor_does_one_that_swings_from_step_to_step():
     assert not first_pass(given_gradients(lambda step: ["plain", "opposite"][step % 2]))
+
+
+@pytest.mark.parametrize("limit", [100, None])
+def test_nor_do_spikes_that_each_pod_would_clip_alone(limit):
+    job = given_gradients(lambda _: "spiky", tolerance=0.5, max_grad_norm=limit)
+    assert bool(first_pass(job)) == (limit is None)
 
 
 def test_no_job_begins_to_stream_just_before_its_end():

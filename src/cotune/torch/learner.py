@@ -382,7 +382,8 @@ class Learner(Generic[Batch]):
         """Given all pods' `samples` of the step under way, if it has any."""
         if self.rehearsal and self.leads and len(samples) and count:
             progress, streams = self.state.progress, setting.streams
-            given = samples / np.float32(count), self.pod_shares, progress.loss_curve
+            parts = samples / np.float32(count)
+            given = parts, self.updater.clip_factor, self.pod_shares, progress.loss_curve
             self.rehearsal.observe(progress.step + 1, *given, streams)
             self.updater.premises.note(Doubt.REHEARSAL, streams and self.rehearsal.passed_on == 0)
 
@@ -404,10 +405,10 @@ class Learner(Generic[Batch]):
             average.start_over()
         if tally.count > 0 and not commit.non_finite_ranks:
             self.estimate_noise(tally)
-            self.rehearse(tally.rehearsal, tally.count, setting)
             self.updater.lookahead.watch(tally.norm_sketch)
             with self.replica.over_update(), self._churn.over_update(minds_churn):
                 result = yield from self.updater.update(self.state.progress, tally, result)
+            self.rehearse(tally.rehearsal, tally.count, setting)
         if tally.reached and average.kept("average"):  # It was judged just before the pods united.
             average.show("average")
             offer.buffers = {}

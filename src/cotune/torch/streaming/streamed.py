@@ -482,7 +482,7 @@ class Streamed:
     def _judge_clips(self, heard: Heard) -> None:
         if (update := self._update) and update.applied:
             updater = self._learner.updater
-            own = update.grad_norm, updater.clipping.factor * updater.edits.factor
+            own = update.grad_norm, updater.clip_factor
             updater.premises.note(Doubt.UNEVEN_CLIPS, self._clips.observe(heard.norms, *own))
 
     def _compared_digest(self, may_differ: bool) -> int:

@@ -14,6 +14,7 @@ from cotune.collective.core.statistics import Sampled
 from cotune.core.gradients import Floats, Shapes
 from cotune.core.harm import MEASURED_PODS
 from cotune.torch.checkpoint.loss_curve import LossCurve
+from cotune.torch.streaming.symptoms import UnevenClips
 
 # A rehearsal's steps. The first few only fill the second moments, and as many may be missing.
 STEPS, _FILLING = 16, 4
@@ -52,6 +53,7 @@ class Rehearsal:
         self._picks = ((sizes.cumsum() - sizes)[chosen, None] + np.sort(drawn)).ravel()
         self._steps: dict[int, NDArray[np.float64]] = {}
         self._stretch = 0, [0]
+        self._clips, self._clip_factors = UnevenClips(), dict[int, float]()
         self._has_passed = False
         # On how many pods the job may stream, which may be none. None before any verdict.
         self.passed_on: int | None = None
@@ -71,21 +73,37 @@ class Rehearsal:
         return rows.ravel()
 
     def observe(
-        self, step: int, parts: Floats, shares: Mapping[int, float], curve: LossCurve, streams: bool
+        self,
+        step: int,
+        parts: Floats,
+        clip_factor: float,
+        shares: Mapping[int, float],
+        curve: LossCurve,
+        streams: bool,
     ) -> None:
-        """`parts` are the pods', of the mean gradient."""
+        """`parts` are the pods', of the mean gradient before its clip."""
         if self._stretch != (stretch := (math.ceil(step / STEPS), sorted(shares))):
-            self._stretch, self._steps = stretch, {}
+            self._stretch, self._steps, self._clip_factors = stretch, {}, {}
         if len(parts) == len(shares) * len(self._picks) and np.isfinite(parts).all():
             self._steps[step] = parts.astype(float).reshape(len(shares), len(self._sizes), -1)
+            self._clip_factors[step] = clip_factor
         if step % STEPS == 0 and len(self._steps) >= STEPS - _FILLING:
             weights = np.array([shares[pod] for pod in sorted(shares)])
             steps = np.stack([*self._steps.values()])
             gap = max(_gap(steps, weights, self._sizes), _SWING * _swing(steps.sum(axis=1)))
             passes = _harm(gap, curve, streams) <= self._tolerance * (_SLACK if streams else 1)
+            passes &= streams or not self._would_clip_unevenly(steps, weights)
             # A loss often pauses in a warm-up, so a job begins only on a second pass in a row.
             self.passed_on = len(shares) * (passes and (streams or self._has_passed))
             self._has_passed = passes
+
+    @np.errstate(all="ignore")
+    def _would_clip_unevenly(self, parts: NDArray[np.float64], shares: NDArray[np.float64]) -> bool:
+        totals = np.linalg.norm(parts.sum(axis=1), axis=(1, 2))
+        own = np.nan_to_num(np.linalg.norm(parts, axis=(2, 3)) / shares)
+        matched = np.nan_to_num(own * np.linalg.norm(totals) / np.sqrt((own**2 @ shares).sum()))
+        steps = zip(matched.tolist(), totals.tolist(), self._clip_factors.values(), strict=True)
+        return [self._clips.observe(*each) for each in steps][-1]
 
 
 def _harm(gap: float, curve: LossCurve, streams: bool) -> float:

@@ -209,6 +209,11 @@ class Updater:
         return setting.bits < FULL_BITS or (self.could_round and is_watched(step))
 
     @property
+    def clip_factor(self) -> float:
+        """Of the last update: the job's own, times its script's."""
+        return self.clipping.factor * self.edits.factor
+
+    @property
     def matches_by_rate(self) -> bool:
         """Whether a higher rate lengthens a pod's step, which saves a pass over the weights."""
         return not self.script_steps and has_elementwise_type(self.schedule.optimizer)
