@@ -44,7 +44,7 @@ def test_a_gradient_of_any_form_is_scaled_right(monkeypatch):
 
 def test_no_draw_from_a_global_generator_is_missed():
     def read():
-        return {"python": generators._state(random), "numpy": generators._state(np.random)}
+        return {"python": generators.state_of(random), "numpy": generators.state_of(np.random)}
 
     watched, usual = generators.Generators({}), np.random.get_bit_generator()
     draws = random.random, random.gauss, random.gauss, np.random.normal, np.random.normal
