@@ -6,7 +6,7 @@ A model found it, testing from outside. A forward pass normalised a trained weig
 
 Each step's hash already shows whether a script writes to its weights. From then on, a `Session` or `Job` copies them before the passes, and an abort or a save goes by that copy.
 
-That left four cases.
+That left five cases.
 
 | case | cause | fix |
 | --- | --- | --- |
@@ -14,6 +14,7 @@ That left four cases.
 | writes begin later, in an aborted step | a signal made the job accept the written weights | the hash shows the write, and the launch fails unsaved, as under a trainer |
 | a rank is lost or slow | ranks make unequal numbers of passes, and so of writes | see below |
 | a streamed step is aborted | the pod kept the write, which only some of its ranks had made | it copies its own weights in a launch's first step, and in all after one that wrote |
+| a save interrupts a streamed step, which then writes | the model held the agreed weights by then | those are copied after the save, and put back as the passes end |
 
 A step's tally already shows whether the ranks' weights match. If they do not and the quotas are unequal, the step is done again. From then on a slow rank keeps its micro-batches, and a rank that stands in for a lost one
 makes that one's passes from the step's first weights. Doing so from the start was rejected: a script that writes only in a step's first pass is right without it, and would be wrong with it.

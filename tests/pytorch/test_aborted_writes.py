@@ -11,6 +11,7 @@ from torch import nn
 from torch.utils.data import DataLoader
 
 from cotune.torch import Resumable, Session
+from cotune.torch.engines import preemption
 from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import weights
@@ -246,6 +247,31 @@ def going_on(pin, at, first=0, signals=True):
 def test_a_job_goes_on_after_a_signal_with_one_write_a_step(issue_ticket, tmp_path, pin, at):
     found = on_cluster(issue_ticket, tmp_path, 3).run(going_on, pin, at)
     assert found == pytest.approx(3 * [0.9**8], rel=0.01)
+
+
+def writing_after_a_save():
+    """The save interrupts rank 1 in its step, before its write."""
+    preemption._PATIENCE_S, handled = 0.1, []
+    signal.signal(signal.SIGTERM, lambda *_: handled.append(True))
+    model = nn.Linear(64, 64, False)
+    nn.init.ones_(model.weight)
+    optimizer = torch.optim.SGD(model.parameters(), 1e-3)
+    for step in (session := Session(model, optimizer, max_steps=8, pin=(4, 1, "split"))).steps():
+        for _ in step:
+            if session.own_steps == 5 and not handled:
+                preempt(step)
+                while session.rank and not handled:
+                    time.sleep(0.01)
+            model.weight.data.mul_(0.9)
+            (loss := model.weight.mean()).backward()
+            step.record(loss)
+        step.commit()
+    return model.weight.mean().item()
+
+
+def test_so_it_does_if_the_write_follows_the_save(issue_ticket, tmp_path):
+    found = on_cluster(issue_ticket, tmp_path, 2).run(writing_after_a_save)
+    assert found == pytest.approx(2 * [0.9**8], rel=0.01)
 
 
 def test_a_write_that_cannot_be_taken_back_is_not_made_twice(issue_ticket, tmp_path):

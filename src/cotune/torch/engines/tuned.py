@@ -10,6 +10,8 @@ from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from typing import Any, TypeVar
 
+from torch import Tensor
+
 from cotune.core.configuration import Setting
 from cotune.core.errors import CotuneError, Unsound
 from cotune.core.jobs import JobSpec
@@ -34,6 +36,7 @@ from cotune.torch.holding import Holding
 from cotune.torch.hybrid.pod import ShardedPod
 from cotune.torch.hybrid.trainer import SlicedTrainer
 from cotune.torch.learner import Learner
+from cotune.torch.pass_writes import put_back
 from cotune.torch.peers import Peers, Phase
 from cotune.torch.rate_limiter import RateLimiter
 from cotune.torch.tensors.hashes import Glimpse
@@ -96,6 +99,8 @@ class Tuned(Engine):
         self._signs: int | None = None
         # Of the weights as the script was given its step.
         self._signs_at_top = 0
+        # The weights as a save left them that dropped a streamed step, whose passes then go on.
+        self._after_save: dict[Tensor, Tensor] = {}
         # Only a summed step shows whether its passes write.
         self._script_writes = self._has_summed = False
         # Of the weights, if the script wrote to them just before this streamed step.
@@ -264,6 +269,7 @@ class Tuned(Engine):
 
     def end_backward(self) -> None:
         self._trainer.is_in_step = False
+        self._drop_late_writes()
 
     def commit(self, contribution: Contribution, setting: Setting) -> Updating[StepResult | None]:
         assert self._computing is not None
@@ -497,12 +503,19 @@ class Tuned(Engine):
         """A script that leaves from in here keeps the trained weights."""
         self._script.on("interrupt")
         goes_on = self._custody.state != "closing"
-        with (
-            without_scripts_modes(),
-            self._holding.earlier_weights(may_settle=goes_on and self._streamed.is_unsettled),
-        ):
-            yield
+        with without_scripts_modes():
+            self._drop_late_writes()
+            with self._holding.earlier_weights(may_settle=goes_on and self._streamed.is_unsettled):
+                yield
+            step = self._computing if self._trainer.is_in_step and goes_on else None
+            if step and step.setting.streams and not self._streamed.is_in_step:
+                weights = self._learner.gradients.parameters
+                self._after_save = {it: it.detach().clone() for it in weights}
         self._script.on("resume")
+
+    def _drop_late_writes(self) -> None:
+        copies, self._after_save = self._after_save, {}
+        put_back(copies)
 
     @property
     def _may_lag(self) -> bool:

@@ -378,6 +378,10 @@ class Streamed:
         self._stream.recall()
 
     @property
+    def is_in_step(self) -> bool:
+        return bool(self._weights and self._weights.holds_own)
+
+    @property
     def is_unsettled(self) -> bool:
         return bool(self._earners())
 
