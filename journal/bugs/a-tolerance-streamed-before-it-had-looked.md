@@ -10,6 +10,10 @@ The job now sums until [rehearsals](../rehearsals.md) pass, and goes back if a l
 
 A model that tested this fix found that it made one case worse. With `min_bits=0.5` too, a job that might not stream fell to the bold form, and ended 25% high. Beside a tolerance, `min_bits` now opens only the safe rungs.
 
+It found two ways past the rehearsals too. A new stage opened under the last one's pending version, which streamed. That version now gets an empty round.
+And at a flat rate, coding lifted the level at which noise holds the loss, by 3 to 5%. No sample foretells that, but the pods' own loss shows it five times over, so a job now goes back once its loss has clearly risen.
+That recipe and five variants then ended at most 1.9% high, on two and four emulated pods at one seed. A loss that still falls can hide such a rise, and a relaunch forgets the level.
+
 Cost: such jobs send 16 bits, packed, for much or all of their run. That page has the counts. A rehearsed step's vote has 4 kB more for each pod, or 2 kB while streaming. Its time was not measured.
 
 Tests: `tests/pytorch/test_rehearsals.py` and `test_streaming_harm.py`.

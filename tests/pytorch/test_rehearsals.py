@@ -1,18 +1,22 @@
 """A job with a tolerance sums until it has seen that streaming would keep to that."""
 
 from itertools import count
+from types import SimpleNamespace
 
 import pytest
 import torch
+from msgspec.structs import replace
 from torch import nn
 from torch.nn.functional import cross_entropy, normalize
 from torch.utils.data import DataLoader
 
+from cotune.controller.core.rules import why_empty
 from cotune.core.harm import Doubt
 from cotune.torch import Job
-from tests.pytorch.emulating import STREAMED, SUMMED, Script, emulated
+from tests.pytorch.emulating import STREAMED, SUMMED, Script, emulated, trained
 from tests.pytorch.test_default import slow_link  # noqa: F401
 from tests.pytorch.test_premises import run  # noqa: F401
+from tests.pytorch.test_streaming_harm import TOLERATED
 
 GRADIENTS = {
     "plain": lambda noise: noise - 1,
@@ -92,6 +96,23 @@ def test_the_pods_rehearse_on_while_they_stream(later, word):
     for _ in range(48):
         job.step()
     assert job.pods[0].learner.updater.premises.doubts == (Doubt.REHEARSAL,) * (later == "rare")
+
+
+@pytest.mark.parametrize(("rise", "noise"), [(0.1, 0.01), (0.1, 0.5), (0.01, 0)])
+def test_a_loss_that_streaming_has_clearly_raised_ends_it(rise, noise):
+    job = given_gradients(lambda _: "plain", lambda at: 1 + rise * (at > 32) + noise * (-1) ** at)
+    trained(job, 32)
+    job.setting = STREAMED
+    trained(job, 32)
+    assert bool(job.pods[0].learner.updater.premises.doubts) == (noise == 0.01)
+
+
+def test_a_new_stage_takes_no_step_under_a_version_that_the_last_had_rehearsed_for():
+    spec = replace(given_gradients(None).pods[0].script.job._spec, rehearses=True)
+    job = SimpleNamespace(pending=SimpleNamespace(setting=TOLERATED, warrant=None))
+    for wanted in SUMMED, TOLERATED:
+        opening = SimpleNamespace(setting=wanted, diverged=())
+        assert bool(why_empty(job, opening, spec.placed({0: 1, 1: 1}), False)) != wanted.streams
 
 
 def test_beside_a_tolerance_min_bits_opens_nothing_worse_to_a_job_that_may_not_stream():

@@ -39,6 +39,7 @@ class Doubt(StrEnum):
     SWINGING_STATISTICS = "each step upsets its running statistics"
     RARE_ROWS = "much of a gradient comes from classes that a pod seldom sees"
     REHEARSAL = "a rehearsal shows that streaming could cost more than its tolerance"
+    RISEN_LOSS = "its loss has risen since it began to stream"
 
 
 def streaming_harm(bits: float, pods: float) -> float:

@@ -501,6 +501,9 @@ class Learner(Generic[Batch]):
             smooth_loss(progress, result.loss, tally.micro_batches / self.workers)
             note_step(progress, result.loss, result.grad_norm)
             progress.loss_curve.add(progress.step, result.loss)
+            if self.rehearsal:
+                has_risen = self.rehearsal.sees_rise(result.loss, setting.streams)
+                self.updater.premises.note(Doubt.RISEN_LOSS, has_risen)
             clipped = min(result.grad_norm, self.updater.max_grad_norm or math.inf)
             progress.spikes.observe(result.loss, result.lr, clipped)
             self._look_for_outliers(tally)

@@ -5,6 +5,7 @@ then still falls. journal/rehearsals.md has the runs behind each number here.
 """
 
 import math
+from collections import deque
 from collections.abc import Mapping
 
 import numpy as np
@@ -36,6 +37,8 @@ _LEAST_STEEPNESS, _UNSEEN_STEEPNESS = 0.2, 1.0
 _HARM = 0.4
 # Going back has its own harm, so a job that streams may read this much over its tolerance.
 _SLACK = 1.5
+# Over so many steps, the loss has risen if by this many standard errors beyond that.
+_RISE_STEPS, _ERRORS = 32, 3
 
 
 class Rehearsal:
@@ -55,12 +58,24 @@ class Rehearsal:
         self._stretch = 0, [0]
         self._clips, self._clip_factors = UnevenClips(), dict[int, float]()
         self._has_passed = False
+        self._summed, self._streamed = (deque[float](maxlen=_RISE_STEPS) for _ in range(2))
         # On how many pods the job may stream, which may be none. None before any verdict.
         self.passed_on: int | None = None
 
     def verdict(self, own_steps: int, streams: bool) -> int | None:
         """As in `Signals.rehearsed_pods`."""
         return self.passed_on if streams or self._length - own_steps > _FEWEST_LEFT else 0
+
+    def sees_rise(self, loss: float, streams: bool) -> bool:
+        """Call for each step. Where noise keeps a loss level, coding's noise lifts that level."""
+        (self._streamed if streams else self._summed).append(loss)
+        if not streams or min(len(self._summed), len(self._streamed)) < _RISE_STEPS:
+            return False
+        before, now = np.array(self._summed), np.array(self._streamed)
+        self._streamed.clear()
+        error = math.sqrt((before.var() + now.var()) / _RISE_STEPS)
+        allowed = _SLACK * self._tolerance * abs(before.mean()) + _ERRORS * error
+        return bool(now.mean() - before.mean() > allowed)
 
     def sample(self, gradient: Sampled, step: int, pod: int, pods: list[int]) -> Floats:
         """For the tally, in which each pod's workers add up. It is empty on most steps."""
