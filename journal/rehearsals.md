@@ -58,6 +58,8 @@ Its six models shaped nothing. These are at seeds 61 to 63 on two emulated pods,
 
 So half of its jobs now sum, though streaming cost those only about 1.
 
+Live at 11200e21, at three new seeds, [the fleet](../docs/figures.md#the-headline-fleet) took about three times as long as under 0.5.0. Its worst job ended 1.2 high, and 0.5.0's 2.2.
+
 ## Not built
 
 - **A match for each value.** It left 2 to 4 on rare classes, and does nothing for the coder or the swing.

@@ -8,7 +8,7 @@ A model found these while it tested [the last fix](an-edited-replacement-was-tak
 | --- | --- | --- |
 | a new `stage`, as rank 0 | The others failed, and its own state was acknowledged as their step | The stage is among the settings that a worker must share with its lead |
 | another `held_out_target` | The job ended as `reached`, above its target | So is that |
-| another seed in its `DistributedSampler` | One sample in six was trained on twice, with no error | Each step compares the ranks' samplers. If they were alike, a latecomer with another is refused as it loads. Ranks that were always seeded apart run as before |
+| another seed in its `DistributedSampler` | One sample in six was trained on twice, with no error | Each step compares the ranks' samplers. If they were alike, a latecomer with another is refused as it loads. If the job goes back to its start, where nothing is saved, its first step fails. Ranks that were always seeded apart run as before |
 | another kind of processor, under Lion | All failed unsaved, as the optimizer's state differed before the weights did | A latecomer does not vote on that state. It compares its own with the others' vote, and leaves alone |
 
 Cost: 32 bytes in each step's tally. Time was not measured.

@@ -21,12 +21,14 @@ Gloo's framing is paid for too, at 540 bytes a message. For 102 collectives betw
 
 Where none of a pod's gateways takes part, up to 4 kB goes at the rank's allowance of 1 kB/s, and more is refused; a collective raises on all of its ranks. Both trainers use the default group, which has every gateway. Under Hugging Face, ranks looked for each other's counts of labels in the group's store every 2 ms, unpaid. They now look an eighth of the wait apart, and gateways are charged an estimate for all ranks. That can lengthen such a wait by an eighth.
 
-A script may broadcast its weights before it makes a job. So importing `cotune.torch` with a ticket now seals too, if no group exists yet. A later import does not, as one rank alone may make it, and would then not match the others. That costs those early collectives the same copies. `test_so_it_is_before_the_job_is_made` failed before.
+A script may broadcast its weights before it makes a job. Sealing as `cotune.torch` is imported was built (1abfcd55), and undone. A model that tested it broke a script whose rank 0 broadcasts the ticket itself: only ranks that could already read it sealed. Nothing before a job is made shows that all ranks have the key.
+
+That model also found that a sparse sum was made dense, which asked for 4 TB. Ranks now exchange its indices and values; `test_a_sparse_sum_stays_sparse` failed before. A `recv` into a tensor that is longer than the message raises, where gloo takes it.
 
 What is left:
 
 - What PyTorch sends by itself: a barrier, the rendezvous, and collectives from C++. With `ProcessGroup.allreduce` replaced, a stock DDP's backward pass made one collective and the replacement saw none. Only a group that is written in Python and put in the place of the script's own could see those; that was not tried.
-- While no job runs there is no grant, so a trainer's `predict` is sealed but not paced. Refusing it would break ordinary scripts. The group's store is never sealed.
+- While no job runs there is no grant, so a trainer's `predict` is sealed but not paced. Refusing it would break ordinary scripts. Before the job or trainer is made, nothing is sealed either, and the group's store never is.
 - A record cannot be read or forged, but one of the same job could be played again in another's place.
 
 Tests: tests/pytorch/test_groups.py and tests/lab/testbed/test_spine_gaps.py.

@@ -857,3 +857,17 @@ async def test_a_second_restore_takes_no_job_back_to_an_earlier_generation(make)
     assert last.position > between.position and world.holds(last)
     found = world.controller.checkpoint(world.now, "run", None, await world.survey("run"))
     assert found.shards == last.shards
+
+
+@with_store
+async def test_a_job_that_is_cancelled_as_it_waits_for_its_dead_lead_ends_only_then(make):
+    world = make(kept=1)
+    saved = await world.checkpoint(job := await world.launch("run"), 10)
+    heirs = Report(job.last_report.witnessed, phase="between", left=1, holds=(1, 13))
+    world.kill(job)
+    await wait(world, 5)
+    world.do(world.controller.report(world.now, "run", heirs))
+    await world.train("other")
+    await world.order(Cancel("run"))
+    await world.fail_over()
+    assert world.holds(saved)

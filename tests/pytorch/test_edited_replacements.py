@@ -46,7 +46,8 @@ def sampled_script(folder, seed=0, nudge=0.0, options=None, by_rank=0):
 
 def steps_until_stopped(folder, job, model):
     def after_step(_):
-        (folder / "trains").touch()
+        if job.own_steps > 3:
+            (folder / "trains").touch()
         time.sleep(0.02)
         if (folder / "stop").exists():
             job.stop()
@@ -89,16 +90,36 @@ def test_it_ends_only_itself(launch, tmp_path, case):  # noqa: F811
     assert steps == list(range(1, len(steps) + 1))
 
 
-def test_ranks_that_always_had_seeds_of_their_own_are_still_replaced(launch, tmp_path):  # noqa: F811
-    (later := tmp_path / "later").mkdir()
-    workers = [launch.start(rank, sampled_script, tmp_path, 0, 0.0, None, 1) for rank in (0, 1)]
+def steps_of_replacement(launch, folder, script, first, second):  # noqa: F811
+    (later := folder / "later").mkdir()
+    workers = [launch.start(rank, script, folder, *first) for rank in (0, 1)]
     try:
-        while not (tmp_path / "trains").exists():
+        while not (folder / "trains").exists():
             time.sleep(0.05)
         workers[1].kill()
         (later / "stop").touch()
-        workers.append(launch.start(1, sampled_script, later, 0, 0.0, None, 1))
-        assert workers[-1].result()
+        workers.append(launch.start(1, script, later, *second))
+        return workers[-1].result()
     finally:
         for worker in workers:
             worker.kill()
+
+
+def test_ranks_that_always_had_seeds_of_their_own_are_still_replaced(launch, tmp_path):  # noqa: F811
+    apart = 0, 0.0, None, 1
+    assert steps_of_replacement(launch, tmp_path, sampled_script, apart, apart)
+
+
+def script_with_state(folder, seed):
+    noise = torch.Generator().manual_seed(int(os.environ["RANK"]))
+
+    def draw(*_):
+        torch.rand(1, generator=noise)
+
+    torch.nn.modules.module.register_module_forward_hook(draw)
+    return sampled_script(folder, seed, options={"state": {"noise": noise}})
+
+
+def test_another_order_is_refused_though_the_job_goes_back_to_its_start(launch, tmp_path):  # noqa: F811
+    with pytest.raises(RuntimeError, match="another seed"):
+        steps_of_replacement(launch, tmp_path, script_with_state, (0,), (1,))

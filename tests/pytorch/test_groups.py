@@ -240,3 +240,17 @@ def under_another_ticket():
 
 def test_what_was_not_sealed_under_the_jobs_ticket_is_refused(tmp_path):
     Launcher(tmp_path, "cotune").run(under_another_ticket)
+
+
+def sum_of_a_vast_sparse_table():
+    dist.init_process_group("gloo")
+    groups.seal_groups(Ticket(job="job", key=b"shared"))
+    rows = [7, 10**11][: dist.get_rank()]
+    table = torch.sparse_coo_tensor([rows], torch.ones(len(rows), 2), (10**12, 2))
+    dist.all_reduce(table)
+    return table.coalesce().indices().tolist(), table.coalesce().values().tolist()
+
+
+def test_a_sparse_sum_stays_sparse(tmp_path):
+    ranks = Launcher(tmp_path, "cotune", WORKERS).run(sum_of_a_vast_sparse_table)
+    assert ranks == [([[7, 10**11]], [[2, 2], [1, 1]])] * WORKERS

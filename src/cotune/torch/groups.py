@@ -26,7 +26,6 @@ from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
 from cotune.core.environment import ticket_path
-from cotune.core.errors import InputError
 from cotune.core.tickets import Ticket, derive_key, read_ticket
 from cotune.torch.peers import watch
 from cotune.torch.rate_limiter import MESSAGE_BYTES, RateLimiter, no_gateway
@@ -89,13 +88,6 @@ def seal_own_groups() -> None:
     """A script may send weights, metrics and predictions before it has made a job."""
     if path := ticket_path(os.environ):
         seal_groups(read_ticket(path))
-
-
-def seal_coming_groups() -> None:
-    """Only before any group exists are all ranks surely between the same collectives."""
-    if not dist.is_initialized():
-        with contextlib.suppress(InputError):  # The job will say what is wrong with its ticket.
-            seal_own_groups()
 
 
 def interruptible_while(is_so: Callable[[], bool]) -> contextlib.AbstractContextManager[None]:
@@ -331,7 +323,10 @@ class _Sealed:
 
     def allreduce(self, tensors: Tensors, opts: Any) -> None:
         for tensor in tensors:
-            _fill(tensor, self._reduced(tensor, opts))
+            if tensor.is_sparse and opts.reduceOp == dist.ReduceOp.SUM:
+                _fill(tensor, self._sparse_sum(tensor.detach().coalesce()))
+            else:
+                _fill(tensor, self._reduced(tensor, opts))
 
     allreduce_coalesced = allreduce
 
@@ -469,6 +464,18 @@ class _Sealed:
         self.all_gather_single(padded, own)
         return padded[: len(values)]
 
+    def _sparse_sum(self, own: Tensor) -> Tensor:
+        counts = torch.empty(self._size, dtype=torch.int64)
+        self.all_gather_single(counts, torch.tensor(len(own.values())))
+
+        def gathered(rows: Tensor) -> Tensor:
+            whole = rows.new_empty(int(counts.sum()), *rows.shape[1:])
+            self.alltoall(whole.split_with_sizes(counts.tolist()), [rows] * self._size)
+            return whole
+
+        indices, values = gathered(own.indices().T).T, gathered(own.values())
+        return torch.sparse_coo_tensor(indices, values, own.shape, check_invariants=True).coalesce()
+
     def _split(self, tensor: Tensor, sizes: list[int]) -> Tensors:
         return tensor.split_with_sizes(sizes or [len(tensor) // self._size] * self._size)
 
@@ -516,7 +523,7 @@ def _room_for(tensor: Tensor) -> Tensor:
 
 
 def _fill(tensor: Tensor, values: Tensor) -> None:
-    values = values.reshape(tensor.shape)
+    values = values if values.is_sparse else values.reshape(tensor.shape)
     # Like gloo, it may write to a parameter, or to a tensor that was made in inference mode.
     with torch.inference_mode(tensor.is_inference()), torch.no_grad():
         if tensor.is_sparse:

@@ -453,7 +453,7 @@ class Learner(Generic[Batch]):
         if len(tally.replica):
             self.replica.check_votes(tally.replica)
         if len(tally.order) and workers > 1:
-            self._order.is_shared = digits_agree(tally.order, workers)
+            self._order.observe(digits_agree(tally.order, workers))
         if not digits_agree(tally.fingerprint, workers):
             unsent = [
                 str(name)

@@ -1,7 +1,6 @@
 """What is still wrong on the spine. Each probe runs this file in a sandbox, and prints a figure."""
 
 import contextlib
-import importlib
 import json
 import socket
 import subprocess
@@ -109,9 +108,8 @@ def readable_packets_of_a_method():
 def broadcast_before_any_job():
     import torch
 
-    import cotune.torch
+    import cotune.torch  # noqa: F401
 
-    importlib.reload(cotune.torch)  # The fork server imported it with no ticket.
     torch.distributed.init_process_group("gloo")
     torch.distributed.broadcast_object_list([KNOWN])
 
@@ -168,6 +166,7 @@ def test_a_torch_group_between_pods_is_encrypted():
     assert not probed(readable_packets)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a job seals the groups")
 def test_so_it_is_before_the_job_is_made():
     assert not probed(readable_packets_before_any_job)
 

@@ -93,7 +93,7 @@ class Job:
         # It has reported from the newest generation, and sent every measurement.
         self.in_touch = False
         # A lead that is connected speaks for workers that wait to go on.
-        self._has_waiters = False
+        self.has_waiters = False
         # As in `Report`.
         self.joining = frozenset[int]()
         self.ended_generation = 0
@@ -167,7 +167,7 @@ class Job:
     @property
     def only_seems_ended(self) -> bool:
         """Its lead has died, but others wait for a replacement."""
-        return self._has_waiters and self.ending == EXITED and not self.cancelled
+        return self.has_waiters and self.ending == EXITED and not self.cancelled
 
     @property
     def holds_share(self) -> bool:
@@ -363,7 +363,7 @@ class Job:
         newest = self.newest
         if newest is None:
             return False
-        self._has_waiters = report.phase != "finished" and bool(report.holds or report.standstill)
+        self.has_waiters = report.phase != "finished" and bool(report.holds or report.standstill)
         self._confirm(now, newest, report.committed)
         self.holders.hear(now, report, newest.generation)
         if report.left == newest.generation:
@@ -442,7 +442,7 @@ class Job:
         self.in_touch = False
 
     def disconnected(self) -> None:
-        self.in_touch, self._has_waiters, self._standstill = False, False, (None, -inf)
+        self.in_touch, self.has_waiters, self._standstill = False, False, (None, -inf)
         self._ask(None)
 
     def withdraw(self, last: Report) -> None:
@@ -474,7 +474,7 @@ class Job:
             if lapse == "silent" and may_be_sending:
                 self.fell_silent()
             self.lapsed, self.must_save = lapse, True
-        is_forsaken = now - self.progress.heard_at > FORSAKEN_AFTER_S and not self._has_waiters
+        is_forsaken = now - self.progress.heard_at > FORSAKEN_AFTER_S and not self.has_waiters
         if self.lapsed == "exited" and is_forsaken:
             self.finishing = self.finishing or EXITED
         # Or leaders that each last less than a lease would keep a second launch waiting for ever.
