@@ -16,4 +16,4 @@ A model found these, testing from outside.
 
 Cost: a resized epoch may repeat up to one batch for each worker, as any filled epoch does. The time was not measured.
 
-Tests: `tests/pytorch/test_accelerate_exits.py`, and the last of `test_accelerate_variables.py`.
+Tests: `tests/pytorch/test_accelerate_exits.py`, and the last of `test_accelerate_variables.py`. Those of the endless loop and of skipping none were seen to fail with their fixes taken out.

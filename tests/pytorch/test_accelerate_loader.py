@@ -39,7 +39,8 @@ def read(habits, stop=None, is_stock=False):
     torch.manual_seed(accelerator.process_index * {"seedable", "stateful"}.isdisjoint(habits))
     model, seen = torch.nn.Linear(1, 1), {}
     data = Jittered("process" in habits or "jitters" in habits)
-    given = {"drop_last": "drops" in habits, "num_workers": int("process" in habits)}
+    given = {"drop_last": "drops" in habits}
+    given |= {"num_workers": 1, "multiprocessing_context": "fork"} if "process" in habits else {}
     parts = model, torch.optim.SGD(model.parameters()), DataLoader(data, BATCH, True, **given)
     model, optimizer, loader = accelerator.prepare(*parts)
     NEVER_FREED.append(model)
