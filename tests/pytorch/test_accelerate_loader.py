@@ -6,6 +6,7 @@ import pytest
 import torch
 from torch.utils.data import DataLoader, Dataset
 
+from rigs.ports import free_port
 from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher
 
@@ -41,7 +42,11 @@ def read(habits, stop=None, is_stock=False):
     data = Jittered("process" in habits or "jitters" in habits)
     given = {"drop_last": "drops" in habits}
     given |= {"num_workers": 1, "multiprocessing_context": "fork"} if "process" in habits else {}
-    parts = model, torch.optim.SGD(model.parameters()), DataLoader(data, BATCH, True, **given)
+    parts = (
+        model,
+        torch.optim.SGD(model.parameters()),
+        DataLoader(data, BATCH * (1 + ("doubled" in habits)), True, **given),
+    )
     model, optimizer, loader = accelerator.prepare(*parts)
     NEVER_FREED.append(model)
     for epoch in range(3):
@@ -77,6 +82,8 @@ def stop_at(launcher, habits, stop):
     for worker in [launcher.start(rank, read, habits, stop) for rank in range(launcher.workers)]:
         worker.process.join()
         assert worker.process.exitcode == -signal.SIGTERM, worker.result()
+    if "process" in habits:  # It was forked with the process group's port, and outlives its rank.
+        launcher.environment["MASTER_PORT"] = free_port()
 
 
 @pytest.mark.parametrize(
@@ -139,22 +146,31 @@ def test_a_resized_epochs_end_can_be_resumed(issue_ticket, tmp_path):
     assert sorted(rows_of(launcher.run(read, ["budget"])[0][2])) == [*range(ROWS)]
 
 
+def test_an_epochs_rest_is_evened_for_another_batch_size(issue_ticket, tmp_path):
+    stop_at(launcher := on_cluster(issue_ticket, tmp_path), ["budget"], (1, 1))
+    assert len({*rows_of(launcher.run(read, ["budget", "doubled"])[0][1])}) == ROWS - 2 * BATCH
+
+
 def unfreeze(stop=False, is_stock=False):
-    """The first layer gets an optimizer of its own in the second epoch."""
+    """The first layer and a scale get an optimizer and a scheduler in the second epoch."""
     accelerator = make_accelerator(None if is_stock else {"pin": (32, 1)})
     torch.manual_seed(0)
     model = torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.Linear(2, 1))
     _, loader = accelerator.prepare(model, DataLoader(torch.randn(8, 2), 2))
-    optimizers = []
-    for epoch in range(3):
-        if epoch < 2:
-            optimizers += [accelerator.prepare(torch.optim.Adam(model[1 - epoch].parameters()))]
+    scale = torch.ones(1, requires_grad=True)
+    stepped = [accelerator.prepare(torch.optim.Adam(model[1].parameters()))]
+    for epoch in range(9):  # After a spike, a signalled job trains on for some steps.
+        if epoch == 1:
+            assert stop or is_stock or accelerator.is_catching_up
+            late = torch.optim.Adam([*model[0].parameters(), scale])
+            stepped += accelerator.prepare(late, torch.optim.lr_scheduler.ExponentialLR(late, 0.8))
         for rows in loader:
-            accelerator.backward(model(rows).square().mean())
-            for optimizer in optimizers:
-                optimizer.step()
+            accelerator.backward(model(rows * scale).square().mean())
+            for each in stepped:
+                each.step()
+            scale.grad = None
             model.zero_grad()
-            if stop and epoch == 2:
+            if stop and accelerator.job.global_step == 9:
                 preempt()
     accelerator.prepare(torch.optim.SGD(model.parameters()))
     accelerator.end_training()

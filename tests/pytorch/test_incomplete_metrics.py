@@ -5,17 +5,20 @@ import os
 import signal
 import time
 from functools import partial
+from unittest.mock import patch
 
 import lightning.pytorch as pl
 import pytest
 import torch
 from lightning.pytorch.callbacks import EarlyStopping
 from torch.optim.lr_scheduler import ReduceLROnPlateau
-from torchmetrics import CatMetric, MaxMetric, MeanMetric, PearsonCorrCoef, SumMetric
+from torchmetrics import CatMetric, MaxMetric, MeanMetric, Metric, PearsonCorrCoef, SumMetric
 from torchmetrics.classification import BinaryAUROC
 
 from cotune.lightning import Trainer
 from cotune.lightning.rank_sums import COUNT, Sharing
+from cotune.torch.adapter import TrainerAdapter
+from cotune.torch.checkpoint import snapshots
 from tests.pytorch import hosting
 from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher
@@ -123,7 +126,7 @@ class Summing(Module):
 
     def __init__(self, fault):
         super().__init__()
-        self.fault, self.seen = fault, []
+        self.fault, self.seen, self.best = fault, [], MaxMetric()
         self.by_hand = torch.nn.ModuleList([SumMetric(), MaxMetric(), MeanMetric(), CatMetric()])
 
     def strike(self, place, step):
@@ -156,6 +159,17 @@ class Summing(Module):
     def on_train_start(self):
         assert self.fault or self.global_step or not isinstance(self.trainer, Trainer)
 
+    def on_validation_epoch_end(self):
+        self.best.update(self.global_rank - self.current_epoch)
+
+    def on_train_epoch_start(self):
+        if self.fault == ("start", signal.SIGKILL, self.global_rank) and self.current_epoch:
+            time.sleep(0.3)
+            signal.raise_signal(signal.SIGKILL)
+
+    def on_train_end(self):
+        self.seen.append(float(self.best.compute()))
+
     def on_validation_start(self):
         self.strike("validation", 12)
 
@@ -184,6 +198,7 @@ def summed(fault, options, kind=Trainer):
         (("validation", signal.SIGKILL, 0), 2, 1, {}),
         (("hook", signal.SIGKILL, 1), 2, 2, {"is_nan": True}),
         pytest.param(("hook", signal.SIGKILL, 1), 2, 2, {}, marks=_NEVER_ADDED),
+        (("start", signal.SIGKILL, 1), 2, 2, {}),
         (("pass", signal.SIGTERM, 1), 2, 1, {}),
         (("pass", signal.SIGKILL, 2), 3, 2, {}),
         (("pass", signal.SIGTERM, 0), 1, 2, {}),
@@ -198,6 +213,7 @@ def test_each_ranks_sums_count_once(issue_ticket, tmp_path, fault, before, after
     launcher.workers = launcher.environment["WORLD_SIZE"] = after
     unbroken = hosting.as_torchrun, partial(summed, None, kind=pl.Trainer), options
     stock = Launcher(tmp_path, "ddp", after).run(*unbroken)[0]
+    stock = stock[8 * (fault[0] == "start") :]  # The first epoch had ended.
     if is_nan:
         stock[0] = math.nan
     for seen in launcher.run(hosting.as_torchrun, partial(summed, None), options):
@@ -209,3 +225,59 @@ def test_pearsons_sums_outlast_a_shrinking():
     (metric := PearsonCorrCoef()).update(torch.rand(4), torch.rand(4))
     sums = {"logged": {}, "metrics": {"r": metric.metric_state | {COUNT: 1}}, "left out": []}
     assert not Sharing({"r": metric}, 0, 1).own(sums, lambda _: sums, 2, True)["left out"]
+
+
+class Scores(Metric):
+    """The ranks gather its list item by item."""
+
+    def __init__(self):
+        super().__init__()
+        self.add_state("each", [], dist_reduce_fx=None)
+
+    def update(self, values):
+        self.each.append(values.sum())
+
+    def compute(self):
+        return torch.stack(self.each).sum()
+
+
+class Predictions(CatMetric):
+    def update(self, values):
+        super().update(torch.rand(500))
+
+
+def with_one_metric(kind, fault, _):
+    """Its figure for each epoch; and the most bytes that a backup had."""
+    os.environ["LOCAL_WORLD_SIZE"] = workers = os.environ["WORLD_SIZE"]
+    (module := Summing(fault)).by_hand = torch.nn.ModuleList([kind()])
+    trainer = Trainer(**QUIET | {"devices": int(workers), "max_epochs": 2, "strategy": "ddp"})
+    stock = TrainerAdapter.back_up
+    with patch.object(TrainerAdapter, "back_up", autospec=True, side_effect=stock) as sent:
+        trainer.fit(module, points(96))
+    return module.seen[4::5], max(len(snapshots.pack(it.args[1])) for it in sent.call_args_list)
+
+
+def relaunched(launcher, kind, number, workers):
+    first = hosting.as_torchrun, partial(with_one_metric, kind, ("pass", number, 1)), None
+    for worker in [launcher.start(rank, *first) for rank in range(launcher.workers)]:
+        worker.process.join()
+    launcher.workers = launcher.environment["WORLD_SIZE"] = workers
+    return launcher.run(hosting.as_torchrun, partial(with_one_metric, kind, None), None)[0]
+
+
+@pytest.mark.parametrize(("before", "after"), [(3, 2), (2, 3)])
+def test_a_list_that_cannot_be_dealt_anew_fails_no_launch(issue_ticket, tmp_path, before, after):
+    launcher = on_cluster(issue_ticket, tmp_path, before)
+    (first, second), _ = relaunched(launcher, Scores, signal.SIGTERM, after)
+    assert math.isnan(first) or first == pytest.approx(second)
+
+
+def test_large_sums_do_not_cross_the_link_at_every_step(tmp_path):
+    script = partial(with_one_metric, Predictions, ("never",))
+    assert Launcher(tmp_path, "cotune").run(hosting.as_torchrun, script, None)[0][1] < 16_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no backup has room for them")
+def test_large_sums_outlast_a_death(issue_ticket, tmp_path):
+    (first, _), _ = relaunched(on_cluster(issue_ticket, tmp_path), Predictions, signal.SIGKILL, 2)
+    assert math.isfinite(first)

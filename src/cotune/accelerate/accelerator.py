@@ -83,7 +83,6 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
             if loop.job:
                 why = "a job has one model. Give each training a launch of its own"
                 refuse("another optimizer after free_memory", len(self._optimizers) == 1, why)
-                loop.late_optimizers.take_up(optimizer)
 
             def step(wrapper: Any, closure: object = None) -> None:
                 refuse("a closure", closure, "the gradients are exchanged before the step")

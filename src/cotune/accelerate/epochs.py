@@ -19,8 +19,8 @@ class _Epoch(msgspec.Struct):
     # As positions count: what `skip_first_batches` left out, and where a launch took the epoch up.
     skipped: int = 0
     resumed_at: int = 0
-    # Those that its rest was evened for.
-    workers: int = 0
+    # The workers and the batch size that its rest was evened for.
+    evened_for: tuple[int, int] = (0, 0)
 
 
 class Epochs:
@@ -63,8 +63,8 @@ class Epochs:
         epoch = self._epochs[draws.epoch]
         if self._sharded:
             return islice(self._whole(items), epoch.skipped // job.data.span(1), None)
-        if draws.epoch == job.progress.epoch and epoch.workers != job.workers:
-            epoch.resumed_at, epoch.workers = job.progress.position, job.workers
+        if draws.epoch == job.progress.epoch and epoch.evened_for != (job.workers, size):
+            epoch.resumed_at, epoch.evened_for = job.progress.position, (job.workers, size)
             if epoch.resumed_at and draws.reads - 1 > self._rows // size:
                 draws.digest = None  # It covers what filled the epoch for other workers.
         done = (epoch.skipped + epoch.resumed_at) // size % job.workers

@@ -30,13 +30,13 @@ from cotune.accelerate.data import (
     unprepare,
 )
 from cotune.accelerate.epochs import Epochs
-from cotune.accelerate.late_optimizers import LateOptimizers
+from cotune.accelerate.late_parts import LateParts
 from cotune.accelerate.shuffling import Shuffling
 from cotune.accelerate.variables import Variables
 from cotune.core.errors import CotuneError, InputError
 from cotune.torch import Step
 from cotune.torch.adapter import TrainerAdapter, rank_0s, refuse
-from cotune.torch.checkpoint.own_state import LATE_OPTIMIZERS
+from cotune.torch.checkpoint.own_state import PREPARED_LATE
 from cotune.torch.generators import helpers_of
 from cotune.torch.holding import Copies, copied
 from cotune.torch.tools import at_exit
@@ -69,9 +69,7 @@ class _Job(TrainerAdapter):
         self.epochs = Epochs()
         own: dict[str, Any] = {"place": place, "variables": place.variables, "epochs": self.epochs}
         super().__init__(*parts, own=own, **options)
-        self.has_objects = bool(
-            options["shared"].keys() - {LATE_OPTIMIZERS} or options.get("state")
-        )
+        self.has_objects = bool(options["shared"].keys() - {PREPARED_LATE} or options.get("state"))
         self._learner.ends_together = True
 
     def stop(self, *, reached_target: bool = False) -> None:
@@ -188,7 +186,7 @@ class Loop:
         if job.is_running:
             self.variables.look()
             job.back_up_variables(job.progress.step + 1)
-            self.late_optimizers.require_all()
+            self.late_parts.require_all()
         # A script that skips what is past may have skipped its `break` too.
         has_left = past and past.was_left and past.was_asked and self._place.word == "left"
         job.epochs.begin(epoch)
@@ -321,7 +319,7 @@ class Loop:
             self._unstepped.remove(optimizer)
             if not self._unstepped:
                 self.end_update()
-        elif self.job and not self.job.is_running and self.late_optimizers.has(optimizer):
+        elif self.job and not self.job.is_running and self.late_parts.has(optimizer):
             why = "give each training a launch of its own"
             refuse("stepping another optimizer once the job has ended", True, why)
         elif self._open_step and self._accelerator.gradient_accumulation_steps > 1:
@@ -419,9 +417,8 @@ class Loop:
         schedulers = [each.scheduler for each in accelerator._schedulers]
         saved = enumerate((*schedulers, *accelerator._custom_objects))
         shared = {f"object {number}": each for number, each in saved} | options.get("shared", {})
-        self.late_optimizers = LateOptimizers(accelerator._optimizers)
-        if accelerator.num_processes == 1:
-            shared[LATE_OPTIMIZERS] = self.late_optimizers
+        self.late_parts = LateParts(accelerator)
+        shared[PREPARED_LATE] = self.late_parts
         objects = *shared.values(), *options.get("state", {}).values()
         first = [(it, copied(it.state_dict())) for it in objects if hasattr(it, "state_dict")]
         with self.shuffling.making_job():

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from typing import Any
 
@@ -33,10 +33,17 @@ def mark_incomplete(metric: Metric) -> None:
         vars(metric)["compute"] = partial(_compute, metric, metric.compute)
 
 
+def itemwise_lists(metric: Metric) -> list[str]:
+    """The ranks gather these states item by item, which fails unless theirs are as long."""
+    unreduced = (name for name, reduction in metric._reductions.items() if reduction is None)
+    return [name for name in unreduced if isinstance(metric._defaults[name], list)]
+
+
 def _compute(metric: Metric, stock: Callable[[], Any]) -> Any:
     if not is_incomplete(metric._update_count):
         return stock()
-    with suppress(ValueError, IndexError):  # It may have had no sample since.
+    alone = swapped(metric, _to_sync=False) if itemwise_lists(metric) else nullcontext()
+    with alone, suppress(ValueError, IndexError):  # It may have had no sample since.
         if tree_leaves(value := stock()):
             return tree_map_only(Tensor, lambda it: torch.full(it.shape, math.nan), value)
     return torch.tensor(math.nan)

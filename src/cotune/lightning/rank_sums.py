@@ -10,6 +10,8 @@ from typing import Any
 import torch
 from torchmetrics import Metric
 
+from cotune.lightning.incomplete_metrics import itemwise_lists
+
 # As `Tallies` saves them.
 Sums = dict[str, Any]
 
@@ -98,11 +100,15 @@ class Sharing:
                 nothing = _NOTHING.get(options["reduce_fx"], 0)
                 empty = {it: torch.full_like(sums[it], nothing) for it in sums.keys() - {COUNT}}
                 logged[key] = [options, syncs, sums | empty]
+        lost = []
         for name in metrics.keys() & self._metrics.keys():
+            lists = (metrics[name][key] for key in itemwise_lists(self._metrics[name]))
+            if any(getattr(it, "ndim", 1) == 0 for each in lists for it in each):
+                lost.append(name)  # No number stands for none.
             if goes_on or self._syncs(name):
                 defaults, sums = self._metrics[name]._defaults.items(), metrics[name]
                 metrics[name] = sums | {key: _like(sums[key], it) for key, it in defaults}
-        return given | {"logged": logged, "metrics": metrics}
+        return self._without(given | {"logged": logged, "metrics": metrics}, lost)
 
     def _syncs(self, name: str) -> bool:
         return name in self._metrics and self._metrics[name].sync_on_compute
@@ -118,8 +124,9 @@ def _join(metric: Metric, one: Any, other: Any, is_even: bool) -> Any:
     both = {COUNT: one[COUNT] + other[COUNT]}
     for name, reduction in metric._reductions.items():
         kind = getattr(reduction, "__name__", "").removeprefix("dim_zero_")
-        # With no reduction, the ranks gather a list item by item, so theirs must be as long.
-        if isinstance(one[name], list) and (kind == "cat" or (reduction is None and is_even)):
+        if isinstance(one[name], list) and (
+            kind == "cat" or (is_even and name in itemwise_lists(metric))
+        ):
             both[name] = one[name] + other[name]
         elif kind in _JOINS:
             both[name] = _JOINS[kind](one[name], other[name])

@@ -5,8 +5,9 @@ A scheduler or an early stop may go by them.
 
 import logging
 import math
+import zlib
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import fields
 from itertools import accumulate
 from typing import Any
@@ -14,6 +15,7 @@ from typing import Any
 from lightning.pytorch.trainer.connectors.logger_connector import result
 from torch import Tensor
 from torchmetrics import Metric
+from torchmetrics.utilities.data import dim_zero_cat
 
 from cotune.core.errors import InputError
 from cotune.lightning.incomplete_metrics import (
@@ -23,11 +25,15 @@ from cotune.lightning.incomplete_metrics import (
     unmonitored,
 )
 from cotune.lightning.rank_sums import COUNT, Sharing, Sums, counts
+from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.trees import fingerprint
 from cotune.torch.tools import swapped
 
 # Of a rank's own part of a checkpoint, which is one message. A metric may keep every prediction.
 _ROOM_BYTES = 128 * 1024
+# Every rank's backup crosses the spine twice a step. Deflated, it may take the first, or as much
+# as makes all of them 5% of a gradient at one bit.
+_BACKUP_BYTES, _BYTES_A_VALUE = 4096, 0.05 / 8 / 2
 _OPTIONS = [each.name for each in fields(result._Metadata) if each.name != "_sync"]
 
 _log = logging.getLogger(__name__)
@@ -47,7 +53,9 @@ class Tallies:
         self._had_gap = False
         # The counts of updates at each `back_up` for the last step; and what other ranks hold.
         self._marks: list[dict[str, int]] = []
-        self._backups: dict[int, Sums] = {}
+        self._backups: dict[int, bytes] = {}
+        # By metric that no backup has room for, its count of updates as it outgrew that.
+        self._outgrown: dict[str, int] = {}
 
     @contextmanager
     def running(self) -> Iterator[None]:
@@ -85,6 +93,7 @@ class Tallies:
             with passing_over(self._trainer) if has_gap else nullcontext():
                 stock_end()
             self._lacks_a_rank, self._had_gap = False, has_gap
+            self.back_up()
 
         loop = self._trainer.fit_loop
         stock_end, ending = loop.on_advance_end, swapped(loop, on_advance_end=end_epoch)
@@ -105,9 +114,23 @@ class Tallies:
         is_news = step + commits not in self._backups or marks[-2:-1] != marks[-1:]
         if is_news and (marks[-1] or self._backups):
             kept = {step: self._backups[step]} if step in self._backups else {}
-            latest = _fitting(now) | {"mark": len(marks) - 1, "marks": []}
-            self._backups = kept | {step + commits: latest}
+            values = sum(it.numel() for it in job.gradients.parameters)
+            room = min(max(_BACKUP_BYTES, _BYTES_A_VALUE * values / job.workers), _ROOM_BYTES)
+            latest = self._for_backup(now, room) | {"mark": len(marks) - 1, "marks": []}
+            self._backups = kept | {step + commits: _deflated(latest)}
             job.back_up({"tallies": self._backups})
+
+    def _for_backup(self, now: Sums, room: float) -> Sums:
+        """One that has outgrown the room is not tried again until it is reset."""
+        updates = counts(now)
+        self._outgrown = {n: at for n, at in self._outgrown.items() if updates.get(n, 0) >= at}
+        tried = now["metrics"].keys() - self._outgrown.keys()
+        metrics = {name: _in_one_piece(self._metrics[name], now["metrics"][name]) for name in tried}
+        kept = _fitting(now | {"metrics": metrics, "left out": [*self._outgrown]})
+        if len(_deflated(kept["metrics"])) > room:
+            kept = _fitting(kept, room, lambda sums: len(_deflated(sums)))
+        self._outgrown = {name: updates[name] for name in kept["left out"]} | self._outgrown
+        return kept
 
     def of_all(self, given: Any, of_rank: Callable[[int], Any], had: int, at: Any) -> Any:
         """This rank's share of what `had` ranks saved `at` that progress."""
@@ -115,7 +138,9 @@ class Tallies:
 
         def sums_of(rank: int) -> Any:
             saved = of_rank(rank) or {}
-            return saved if "logged" in saved else saved.get(at.step)
+            if isinstance(backup := saved.get(at.step), bytes):
+                return snapshots.unpack([zlib.decompress(backup)])[0]["sums"]
+            return saved if "logged" in saved else None
 
         return given and sharing.own(given, sums_of, had, goes_on=at.position > 0)
 
@@ -134,6 +159,8 @@ class Tallies:
         with unmonitored(self._trainer) if self._had_gap else nullcontext():
             yield
         self._noted = before
+        if not before:
+            self.back_up()
 
     def take_back(self) -> None:
         """To what was noted or loaded."""
@@ -227,11 +254,23 @@ def _copy(value: Any) -> Any:
     return list(value) if isinstance(value, list) else value
 
 
-def _fitting(state: Sums) -> Sums:
-    kept, sizes = {}, {name: _size(sums) for name, sums in state["metrics"].items()}
+def _deflated(sums: object) -> bytes:
+    return zlib.compress(snapshots.pack({"sums": sums}), level=1)
+
+
+def _in_one_piece(metric: Metric, sums: dict[str, Any]) -> dict[str, Any]:
+    """As the ranks would gather it. Packing a tensor for each batch so far would be slow."""
+    lists = (name for name, it in metric._reductions.items() if it is dim_zero_cat)
+    with suppress(RuntimeError, ValueError):
+        return sums | {it: [dim_zero_cat(sums[it])] for it in lists if type(sums[it]) is list}
+    return sums
+
+
+def _fitting(state: Sums, room: float = _ROOM_BYTES, size_of: Any = None) -> Sums:
+    kept, sizes = {}, {name: (size_of or _size)(sums) for name, sums in state["metrics"].items()}
     names = sorted(sizes, key=sizes.__getitem__)
     for name, size in zip(names, accumulate(map(sizes.__getitem__, names)), strict=True):
-        if size <= _ROOM_BYTES:
+        if size <= room:
             kept[name] = state["metrics"][name]
     left_out = {*state["metrics"], *state.get("left out", ())} - kept.keys()
     return state | {"metrics": kept, "left out": sorted(left_out)}

@@ -110,11 +110,6 @@ class TrainerAdapter(Job[Any]):
         if self.boundary.is_open and not self.holding.has_copy:  # Elsewhere the trainer has one.
             super().step_done()
 
-    def back_up(self, own: Mapping[str, object]) -> None:
-        """The other ranks keep these, and save them in place of this rank's `own` if it dies."""
-        if self._running:
-            self._running.back_up(own)
-
     def _copies_agree(self) -> bool:
         """Each rank saves its own `state`, so all must be stopped in the same hooks."""
         place = self.progress.step, self._hooks

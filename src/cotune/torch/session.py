@@ -289,6 +289,11 @@ class Session(Generic[Batch]):
         progress.finished = self.goal.met(progress)
         self._learner.updater.reset()
 
+    def back_up(self, own: Mapping[str, object]) -> None:
+        """The other ranks keep these, and save them for this one's `hosts_state` if it dies."""
+        if self._running:
+            self._running.back_up(own)
+
     def step_done(self) -> None:
         """Say that all your work for the last step is done, before you evaluate or leave the loop.
 

@@ -17,8 +17,8 @@ from cotune.worker.trainer import ANY_STEP, Blob
 OWN_EXTRA_BYTES = 256 * 1024
 # In `shared`. Checkpoints up to 0.5.0 lack them, and still open.
 REFERENCE, COMPLETIONS = "trainer's reference model", "trainer's completions"
-LATE_OPTIMIZERS = "trainer's late optimizers"
-LATER_PARTS = REFERENCE, COMPLETIONS, LATE_OPTIMIZERS
+PREPARED_LATE = "trainer's late parts"
+LATER_PARTS = REFERENCE, COMPLETIONS, PREPARED_LATE
 
 # Ranks' own parts, by step and rank.
 Parts = Mapping[tuple[int, int], bytes]

@@ -563,7 +563,8 @@ class Batches(Source[Batch]):
             return order
         order.read_to(done // size + 1)
         rest = chain(next(order, [])[done % size :], chain.from_iterable(order))
-        return iter(BatchSampler(rest, size, self._loader.batch_sampler.drop_last))
+        drops = self._loader.batch_sampler.drop_last or self.drops_short_round
+        return iter(BatchSampler(rest, size, drops))
 
     def _deal(self, order: Iterator[Any]) -> Iterator[Any]:
         deal = self._dealing
