@@ -26,6 +26,7 @@ from cotune.torch.streaming.unseen import UnseenMove
 from cotune.torch.tensors import memory
 from cotune.torch.tensors.hashes import Hashed
 from cotune.torch.tensors.memory import address, are_equal
+from cotune.torch.tensors.stand_ins import StandIns
 from cotune.torch.tools import swapped
 from cotune.torch.update.optimizers import is_stock, tensors_in
 from cotune.torch.update.several import Options, swap_options
@@ -79,6 +80,7 @@ class Holding:
         self.moment = 0
         # The parts that hold themselves back.
         self.frozen: list[str] = []
+        self.stand_ins = StandIns([model, *learner.state.scripts_objects().values()])
         learner.state.wrap_parts(self._wrap)
         learner.state.own["untrained"] = self.untrained
 
@@ -346,6 +348,7 @@ class Holding:
     def _copy(self, without: Collection[str], untrained: bool = False) -> Copies:
         """Of what is not held yet."""
         self._look()
+        self.stand_ins.note()
         held, weights = self._held, self._learner.gradients.parameters
         if untrained or self.untrained.moves:
             weights = weights + self.untrained.weights

@@ -14,6 +14,7 @@ from types import FrameType
 from typing import Any
 
 import torch
+from torch._functorch.pyfunctorch import temporarily_clear_interpreter_stack
 from torch.utils._python_dispatch import _disable_current_modes
 
 # torchrun passes on all of these.
@@ -38,7 +39,8 @@ _log = logging.getLogger(__name__)
 def without_scripts_modes() -> Iterator[None]:
     """Under them a save would make fake tensors, or ones that no later step could update."""
     plain = torch.autocast("cpu", enabled=False)
-    with _disable_current_modes(), torch.inference_mode(False), plain:
+    untransformed = temporarily_clear_interpreter_stack()  # Of `torch.func.grad` and its kin.
+    with untransformed, _disable_current_modes(), torch.inference_mode(False), plain:
         yield
 
 

@@ -414,6 +414,7 @@ class Tuned(Engine):
                 self._run_loop(until=lambda: True)
         finally:
             self._loop.hand_over()
+            self._holding.stand_ins.note()
             self._left_at = time.monotonic()
             self._script.on("leave")
 
@@ -503,7 +504,7 @@ class Tuned(Engine):
         """A script that leaves from in here keeps the trained weights."""
         self._script.on("interrupt")
         goes_on = self._custody.state != "closing"
-        with without_scripts_modes():
+        with without_scripts_modes(), self._holding.stand_ins.removed():
             self._drop_late_writes()
             with self._holding.earlier_weights(may_settle=goes_on and self._streamed.is_unsettled):
                 yield
