@@ -107,7 +107,7 @@ class Entry(Struct, frozen=True):
         It may keep the last version under a lower ceiling, if others have taken the room.
     change: a new version.
     deferral: the same version, at a later step.
-    unacknowledged: lists `unacknowledged`.
+    unacknowledged: lists `unacknowledged`, if any. After a presumed end, it takes that back.
     checkpoint: acknowledges `checkpoint`.
     finish: the job has ended, as `ending` says. Unless cancelled, it may be started again.
         It is repeated to acknowledge a checkpoint that has crossed the spine since.

@@ -170,7 +170,8 @@ class Controller:
         job.waits_for_copy(now, evicted, report.unanswered, awaited)
         has_news = report.joining or (saved.entry and report.witnessed < saved.entry.number)
         # A launch that is back from silence must hear at once that its other half is gone.
-        if saved.cancelled or evicted or has_news or saved.rations.share < saved.rations.due:
+        is_due = saved.cancelled or evicted or has_news or saved.rations.share < saved.rations.due
+        if is_due and not job.is_resuming:
             work.append(self._send(job))
         if owes or job.request:
             self._owing[job] = None
@@ -504,7 +505,8 @@ class Controller:
             is_news = job.written(position) or job.saved.life != before.life
             if is_news or job.saved.cancelled != before.cancelled:
                 work.append(Collect(job.name, job.with_account(job.saved)))
-            work.append(self._send(job))
+            if not job.is_resuming:
+                work.append(self._send(job))
             if job.request or job.decision or _is_ending(job) or job.is_catching_up:
                 self._owing[job] = None
         work += batch.collections.values()

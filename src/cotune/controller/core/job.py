@@ -34,7 +34,7 @@ from cotune.core.messages import (
 )
 from cotune.tuning.policy import Decision, JobView
 
-# Until then, a lead that only seemed to have exited may still come back and go on.
+# An end is then written for a lead that seems to have exited. It is taken back if that returns.
 FORSAKEN_AFTER_S = 600.0
 # For so long, refusals may be of uploads that began before a checkpoint's room was free.
 _FREEING_S = 2.0
@@ -116,6 +116,8 @@ class Job:
         # Of the newest generation or carried into it, and later than every kept checkpoint.
         self.manifest: Manifest | None = None
         self.finishing: Ending | None = None
+        # Its end was presumed, and its newest generation has reported since.
+        self._is_back = False
         self._missed_entry = 0
         self._commands: list[int] = []
         # A record is due even if no entry is.
@@ -168,6 +170,12 @@ class Job:
     def only_seems_ended(self) -> bool:
         """Its lead has died, but others wait for a replacement."""
         return self.has_waiters and self.ending == EXITED and not self.cancelled
+
+    @property
+    def is_resuming(self) -> bool:
+        """Its saved end is about to be taken back. A lead of 0.5.0 would stop if it saw that."""
+        is_written = self.live and not self.saved.is_live
+        return self._is_back or (is_written and self.generation == self.saved.generation)
 
     @property
     def holds_share(self) -> bool:
@@ -371,10 +379,14 @@ class Job:
                 self.winds_down_until = now + min(LONGEST_WINDING_DOWN_S, report.winding_down_s)
             self.ended_generation = newest.generation
             self._unbook(newest.generation)
-        if report.generation != newest.generation or not self.live or report.is_stuck:
+        if report.generation != newest.generation:
             return self.must_save
         # Others may have its share by now, which a report that was held up must not take back.
         if self.lapsed == "exited" and (report.generation, report.clock) <= self._last_words:
+            return self.must_save
+        if self.lapsed == "exited" and report.phase != "between":
+            self._take_back_end()
+        if not (self.live or self._is_back) or report.is_stuck:
             return self.must_save
         self.in_touch = self.surveyed = True
         self.joining = report.joining
@@ -544,12 +556,18 @@ class Job:
 
     # What is written. Each of these settles the debt that it returns.
 
+    def take_return(self) -> bool:
+        is_back, self._is_back = self._is_back, False
+        return is_back
+
     def take_manifest(self) -> Manifest | None:
         manifest, self.manifest = self.manifest, None
         return manifest
 
     def take_ending(self) -> Ending | None:
         ending = Ending("cancelled") if self.cancelled else self.finishing
+        if self.lapsed == "exited" and ending and not (self.cancelled or ending.is_presumed):
+            self.lapsed = None  # Its lead has stated this end, so nothing takes it back.
         if ending and ending.outcome == "failed":
             ending = success_in(self.concluded) or ending
         elif ending and not (self.cancelled or success_in(self.concluded)):
@@ -580,7 +598,7 @@ class Job:
             self.adopted = self.finishing = self.manifest = None
             self.lease.renew(now)
             self._ask(None)  # Its lead asks again, once it has seen this entry.
-        self.progress.announced = 0
+        self.progress.announced, self._is_back = 0, False
         return self.testimony.adopt(record) if self.testimony.accepted else record
 
     def generation_opened(self, now: float, step: int) -> None:
@@ -638,6 +656,13 @@ class Job:
         if not request:
             self._evicting_since = inf
             self.holders.forget_request()
+
+    def _take_back_end(self) -> None:
+        if self.finishing == EXITED:
+            self.finishing = None
+        # After a restore, one more entry could hide from its lead that others have been lost.
+        if not (self.live or self.cancelled or self.latest.end_is_unknown):
+            self._is_back = self.must_save = True
 
     def _unbook(self, generation: int) -> None:
         """The launch of this generation is no longer silent: it has stopped, or is back."""

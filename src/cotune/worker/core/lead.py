@@ -532,6 +532,11 @@ class Lead:
             if self._launch and not reason:
                 return [*work, *self.end_generation(now), Regroup("lost-worker", text)]
             return work + self._stop(reason or Reason("fenced", text))
+        if entry.ending and entry.ending.is_presumed:  # It was only cut off.
+            if self._phase == "finished":
+                return work + self._report(now)
+            text = "the controller took its lead to have exited"
+            return [*work, *self.end_generation(now), Regroup("lost-worker", text)]
         if entry.kind == "finish":
             return work + self._stop(Reason("finished", "the job has finished"))
         if self._phase == "running":
