@@ -393,8 +393,8 @@ def test_an_exit_that_an_earlier_release_noted_is_known_as_presumed():
 
 @pytest.mark.parametrize("then", ["nothing", "failover", "cancel", "a failed launch"])
 @with_store
-async def test_a_killed_job_is_as_old_as_its_exit(make, then):
-    """Until it is cancelled it is kept too, as it may only be cut off, or have left a stash."""
+async def test_a_killed_job_is_kept_until_it_is_cancelled_and_is_new_then(make, then):
+    """It may only be cut off, or have left a stash."""
     await exit_early(world := make(kept=1), "killed", is_saved=False)
     await world.train("good")
     if then == "failover":
@@ -405,7 +405,9 @@ async def test_a_killed_job_is_as_old_as_its_exit(make, then):
         (await world.launch("killed")).finish("failed")
         await world.rest()
     await wait(world, FORSAKEN_AFTER_S + 1)
-    assert world.names == ({"good"} if then == "cancel" else {"good", "killed"})
+    assert world.names == ({"killed"} if then == "cancel" else {"good", "killed"})
+    await world.train("later")
+    assert world.names == ({"later"} if then == "cancel" else {"later", "killed"})
 
 
 @pytest.mark.parametrize("then", ["nothing", "a launch", "failed launches"])

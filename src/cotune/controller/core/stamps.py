@@ -46,8 +46,7 @@ class Stamps:
         had_exited = before.has_exited or job.concluded == EXITED
         is_cancel = record.cancelled and not before.cancelled and not is_theirs
         # Retention has passed over it until now, so its turn must not have come already.
-        had_stopped = had_exited and job.with_account(before).is_saved
-        if is_cancel and (had_stopped or before.end_is_unknown or job.has_waiters):
+        if is_cancel and (had_exited or before.end_is_unknown or job.has_waiters):
             return record.cancelled_at if is_found else fresh
         if before.ended_unheard and not record.ended_unheard and entry is before.entry:
             return fresh
