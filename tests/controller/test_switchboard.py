@@ -117,6 +117,18 @@ async def test_a_reset_that_a_firewall_may_have_sent_is_no_exit(was_repelled):
     assert board.leader.hung_up.called != was_repelled
 
 
+@pytest.mark.parametrize("answers", [False, True])
+@synchronous
+async def test_a_reset_is_no_exit_if_its_machine_is_cut_off(answers):
+    board, channel = Switchboard(fleet_of(), int), calling(encode(Presence()), encode(Report()))
+    board.leader = mock.Mock(term=mock.Mock(number=1))
+    channel.was_repelled = channel.was_closed_by_peer = False
+    channel.machine_answers = mock.AsyncMock(return_value=answers)
+    with mock.patch.object(switchboard, "now", float):
+        await board.handle(channel)
+    assert board.leader.hung_up.called == answers
+
+
 @pytest.mark.parametrize(
     ("fields", "has_store_nodes", "is_refused"),
     [

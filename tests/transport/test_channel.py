@@ -195,6 +195,7 @@ def test_a_reset_in_answer_to_a_message_is_told_from_that_of_a_process_that_exit
             tcp.reset(caller)
             with pytest.raises(ChannelClosed):
                 await channel.receive()
+            assert await channel.machine_answers()
             return channel.was_repelled
 
     assert asyncio.run(run()) == is_answer

@@ -214,7 +214,7 @@ class Switchboard:
         try:
             await self._listen(channel, caller)
         except ChannelClosed:
-            self._note_hang_up(channel, caller)
+            await self._note_hang_up(channel, caller)
         except (BadMessage, msgspec.DecodeError) as error:
             self._note_bad_message(identity, error)
         finally:
@@ -222,11 +222,14 @@ class Switchboard:
             if self.leader and identity.startswith(JOB) and not caller.channels:
                 self.leader.disconnected(identity.removeprefix(JOB))
 
-    def _note_hang_up(self, channel: Channel, caller: _Caller) -> None:
+    async def _note_hang_up(self, channel: Channel, caller: _Caller) -> None:
         """A lead that had stopped hearing us, or is behind a firewall, may be training still."""
         last = caller.reports.pop(channel, None)
         heard_us = now() - caller.answered_at.get(channel, -inf) < 2 * messages.HEARTBEAT_S
-        if self.leader and last and heard_us and not channel.was_repelled:
+        has_exited = bool(last and heard_us and not channel.was_repelled)
+        if has_exited and not channel.was_closed_by_peer:  # A cut may begin with a reset too.
+            has_exited = await channel.machine_answers()
+        if self.leader and last and has_exited:
             called_again = (
                 other.generation == last.generation for other in caller.reports.values()
             )

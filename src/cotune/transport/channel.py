@@ -24,6 +24,8 @@ _HEADER = struct.Struct("!I")
 _READ_BYTES = 1 << 12
 # The kernel ends a connection whose other machine has answered nothing for about a minute.
 _PATIENCE_S = 60
+# For a call whose first packet is lost to be answered.
+_KNOCK_S = 2.0
 
 _log = logging.getLogger(__name__)
 
@@ -95,6 +97,19 @@ class Channel:
     @property
     def closed(self) -> bool:
         return self._writer.is_closing()
+
+    async def machine_answers(self) -> bool:
+        """Whether a call to the port that this channel had is refused or taken, and not lost."""
+        peer, own = map(self._writer.get_extra_info, ("peername", "sockname"))
+        if not peer:  # It was reset as it opened.
+            return False
+        try:
+            async with asyncio.timeout(_KNOCK_S):
+                _, writer = await asyncio.open_connection(*peer[:2], local_addr=(own[0], 0))
+        except OSError as error:
+            return isinstance(error, ConnectionRefusedError)
+        writer.close()
+        return True
 
     def is_unanswered(self, seconds: float) -> bool:
         """Whether the other machine owes an acknowledgement, and has sent nothing for so long."""
