@@ -15,6 +15,8 @@ A model found these, testing from outside.
 
 Cost: such a resume repeats one epoch's forward passes. A job that wants the old weights as its reference cannot be a stage. The time was not measured.
 
-Still open, with a test that is expected to fail: a resume in the first epoch that is cut short. Nothing has shown the limit by then, and giving every job its batches again would break the promise that one with a budget gets none.
+In the first epoch that is cut short, nothing has shown the limit yet, and a relaunch trained 14 steps for 12. It now looks for one: an `islice` or a `zip` with a range that is reading the loader, or a `break` by `enumerate`'s index or by a counter that each epoch sets anew. A loop that runs once under a budget of steps is left alone, as that budget ends it.
+
+Still open, with a test that is expected to fail: any other limit in that first epoch, such as `takewhile`. Giving every job its batches again would break the promise that one with a budget gets none.
 
 Tests: `tests/pytorch/test_accelerate_breaks.py`, `test_one_that_is_only_registered_keeps_its_course`, `test_a_rank_that_exits_alone_does_not_wait_for_one_in_a_collective`, `test_a_stage_refuses_a_reference_model_of_the_weights_before` and `test_nor_does_it_at_a_validation_that_goes_by_the_first_epochs_figure`.

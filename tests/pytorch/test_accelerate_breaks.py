@@ -2,7 +2,7 @@
 
 import math
 import signal
-from itertools import islice
+from itertools import islice, takewhile
 
 import pytest
 import torch
@@ -12,9 +12,17 @@ from tests.pytorch.killing import on_cluster
 
 pytest.importorskip("accelerate")
 
+from tqdm import tqdm
+
 from tests.pytorch.accelerate_scripts import make_accelerator, preempt
 
 _UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no epoch was cut so far")
+_LIMITS = {
+    "islice": lambda loader: enumerate(islice(loader, 4)),
+    "wrapped": lambda loader: islice(enumerate(tqdm(loader, disable=True)), 4),
+    "zip": lambda loader: zip(range(4), loader, strict=False),
+    "takewhile": lambda loader: takewhile(lambda it: it[0] < 4, enumerate(loader)),
+}
 
 
 def train(limit, stop=None):
@@ -23,14 +31,29 @@ def train(limit, stop=None):
     model, optimizer, loader = accelerator.prepare(*parts)
     best = math.inf
     accelerator.register_variables("best")
+
+    def take_step(rows):
+        accelerator.backward(model(rows).sum())
+        optimizer.step()
+        if stop == accelerator.job.global_step:
+            preempt()
+
     for loss in 3.0, 1.0, 2.0:
-        for number, rows in enumerate(islice(loader, 4) if limit == "islice" else loader):
-            if number == 4:
-                break
-            accelerator.backward(model(rows).sum())
-            optimizer.step()
-            if stop == accelerator.job.global_step:
-                preempt()
+        if limit == "break":
+            for number, rows in enumerate(loader):
+                if number == 4:
+                    break
+                take_step(rows)
+        elif limit == "counter":
+            left = 4
+            for rows in loader:
+                take_step(rows)
+                left -= 1
+                if not left:
+                    break
+        else:
+            for _, rows in _LIMITS[limit](loader):
+                take_step(rows)
         if not accelerator.is_catching_up:
             if stop == f"loss {loss}":
                 preempt()
@@ -41,7 +64,13 @@ def train(limit, stop=None):
 
 @pytest.mark.parametrize(
     ("limit", "stop"),
-    [("break", "loss 1.0"), ("break", 6), ("islice", 6), pytest.param("islice", 2, marks=_UNSEEN)],
+    [
+        ("break", "loss 1.0"),
+        ("break", 6),
+        ("islice", 6),
+        *((it, 2) for it in ("islice", "wrapped", "zip", "break", "counter")),
+        pytest.param("takewhile", 2, marks=_UNSEEN),
+    ],
 )
 def test_a_signal_changes_nothing(issue_ticket, tmp_path, limit, stop):
     launcher = on_cluster(issue_ticket, tmp_path, 1)

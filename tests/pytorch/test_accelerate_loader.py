@@ -12,7 +12,7 @@ from tests.pytorch.launching import Launcher
 
 pytest.importorskip("accelerate")
 
-from accelerate import DataLoaderConfiguration
+from accelerate import DataLoaderConfiguration, skip_first_batches
 
 from tests.pytorch.accelerate_scripts import NEVER_FREED, make_accelerator, preempt
 
@@ -51,7 +51,8 @@ def read(habits, stop=None, is_stock=False):
     NEVER_FREED.append(model)
     for epoch in range(3):
         skips = "skips" in habits and epoch < 2
-        batches = accelerator.skip_first_batches(loader, 1 + epoch) if skips else loader
+        skip = skip_first_batches if "by function" in habits else accelerator.skip_first_batches
+        batches = skip(loader, 1 + epoch) if skips else loader
         for number, (rows, inputs) in enumerate(batches, 1):
             accelerator.backward(model(inputs).sum())
             optimizer.step()
@@ -92,6 +93,7 @@ def stop_at(launcher, habits, stop):
         (["reads"], 2, (0, "end")),
         (["reads", "seedable", "budget"], 2, (1, 2)),
         (["skips"], 2, (1, 2)),
+        (["skips", "by function"], 2, (1, 2)),
         (["skips", "seedable", "budget"], 1, (0, 1)),
         (["reads", "stateful", "process"], 2, (0, 1)),
     ],

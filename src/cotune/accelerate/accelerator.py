@@ -1,7 +1,6 @@
 """The stock accelerator. With a ticket, its first loader gives a job's micro-batches."""
 
-from collections.abc import Iterator, Mapping
-from contextlib import suppress
+from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -12,6 +11,7 @@ from accelerate.utils import DistributedType
 from torch import Tensor
 
 from cotune.accelerate.loop import Loop
+from cotune.accelerate.reading import read_by
 from cotune.torch.adapter import (
     DEFAULTS,
     TrainerAdapter,
@@ -68,6 +68,8 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
             shares_buffers = getattr(self.ddp_handler, "broadcast_buffers", True) is not False
             own = {} if shares_buffers else dict(model.named_buffers())
             take_from_rank_0(it for name, it in differing_by_rank(model).items() if name not in own)
+        if self._loop and self._loop.job and self._loop.job.is_running:
+            self._loop.late_parts.add_model(model)
         return model
 
     def prepare_data_loader(self, data_loader: Any, *args: Any, **kwargs: Any) -> Any:
@@ -75,7 +77,7 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
             return super().prepare_data_loader(data_loader, *args, **kwargs)
         with loop.shuffling.preparing(data_loader, self.use_seedable_sampler):
             loop.loader = super().prepare_data_loader(data_loader, *args, **kwargs)
-        return _read_by(loop, loop.loader)
+        return read_by(loop, loop.loader)
 
     def prepare_optimizer(self, *args: Any, **kwargs: Any) -> Any:
         optimizer = super().prepare_optimizer(*args, **kwargs)
@@ -123,27 +125,21 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
         if not (self._loop and self._loop.mutes_save()):
             super().save(*args, **kwargs)
 
-    def save_model(self, *args: Any, **kwargs: Any) -> None:
+    def save_model(self, model: Any, *args: Any, **kwargs: Any) -> None:
         if not (self._loop and (past := self._loop.catch_up)):
-            super().save_model(*args, **kwargs)
-        elif not self._loop.mutes_save(of_weights=True):
+            super().save_model(model, *args, **kwargs)
+        elif not self._loop.mutes_save(of_weights=self._loop.late_parts.is_jobs(model)):
             with past.allowing_saves(), swapped(self, save=super().save):
-                super().save_model(*args, **kwargs)
+                super().save_model(model, *args, **kwargs)
 
     def load_state(self, *args: Any, **kwargs: Any) -> None:
         refuse("load_state", self._loop, _RESUMES)
         super().load_state(*args, **kwargs)
 
     def skip_first_batches(self, dataloader: Any, num_batches: int = 0) -> Any:
-        if not (self._loop and dataloader is self._loop.loader):
-            return super().skip_first_batches(dataloader, num_batches)
-        if not num_batches:
+        if self._loop and dataloader is self._loop.loader and not num_batches:
             return dataloader
-        rest = super().skip_first_batches(dataloader, num_batches)
-        with suppress(TypeError):  # It has no length.
-            if num_batches >= len(dataloader):  # A job has no empty epoch.
-                return rest
-        return _read_by(self._loop, rest, num_batches)
+        return super().skip_first_batches(dataloader, num_batches)
 
     def end_training(self) -> None:
         if self._loop:
@@ -155,15 +151,3 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
             self._loop.accumulates = True
         else:
             super()._do_sync()
-
-
-def _read_by(loop: Loop, loader: Any, skipped: int = 0) -> Any:
-    stock = type(loader)
-
-    def read(_: object) -> Iterator[Any]:
-        as_stock = partial(stock.__iter__, loader)
-        return loop.epoch(as_stock, skipped) if torch.is_grad_enabled() else as_stock()
-
-    # It gives its own `__class__` as that of the loader which it wraps.
-    vars(object)["__class__"].__set__(loader, type(stock.__name__, (stock,), {"__iter__": read}))
-    return loader

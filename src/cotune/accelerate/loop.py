@@ -22,6 +22,7 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from cotune.accelerate.catching_up import CatchUp, Place
+from cotune.accelerate.counting import is_counted
 from cotune.accelerate.data import (
     follow_accelerate,
     note_place,
@@ -304,6 +305,7 @@ class Loop:
                 "call accelerator.backward once for each batch of the first prepared loader"
             )
         self._weight, own = None, self._accelerator.gradient_accumulation_steps
+        self.late_parts.end_forward()
         self.job.backward(loss / own, weight, loss.item(), count=1)
         if self._step.has_more:
             return
@@ -461,6 +463,7 @@ class Loop:
                 _log.warning(words, job.progress.own_steps, remedy)
             # Only the script can tell whether that was a `break`, by coming to it again.
             self._replays |= any(have_left)
+            self._replays |= self.late_parts.came_with_a_batch
         return job
 
     def _has_unsaved_scheduler(self, saved: Collection[object]) -> bool:
@@ -484,7 +487,8 @@ class Loop:
             self.loader.end_of_dataloader = not (step.has_more or job.data.more)
             given = job.batches_done + step.taken - len(step.loaded)
             note_place(self.loader, self._skipped + given)
-            yield batch
+            with self.late_parts.over_batch():
+                yield batch
             if self._weight:
                 raise CotuneError(_NO_BACKWARD)
             self.end_update()
@@ -509,9 +513,10 @@ class Loop:
     ) -> Iterator[Any]:
         own = self._accelerator.gradient_accumulation_steps
         past.given, past.skipped, past.has_muted_a_save = 0, self._skipped, False
-        for batch in islice(
-            as_stock(), most if self._replays or (most and self._place.cuts_epochs) else 0
-        ):
+        gives = self._replays or (
+            most and (self._place.cuts_epochs or is_counted("epochs" not in self._options))
+        )
+        for batch in islice(as_stock(), most if gives else 0):
             past.given, past.has_muted_a_save = past.given + 1, False
             past.was_asked = False
             is_last = self.loader.end_of_dataloader

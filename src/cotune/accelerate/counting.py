@@ -1,0 +1,83 @@
+"""Whether a script limits an epoch by a count, which then needs that epoch's past batches."""
+
+import ast
+import gc
+import inspect
+import linecache
+import traceback
+from collections.abc import Iterator
+from itertools import chain, islice
+from types import FrameType, GeneratorType
+
+from cotune.torch import script_code
+
+# A `zip` or a `map` holds what it reads in a tuple.
+_WRAPPERS = enumerate, zip, map, chain, islice, tuple
+_RANGES = type(iter(range(0)))
+
+
+def is_counted(has_step_budget: bool) -> bool:
+    """As the script asks for a batch. Such a budget itself ends a loop that runs only once."""
+    frames = [*script_code.frames()]
+    plain = (it for it in frames if not it.f_code.co_flags & inspect.CO_GENERATOR)
+    loops = sum(not isinstance(it, ast.FunctionDef) for frame in plain for it in _around(frame))
+    if has_step_budget and loops < 2:
+        return False
+    return any(map(_breaks_at_a_count, frames)) or _is_sliced()
+
+
+def _is_sliced() -> bool:
+    """Whether an `islice`, or a `zip` with a range, reads a generator that has led here."""
+    stack = {frame for frame, _ in traceback.walk_stack(inspect.currentframe())}
+    for each in gc.get_objects():
+        if type(each) is islice or (type(each) is zip and _RANGES in map(type, _sources(each))):
+            generators = (it for it in _sources(each) if type(it) is GeneratorType)
+            if any(it.gi_frame in stack for it in generators):
+                return True
+    return False
+
+
+def _sources(wrapper: object) -> Iterator[object]:
+    for each in gc.get_referents(wrapper):
+        yield each
+        if type(each) in _WRAPPERS:
+            yield from _sources(each)
+
+
+def _around(frame: FrameType) -> list[ast.For | ast.While | ast.FunctionDef]:
+    """Its present line, from the outermost."""
+    try:
+        tree = ast.parse("".join(linecache.getlines(frame.f_code.co_filename, frame.f_globals)))
+    except SyntaxError:
+        return []
+    blocks = (it for it in ast.walk(tree) if isinstance(it, ast.For | ast.While | ast.FunctionDef))
+    return [it for it in blocks if it.lineno <= frame.f_lineno <= (it.end_lineno or 0)]
+
+
+def _breaks_at_a_count(frame: FrameType) -> bool:
+    """If the frame is at the head of a loop, and leaves that by a count that is of one epoch."""
+    *outer, loop = None, None, *_around(frame)
+    if not (isinstance(loop, ast.For) and frame.f_lineno < loop.body[0].lineno):
+        return False
+    counts = set[str]()
+    if isinstance(loop.target, ast.Tuple) and "enumerate" in _names(loop.iter):
+        counts |= _names(loop.target.elts[0])
+    if isinstance(epochs := outer[-1], ast.For | ast.While):
+        resets = (it for it in {*ast.walk(epochs)} - {*ast.walk(loop)} if type(it) is ast.Assign)
+        numbers = (it for it in resets if ast.unparse(it.value).isdigit())
+        counts |= set().union(*map(_names, numbers)) & {*_stepped_in(loop)}
+    return any(
+        counts & _names(it.test) and any(isinstance(its, ast.Break | ast.Return) for its in it.body)
+        for it in ast.walk(loop)
+        if isinstance(it, ast.If)
+    )
+
+
+def _stepped_in(loop: ast.For) -> Iterator[str]:
+    for it in ast.walk(loop):
+        if isinstance(it, ast.AugAssign) and ast.unparse(it.value) == "1":
+            yield ast.unparse(it.target)
+
+
+def _names(tree: ast.AST) -> set[str]:
+    return {it.id for it in ast.walk(tree) if isinstance(it, ast.Name)}
