@@ -526,6 +526,8 @@ class Pong(Message, frozen=True):
     down: tuple[int, ...] = ()
     # What it usually needs for an update, and to wake for a message; 0 if it cannot tell yet.
     lag_s: float = 0.0
+    # For how long its script has not been seen outside its micro-batches.
+    computing_s: float = 0.0
 
 
 class Probed(Message, frozen=True):

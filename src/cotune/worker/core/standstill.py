@@ -37,6 +37,7 @@ class Progress:
         # Each with the time when it was first said.
         self._doing: dict[int, tuple[Activity, float]] = {}
         self._down: dict[int, dict[int, float]] = {}
+        self._computing_since: dict[int, float] = {}
 
     def step(self, now: float, step_s: float, compute_s: float) -> None:
         self.stepped_at = now
@@ -47,6 +48,7 @@ class Progress:
     def hear(self, now: float, rank: int, pong: Pong) -> None:
         if rank not in self._doing or self._doing[rank][0] != pong.activity:
             self._doing[rank] = pong.activity, now
+        self._computing_since[rank] = now - pong.computing_s
         before = self._down.pop(rank, {})
         if pong.down:
             self._down[rank] = {peer: before.get(peer, now) for peer in pong.down}
@@ -81,7 +83,8 @@ class Progress:
         busy = {rank: doing for rank, doing in self._doing.items() if doing[0] != "waiting"}
         # One that has just come back from an evaluation has yet to show anything.
         is_stuck = (its == "computing" and now - at >= limit_s / 2 for its, at in busy.values())
-        return set(busy) if all(is_stuck) else set()
+        is_late = (now - self._computing_since[rank] >= limit_s for rank in busy)
+        return set(busy) if all(is_stuck) and all(is_late) else set()
 
     def standstill(self, now: float, cause: StandstillCause, why: str) -> Standstill:
         return Standstill(cause, why[:MAX_TEXT], now - self.stepped_at)

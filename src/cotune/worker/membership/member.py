@@ -97,7 +97,7 @@ class Member:
         self._naps, self._naps_cleared, self._cleared = Naps(self._clock()), 0, asyncio.Event()
         self._is_unsure = self._lacks_ranks = False
         self._departure: Departure | None = None
-        self._has_trained, self._step_s = False, 0.0
+        self._has_trained, self._step_s, self._outside_step_at = False, 0.0, self._clock()
         # To its present lead. It then shares the fate of that lead's other newcomers.
         self._came_new = True
         # A lead's own failure, for which this worker ends once another lead has saved its steps.
@@ -334,7 +334,8 @@ class Member:
         if not (generation := self._generation):
             return Pong(nap)
         update_s = generation.usual_update.seconds
-        return Pong(nap, False, *generation.doing(), update_s and update_s + self._waking.seconds)
+        lag_s = update_s and update_s + self._waking.seconds
+        return Pong(nap, False, *generation.doing(), lag_s, self._clock() - self._outside_step_at)
 
     async def _probe(self, order: Probe) -> None:
         channel, answer = self._channel, await probe_doors(self._placement, order)
@@ -543,6 +544,8 @@ class Member:
             await asyncio.sleep(share * Naps.LONG_S)
             self._naps.count(now := self._clock())
             self._waking.add(now - due)
+            if not is_in_step(self._context.trainer):
+                self._outside_step_at = now
             if self._uncleared_nap:
                 self._doubting.set()
 
