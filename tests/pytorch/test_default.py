@@ -13,7 +13,9 @@ from torch.utils.data import DataLoader
 from cotune.cluster import create_cluster
 from cotune.codecs.streaming import Stream
 from cotune.core.configuration import SAFE_BITS, Setting
+from cotune.core.harm import Doubt
 from cotune.torch import Job, Resumable, Session
+from cotune.torch.limits import Limits
 from cotune.worker.core import bit_rate
 from cotune.worker.core.packing import PackingChoice
 from tests.pytorch.launching import Launcher
@@ -116,6 +118,7 @@ def bits_of_each_step(kind):
     """What the pod was asked to stream, and what it sent. Only rank 1 finds the link short."""
     strain = [1e-3, 1e3][int(os.environ["RANK"])]
     bit_rate.BitRate.observe = lambda rate, *_: setattr(rate, "strain", strain)
+    Limits.heeded = frozenset({Doubt.EDITS})  # So that it streams at once, with no rehearsal.
     torch.manual_seed(0)
     model, steps, code = nn.Linear(512, 512, bias=False), [], Stream.code
 

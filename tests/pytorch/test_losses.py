@@ -17,6 +17,7 @@ from torch.nn.functional import cross_entropy
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
 from cotune.core.errors import CotuneError
+from cotune.core.harm import Doubt
 from cotune.core.jobs import JobSpec
 from cotune.history.check import check
 from cotune.history.events import CheckpointAcknowledged, GenerationEntered, Regrouped, RoundApplied
@@ -26,6 +27,7 @@ from cotune.storage.checkpoints import Store
 from cotune.torch import Job
 from cotune.torch.engines.posting import Call
 from cotune.torch.engines.tuned import Tuned
+from cotune.torch.limits import Limits
 from cotune.torch.streaming.streamed import Streamed
 from cotune.worker.core import rollback_schedule
 from cotune.worker.parcels import Parcels
@@ -330,6 +332,7 @@ def test_a_job_trains_on_if_the_scripts_own_handler_returns(cotune, tmp_path):
 
 def diverge_once_coded(folder, bits):
     rollback_schedule.COPY_EVERY_S = 0.2
+    Limits.heeded = frozenset({Doubt.EDITS})  # A failed rehearsal would add a generation.
     model = Line(4096)
     job = Job(model, torch.optim.SGD(model.parameters(), 1e-6), [1] * 5000, min_bits=bits, epochs=1)
     coded, spoiled, last = 0, False, 0

@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 import torch
 from torch import nn
+from torch.utils.data import DataLoader
 
+from cotune.core.configuration import Setting
 from cotune.torch.streaming.moments import Moments, _means
 from tests.pytorch.emulating import Script, emulated, trained
 
@@ -119,6 +121,32 @@ def test_an_optimizer_may_keep_more_than_dictionaries_in_its_state():
     moments = Moments(parameters, optimizer)
     assert not moments.single_bits(8)
     moments.take(moments.part(8, 0, 0, 1), 0.5)
+
+
+class CountsInItsState(torch.optim.Optimizer):
+    """As MADGRAD does."""
+
+    @torch.no_grad()
+    def step(self):
+        count = self.state.setdefault("k", torch.tensor([0])).add_(1).item()
+        for each in (group := self.param_groups[0])["params"]:
+            average = self.state[each].setdefault("average", torch.zeros_like(each))
+            each.add_(average.lerp_(each.grad, 0.1), alpha=-group["lr"] / (1 - 0.9**count))
+
+
+@pytest.mark.parametrize("setting", [Setting(1, 1, landing="split"), Setting(32, 1)], ids=str)
+def test_such_an_optimizer_takes_every_step_on_three_pods(setting):
+    def script(_):
+        hidden = nn.Linear(32, 256), nn.ReLU(), nn.Linear(256, 256), nn.ReLU()
+        model = nn.Sequential(*hidden, nn.Linear(256, 32))
+        optimizer = CountsInItsState(model.parameters(), {"lr": 0.01})
+        loader = DataLoader(torch.randn(4800, 32), 16)
+        return Script(model, optimizer, loader, lambda it, x: ((it(x) - x).square().sum(), len(x)))
+
+    trained(job := emulated(script, setting, 3), 100, (results := []).append)
+    assert all(each.applied and each.setting == setting for each in results)
+    assert [pod.script.optimizer.state["k"].item() for pod in job.pods] == [100] * 3
+    assert results[-1].loss < results[0].loss / 2
 
 
 def test_two_pods_pool_what_each_has_seen_of_a_tables_rows():

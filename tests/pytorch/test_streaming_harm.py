@@ -1,11 +1,14 @@
 """`tolerance=0.02` holds for recipes that streaming would harm. The two pods are emulated."""
 
 import math
+from functools import partial
+from itertools import chain
 
+import pytest
 import torch
 from torch import nn
 from torch.nn.functional import binary_cross_entropy_with_logits, cross_entropy
-from torch.optim.lr_scheduler import LambdaLR
+from torch.optim.lr_scheduler import CosineAnnealingLR, LambdaLR
 from torch.utils.data import DataLoader
 
 from cotune.core.configuration import Setting
@@ -18,24 +21,24 @@ TOLERATED, STEPS, ROWS, HELD_OUT = Setting(0.35, 1, landing="split"), 400, 60_00
 
 def as_tuned(job, steps, setting=TOLERATED):
     """It streams whenever its lead lets it. A change takes two steps to land."""
-    coming = [SUMMED] * 2
+    coming, lead = [SUMMED] * 2, job.pods[0].learner
 
     def obey(_):
-        is_free = job.signals.rehearsed_pods and not job.pods[0].learner.updater.premises.doubts
-        coming.append(setting if is_free else SUMMED)
+        has_passed = job.signals.rehearsed_pods or not lead.rehearsal
+        coming.append(setting if has_passed and not lead.updater.premises.doubts else SUMMED)
         job.setting = coming.pop(0)
 
     return trained(job, steps, obey)
 
 
-def excess(make_model, loss_of):
+def excess(make_model, loss_of, **word):
     def rate(step):
         return min((step + 1) / 20, (1 + math.cos(math.pi * step / STEPS)) / 2)
 
     def script(_):
         optimizer = torch.optim.AdamW((model := make_model()).parameters(), 5e-3)
         given = optimizer, DataLoader(range(HELD_OUT, ROWS), 64, shuffle=True), loss_of
-        return Script(model, *given, scheduler=LambdaLR(optimizer, rate), tolerance=0.02)
+        return Script(model, *given, scheduler=LambdaLR(optimizer, rate), **word)
 
     def final_loss(setting):
         model = as_tuned(emulated(script, SUMMED), STEPS, setting)
@@ -44,7 +47,8 @@ def excess(make_model, loss_of):
     return final_loss(TOLERATED) / final_loss(SUMMED) - 1
 
 
-def test_the_steps_that_show_a_long_tail_of_classes_do_no_harm():
+@pytest.mark.parametrize("word", [{"tolerance": 0.02}, {"min_bits": 0.35}], ids=list)
+def test_the_steps_that_show_a_long_tail_of_classes_do_no_harm(word):
     def loss_of(model, rows):
         return cross_entropy(model(inputs[rows]), labels[rows], reduction="sum"), len(rows)
 
@@ -55,7 +59,7 @@ def test_the_steps_that_show_a_long_tail_of_classes_do_no_harm():
     torch.manual_seed(1)
     labels = torch.multinomial(1 / torch.arange(1.0, 1001), ROWS, replacement=True)
     inputs = torch.randn(1000, 32)[labels] + torch.randn(ROWS, 32)
-    assert excess(model, loss_of) < 0.02
+    assert excess(model, loss_of, **word) < 0.02
 
 
 def test_a_noisy_layer_keeps_its_pace_under_a_larger_one_with_no_noise():
@@ -69,7 +73,7 @@ def test_a_noisy_layer_keeps_its_pace_under_a_larger_one_with_no_noise():
     torch.manual_seed(1)
     tags = torch.randint(300, (ROWS, 2))
     inputs = torch.randn(300, 64)[tags].sum(1) + torch.randn(ROWS, 64)
-    assert excess(model, loss_of) < 0.02
+    assert excess(model, loss_of, tolerance=0.02) < 0.02
 
 
 def test_a_stiff_model_ends_as_near_to_exact_training_as_in_0_5():
@@ -79,3 +83,29 @@ def test_a_stiff_model_ends_as_near_to_exact_training_as_in_0_5():
         return STUDENT.held_out_loss(as_tuned(job, STUDENT.budget, setting))
 
     assert final_loss(TOLERATED) < 1.01 * final_loss(SUMMED)
+
+
+def test_running_statistics_fit_the_final_weights_of_a_job_that_has_streamed():
+    def loss_of(model, rows):
+        return cross_entropy(model(inputs[rows] + 1013), labels[rows], reduction="sum"), len(rows)
+
+    def script(seed, _):
+        torch.manual_seed(seed)
+        layers = ((nn.Linear(width, 64), nn.BatchNorm1d(64), nn.ReLU()) for width in (32, 64, 64))
+        model = nn.Sequential(*chain(*layers), nn.Linear(64, 10))
+        schedule = CosineAnnealingLR(optimizer := torch.optim.AdamW(model.parameters(), 1e-3), 500)
+        given = optimizer, DataLoader(range(50_000), 32, shuffle=True, drop_last=True), loss_of
+        return Script(model, *given, scheduler=schedule, max_steps=500, tolerance=0.02)
+
+    def final_loss(setting, seed):
+        job, results = emulated(partial(script, seed), SUMMED), []
+        job.pods[0].script.note = results.append
+        model = as_tuned(job, 500, setting).eval()
+        assert any(each.applied and each.setting.streams for each in results) == setting.streams
+        return loss_of(model, torch.arange(50_000, ROWS))[0].item()
+
+    random = partial(torch.randn, generator=torch.Generator().manual_seed(1))
+    inputs = random(ROWS, 32)
+    labels = ((inputs @ random(32, 64) / 4).tanh() @ random(64, 10)).argmax(1)
+    ours, exact = (sum(final_loss(it, seed) for seed in range(3)) for it in (TOLERATED, SUMMED))
+    assert ours <= 1.02 * exact

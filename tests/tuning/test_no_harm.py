@@ -207,6 +207,14 @@ def test_a_tolerance_of_0_forbids_streaming_whatever_else_allows_it(word):
     assert not any(each.streams for each in run.train(100)) and not run.job.spec.may_stream
 
 
+@pytest.mark.parametrize("crossing_s", [CONGESTED_S, 100 * CONGESTED_S])
+def test_a_job_that_waits_to_stream_does_not_take_the_bold_form_instead(crossing_s):
+    run = Run(replace(declared(epochs=50, min_bits=0.35), rehearses=True), crossing_s)
+    assert not any(each.streams or each.form == "bold" for each in run.train(40))
+    run.seen = {"rehearsed_pods": 2}
+    assert run.train(40)[-1].streams
+
+
 @pytest.mark.parametrize("finite", [False, True])
 def test_no_evidence_lets_a_policy_give_a_finite_job_a_setting_that_may_hurt(finite):
     world = World()

@@ -108,8 +108,8 @@ class Limits:
 
     @property
     def heeded(self) -> frozenset[Doubt]:
-        """Bits that are named with no tolerance are the owner's risk. One covers a falling rate."""
-        if self.pin or (self.min_bits is not None and not self.tolerance):
+        """A pin or a named sum is the owner's risk, but a floor is no demand to stream."""
+        if self.pin or ((self.min_bits or 0) > max(STREAMED_BITS) and not self.tolerance):
             return frozenset({Doubt.EDITS} if self.opens_coder else ())
         return frozenset(Doubt) - (set() if self.gives_no_word else {Doubt.FALLING_RATE})
 

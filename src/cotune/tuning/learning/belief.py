@@ -206,7 +206,9 @@ class Belief:
         barred = self._other_batch & (self.spec.fixed_batch or self._signals.counts_steps)
         has_fallen = self.memory.trace.is_cooling or self._signals.rate_has_fallen
         if self.spec.rehearses and self.memory.rehearsed_pods < len(self.spec.pod_sizes):
-            barred = barred | self.grid.streams
+            # The bold form would take streaming's place, and most models bear it worse.
+            is_bold = np.array([each.form == "bold" for each in self.grid.settings])
+            barred = barred | self.grid.streams | is_bold & self.spec.may_stream
         if not self.spec.iid_data:
             barred = barred | self.grid.streams & self.trials.can_hurt
         return np.asarray(barred | self.trials.can_hurt & (self.spec.finite or has_fallen))
