@@ -98,6 +98,8 @@ class Cluster:
         self.upload_s = 0.0
         # When each began, and until when the store's own delay has held it.
         self.delayed_puts: list[tuple[float, float]] = []
+        # By when one began, the last moment at which a cut from the store has held it.
+        self.cut_off_puts: dict[float, float] = {}
         # The share of writes whose answer is lost, and of the leads' messages.
         self.doubt = self.loss = 0.0
         self.uplinks: list[Uplink] = []
@@ -335,6 +337,8 @@ class Store:
             self._cluster.delayed_puts.append((put_began, network.loop.time() + delay_s))
         await asyncio.sleep(delay_s)
         while not network.is_open(CURRENT.get().node, STORE):
+            if put_began is not None:
+                self._cluster.cut_off_puts[put_began] = network.loop.time()
             await asyncio.sleep(0.5)
 
 

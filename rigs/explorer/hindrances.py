@@ -1,5 +1,7 @@
 """When, and for how long, faults have kept a job's workers out of touch."""
 
+from collections.abc import Iterable
+from itertools import pairwise
 from math import inf
 
 # What a job decided in a fault may take this long to show.
@@ -17,8 +19,13 @@ class Looks:
         self._times += [now] * is_so
 
     def seconds_since(self, start: float, *others: "Looks") -> float:
-        times = {at for it in (self, *others) for at in it._times if at >= start}
-        return LOOK_EVERY_S * len(times)
+        return LOOK_EVERY_S * len(self._since(start, others))
+
+    def longest_calm_s(self, start: float, end: float, *others: "Looks") -> float:
+        return max(b - a for a, b in pairwise([start, *sorted(self._since(start, others)), end]))
+
+    def _since(self, start: float, others: Iterable["Looks"]) -> set[float]:
+        return {at for it in (self, *others) for at in it._times if at >= start}
 
 
 class Absences:

@@ -3,7 +3,6 @@
 from itertools import pairwise
 from math import inf
 
-from cotune.core.errors import CotuneError
 from cotune.history.events import (
     GenerationEntered,
     RecipeDeclared,
@@ -12,6 +11,8 @@ from cotune.history.events import (
     StepMeasured,
 )
 from rigs.explorer.world import HARMLESS, World
+
+ONLY_STASHED = ", but only stashed"
 
 
 def judge_losses(world: World) -> list[str]:
@@ -89,9 +90,10 @@ def _two_sides(world: World) -> list[str]:
 
 
 def _unsaved(world: World) -> list[str]:
-    """`unsaved` has the step that a worker was let go with, beyond checkpoint and stash."""
+    """`unsaved` has the step that a worker was let go with, beyond checkpoint and any excused stash."""
     return [
         f"lost work: rank {worker.rank} was let go with step {worker.unsaved} not saved"
+        + ONLY_STASHED * worker.is_unsaved_on_disk
         for worker in world.workers
         if worker.unsaved
     ]
@@ -104,9 +106,7 @@ def _ways_out(world: World) -> list[str]:
         applied = worker.model.applied
         if not (worker.error and applied and worker.model.has_stepped) or worker.left_it:
             continue
-        # C25: a script that raises inside a step saves only through the engine, which is not here.
-        is_own = not isinstance(worker.error, CotuneError)
-        if not (is_own or world.may_not_save(applied)):
+        if not world.may_not_save(applied):
             breaches.append(f"lost work: rank {worker.rank} ended with step {applied[1]} unsaved")
     return breaches
 

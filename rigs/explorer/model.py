@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -75,7 +75,7 @@ class Model(Toy):
 
     def borrow(self, want: Want) -> None:
         """Its evaluation goes on afterwards."""
-        self._want = want
+        self._want = want if self._world.lends_scripts else Want.NONE
 
     async def resume(self) -> int:
         await self._evaluate()
@@ -128,6 +128,10 @@ class Model(Toy):
         await asyncio.sleep(world.network.delay() + world.slow_updates.get(self.rank, 0))
         self.applied = self.configuration.generation, self.state.step + 1
         return await super().apply(commit)
+
+    def advance(self, non_finite_ranks: Collection[int]) -> Applied:
+        self._world.was_skipped[self.state.step + 1] = bool(non_finite_ranks)
+        return super().advance(non_finite_ranks)
 
     async def offer_start(self) -> bytes | None:
         await self._hang()

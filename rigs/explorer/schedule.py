@@ -277,6 +277,7 @@ def explore(
     shares_memory: bool = False,
     grows: bool = False,
     is_patient: bool = False,
+    lends_scripts: bool | None = None,
 ) -> Outcome:
     draw = random.Random(f"the job of schedule {seed}")
     workers = workers or draw.choice([2, 2, 3, 3, 4, 5, draw.randint(6, 16)])
@@ -292,6 +293,9 @@ def explore(
     # At the last, a summed step makes two trips at 32 bits, or at 16 too, unless pods are large.
     sizes = [8, 5_000_000, 50_000_000] if world.streams else [8, 12_000_000, 24_000_000]
     world.values = sizes[seed // 2 % 3]
+    # Drawn apart, so that a seed has the same faults with either kind of evaluation.
+    lends = random.Random(f"the scripts of schedule {seed}").random() < 0.5
+    world.lends_scripts = lends if lends_scripts is None else lends_scripts
     injector = PatientFaults(world)
     # A few kinds at a time reach corners that a mix of all would keep leaving.
     kinds = draw.sample(faults, draw.randint(1, len(faults)))

@@ -46,7 +46,7 @@ from rigs.explorer.model import INTERRUPTED_S, StreamingModel
 from rigs.explorer.network import CONTROLLER, SPARE_PORTS_APART, Blocks, Network
 from rigs.explorer.network import STORE as STORE_NODE
 from rigs.explorer.rank_state import StatefulModel
-from rigs.toy import JOB, toy_spec
+from rigs.toy import JOB, Toy, toy_spec
 
 E = TypeVar("E")
 INTERVAL_S = 0.5
@@ -83,6 +83,7 @@ class Worker:
         self._world, self._notice = world, Notice(self._on_released)
         self._stays, self._signalled_at = False, 0.0
         self.unsaved, self.away_s, self.silences = 0, 0.0, Absences()
+        self.is_unsaved_on_disk = False
         # When a fault that P15 lists stood in the way of its save; and its own hang, of any.
         self.hindrances, self.hangs = Looks(), Looks()
         self._disk = world.disks.setdefault(Path(str(rank)), {})
@@ -139,9 +140,15 @@ class Worker:
         # W10: a process that is paused as its grace ends can write neither store nor stash.
         world, process = self._world, self.process
         if process.running and process.woke_at < world.loop.time() - CALM_S and self._notice.waits:
-            # P15: faults that it lists have taken half of the grace, or a put that was in time has.
-            hangs = (it.hangs for it in world.workers if it.process.alive)
+            # P15: faults that it lists have taken half of the grace. They also left no gap that a
+            # save fits in, or kept a put that began in time from the store until the end.
+            hangs = [it.hangs for it in world.workers if it.process.alive]
+            calm_s = self.hindrances.longest_calm_s(since, world.loop.time(), *hangs)
             was_hindered = self.hindrances.seconds_since(since, *hangs) >= GRACE_S / 2
+            was_hindered &= calm_s < world.save_s or any(
+                since <= began < since + GRACE_S / 2 and until >= since + GRACE_S - CALM_S
+                for began, until in world.cluster.cut_off_puts.items()
+            )
             is_store_late = any(
                 since <= began < since + GRACE_S / 2 and until >= since + GRACE_S
                 for began, until in world.cluster.delayed_puts
@@ -161,7 +168,8 @@ class Worker:
         may_stash |= bool(world.parts_away.seconds_since(world.loop.time() - CALM_S))
         may_stash |= applied == self._inherited  # That stash was judged when it was left.
         if applied and applied[1] > world.saved_step and not world.may_not_save(applied):
-            self.unsaved = 0 if may_stash and self._has_on_disk(applied[1]) else applied[1]
+            self.is_unsaved_on_disk = self._has_on_disk(applied[1])
+            self.unsaved = 0 if may_stash and self.is_unsaved_on_disk else applied[1]
 
     def _has_on_disk(self, step: int, since: int = 0) -> bool:
         shards = (label for label in self._disk if label.index < label.state.shards)
@@ -249,8 +257,13 @@ class World:
         self.hangs: dict[int, float] = {}
         # By rank, how long its script stays away before its next step.
         self.evaluations: dict[int, float] = {}
-        # By pod, those of all its workers.
+        # If not, only a rank's own signal interrupts that, as where a script handles SIGURG.
+        self.lends_scripts = True
+        # By step, whether some loss was not finite when it was last taken.
+        self.was_skipped: dict[int, bool] = {}
+        # By pod, those of all its workers: without hangs, and with them.
         self._pod_absences = defaultdict[int, Absences](Absences)
+        self._pod_hangs = defaultdict[int, Absences](Absences)
         # When a streaming pod, or a rank with `state`, was out of touch.
         self.parts_away = Looks()
         # By step, the shares for which some pod has updated.
@@ -305,11 +318,16 @@ class World:
         checkpoint = self.cluster.entries[-1].checkpoint if self.cluster.entries else None
         return checkpoint.step if checkpoint else 0
 
+    @property
+    def save_s(self) -> float:
+        """W8 gives a save a fifth of the grace. A slow store also takes its time for each shard."""
+        return GRACE_S / 5 + self.cluster.upload_s * (Toy.shards + 1)
+
     def may_not_save(self, held: Position) -> bool:
         """Whether that step may have been given up for a reason."""
         generation, step = held
         # P13: only a further step can vouch for one with no finite loss, and a fault may bar that.
-        is_skipped = any(bad == step for _, bad in self.bad_batches)
+        is_skipped = self.was_skipped.get(step)
         if is_skipped and self.faults - HARMLESS - {"bad_batch", "pre_empt_all", "relaunch"}:
             return True
         # A later generation has left that step or gone on from it, and was judged as it began.
@@ -341,10 +359,17 @@ class World:
         return not holding.issuperset(self.streamed_by.get(step, ()))
 
     def has_waited_for_part_of(self, step: int) -> bool:
-        """X29: a paused or cut-off pod is waited for up to 60 s, or half of `checkpoint_every`."""
+        """X29: a paused or cut-off pod is waited for up to 60 s, or half of `checkpoint_every`.
+
+        W18, X28: a hung worker is set aside only after 20 s, and a pod's last then costs steps.
+        """
         wait_s = min(POD_AWAITED_S, self.checkpoint_every / 2)
         pods = self.streamed_by.get(step, ())
-        return any(self._pod_absences[pod].have_lasted(wait_s) for pod in pods)
+        return any(
+            self._pod_absences[pod].have_lasted(wait_s)
+            or self._pod_hangs[pod].have_lasted(max(wait_s, HANG_FOUND_S))
+            for pod in pods
+        )
 
     def _lacks_rank_state(self, step: int) -> bool:
         """W15: some rank has its `state` of that step neither in memory nor on its disk."""
@@ -449,8 +474,10 @@ class World:
         _, last = max((it.model.applied for it in live if it.model.applied), default=(0, 0))
         holders = [it for it in live if it.may_hold_part_of(last)]
         pods_away = self._out_of_touch(holders, self.pods)
+        pods_silent = self._out_of_touch(holders, self.pods, False)
         for pod in set(self.pods):
-            self._pod_absences[pod].note(now, pod in pods_away, lacks_ledger)
+            self._pod_absences[pod].note(now, pod in pods_silent, lacks_ledger)
+            self._pod_hangs[pod].note(now, pod in pods_away, lacks_ledger)
         lacks_pod = bool(pods_away) and not self.streamed_by.keys().isdisjoint((last, last + 1))
         needs_all = self.has_rank_state or not self.elastic
         lacks_rank = needs_all and bool(self._out_of_touch(holders, range(len(self.pods))))
@@ -469,14 +496,16 @@ class World:
         is_open = partial(self.network.is_open_both_ways, node)
         return not self.network.is_cut or all(map(is_open, others))
 
-    def _out_of_touch(self, holders: Collection[Worker], groups: Sequence[int]) -> set[int]:
+    def _out_of_touch(
+        self, holders: Collection[Worker], groups: Sequence[int], counts_hangs: bool = True
+    ) -> set[int]:
         """The groups whose holders are all hung, paused, or cut off from all of another group's."""
         able: dict[int, list[Hashable]] = {}
         held = {groups[it.rank] for it in holders}
         # A group that has none left may have a new process, which finds the part in a stash.
         heirs = (it for it in self.workers if it.process.alive and groups[it.rank] not in held)
         for worker in (*holders, *(it for it in heirs if it._disk)):
-            is_able = worker.process.running and not worker.model.is_in_step
+            is_able = worker.process.running and not (counts_hangs and worker.model.is_in_step)
             able.setdefault(groups[worker.rank], []).extend([worker.process.node] * is_able)
 
         def is_in_touch(node: Hashable) -> bool:

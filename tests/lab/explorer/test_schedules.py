@@ -1,6 +1,7 @@
 """A quick subset of `benchmarks/explore.py`."""
 
 from collections import Counter
+from functools import partial
 
 import pytest
 
@@ -8,6 +9,7 @@ from cotune.history.events import Regrouped
 from cotune.worker.core.life import Course, Exit, Launch, Signal, Standing
 from rigs.explorer import broken
 from rigs.explorer.exhaustive import Counterexample, visit
+from rigs.explorer.losses import ONLY_STASHED
 from rigs.explorer.network import CONTROLLER
 from rigs.explorer.round_model import RoundModel
 from rigs.explorer.schedule import FAULTS, Faults, Outcome, explore, judge
@@ -33,14 +35,28 @@ def comes_late(seed):
     return Outcome(seed, judge(world), world.transitions)
 
 
+def split_often():
+    return explore(27, ("split", "pre_empt"), workers=3)
+
+
+def fail_if_only_stashed(outcome):
+    assert all(each.endswith(ONLY_STASHED) for each in outcome.breaches)
+    if outcome.breaches:
+        pytest.fail(outcome.breaches[0])
+
+
+@fails("a pod's grace ends as the last cut heals, and it comes back too late for the others'")
+def test_the_last_eight_seconds_of_a_grace_are_enough_for_a_save():
+    fail_if_only_stashed(split_often())
+
+
 def test_no_schedule_breaks_a_promise_or_hangs():
     outcomes = [explore(seed) for seed in range(150)]
     # In few does a worker ask twice to be saved, or a lead save for another group of its launch.
-    outcomes.append(explore(27, ("split", "pre_empt"), workers=3))
     outcomes += [explore(seed, ("pre_empt", "isolate"), workers=3) for seed in (62, 65, 115, 161)]
     outcomes.append(explore(587, ("pre_empt_all", "isolate", "slow_store"), workers=3))
     assert [it[:2] for it in (*outcomes, *map(comes_late, range(4))) if it.breaches] == []
-    seen = sum((outcome.seen for outcome in outcomes), Counter())
+    seen = sum((outcome.seen for outcome in (*outcomes, split_often())), Counter())
     assert all(
         seen[name] >= 10 for name in (*FAULTS, "aborts", "deferral entries", "streamed steps")
     )
@@ -151,7 +167,9 @@ def test_no_schedule_breaks_a_promise_while_extra_workers_come_and_go():
 @pytest.mark.parametrize("has_rank_state", [False, True])
 def test_nor_does_one_with_rare_checkpoints_long_evaluations_and_firewalls(has_rank_state):
     seeds = *range(20), *((46, 97) if has_rank_state else (49, 76, 111, 123))
-    outcomes = [explore(seed, has_rank_state=has_rank_state, is_patient=True) for seed in seeds]
+    patient = partial(explore, has_rank_state=has_rank_state, is_patient=True)
+    outcomes = [patient(seed, lends_scripts=True) for seed in seeds]
+    outcomes += [patient(it.seed, lends_scripts=False) for it in outcomes if it.seen["evaluate"]]
     assert [outcome[:2] for outcome in outcomes if outcome.breaches] == []
 
 
@@ -183,12 +201,20 @@ def test_the_schedules_that_earlier_campaigns_failed(seed, options):
 
 
 @fails("journal/the-explorers-excuses.md")
-@pytest.mark.parametrize(("seed", "options"), [(6104014, {}), (8812, {"grows": True})])
-def test_a_save_ends_in_time_though_a_slow_store_meets_another_fault(seed, options):
-    breaches = explore(seed, PINNED_LATER, **options).breaches
-    assert all("was let go" in each for each in breaches)
-    if breaches:
-        pytest.fail(breaches[0])
+@pytest.mark.parametrize(
+    ("seed", "options"),
+    [
+        *((seed, {}) for seed in (6104014, 7300193, 7300538, 7301291)),
+        *((seed, {"grows": True}) for seed in (8812, 7301801, 7301814)),
+        (7301135, {"is_patient": True}),
+    ],
+)
+def test_a_save_ends_in_time_though_several_faults_meet(seed, options):
+    fail_if_only_stashed(explore(seed, PINNED_LATER, **options))
+
+
+def test_a_relaunch_does_not_wait_for_a_sleepers_state_from_before_the_job_went_back():
+    assert explore(7301236, PINNED_LATER, is_patient=True).breaches == []
 
 
 def test_a_seed_gives_the_same_run_again():
