@@ -92,8 +92,8 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
     reach = max(origin.step, own) + REDONE_STEPS * bool(origin.carried or own)
     # One that has applied a last step alone still holds all before it.
     claims = (it for it in job.holders.claimed(now) if it[1] > reach)
-    # No generation would take such a sleeper's state, so its own save would wait for itself.
-    claims = (it for it in claims if it[0] >= job.latest.went_back)
+    # Others wait for such a sleeper, which may have a copy to save. It must not wait for itself.
+    claims = (it for it in claims if it[0] >= job.latest.went_back or not request.holds)
     claimed = (it for it in claims if _leads_to((it[0], it[1] - REDONE_STEPS), job))
     if claim := max(claimed, default=None):
         return claim
