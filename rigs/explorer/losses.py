@@ -90,7 +90,7 @@ def _two_sides(world: World) -> list[str]:
 
 
 def _unsaved(world: World) -> list[str]:
-    """`unsaved` has the step that a worker was let go with, beyond checkpoint and any excused stash."""
+    """`unsaved` has the step that a worker was let go with, beyond checkpoint and excused stash."""
     return [
         f"lost work: rank {worker.rank} was let go with step {worker.unsaved} not saved"
         + ONLY_STASHED * worker.is_unsaved_on_disk
