@@ -78,6 +78,8 @@ class Holding:
         # A trainer's, since the last commit; and which of them is under way, counted from 1.
         self._before_hooks: list[Copies] = []
         self.moment = 0
+        # The epoch and position at which those last got weights; and the ones that `back_at` shows.
+        self._kept_at, self._earlier = (0, 0), dict[Tensor, Tensor]()
         # The parts that hold themselves back.
         self.frozen: list[str] = []
         self.stand_ins = StandIns([model, *learner.state.scripts_objects().values()])
@@ -127,15 +129,39 @@ class Holding:
         if not outer:
             self._note_moment()
         yield
+        if not outer:
+            self._keep_written_weights()
         self._held, self.moment = before, outer
 
     def _note_moment(self) -> None:
-        """Without the weights, on which all ranks must agree anyway."""
+        """Without the weights, which few hooks change."""
         held = self._held
         names = (name for name in self.frozen if held.weights and name not in held.states)
         states = held.states | {name: copied(self._now(name)) for name in names}
         self._before_hooks.append(Copies(states, {}, held.options))
         self.moment = len(self._before_hooks)
+
+    def _keep_written_weights(self) -> None:
+        """Another rank may yet be stopped before it has written them, as by rounding.
+
+        Streaming pods settle in the weights that they hold, and slices have no common hash.
+        """
+        setting, held = self._learner.gauges.setting, self._holds()
+        if not setting or setting.streams or self._learner.state.slices.count:
+            return
+        if written := {it: old for it, old in held.weights.items() if not are_equal(it, old)}:
+            moments = self._before_hooks or [replace(held, weights={})]
+            self._before_hooks = [each.before(Copies(weights=written)) for each in moments]
+            self._kept_at = self._progress.epoch, self._progress.position
+
+    def earlier_digests(self) -> list[int]:
+        """The job's hash at each moment, up to the last one that had other weights."""
+        self._holds()
+        written = [each for each in self._before_hooks if each.weights]
+        has_moved = self._kept_at != (self._progress.epoch, self._progress.position)
+        if has_moved or not all("model" in each.states for each in written):
+            return []
+        return [self._learner.state.digest_with(each.weights) for each in written]
 
     @property
     def moments(self) -> int:
@@ -147,7 +173,7 @@ class Holding:
         """A save in here is from before the hook in which another rank was stopped."""
         before = self._holds()
         earlier = self._before_hooks[moment - 1] if moment <= len(self._before_hooks) else Copies()
-        with swapped(self, _held=earlier.before(before)):
+        with swapped(self, _held=earlier.before(before), _earlier=earlier.weights):
             yield
 
     @contextmanager
@@ -169,6 +195,11 @@ class Holding:
 
     def hold_everything(self) -> None:
         self.hold(self._copy(without=(), untrained=True))
+
+    def drop_everything(self) -> None:
+        """The script has come back from what followed `hold_everything`."""
+        self._keep_written_weights()
+        self.release()
 
     def put_back(self, only: Collection[str] | None = None) -> None:
         """The weights, and all parts or `only` some. The data goes back as it is next read."""
@@ -313,7 +344,8 @@ class Holding:
         held = held() if callable(held) else held
         if name == "model" and held:
             state: Any = copy(held["rest"])
-            state.update({key: self._weights[at].detach() for key, at in held["weights"].items()})
+            weights = ((key, self._weights[at]) for key, at in held["weights"].items())
+            state.update({key: self._earlier.get(it, it).detach() for key, it in weights})
             return state  # type: ignore[no-any-return]
         if name == "optimizer" and held is None and self._held.options:
             present = swap_options(self._optimizer, self._held.options)

@@ -317,7 +317,7 @@ class Session(Generic[Batch]):
     def drop_copy(self) -> None:
         if self.boundary.is_done:
             self.boundary.is_done = False
-            self.holding.release()
+            self.holding.drop_everything()
 
     def _scripts_state(self) -> object:
         objects = self._learner.state.scripts_objects().items()

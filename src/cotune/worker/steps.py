@@ -420,8 +420,9 @@ class Generation:
             self._lead.await_rank_0()
             await asyncio.Event().wait()
         if start.saving:  # No step follows, so no start is adopted.
-            offer, tally = shards.candidacy(), shards.tally()
-            digest = ABSTAINS if shards.is_unfinished else digest
+            offer, tally = shards.candidacy(), shards.tally(self._digest)
+            if shards.is_unfinished or shards.has_earlier_weights(digest):
+                digest = ABSTAINS
         position = stamp.generation, stamp.step
         since = carried.made_in if carried else 0
         live = replace(
@@ -444,7 +445,7 @@ class Generation:
                 raise WeightsDiffer("the workers' weights differ before the first step")
             verdict = await self._share_weights(sharing, offer)
         if start.saving:
-            shards.choose(verdict.offer, verdict.tally)
+            self._digest = shards.choose(verdict.offer, verdict.tally, self._digest)
             if self._lead:
                 self._lead.blocks_upload = shards.needs_other_lead
         elif sharing and is_anew:  # Until then it holds a state of its own, and not the job's.

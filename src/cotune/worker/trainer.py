@@ -452,6 +452,12 @@ class LendsScript(Protocol):
         """Until the next call, such a script's thread is to answer requests. It then goes on."""
 
 
+def digest_at(trainer: Trainer, moment: int, present: int) -> int:
+    """After `resume`: of the weights that it saves for that `moment` of `ChecksState`, if not 0."""
+    earlier: Sequence[int] = getattr(trainer, "earlier_digests", ())
+    return earlier[moment - 1] if 0 < moment <= len(earlier) else present
+
+
 def is_in_step(trainer: Trainer) -> bool:
     """Whether its script has begun a step's micro-batches and not ended them, if it can tell."""
     return getattr(trainer, "is_in_step", False)

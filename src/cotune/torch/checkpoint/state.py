@@ -494,6 +494,9 @@ class TrainingState:
     def digest(self, spread: Spread = cores.each) -> int:
         return self._weights.digest(spread)
 
+    def digest_with(self, copies: Mapping[Tensor, Tensor]) -> int:
+        return Hashed([copies.get(it, it) for it in self._parameters]).digest()
+
     def _tree(self) -> dict[str, Any]:
         stateful = {**self._parts, **self.extra.objects}
         parts = {name: part.state_dict() for name, part in stateful.items()}

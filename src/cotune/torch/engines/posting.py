@@ -139,6 +139,7 @@ class PostingTrainer:
         # During a save: the script was stopped between two steps; and why it may not be done.
         self.is_interrupted, self.doubt = False, ""
         self.moment = self.earliest_moment = 0
+        self.earlier_digests: Sequence[int] = ()
         self.want = Want.NONE
         self.has_copy: Callable[[], bool] = bool
         self.on_wanted: Callable[[], None] = lambda: None
@@ -432,8 +433,10 @@ class PostingTrainer:
         else:
             self._learner.resume()
         self.opened_at = self._learner.state.progress.step
+        self.earlier_digests = self.holding.earlier_digests()
 
     def _load(self, shards: Sequence[Blob], is_origin: bool) -> None:
+        self.earlier_digests = ()
         if not self._learner.updater.sharding.can_step():
             shards = list(map(snapshots.for_own_update, shards))
         # It is kept aside, as a stage that begins from this very state need not load it.

@@ -558,7 +558,8 @@ class Tuned(Engine):
         if not (self._preemption.pending or is_lent):
             self._loop.tell(self._notice.give)
         trainer.is_interrupted, trainer.doubt = self._boundary.is_open, doubt
-        trainer.moment = self._holding.moment * self._boundary.is_open
+        is_first = self._boundary.is_done and not self._holding.moments
+        trainer.moment = (self._holding.moment or int(is_first)) * self._boundary.is_open
         with self._serving():
             unserved: Request | None = None
             while not isinstance(unserved, Ended):

@@ -27,6 +27,7 @@ from cotune.worker.trainer import (
     HasPodShard,
     Streams,
     TakesRoom,
+    digest_at,
 )
 
 
@@ -260,7 +261,9 @@ class Opening:
         shares = tuple(live.spread.shares.items()) if live.spread and live.pods else ()
         state = replace(state, digest=digest, pods=live.pods, shares=shares)
         if isinstance(trainer, ChecksState):
-            state = replace(state, moment=trainer.earliest_moment or trainer.moment)
+            moment = trainer.earliest_moment or trainer.moment
+            digest = digest and digest_at(trainer, moment, digest)
+            state = replace(state, moment=moment, digest=digest)
         if live.pods and (applied := self._holdings.digests):
             state = replace(state, pod_digest=applied.of_pod)
         return state

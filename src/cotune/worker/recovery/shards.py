@@ -7,10 +7,12 @@ from itertools import zip_longest
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
 from cotune.core.entries import Shard
+from cotune.core.errors import WeightsDiffer
 from cotune.storage.checkpoints import Pacer, Store
 from cotune.storage.checkpoints.wholeness import with_life
 from cotune.worker.context import Context
@@ -28,10 +30,13 @@ from cotune.worker.trainer import (
     HasPodShard,
     TakesRoom,
     Unsavable,
+    digest_at,
 )
 
 # By then the leader has given up an unacknowledged snapshot, so the next launch will go back.
 _CROSSING_PATIENCE_S = 15.0
+# More than a step has, with 0 for the present.
+_MOMENTS = 8
 
 
 def download_weight(plan: Plan, rank: int, near_pods: Collection[int] | None) -> float:
@@ -103,19 +108,39 @@ class Shards:
     def is_unfinished(self) -> bool:
         return self.is_left_out or bool(self._checks and self._checks.doubt)
 
-    def tally(self) -> bytes:
+    def has_earlier_weights(self, digest: int) -> bool:
+        """Only the tally then tells which ones it saves, so no vote can compare them."""
+        return digest_at(self._trainer, 1, digest) != digest
+
+    def _digits(self, digest: int) -> NDArray[np.float32]:
+        """Of the weights' hash, by moment."""
+        moments = range(_MOMENTS * hasattr(self._trainer, "earlier_digests"))
+        digests = [digest_at(self._trainer, moment, digest) % 2**32 for moment in moments]
+        digits = np.array(digests, np.uint32).view(np.uint8) * (not self.is_unfinished)
+        return digits.astype(TALLY_TYPE).reshape(-1, 4)
+
+    def tally(self, digest: int) -> bytes:
         """Beside that offer. Its sum tells all ranks which of them are unfinished, or in a hook."""
         by_rank = np.zeros(self._placement.workers, TALLY_TYPE)
         moment = self._checks.moment if self._checks else 0
         by_rank[self._placement.rank] = -1 if self.is_unfinished else moment
-        return by_rank.tobytes()
+        digits = self._digits(digest)
+        abstains = np.full((len(digits), 1), self.has_earlier_weights(digest), TALLY_TYPE)
+        return by_rank.tobytes() + np.hstack([abstains, digits]).tobytes()
 
-    def choose(self, candidacy: bytes, tally: bytes) -> None:
+    def choose(self, candidacy: bytes, tally: bytes, digest: int) -> int:
+        """Returns the digest of the weights that are saved."""
         self._first = int(candidacy) if candidacy else None
-        by_rank = np.frombuffer(tally, TALLY_TYPE)
+        by_rank, sums = np.split(np.frombuffer(tally, TALLY_TYPE), [self._placement.workers])
         self._unfinished = set(np.flatnonzero(by_rank < 0).tolist())
+        moment = int(min(by_rank[by_rank > 0], default=0))
+        if len(sums) and sums[0] and not self.is_unfinished:
+            expected = self._digits(digest) * len(self._finished(self._participants))
+            if moment >= _MOMENTS or any(sums.reshape(-1, 5)[moment, 1:] != expected[moment]):
+                raise WeightsDiffer("the workers' weights differ before the first step")
         if self._checks:
-            self._checks.earliest_moment = int(min(by_rank[by_rank > 0], default=0))
+            self._checks.earliest_moment = moment
+        return digest_at(self._trainer, moment, digest)
 
     @property
     def needs_other_lead(self) -> bool:
