@@ -21,6 +21,7 @@ from torch.utils.checkpoint import checkpoint
 from cotune.torch import Job, Resumable, Session
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.slices import Slices
+from cotune.torch.engines import preemption
 from cotune.torch.hybrid.trainer import SlicedTrainer
 from tests.pytorch import sharded
 from tests.pytorch.killing import kill, on_cluster
@@ -107,6 +108,39 @@ def test_if_one_worker_is_ended_all_save_the_last_step_and_exit(
         assert has_been_ended(worker, number if worker is workers[rank] else signal.SIGTERM)
     lasts = (9, 10) if number == signal.SIGTERM else (9,)
     assert_as_stock(launcher.run(run, "hsdp", way, {}), lambda first: first - 1 in lasts)
+
+
+def stalling(where):
+    """Rank 1 is interrupted between two of FSDP2's collectives, and rank 0 waits in the second."""
+    preemption._PATIENCE_S = 1.0
+    model = sharded.shard(sharded.network(), sharded.mesh_of_pods())
+    job = Job(model, torch.optim.SGD(model.parameters(), 0.1), points(96), max_steps=6)
+
+    def stall(here, *_):
+        if (job.rank, job.own_steps, here) == (1, 4, where):
+            os.kill(os.getpid(), signal.SIGTERM)
+            time.sleep(600)
+
+    model[1].register_forward_hook(partial(stall, "evaluation"))
+    model[1].register_full_backward_hook(partial(stall, "backward"))
+    steps = []
+    for step in job.steps():
+        for inputs, labels in step:
+            step.backward(nn.functional.cross_entropy(model(inputs), labels), count=1)
+        steps.append(step.commit().step)
+        job.step_done()
+        with torch.no_grad():
+            model(inputs)
+    return steps
+
+
+@pytest.mark.parametrize("where", ["evaluation", "backward"])
+def test_so_they_do_from_inside_fsdp2s_collectives(issue_ticket, tmp_path, where):
+    if not hasattr(torch.distributed.fsdp.FSDPModule, "set_custom_all_gather"):
+        pytest.skip("this PyTorch's collectives cannot be replaced")
+    launcher = in_pods(on_cluster(issue_ticket, tmp_path), 2, 2)
+    assert all(map(has_been_ended, [launcher.start(each, stalling, where) for each in range(2)]))
+    assert launcher.run(stalling, None) == [[5, 6]] * 2
 
 
 def leaving(ranks, where):

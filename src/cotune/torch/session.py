@@ -213,6 +213,8 @@ class Session(Generic[Batch]):
                 self.data.start(self.goal.epochs, evenly=self.is_sharded)
                 if self._pod:
                     stack.enter_context(self._pod.unreplicated())
+                if self._pod and self.ticket:
+                    stack.enter_context(self._pod.interruptible())
                 stack.callback(self._learner.buffers.catch_up)
                 if self.workers > 1:
                     stack.enter_context(refusing_other_optimizers(self._learner.gradients.frozen))
