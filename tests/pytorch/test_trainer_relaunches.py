@@ -3,6 +3,7 @@
 import multiprocessing
 import pickle
 import random
+import signal
 from contextlib import suppress
 
 import lightning.pytorch as pl
@@ -487,3 +488,22 @@ def stopped_in_mid_epoch(folder):
 def test_a_relaunch_after_an_early_stop_ends_the_open_epoch(issue_ticket, tmp_path):
     launcher = on_cluster(issue_ticket, tmp_path, 1)
     assert [launcher.run(stopped_in_mid_epoch, tmp_path) for _ in range(2)] == [[[6]]] * 2
+
+
+def logged(folder, dies_at=None):
+    def die(step):
+        if step == dies_at and trainer.args.process_index:
+            signal.raise_signal(signal.SIGKILL)
+
+    options = {"logging_steps": 2, "eval_strategy": "no", "save_strategy": "no", "max_steps": 6}
+    trainer, _ = build(folder, "still", after_step=die, **options)
+    trainer.train()
+    return {log["step"]: log["loss"] for log in trainer.state.log_history if "loss" in log}
+
+
+def test_a_log_that_a_kill_left_due_has_the_dead_ranks_loss(issue_ticket, tmp_path):
+    launcher = on_cluster(issue_ticket, tmp_path)
+    for worker in [launcher.start(rank, logged, tmp_path, 4) for rank in range(2)]:
+        worker.process.join()
+    unbroken = on_cluster(issue_ticket, tmp_path).run(logged, tmp_path)[0]
+    assert launcher.run(logged, tmp_path)[0] == pytest.approx(unbroken, abs=1e-5)

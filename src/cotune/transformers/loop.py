@@ -305,9 +305,11 @@ class Loop:
         if result.applied:
             self._grad_norm = result.grad_norm
             # A stock rank adds up its own share.
-            own = (loss * self.job.workers / (count or 1) for loss in self._passes.losses)
+            own = [loss * self.job.workers / (count or 1) for loss in self._passes.losses]
             for loss in own if count else [result.loss]:
                 self._add_loss(loss * batches * progress.first_scale)
+            if count and not self._streams and math.isfinite(gap := result.loss - sum(own)):
+                self._add_loss(0.0, gap * batches * progress.first_scale)
             if self._streams:
                 self._tell("on_optimizer_step")
         elif result.outcome == "skipped":
@@ -320,14 +322,17 @@ class Loop:
         self._model.zero_grad()
         return result
 
-    def _add_loss(self, loss: float) -> None:
-        """As the stock loop does for each micro-batch."""
-        trainer = self._trainer
+    def _add_loss(self, loss: float, gap: float = 0.0) -> None:
+        """As the stock loop does for each micro-batch. The ranks' mean is higher by `gap`."""
+        trainer, logged = self._trainer, self._trainer._globalstep_last_logged
+        gap += self._trainer_state.loss_gaps.get(logged, 0.0)
         if math.isfinite(loss) or not trainer.args.logging_nan_inf_filter:
             trainer._tr_loss += loss
         else:
-            since = 1 + trainer.state.global_step - trainer._globalstep_last_logged
+            since = 1 + trainer.state.global_step - logged
             trainer._tr_loss *= 1 + 1 / since
+            gap *= 1 + 1 / since
+        self._trainer_state.loss_gaps = {logged: gap}
 
     def _end_steps(self) -> None:
         """Callbacks hear of each of the owner's steps. What they ask for is done after the last."""

@@ -26,8 +26,10 @@ class SavedTrainerState:
         self.has_begun = self.was_restored = False
         # A callback has asked to stop before the last step.
         self.stops = False
-        # For a log that a save left due: the step of the last, and this rank's loss since.
+        # For a log that a save left due: the step of the last, and the ranks' mean loss since.
         self.unlogged: tuple[int, float] | None = None
+        # By the step of the last log: how far the ranks' mean loss since is above this rank's.
+        self.loss_gaps: dict[int, float] = {}
         # What that save left due, and how long each early stop had waited by then.
         self._requests: list[str] = []
         self._waits: list[tuple[Any, int]] = []
@@ -70,6 +72,7 @@ class SavedTrainerState:
         trainer._initial_global_step = trainer._globalstep_last_logged = state["global_step"]
         trainer._initial_num_input_tokens_seen = state["num_input_tokens_seen"]
         trainer._tr_loss, trainer._total_loss_scalar = torch.zeros(()), 0.0
+        self.loss_gaps = {}
         if not is_stock_resume or trainer.args.restore_callback_states_from_checkpoint:
             for name, callback in self._callbacks().items():
                 _restore(callback, callbacks.get(name, {}))
@@ -116,7 +119,9 @@ class Flops:
         saved = {"unstored": trainer.current_flos}
         may_log = trainer.control.should_log or self._trainer_state.unended
         if self._trainer_state.has_begun and may_log:  # The save came before the log.
-            saved |= {"logged": trainer._globalstep_last_logged, "loss": float(trainer._tr_loss)}
+            # The mean, as a rank that has died, or is new, gets another's.
+            gap = self._trainer_state.loss_gaps.get(logged := trainer._globalstep_last_logged, 0.0)
+            saved |= {"logged": logged, "loss": float(trainer._tr_loss) + gap}
         return saved
 
     def load_state_dict(self, saved: Any) -> None:

@@ -1,0 +1,13 @@
+# A log that a kill left due lacked the dead rank's loss
+
+State: fixed.
+
+A model found this. Under Hugging Face's trainer, one of two ranks was killed in `on_step_end` of a step that logs. The relaunch logged 3.059 for that step, where an unbroken run has 2.960. Only the log was compared.
+
+Cause: each rank saved its own loss since the last log, and a rank that has died gets another's part.
+
+Fix: each rank saves the mean of all, which every summed step reports. While a job streams, a step has no such mean, and the figure is still that of the ranks that saved.
+
+Cost: one sum for each step. It was not measured.
+
+Test: `test_a_log_that_a_kill_left_due_has_the_dead_ranks_loss`.
