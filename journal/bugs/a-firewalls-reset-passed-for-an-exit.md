@@ -4,7 +4,7 @@ Ids: K29. State: fixed.
 
 A model found it by reading. Behind a firewall that answers with resets, a live launch looked dead in three ways. The leader took the reset for its lead's exit. A relaunch took it for a vacant door. And the lead took it for stopped replicas, so did not halve its rate.
 
-A reset that answers a message of ours, which the kernel shows as unacknowledged, is now silence. A refused door frees a grant only on a machine that the new crew is on. A lead halves when replicas refuse it, too. A device that ends a healthy connection of its own accord, and then blocks every new one, still looks like an exit.
+A reset that answers a message of ours, which the kernel shows as unacknowledged, is now silence. A refused door frees a grant only on a machine that the new crew is on. A lead halves when replicas refuse it, too. A device that ends a healthy connection of its own accord, and then refuses every new one, [still looks like an exit](a-presumed-end-stopped-a-live-job.md).
 
 The costs: capped jobs run at half rate while the controllers are stopped. After a power cut, a relaunch on other machines waits 13.5 s, and has half its grant until `cotune release`.
 

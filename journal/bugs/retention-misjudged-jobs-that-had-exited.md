@@ -13,4 +13,4 @@ among the kept. So a stopped job that nobody launches again keeps its disk space
 A model that tested this fix found two gaps. A stopped job whose next launch failed before its first step read `failed`, and so could be
 deleted; it now stays `stopped`. And a restore dated a stopped job's cancel anew; it now keeps the time of the cancel.
 
-Tests: `test_a_killed_job_is_as_old_as_its_exit` and the two after it, in tests/controller/test_lives.py.
+Tests: `test_a_killed_job_is_kept_until_it_is_cancelled_and_is_new_then` and the two after it, in tests/controller/test_lives.py.

@@ -13,6 +13,6 @@ Models found these, testing from outside. In each, `ended_jobs_kept` deleted a j
 | A job trained on for ten minutes after its connection was reset. Another had left only a stash | Its end was presumed, and that counted | Only an end that its workers or an operator have stated counts |
 | A job that had failed 50 jobs ago was cancelled or revoked (only read, and with any settings) | It no longer counted as failed, so it kept only its last checkpoint | It keeps them all |
 
-Cost: such jobs are kept longer, and a killed one until it is cancelled or deleted. `test_a_killed_job_is_as_old_as_its_exit` now expects that.
+Cost: such jobs are kept longer, and a killed one until it is cancelled or deleted.
 
 Tests: `test_to_cancel_a_job_that_failed_long_ago_costs_it_no_checkpoint`, and the four of tests/controller/test_lives.py from `test_a_stopped_job_stays_so_through_a_launch_that_skips_every_step` on. All failed before.

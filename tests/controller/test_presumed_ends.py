@@ -6,7 +6,7 @@ from cotune.controller.core.job import FORSAKEN_AFTER_S
 from cotune.controller.core.status import job_status
 from cotune.controller.core.work import Cancel
 from cotune.worker.core.lead_work import Regroup
-from tests.controller.core.world import FAST, World
+from tests.controller.core.world import FAST, World, fleet_of
 
 
 def wait(world, seconds):
@@ -85,3 +85,19 @@ def test_no_cancel_is_taken_back():
     world.settle()
     heal(world, job)
     assert (job.stopped, world.kinds()[-1]) == ("cancelled", "finish")
+
+
+def test_a_lead_that_has_just_hung_up_is_missing_and_not_yet_out_of_reach():
+    (world := World()).kill(world.start())
+    wait(world, 1)
+    assert state(world) == "restarting"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/a-presumed-end-stopped-a-live-job.md")
+def test_half_stays_booked_for_a_launch_whose_exit_a_firewall_has_mimicked():
+    world = World(fleet_of(cap=100.0))
+    world.kill(job := world.start())
+    job.step(20)
+    world.reports.clear()
+    wait(world, 1)
+    assert world.controller.links.booked(world.controller.jobs["job"], 0) >= 50

@@ -85,6 +85,10 @@ class Lease:
     def hung_up(self, now: float, held_s: float) -> None:
         self._freed_at = min(now + max(EXIT_GRACE_S, held_s), self._freed_at)
 
+    @property
+    def has_hung_up(self) -> bool:
+        return self._freed_at < inf
+
     def silence(self, now: float) -> float:
         return now - self._renewed_at
 

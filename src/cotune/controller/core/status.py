@@ -345,6 +345,8 @@ def _state(job: Job, now: float) -> JobState:
     if is_stalled:
         return "stalled"
     silent = now - job.progress.heard_at > job.lease.silent_after_s
+    if job.lease.has_hung_up and not (job.in_touch or silent):
+        return "restarting"
     return "running" if job.running and not silent else "out-of-reach"
 
 
