@@ -109,3 +109,24 @@ def test_running_statistics_fit_the_final_weights_of_a_job_that_has_streamed():
     labels = ((inputs @ random(32, 64) / 4).tanh() @ random(64, 10)).argmax(1)
     ours, exact = (sum(final_loss(it, seed) for seed in range(3)) for it in (TOLERATED, SUMMED))
     assert ours <= 1.02 * exact
+
+
+def test_a_bias_whose_scheduled_rate_is_zero_rests_at_the_fewest_tolerated_bits():
+    def loss_of(model, rows):
+        return (model(inputs[rows]) - goals[rows]).square().mean(1).sum(), len(rows)
+
+    def script(_):
+        model = nn.Sequential(nn.Linear(256, 96), nn.LayerNorm(96), nn.GELU(), nn.Linear(96, 128))
+        optimizer = torch.optim.AdamW([{"params": it.parameters()} for it in (model[0], model[1:])])
+        schedule = LambdaLR(optimizer, [lambda step: float(step < 50), lambda _: 1.0])
+        loader = DataLoader(range(len(inputs)), 32, shuffle=True, drop_last=True)
+        return Script(model, optimizer, loader, loss_of, scheduler=schedule)
+
+    torch.manual_seed(0)
+    inputs = torch.randn(50_000, 256)
+    goals = (inputs @ torch.randn(256, 128) / 16).tanh() + torch.randn(50_000, 128)
+    job, seen = emulated(script, TOLERATED), []
+    job.spares = True
+    trained(job, 600, lambda _: seen.append(job.model[0].bias.detach().clone()))
+    least, most = torch.stack(seen[-101:]).aminmax(dim=0)
+    assert (most - least).max() < 1e-5 < (seen[-1] - seen[0]).abs().max()

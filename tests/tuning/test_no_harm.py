@@ -215,6 +215,15 @@ def test_a_job_that_waits_to_stream_does_not_take_the_bold_form_instead(crossing
     assert run.train(40)[-1].streams
 
 
+@pytest.mark.parametrize("passed_on", [(2, 1), (1,), (2, 0, 1)], ids=str)
+def test_a_pass_on_all_pods_holds_while_those_that_are_left_pass(passed_on):
+    run = Run(replace(declared(epochs=50, tolerance=0.02), rehearses=True), CONGESTED_S)
+    for pods in passed_on:
+        run.seen = {"rehearsed_pods": pods}
+        last = run.train(20)[-1]
+    assert last.streams == (passed_on == (2, 1))
+
+
 @pytest.mark.parametrize("finite", [False, True])
 def test_no_evidence_lets_a_policy_give_a_finite_job_a_setting_that_may_hurt(finite):
     world = World()

@@ -107,6 +107,7 @@ class Belief:
     def observe(self, step: Measurement) -> None:
         memory, index = self.memory, self.grid.index.get(step.setting)
         if (pods := step.signals.rehearsed_pods) is not None:
+            pods = pods and max(pods, memory.rehearsed_pods)  # An absent pod cannot rehearse.
             self._unseen += pods != memory.rehearsed_pods
             memory.rehearsed_pods = pods
         if index is None:
