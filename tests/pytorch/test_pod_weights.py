@@ -5,6 +5,7 @@ import torch
 from torch.nn.functional import cross_entropy
 
 from cotune.core.configuration import Setting
+from cotune.worker.trainer import Assignment
 from tests.pytorch.emulating import STREAMED, SUMMED, Script, emulated, trained
 from tests.pytorch.toys import classifier, points, weights
 
@@ -102,3 +103,17 @@ def test_a_bad_gradient_in_the_first_pod_leaves_the_buffers_to_the_next(ends_epo
         pod.learner.batches.adopt = adopted.append
     assert trained(job, 1).running_mean.item() == pytest.approx(0.2, rel=0.15)
     assert adopted == [{"torch": b"\0"} if ends_epoch else {}] * 2
+
+
+@pytest.mark.parametrize(
+    ("quotas", "cut"), [((12, 0, 0, 4), [9, 0, 0, 3]), ((4, 4, 0, 8), [3, 3, 0, 6])], ids=str
+)
+def test_each_pod_keeps_its_share_of_a_last_step_that_is_cut_short(quotas, cut):
+    def script(_):
+        model = classifier()
+        return Script(model, torch.optim.SGD(model.parameters()), points(), loss_of)
+
+    learners = [pod.learner for pod in emulated(script, pods=4).pods]
+    for each in learners:
+        each.assignment = Assignment((0, 1, 2, 3), quotas, (0, 0, 0, 1))
+    assert [each.begin(Setting(2, 3, landing="split")) for each in learners] == cut

@@ -7,7 +7,7 @@ from itertools import chain
 import pytest
 import torch
 from torch import nn
-from torch.nn.functional import binary_cross_entropy_with_logits, cross_entropy
+from torch.nn.functional import binary_cross_entropy_with_logits, cross_entropy, huber_loss
 from torch.optim.lr_scheduler import CosineAnnealingLR, LambdaLR
 from torch.utils.data import DataLoader
 
@@ -130,3 +130,35 @@ def test_a_bias_whose_scheduled_rate_is_zero_rests_at_the_fewest_tolerated_bits(
     trained(job, 600, lambda _: seen.append(job.model[0].bias.detach().clone()))
     least, most = torch.stack(seen[-101:]).aminmax(dim=0)
     assert (most - least).max() < 1e-5 < (seen[-1] - seen[0]).abs().max()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="few and late bits slow it")
+def test_a_stiff_model_keeps_its_pace_under_a_pin():
+    def loss(setting):
+        return STUDENT.held_out_loss(trained(EmulatedJob(STUDENT, setting, 100), 50))
+
+    assert loss(TOLERATED) < 1.005 * loss(SUMMED)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rehearsal shows coding's harm")
+def test_a_regression_at_a_high_rate_ends_within_two_percent_on_four_pods():
+    def loss_of(model, rows):
+        return huber_loss(model(inputs[rows]), goals[rows], reduction="sum"), len(rows)
+
+    def script(_):
+        hidden = nn.Linear(32, 128), nn.GELU(), nn.Linear(128, 128), nn.GELU()
+        model = nn.Sequential(*hidden, nn.Linear(128, 8))
+        optimizer = torch.optim.AdamW(model.parameters(), 0.02)
+        given = optimizer, DataLoader(range(HELD_OUT, ROWS), 32, shuffle=True), loss_of
+        schedule = CosineAnnealingLR(optimizer, STEPS)
+        return Script(model, *given, scheduler=schedule, max_steps=STEPS, tolerance=0.02)
+
+    def final_loss(setting):
+        (job := emulated(script, SUMMED, 4)).spares = True
+        return loss_of(as_tuned(job, STEPS, setting), torch.arange(HELD_OUT))[0].item()
+
+    torch.manual_seed(2)
+    inputs = torch.randn(ROWS, 32)
+    goals = (inputs @ torch.randn(32, 64) / 4).tanh() @ torch.randn(64, 8) / 4
+    goals += 0.1 * torch.randn(ROWS, 8)
+    assert final_loss(Setting(1, 1, landing="split")) < 1.02 * final_loss(SUMMED)

@@ -48,7 +48,7 @@ from cotune.torch.update.statistics import Statistics
 from cotune.torch.update.tally import Tally, digits_agree, spread
 from cotune.torch.update.updater import Goal, StepResult, Updater, Updating, smooth_loss
 from cotune.worker.core.outliers import OutlierCheck
-from cotune.worker.core.quotas import pod_shares, share_out
+from cotune.worker.core.quotas import pod_shares
 from cotune.worker.trainer import Assignment, Blob, Commit, Contribution
 
 NO_BATCH = "the loader gave no batch"
@@ -278,11 +278,7 @@ class Learner(Generic[Batch]):
         """Returns this worker's micro-batches."""
         assignment, accumulation = self.assignment, setting.accumulation
         if assignment.share(accumulation) > 1:  # The job's last step is cut short.
-            able = {rank: 1.0 for rank, quota in enumerate(assignment.quotas) if quota}
-            quotas = share_out(accumulation * self.workers, able)
-            assignment = Assignment(
-                assignment.participants, tuple(quotas.get(rank, 0) for rank in range(self.workers))
-            )
+            assignment = assignment.cut(accumulation, setting.streams)
         extra = 0 if assignment.quotas else self._extra_micro_batches(setting)
         self.updater.counted = accumulation / (accumulation + extra)
         self.updater.share = assignment.share(accumulation) / self.updater.counted

@@ -14,7 +14,7 @@ from cotune.core.gradients import Floats
 from cotune.core.harm import Doubt
 from cotune.core.measurements import Measurement, Signals, Transfer
 from cotune.transport.pacer import Pacer
-from cotune.worker.core.quotas import landing_shares, pod_shares
+from cotune.worker.core.quotas import landing_shares, pod_shares, share_out
 
 # In place of the step of a bundle that holds a backup.
 ANY_STEP = -1
@@ -86,6 +86,16 @@ class Assignment(Struct, frozen=True):
     def share(self, accumulation: int) -> float:
         """The batch over the one that the setting names."""
         return sum(self.quotas) / len(self.quotas) / accumulation if self.quotas else 1.0
+
+    def cut(self, accumulation: int, streams: bool) -> "Assignment":
+        """To a smaller batch. Streaming pods keep their shares, as their pieces land at those."""
+        pods = self.pods if streams and self.pods else (0,) * len(self.quotas)
+        shares = pod_shares(self.participants, self.quotas, pods)
+        costs, quotas = {pod: 1 / share for pod, share in shares.items() if share}, dict[int, int]()
+        for pod, count in share_out(accumulation * len(pods), costs).items():
+            able = (rank for rank, quota in enumerate(self.quotas) if quota and pods[rank] == pod)
+            quotas |= share_out(count, dict.fromkeys(able, 1.0))
+        return Assignment(self.participants, tuple(quotas.get(it, 0) for it in range(len(pods))))
 
 
 class Commit(Struct, frozen=True):

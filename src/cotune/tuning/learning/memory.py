@@ -46,7 +46,7 @@ class JobMemory(Struct, array_like=True):
     held_out_gap: Mean = field(default_factory=Mean)
     # Under which all but the failures were measured. Empty in the memory of 0.5.0.
     recipe: str = ""
-    # As in `Signals`.
+    # The most that `Signals` has named since a rehearsal last failed.
     rehearsed_pods: int = 0
 
     def under(self, recipe: str) -> "JobMemory":
