@@ -4,6 +4,7 @@ import os
 import signal
 import time
 from copy import deepcopy
+from itertools import count
 from types import SimpleNamespace
 
 import numpy as np
@@ -234,6 +235,28 @@ def assert_averages(ends):
         assert (last == ends[0][0][STEPS]).all()
         for step in shown.keys() - {STEPS + 1}:
             np.testing.assert_allclose(shown[step], expected[step - 1], atol=0.01)
+
+
+def giving_up(folder, at):
+    """Rank 3's wait fails, as for a paused worker, though the others find its note and go on."""
+    turns, Job.script_steps = count(), at == "step"  # As in a session.
+
+    def gather(group, phase, content=b"", wait=MachineGroup.gather):
+        notes = wait(group, phase, content)
+        if (os.environ["RANK"], phase) == ("3", at) and next(turns) == 23:
+            time.sleep(0.3)
+            (folder / "gave up").touch()
+            return group.leave()
+        return notes
+
+    MachineGroup.gather = gather
+    return rising(folder)
+
+
+@pytest.mark.parametrize("phase", ["move", "step"])
+def test_no_worker_writes_over_what_a_neighbour_goes_on_from(tmp_path, phase):
+    assert_averages(on_one_machine(tmp_path, 4).run(giving_up, tmp_path, phase))
+    assert (tmp_path / "gave up").exists()
 
 
 def test_workers_that_share_the_average_keep_it_through_kills(tmp_path):

@@ -147,6 +147,7 @@ class PodWeights:
 
     def take_update(self, stretch: float) -> None:
         """After the optimizer's step, which is to count as `stretch` times as long."""
+        self._phase("commit", bool)  # The step has read what is now the spare.
         self.own = self._follow(self._before, self.own, stretch)
         self._may_be_written, self.is_updated = False, True
 
@@ -303,7 +304,8 @@ class PodWeights:
         def blend_shard(group: MachineGroup) -> None:
             blend(spare, ((starts[n] + first, starts[n] + stop) for n, first, stop in group.shard))
 
-        if self._phase("average", blend_shard):
+        # A worker whose last wait has failed goes on from what is the others' spare by now.
+        if self._phase("commit", bool) and self._phase("average", blend_shard):
             self._spare = target
             return spare
         blend(target, [(0, self._packing.size)])
