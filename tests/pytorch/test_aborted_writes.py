@@ -11,7 +11,7 @@ from torch import nn
 from torch.utils.data import DataLoader
 
 from cotune.torch import Resumable, Session
-from cotune.torch.engines import preemption
+from cotune.torch.engines import preemption, tuned
 from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import weights
@@ -67,6 +67,15 @@ def first_in_that_step(stop):
             return self.query.square().sum()
 
     return in_a_session(stop, Late)
+
+
+def to_a_large_model(stop):
+    return as_if_large(first_in_that_step, stop)
+
+
+def as_if_large(script, *arguments):
+    tuned._ALWAYS_COPIED_BYTES = 0
+    return script(*arguments)
 
 
 def under_accelerate(stop):
@@ -145,9 +154,8 @@ _OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume o
     [
         in_a_session,
         to_a_trained_weight,
-        pytest.param(
-            first_in_that_step, marks=pytest.mark.xfail(strict=True, reason="it goes back")
-        ),
+        first_in_that_step,
+        pytest.param(to_a_large_model, marks=pytest.mark.xfail(strict=True, reason="it goes back")),
         under_accelerate,
         evaluating,
         drawing_in_the_evaluation,
@@ -243,10 +251,12 @@ def going_on(pin, at, first=0, signals=True):
     return model.weight.mean().item()
 
 
-@pytest.mark.parametrize(("pin", "at"), [((32, 1), 0), ((4, 1, "split"), 5)])
-def test_a_job_goes_on_after_a_signal_with_one_write_a_step(issue_ticket, tmp_path, pin, at):
-    found = on_cluster(issue_ticket, tmp_path, 3).run(going_on, pin, at)
-    assert found == pytest.approx(3 * [0.9**8], rel=0.01)
+@pytest.mark.parametrize(
+    ("pin", "at", "first"), [((32, 1), 0, 0), ((32, 1), 5, 5), ((4, 1, "split"), 5, 0)]
+)
+def test_a_job_goes_on_after_a_signal_with_one_write_a_step(issue_ticket, tmp_path, pin, at, first):
+    found = on_cluster(issue_ticket, tmp_path, 3).run(going_on, pin, at, first)
+    assert found == pytest.approx(3 * [0.9 ** (8 - first)], rel=0.01)
 
 
 def writing_after_a_save():
@@ -277,7 +287,7 @@ def test_so_it_does_if_the_write_follows_the_save(issue_ticket, tmp_path):
 def test_a_write_that_cannot_be_taken_back_is_not_made_twice(issue_ticket, tmp_path):
     launcher = on_cluster(issue_ticket, tmp_path, 1)
     with pytest.raises(RuntimeError, match="launch it again"):
-        launcher.run(going_on, (32, 1), 5, 5)
+        launcher.run(as_if_large, going_on, (32, 1), 5, 5)
     assert launcher.run(going_on, (32, 1), 5, 5, False) == pytest.approx([0.9**3], rel=0.01)
 
 

@@ -60,6 +60,8 @@ SWITCH_INTERVAL_S = 0.0005
 # A script that leaves by itself is saved only after so many steps. It may be leaving because of
 # the weights that it began with, and each save pushes out a sound checkpoint.
 _FIRST_STEPS = 4
+# Passes may begin to write to the weights in any step. A copy of more costs too much memory.
+_ALWAYS_COPIED_BYTES = 16 << 20
 _GIVEN_UP = (
     "rank %d cannot save step %d, as %s. Unless another rank can, the steps since the last "
     "checkpoint are done again. To keep them, call `job.step_done()` once your work for a step is "
@@ -103,6 +105,7 @@ class Tuned(Engine):
         self._after_save: dict[Tensor, Tensor] = {}
         # Only a summed step shows whether its passes write.
         self._script_writes = self._has_summed = False
+        self._is_small = 4 * learner.gradients.packing.size < _ALWAYS_COPIED_BYTES
         # Of the weights, if the script wrote to them just before this streamed step.
         self._written = 0
         self._applied_steps, self._groups = 0, self._groups_now()
@@ -247,7 +250,8 @@ class Tuned(Engine):
         learner = self._learner
         is_ours = not (setting.streams or learner.is_hosted)
         has_written = is_ours and self._signs_at_top != self._few.signs_of_writes()
-        may_write = is_ours and (self._script_writes or has_written or not self._has_summed)
+        is_suspect = self._script_writes or has_written or not self._has_summed
+        may_write = is_ours and (is_suspect or self._is_small)
         copies = self._holding.begin_passes(may_write, self._digest if is_ours else None)
         own_passes = setting.accumulation if learner.assignment.quotas else 0
         learner.pass_writes.begin(copies if is_ours else {}, own_passes)
