@@ -38,3 +38,13 @@ Both were written against a job that sent under 2 bits a value, and their timeou
   Its model, under SGD, packs a pod's own sum into 5.3 bits, but the merged one crosses too. A step takes 1.24 s, and 97% of that is the spine. Only speed work on sums of three pods would shorten it.
 - **`batchnorm_statistics_miss_the_settled_weights`** gives 500 steps 200 s, at 400 kb/s. Streaming is what harmed it, and at 16 bits a step takes over 0.4 s.
   Summing only its last steps might mend the final statistics, but every evaluation and checkpoint before them would keep wrong ones. That was not built.
+  A copy with 600 s for each run passed, at 0.3, 0.1 and 0.0% above DDP.
+
+Two more are void, as rehearsals take 32 steps. **`rate_of_zero_never_holds_still`** needs streaming by step 25, and a copy with a pin passed. The jobs of **`family_reopens_diverged_setting`** have 16 steps.
+
+These tests stand in for the four, and each really streams. The first three run the scripts' recipes on emulated pods.
+
+- `test_such_an_optimizer_takes_every_step_on_three_pods`
+- `test_running_statistics_fit_the_final_weights_of_a_job_that_has_streamed`, which ends 3.1% high with its guard off
+- `test_a_bias_whose_scheduled_rate_is_zero_rests_at_the_fewest_tolerated_bits`, which swings by 0.002 with its fix off
+- `test_no_rehearsal_leads_a_job_to_where_a_relative_diverged`, which gives the real controller and tuner made-up steps

@@ -10,6 +10,6 @@ Every optimizer now gets the gradient divided by the match, as SGD always did. T
 
 Momentum still takes about ten steps to follow a switch. A job that 0.5.0 saved while it streamed has the larger moments, so its steps are short until they have decayed.
 
-Cost: no time that was measured, but `student` [ends 1.8 points higher](../lossy-settings-after-0.5.md), probably for this.
+Cost: no time that was measured, but `student` [ends 1.8 points higher](streaming-costs-some-models-two-percent.md), as the longer steps had helped it.
 
 Tests: `test_a_switch_does_not_change_the_length_of_adams_steps`, `test_a_scripts_own_clip_sees_the_norm_that_a_sum_would_have`.

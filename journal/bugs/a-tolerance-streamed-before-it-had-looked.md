@@ -4,7 +4,7 @@ Ids: K6, K4, u-numerics/1, v-numerics/1 and 2. State: fixed for a `tolerance`. A
 
 Models found these, testing from outside with `tolerance=0.02`. A tagger ended 10 and 23% high on two and four pods. Rare classes cost 7% before a check acted, and 7.7% where it missed them. `student` ended 2.9% high.
 
-Each check looked for one known cause, and only once the job was streaming. `student`'s rise from 1.0% came with [the match's new units](a-switch-changed-the-length-of-adams-steps.md), as far as we can tell: that was argued, and not bisected.
+Each check looked for one known cause, and only once the job was streaming. `student`'s rise from 1.0% came with [the match's new units](a-switch-changed-the-length-of-adams-steps.md), as [runs on each side of that commit](streaming-costs-some-models-two-percent.md) show.
 
 The job now sums until [rehearsals](../rehearsals.md) pass, and goes back if a later one fails. The lead's verdict travels with each step's report, and the tuner keeps it in the job's memory.
 

@@ -135,9 +135,9 @@ def test_a_bias_whose_scheduled_rate_is_zero_rests_at_the_fewest_tolerated_bits(
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="few and late bits slow it")
 def test_a_stiff_model_keeps_its_pace_under_a_pin():
     def loss(setting):
-        return STUDENT.held_out_loss(trained(EmulatedJob(STUDENT, setting, 100), 50))
+        return STUDENT.held_out_loss(trained(EmulatedJob(STUDENT, setting, 100), 100))
 
-    assert loss(TOLERATED) < 1.005 * loss(SUMMED)
+    assert loss(TOLERATED) < 1.01 * loss(SUMMED)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rehearsal shows coding's harm")

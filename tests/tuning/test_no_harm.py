@@ -224,6 +224,28 @@ def test_a_pass_on_all_pods_holds_while_those_that_are_left_pass(passed_on):
     assert last.streams == (passed_on == (2, 1))
 
 
+@pytest.mark.parametrize("crossing_s", [CONGESTED_S, 100 * CONGESTED_S])
+def test_no_rehearsal_leads_a_job_to_where_a_relative_diverged(crossing_s):
+    spec = replace(declared(epochs=50, tolerance=0.02, family="sweep"), rehearses=True)
+    run, fewest = Run(spec, crossing_s), []
+    for name in "abc":
+        run.steps, run.seen = [], {}
+        run.train(32)
+        run.seen = {"rehearsed_pods": 2}
+        fewest.append(min(each.bits for each in run.train(16) if each.streams))
+        if fewest[-1] < 0.5:
+            run.job.request("diverged", run.job.configuration.generation)
+            run.world.settle()
+            run.train(2)
+        run.job.finish()
+        run.world.settle()
+        run.job, run.batches = Runner(run.world, replace(spec, name=name, recipe=name)), 0
+        run.world.runners.append(run.job)
+        run.job.request()
+        run.world.settle()
+    assert fewest[0] == 0.35 < min(fewest[1:])
+
+
 @pytest.mark.parametrize("finite", [False, True])
 def test_no_evidence_lets_a_policy_give_a_finite_job_a_setting_that_may_hurt(finite):
     world = World()
