@@ -14,6 +14,7 @@ pytest.importorskip("accelerate")
 
 from tqdm import tqdm
 
+from cotune.accelerate.counting import is_counted
 from tests.pytorch.accelerate_scripts import make_accelerator, preempt
 
 _UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no epoch was cut so far")
@@ -77,3 +78,53 @@ def test_a_signal_changes_nothing(issue_ticket, tmp_path, limit, stop):
     (worker := launcher.start(0, train, limit, stop)).process.join()
     assert worker.process.exitcode == -signal.SIGTERM, worker.result()
     assert launcher.run(train, limit) == [(1, 12)]
+
+
+def anneal(stops):
+    """Each step's rate and mode. The model begins in eval mode, as a pretrained one does."""
+    accelerator, model = make_accelerator({"pin": (32, 1), "epochs": 2}), torch.nn.Linear(1, 1)
+    parts = model.eval(), torch.optim.SGD(model.parameters()), DataLoader(torch.ones(4, 1))
+    (model, optimizer, loader), seen = accelerator.prepare(*parts), {}
+    for epoch in range(2):
+        for number, rows in enumerate(loader):
+            done = epoch * len(loader) + number
+            optimizer.param_groups[0]["lr"] = 2**-done
+            accelerator.backward(model(rows).sum())
+            optimizer.step()
+            seen[accelerator.job.global_step] = optimizer.param_groups[0]["lr"], model.training
+            if stops and done == 5:
+                preempt()
+        if not accelerator.is_catching_up:
+            model.train()
+    accelerator.end_training()
+    return seen
+
+
+def test_a_relaunch_has_the_models_mode_and_a_rate_by_the_batchs_number(issue_ticket, tmp_path):
+    launcher = on_cluster(issue_ticket, tmp_path, 1)
+    (worker := launcher.start(0, anneal, True)).process.join()
+    assert worker.process.exitcode == -signal.SIGTERM, worker.result()
+    assert launcher.run(anneal, False)[0][8] == (2**-7, True)
+
+
+def test_a_number_that_is_only_reported_needs_no_past_batch():
+    def batches():
+        yield is_counted(has_step_budget=False)
+
+    for number, is_needed in enumerate(batches()):
+        if number % 10 == 0:
+            print(number, lr := 1 / (number + 1), {"lr": lr})
+        assert not is_needed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the loop's own text is read")
+def test_a_number_by_which_a_helper_sets_the_rate_needs_the_past_batches():
+    def batches():
+        yield is_counted(has_step_budget=False)
+
+    def adjust(group, number):
+        group["lr"] = 2**-number
+
+    for number, is_needed in enumerate(batches()):
+        adjust({}, number)
+        assert is_needed

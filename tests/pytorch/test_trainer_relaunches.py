@@ -507,3 +507,36 @@ def test_a_log_that_a_kill_left_due_has_the_dead_ranks_loss(issue_ticket, tmp_pa
         worker.process.join()
     unbroken = on_cluster(issue_ticket, tmp_path).run(logged, tmp_path)[0]
     assert launcher.run(logged, tmp_path)[0] == pytest.approx(unbroken, abs=1e-5)
+
+
+@pytest.mark.parametrize(("batches", "epochs"), [(4, 1), (4, None), (8, 1)])
+def test_counts_of_batches_keep_their_places_at_another_accumulation(twice, batches, epochs):
+    """Whether or not the script has itself fitted them to it."""
+
+    def launch(leaves, kind=Trainer):
+        own, every = (1, 4) if leaves or kind is pl.Trainer else (2, batches)
+        module = CountsValidations()
+        optimizer = module.configure_optimizers()
+        config = {
+            "scheduler": ExponentialLR(optimizer, 0.5),
+            "interval": "step",
+            "frequency": every,
+        }
+        module.configure_optimizers = lambda: ([optimizer], [config])
+        options = {"val_check_interval": every, "check_val_every_n_epoch": epochs}
+        fit(
+            module, DataLoader(ROWS, 4 // own), leaves, kind, accumulate_grad_batches=own, **options
+        )
+        return module.validated, optimizer.param_groups[0]["lr"]
+
+    stock = launch(None, pl.Trainer)
+    assert twice(launch) == stock
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the job sees only its batches")
+def test_an_epoch_that_is_limited_to_a_share_can_be_resized(twice):
+    def launch(leaves):
+        loader = DataLoader(ROWS, 4 if leaves else 2, sampler=DistributedSampler(ROWS, 1, 0))
+        return fit(Module(), loader, leaves, limit_train_batches=0.75).global_step
+
+    assert twice(launch) == 18

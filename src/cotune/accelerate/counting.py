@@ -1,9 +1,10 @@
-"""Whether a script limits an epoch by a count, which then needs that epoch's past batches."""
+"""Whether a script limits an epoch or sets its rate by a count, which needs the past batches."""
 
 import ast
 import gc
 import inspect
 import linecache
+import re
 import traceback
 from collections.abc import Iterator
 from itertools import chain, islice
@@ -14,11 +15,15 @@ from cotune.torch import script_code
 # A `zip` or a `map` holds what it reads in a tuple.
 _WRAPPERS = enumerate, zip, map, chain, islice, tuple
 _RANGES = type(iter(range(0)))
+# Of a function whose arguments bear on the training.
+_TRAINS = re.compile(r"(\b|_)lr(\b|_)|learning_rate|sched|backward", re.IGNORECASE)
 
 
 def is_counted(has_step_budget: bool) -> bool:
     """As the script asks for a batch. Such a budget itself ends a loop that runs only once."""
     frames = [*script_code.frames()]
+    if any(map(_trains_by_a_count, frames)):
+        return True
     plain = (it for it in frames if not it.f_code.co_flags & inspect.CO_GENERATOR)
     loops = sum(not isinstance(it, ast.FunctionDef) for frame in plain for it in _around(frame))
     if has_step_budget and loops < 2:
@@ -54,11 +59,11 @@ def _around(frame: FrameType) -> list[ast.For | ast.While | ast.FunctionDef]:
     return [it for it in blocks if it.lineno <= frame.f_lineno <= (it.end_lineno or 0)]
 
 
-def _breaks_at_a_count(frame: FrameType) -> bool:
-    """If the frame is at the head of a loop, and leaves that by a count that is of one epoch."""
+def _counts(frame: FrameType) -> tuple[set[str], list[ast.AST]]:
+    """If the frame is at the head of a loop: its counts that are of one epoch, and its code."""
     *outer, loop = None, None, *_around(frame)
     if not (isinstance(loop, ast.For) and frame.f_lineno < loop.body[0].lineno):
-        return False
+        return set(), []
     counts = set[str]()
     if isinstance(loop.target, ast.Tuple) and "enumerate" in _names(loop.iter):
         counts |= _names(loop.target.elts[0])
@@ -66,9 +71,27 @@ def _breaks_at_a_count(frame: FrameType) -> bool:
         resets = (it for it in {*ast.walk(epochs)} - {*ast.walk(loop)} if type(it) is ast.Assign)
         numbers = (it for it in resets if ast.unparse(it.value).isdigit())
         counts |= set().union(*map(_names, numbers)) & {*_stepped_in(loop)}
+    return counts, [*ast.walk(loop)]
+
+
+def _trains_by_a_count(frame: FrameType) -> bool:
+    """If one leads to a group's rate, a schedule or the loss."""
+    (led, code), known = _counts(frame), 0
+    stores = [(its, it.value) for it in code if isinstance(it, ast.Assign) for its in it.targets]
+    stores += [(it.target, it.value) for it in code if isinstance(it, ast.AugAssign)]
+    while known < (known := len(led)):
+        led |= {it.id for it, value in stores if isinstance(it, ast.Name) and led & _names(value)}
+    calls = (it for it in code if isinstance(it, ast.Call) and led & _names(it))
+    return any(_TRAINS.search(ast.unparse(it.func)) for it in calls) or any(
+        ast.unparse(it).endswith("['lr']") and led & _names(value) for it, value in stores
+    )
+
+
+def _breaks_at_a_count(frame: FrameType) -> bool:
+    counts, code = _counts(frame)
     return any(
         counts & _names(it.test) and any(isinstance(its, ast.Break | ast.Return) for its in it.body)
-        for it in ast.walk(loop)
+        for it in code
         if isinstance(it, ast.If)
     )
 

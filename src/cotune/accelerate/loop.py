@@ -32,6 +32,7 @@ from cotune.accelerate.data import (
 )
 from cotune.accelerate.epochs import Epochs
 from cotune.accelerate.late_parts import LateParts
+from cotune.accelerate.modes import Modes
 from cotune.accelerate.shuffling import Shuffling
 from cotune.accelerate.variables import Variables
 from cotune.core.errors import CotuneError, InputError
@@ -67,9 +68,9 @@ class _Job(TrainerAdapter):
     def __init__(self, place: Place, prepared: list[object], *parts: Any, **options: Any) -> None:
         """Stock steps the `prepared` schedulers once for each worker."""
         place.job, self._prepared, self._variables = self, prepared, place.variables
-        self.epochs = Epochs()
+        self.epochs, self.modes = Epochs(), Modes(parts[0])
         own: dict[str, Any] = {"place": place, "variables": place.variables, "epochs": self.epochs}
-        super().__init__(*parts, own=own, **options)
+        super().__init__(*parts, own=own | {"modes": self.modes}, **options)
         self.has_objects = bool(options["shared"].keys() - {PREPARED_LATE} or options.get("state"))
         self._learner.ends_together = True
 
@@ -258,6 +259,7 @@ class Loop:
     def _close(self, job: _Job) -> None:
         """From now on a checkpoint is from after the code that closed the epoch."""
         self._place.say("closed")
+        job.modes.note()
         self.variables.note()
         job.back_up_variables(job.progress.step + bool(self._open_step))
 
@@ -306,6 +308,7 @@ class Loop:
             )
         self._weight, own = None, self._accelerator.gradient_accumulation_steps
         self.late_parts.end_forward()
+        self.job.modes.note()
         self.job.backward(loss / own, weight, loss.item(), count=1)
         if self._step.has_more:
             return
@@ -505,6 +508,7 @@ class Loop:
             job.holding.take_back_step()
         else:
             self.variables.note(after_step=True)
+            job.modes.note()
             job.back_up_variables(job.progress.step)
         self._step = None
 
@@ -532,6 +536,8 @@ class Loop:
         past = job.catch_up
         assert past
         job.holding.put_back()
+        if goes_on:
+            job.modes.take_up()
         past.refusal = self.variables.take_up(job.progress.epoch) if goes_on else None
         if not past.refusal:
             job.catch_up = None

@@ -56,6 +56,7 @@ class FitLoop(_FitLoop):
     def join(self) -> None:
         self.open_epoch, self.trainer_state = None, SavedTrainerState(self.trainer)
         self.epoch_loop.measured_epoch, self.epoch_loop.counted_in = -1, None
+        self.epoch_loop.first_counts = self.epoch_loop.counts()
         self.tallies = Tallies(self.trainer)
         as_written = copied(swap_options(self.trainer.optimizers[0]))
         self.job = self._make_job()
@@ -217,7 +218,7 @@ class FitLoop(_FitLoop):
         sharing = job.begin_training(lambda: not (trainer_state.is_frozen or steps.is_resumable))
         with sharing, signals.ending_all(job), self.held:
             steps.finish_validation(job)
-            self._space_validations(job.size_ratio)
+            self._space_validations(steps.interval_ratio(job))
             self._before_step(opens=not job.progress.step)
             while step := job.next_step(ends=self._before_step):
                 self.tallies.note()

@@ -48,8 +48,10 @@ class StepLoop(_TrainingEpochLoop):
         self.is_resumable = False
         # The batches of an interval and of an epoch, in the launch that left it so.
         self.saved_sizes: list[Any] = []
-        # The interval and the job's `size_ratio`, in the launch whose batches the counters have.
+        # The interval and its `interval_ratio`, in the launch whose batches the counters have.
         self.counted_in: tuple[Any, float] | None = None
+        # The first launch's accumulation, and each count of batches that it was given.
+        self.first_counts: dict[str, int] = {}
         # In a commit, but for its hooks. A schedule may count in other batches than these do.
         self.is_scheduling, self._had_backward = False, True
         # The owner's steps that the latest commit has completed.
@@ -70,16 +72,35 @@ class StepLoop(_TrainingEpochLoop):
     def averages(self) -> bool:
         return any(isinstance(each, _AVERAGING) for each in self.trainer.callbacks)
 
+    def counts(self) -> dict[str, int]:
+        trainer = self.trainer
+        given = {
+            f"frequency {n}": it.frequency for n, it in enumerate(trainer.lr_scheduler_configs)
+        }
+        if isinstance(trainer.val_check_interval, int):
+            given["interval"] = trainer.val_check_interval
+        return given | {"accumulation": trainer.accumulate_grad_batches}
+
+    def interval_ratio(self, job: TrainerAdapter) -> float:
+        """This launch's batch over those that `val_check_interval` counts."""
+        per_step = self._per_step("interval", self.trainer.val_check_interval)
+        return job.size_ratio * (per_step / self.trainer.accumulate_grad_batches)
+
+    def _per_step(self, name: str, count: object) -> int:
+        """The batches of a step, as that count has them. A changed one is fitted to this launch."""
+        first, own = self.first_counts, self.trainer.accumulate_grad_batches
+        return first["accumulation"] if name in first and first[name] == count else own
+
     def follow(self, job: TrainerAdapter) -> None:
         """Sets Lightning's counters from the job's, as a step may have been aborted."""
         batches, done = self.batch_progress, job.batches_done
         earlier = batches.total.ready - batches.current.ready
         every = self.trainer.val_check_batch
-        old, ratio = self.counted_in or (every, job.size_ratio)
+        old, ratio = self.counted_in or (every, self.interval_ratio(job))
         spans_epochs = self.trainer.check_val_every_n_epoch is None
-        if ratio != job.size_ratio and spans_epochs and type(old) is type(every) is int:
+        if ratio != self.interval_ratio(job) and spans_epochs and type(old) is type(every) is int:
             earlier = earlier * every // old  # The next validation stays as far off.
-        self.counted_in = every, job.size_ratio
+        self.counted_in = every, self.interval_ratio(job)
         batches.reset()
         batches.total.increment_by(earlier + done)
         batches.current.increment_by(done)
@@ -250,14 +271,22 @@ class StepLoop(_TrainingEpochLoop):
         strategy = self.trainer.strategy
         left = [c for c in strategy.lr_scheduler_configs if c.scheduler is not self.jobs_scheduler]
         was_resumable, self.is_resumable = self.is_resumable, False
-        with swapped(strategy, lr_scheduler_configs=left):
-            if interval != "step":
+        if interval != "step":
+            with swapped(strategy, lr_scheduler_configs=left):
                 self._update_learning_rates(interval, update_plateau_schedulers)
-            batches, own = self.batch_progress.current, self.trainer.accumulate_grad_batches
-            for later in reversed(range(len(self._passed) if interval == "step" else 0)):
+        batches, own = self.batch_progress.current, self.trainer.accumulate_grad_batches
+        for later in reversed(range(len(self._passed) if interval == "step" else 0)):
+            for number, config in enumerate(strategy.lr_scheduler_configs):
+                if config.scheduler is self.jobs_scheduler:
+                    continue
                 # A `frequency` counts the epoch's batches, as they were at each of those steps.
-                ready = math.ceil(batches.ready * self._job.size_ratio) - later * own
-                with swapped(batches, ready=ready):
+                per_step = self._per_step(f"frequency {number}", config.frequency)
+                counted = round(batches.ready * self._job.size_ratio * per_step / own, 4)
+                ready = math.ceil(counted) - later * per_step
+                with (
+                    swapped(strategy, lr_scheduler_configs=[config]),
+                    swapped(batches, ready=ready),
+                ):
                     self._update_learning_rates(interval, update_plateau_schedulers)
         self.is_resumable = was_resumable  # Not if a scheduler has raised.
 

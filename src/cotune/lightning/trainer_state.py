@@ -112,6 +112,7 @@ class SavedTrainerState:
                 "is_validating": loop.epoch_loop.is_validating,
                 "sizes": [trainer.val_check_batch, loop.max_batches],
                 "counted_in": loop.epoch_loop.counted_in,
+                "first_counts": loop.epoch_loop.first_counts,
                 # The end of an epoch may go by what was logged before the checkpoint.
                 "metrics": dict(trainer._logger_connector._callback_metrics),
             }
@@ -139,6 +140,7 @@ class SavedTrainerState:
         loop.epoch_loop.is_validating = saved.get("is_validating", False)
         sizes = loop.epoch_loop.saved_sizes = saved.get("sizes", [])
         loop.epoch_loop.counted_in = saved.get("counted_in", (sizes[0], 1.0) if sizes else None)
+        loop.epoch_loop.first_counts = saved.get("first_counts", loop.epoch_loop.first_counts)
         # A stop was a pause, unless the run has converged and nobody asks to go on.
         stops = (_has_converged(each, saved.get("metrics", {})) for each in trainer.callbacks)
         has_converged = self._own_step is None and any(stops)

@@ -1,0 +1,16 @@
+# Under Accelerate, a relaunch lost the batch's number and the model's mode
+
+Id: C3. State: fixed, but for what the end says.
+
+A model found these, testing from outside.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| With a budget, a rate from `epoch + j / len(loader)` went back to its epoch's start: 0.00625 for 0.00458 | no past batch was given, so `enumerate` began at 0 | the checkpoint's epoch is given again if the loop's text leads such a count to a group's `"lr"`, to `backward`, or to a function that is named for a rate or a schedule |
+| A model that began in eval mode trained with no dropout | its `train()` followed an evaluation, which catching up skips | a checkpoint holds each module's mode, unless the script now begins in other modes |
+
+Cost: such a resume repeats one epoch's forward passes. The modes are read at each backward pass. Neither was measured.
+
+Still open, with a test that is expected to fail: a count that bears on the training in another way, as inside the model. [Giving every job its batches again](the-connectors-fixes-had-gaps.md) would break a promise.
+
+Tests: `tests/pytorch/test_accelerate_breaks.py`.
