@@ -111,7 +111,10 @@ def test_a_number_that_is_only_reported_needs_no_past_batch():
     def batches():
         yield is_counted(has_step_budget=False)
 
+    limit = None
     for number, is_needed in enumerate(batches()):
+        if limit and number >= limit:
+            break
         if number % 10 == 0:
             print(number, lr := 1 / (number + 1), {"lr": lr})
         assert not is_needed

@@ -4,6 +4,7 @@ import ast
 import gc
 import inspect
 import linecache
+import math
 import re
 import traceback
 from collections.abc import Iterator
@@ -90,10 +91,34 @@ def _trains_by_a_count(frame: FrameType) -> bool:
 def _breaks_at_a_count(frame: FrameType) -> bool:
     counts, code = _counts(frame)
     return any(
-        counts & _names(it.test) and any(isinstance(its, ast.Break | ast.Return) for its in it.body)
+        _is_limit(it.test, counts, frame)
+        and any(isinstance(its, ast.Break | ast.Return) for its in it.body)
         for it in code
         if isinstance(it, ast.If)
     )
+
+
+def _is_limit(test: ast.AST, counts: set[str], frame: FrameType) -> bool:
+    """Not one that is switched off, as an option for a short trial mostly is."""
+    match test:
+        case ast.BoolOp(values=parts):
+            return any(_is_limit(it, counts, frame) for it in parts)
+        case ast.UnaryOp(operand=part) | ast.BinOp(left=part):
+            return _is_limit(part, counts, frame)
+        case ast.Compare(left=one, comparators=[other]):
+            sides = (one, other), (other, one)
+            return any(
+                _is_limit(it, counts, frame) and not _is_off(its, frame) for it, its in sides
+            )
+    return isinstance(test, ast.Name) and test.id in counts
+
+
+def _is_off(limit: ast.AST, frame: FrameType) -> bool:
+    name, *attributes = ast.unparse(limit).split(".")
+    value = frame.f_locals.get(name, frame.f_globals.get(name, ...))
+    for attribute in attributes:
+        value = inspect.getattr_static(value, attribute, ...)
+    return value is None or (type(value) in (int, float) and not 0 < value < math.inf)
 
 
 def _stepped_in(loop: ast.For) -> Iterator[str]:

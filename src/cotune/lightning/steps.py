@@ -84,7 +84,7 @@ class StepLoop(_TrainingEpochLoop):
     def interval_ratio(self, job: TrainerAdapter) -> float:
         """This launch's batch over those that `val_check_interval` counts."""
         per_step = self._per_step("interval", self.trainer.val_check_interval)
-        return job.size_ratio * (per_step / self.trainer.accumulate_grad_batches)
+        return job.size_ratio * float(per_step / self.trainer.accumulate_grad_batches)
 
     def _per_step(self, name: str, count: object) -> int:
         """The batches of a step, as that count has them. A changed one is fitted to this launch."""
