@@ -22,7 +22,7 @@ STREAMS, SUMS = (1, 1, "split"), (32, 1)
 
 
 def script(pin, place, handled):
-    preemption._PATIENCE_S, haste._PATIENT_SHARE = 0.1, 0.02
+    preemption._PATIENCE_S, haste._PATIENT_SHARE, haste._FINISHING_SHARE = 0.1, 0.02, 0
     if place == "collective":
         dist.init_process_group("gloo")
     model, held = classifier(dropout=0.2), Holder(1)
@@ -101,3 +101,36 @@ def test_pods_are_saved_whose_heads_are_not_done_with_the_step(launch, tmp_path)
     for worker in workers:
         worker.kill()
     assert saved_steps(tmp_path) == [5]
+
+
+def noting_a_best_loss(share, folder):
+    """Rank 0 does so after an evaluation that outlasts the first wait, unless it is held in it."""
+    haste._PATIENT_SHARE, haste._FINISHING_SHARE, best = 0.02, share, Holder(1)
+    model, job = line_job([[1]] * 16, state={"own": Holder(1)}, shared={"best": best})
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+        if step.commit().applied and job.own_steps == 5 and folder:
+            job.step_done()
+            meet(job)
+            if job.rank:
+                signal.raise_signal(signal.SIGTERM)
+            else:
+                time.sleep(2)
+                while not (share or saved_steps(folder)):
+                    time.sleep(0.1)
+                best.values += 1
+    return int(best.values[0])
+
+
+_CUT_SHORT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy is saved")
+
+
+@pytest.mark.parametrize("share", [0.75, pytest.param(0, marks=_CUT_SHORT)])
+def test_what_follows_step_done_is_saved(launch, tmp_path, share):  # noqa: F811
+    launch.environment["COTUNE_GRACE"] = 25
+    workers = [launch.start(rank, noting_a_best_loss, share, tmp_path) for rank in (0, 1)]
+    workers[1].process.join(60)
+    for worker in workers:
+        worker.kill()
+    assert launch.run(noting_a_best_loss, share, None) == [1, 1]

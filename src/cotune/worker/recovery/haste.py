@@ -12,12 +12,14 @@ from typing import Any
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Start
 from cotune.worker.rounds import Rounds
-from cotune.worker.trainer import LendsScript, Want
+from cotune.worker.trainer import LendsScript, TakesRoom, Want
 
 _PATIENT_SHARE = 0.5
 # A rank that has a signal of its own is interrupted within this, and then gives its own part.
 _LAST_CALL_S = 1.5
 _LOOK_S = 0.25
+# So much is saved in so long, which leaves a script with `state` up to this share of the grace.
+_QUICK_BYTES, _QUICK_S, _FINISHING_SHARE = 100e6, 6.0, 0.75
 
 
 class Haste:
@@ -66,9 +68,21 @@ class Haste:
 
     def _want(self, start: Start, pods: set[int]) -> Want:
         """An unfinished script is left to finish, until each pod has a rank that is done."""
+        if self._may_finish() and not (start.carried and start.carried.apart):
+            return Want.NONE
         if self._needs_script(start) and self._is_due():
             return Want.ANY if pods <= self._rounds.hurried else Want.WHOLE
         return Want.WHOLE if self._is_due(_LAST_CALL_S) and not self._rounds.hurried else Want.NONE
+
+    def _may_finish(self, later_s: float = 0.0) -> bool:
+        """Its copy lacks what it has yet to note, which other ranks' `state` may have."""
+        trainer, grace = self._context.trainer, self._context.placement.grace
+        waited_s = self._rounds.clock() - self._holdings.signals_began_at - later_s
+        has_time = waited_s < min(_FINISHING_SHARE * grace, grace - _QUICK_S)
+        if not (has_time and self._context.has_rank_state and isinstance(trainer, LendsScript)):
+            return False
+        is_large = isinstance(trainer, TakesRoom) and trainer.state_bytes > _QUICK_BYTES
+        return trainer.has_copy() and not is_large
 
     async def gives_up(self, start: Start, taking_up: Coroutine[Any, Any, None]) -> bool:
         """Awaits that, unless the save must do without this rank's script."""
@@ -90,7 +104,7 @@ class Haste:
         await asyncio.sleep(_LAST_CALL_S)
         trainer = self._context.trainer
         has_copy = trainer.has_copy if isinstance(trainer, LendsScript) else bool
-        while self._context.has_rank_state and not has_copy():
+        while (self._context.has_rank_state and not has_copy()) or self._may_finish(_LAST_CALL_S):
             await asyncio.sleep(_LOOK_S)
 
     def _may_hurry(self, start: Start) -> bool:
