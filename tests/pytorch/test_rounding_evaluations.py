@@ -34,11 +34,11 @@ def evaluate(model, stops):
     model.float()
 
 
-def session(stops, _, rounds_on=(0, 1)):
+def session(stops, _, rounds_on=(0, 1), pin=(32, 1)):
     """Only a launch that `stops` evaluates, as a resume does not repeat that."""
     torch.manual_seed(0)
     model = torch.nn.Linear(4, 1)
-    job = Session(model, torch.optim.SGD(model.parameters(), 0.01), max_steps=9, pin=(32, 1))
+    job = Session(model, torch.optim.SGD(model.parameters(), 0.01), max_steps=9, pin=pin)
     for step in job.steps():
         if stops and job.own_steps == STEP and job.rank not in rounds_on:
             os.kill(os.getpid(), signal.SIGTERM)
@@ -97,3 +97,12 @@ def test_weights_that_one_rank_alone_has_rounded_are_not_saved(launcher, tmp_pat
     ended(first := launcher("rounds-alone"), partial(session, True, rounds_on=[0]), tmp_path)
     launcher("rounds-alone").run(as_torchrun, partial(session, False), tmp_path)
     assert resumed_from(first) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pods settle in their own weights")
+def test_a_streaming_job_keeps_its_step(launcher, tmp_path):  # noqa: F811
+    script, first = partial(session, pin=(4, 1, "split")), launcher("rounds-streams")
+    first.environment["COTUNE_GRACE"] = 8
+    ended(first, partial(script, True), tmp_path)
+    launcher("rounds-streams").run(as_torchrun, partial(script, False), tmp_path)
+    assert resumed_from(first) >= STEP
