@@ -123,3 +123,41 @@ def script_with_state(folder, seed):
 def test_another_order_is_refused_though_the_job_goes_back_to_its_start(launch, tmp_path):  # noqa: F811
     with pytest.raises(RuntimeError, match="another seed"):
         steps_of_replacement(launch, tmp_path, script_with_state, (0,), (1,))
+
+
+class Passes:
+    count = 0
+
+    def state_dict(self):
+        return {"count": self.count}
+
+    def load_state_dict(self, state):
+        self.count = state["count"]
+
+    def add(self, *_):
+        self.count += 1
+
+
+def script_with_state_on_rank_0(folder):
+    passes, has_state = Passes(), os.environ["RANK"] == "0"
+    torch.nn.modules.module.register_module_forward_hook(passes.add)
+    steps = sampled_script(folder, options={"state": {"passes": passes}} if has_state else {})
+    return steps, passes.count
+
+
+def test_one_rank_alone_may_pass_state_and_the_others_do_not_go_on_without_it(launch, tmp_path):  # noqa: F811
+    workers = [launch.start(rank, script_with_state_on_rank_0, tmp_path) for rank in (0, 1)]
+    try:
+        deadline = time.monotonic() + 60
+        while not (tmp_path / "trains").exists():
+            assert time.monotonic() < deadline
+            time.sleep(0.05)
+        workers[0].kill()
+        (later := tmp_path / "later").mkdir()
+        (later / "stop").touch()
+        workers.append(launch.start(0, script_with_state_on_rank_0, later))
+        (again, _), (steps, _) = workers[2].result(), workers[1].result()
+    finally:
+        for worker in workers:
+            worker.kill()
+    assert again[0] == 1 and steps[-len(again) :] == again

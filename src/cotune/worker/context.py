@@ -30,7 +30,8 @@ class Context(NamedTuple):
 
     @property
     def has_rank_state(self) -> bool:
-        return isinstance(self.trainer, HasRankState) and self.trainer.has_rank_state
+        has_own = isinstance(self.trainer, HasRankState) and self.trainer.has_rank_state
+        return has_own or self.holdings.job_has_rank_state
 
     @property
     def winding_down_s(self) -> float:

@@ -265,7 +265,7 @@ class Generation:
         while not (self.finished or verdict.orders.last):
             if self._rounds.halting.has_halted:
                 return
-            verdict = await self._step(verdict.orders)
+            verdict = await self._step(start, verdict.orders)
             await self._obey(replace(verdict, snapshot=verdict.snapshot or self.finished), shards)
         self._stepping = False
         self._on_doubt()
@@ -301,7 +301,7 @@ class Generation:
         if verdict.orders.copy and not self.finished:
             await self._opening.copy(self._plan)
 
-    async def _step(self, orders: Orders) -> Committed:
+    async def _step(self, start: Start, orders: Orders) -> Committed:
         rounds, began = self._rounds, self._clock()
         configuration, streams = rounds.configuration, rounds.configuration.setting.streams
         assignment = self._assign(orders)
@@ -313,7 +313,7 @@ class Generation:
             step = await summed_step(
                 self._context, rounds, self._plan, assignment, orders, self._digest
             )
-        if self._context.has_rank_state:  # Ranks that end a step apart would send the job back.
+        if start.has_rank_state:  # Ranks that end a step apart would send the job back.
             await rounds.all_can_apply()
         await self._stands()
         committed = self._clock()

@@ -211,6 +211,7 @@ class Rendezvous:
                 has_latecomers=bool(late),
                 is_latecomer=rank in late,
                 beginning=self.beginning,
+                has_rank_state=self._inventory.has_rank_state,
             )
 
         return {rank: start(rank) for rank in self.participants}

@@ -633,6 +633,8 @@ class Start(Message, frozen=True):
     # The earliest in the stashes that it begins from, or 0.
     moment: int = 0
     beginning: Beginning | None = None
+    # As its lead knows it. A script may pass `state` on some ranks only.
+    has_rank_state: bool = False
 
     @property
     def progress(self) -> Position:

@@ -452,6 +452,7 @@ class Member:
             self._hello = replace(self._hello, is_spare=False, standby=None)
             self._holdings.exited.clear()
             self._holdings.beginning = start.beginning
+            self._holdings.job_has_rank_state |= start.has_rank_state
             self._succession.started(start)
             here = as_seen_from_here(start, self._placement.lead)
             generation.start(here, self._succession.lead, self._uploader, self._saved_parts)

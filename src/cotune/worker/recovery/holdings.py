@@ -64,6 +64,8 @@ class Holdings:
         self.unfinished: Position | None = None
         # Ranks of its last generation whose machines have closed their channel with no `Goodbye`.
         self.exited: set[int] = set()
+        # A `Start` has said that some rank has `state`, which the job cannot go on without.
+        self.job_has_rank_state = False
         self.backups: dict[int, OwnPart] = {}
         # In the vote tree of the last generation.
         self.neighbours: Sequence[int | None] = ()
