@@ -6,8 +6,8 @@ A model found it, reading the known issues. With `min_bits=0.35`, a classifier w
 
 The job took a floor on its bits for a demand to stream, so it neither [rehearsed](../rehearsals.md) nor watched its premises.
 
-A `min_bits` that allows streaming now keeps every guard that a tolerance has. With no terms of its own, a job rehearses against 2%. That classifier now ends within 2%.
-While the job waited, the tuner took the bold form, which the same floor allows, and whose estimated harm is higher than streaming's. So that waits too, unless the job cannot stream at all.
+A `min_bits` that allows streaming now keeps every guard that a tolerance has. With no terms of its own, a job rehearses against 2%. That classifier now sums. The coarsest sum that it can then get, at 1.4 bits, left it 1.7% high at one seed.
+While the job waited, the tuner took the bold form, which the same floor allows, and which left it 21% high at 0.5 bits. So that waits too, unless the job cannot stream at all.
 
 The rehearsal's allowance for the coder was measured at the bits of `tolerance=0.02`. A lower floor still buys fewer bits, and their harm.
 
