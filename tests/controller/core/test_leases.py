@@ -379,3 +379,19 @@ def test_a_relaunch_does_not_pass_over_a_cut_off_launch_that_it_can_reach(world)
         run(world, 1)
         again.do(again.lead.found(world.now, Knock(1, door), (1, 50)))
     assert not again.configuration
+
+
+def test_a_save_that_keeps_a_version_at_a_lower_ceiling_books_only_that(world):
+    world.kill(first := world.start())
+    world.submit("next")
+    run(world, EXIT_GRACE_S + 3)
+    world.runners.append(saver := type(first)(world, first.spec))
+    token = next(world.tokens)
+    asking = world.now, saver.spec, "pre-empted", token, 1, ((1, 1), None)
+    saver.do(saver.lead.request_generation(*asking, only_saves=True))
+    while not saver.configuration:
+        assert world.now < 60
+        run(world, 1)
+    links, jobs = world.controller.links, world.controller.jobs.values()
+    assert saver.configuration.grant.ceiling < CAP
+    assert sum(links.booked(job, 0) for job in jobs) <= CAP

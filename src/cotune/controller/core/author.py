@@ -133,7 +133,7 @@ class Author:
         if newest and _moves(newest, configuration) and not self._turns.take(now, spec):
             return None
         lost = given_up(job, request, origin)
-        job.generation_opened(now, step)
+        job.generation_opened(now, configuration)
         record = _appended(job, "generation", configuration, carried=origin.carried, lost=lost)
         assert record.entry
         entry = replace(record.entry, upload=carried_upload(job, request, origin))

@@ -601,7 +601,10 @@ class Job:
         self.progress.announced, self._is_back = 0, False
         return self.testimony.adopt(record) if self.testimony.accepted else record
 
-    def generation_opened(self, now: float, step: int) -> None:
+    def generation_opened(self, now: float, configuration: Configuration) -> None:
+        if self.confirmed and self.confirmed.version == configuration.version:
+            # It keeps the version, but others may have taken some of its ceiling.
+            self.confirmed = replace(self.confirmed, grant=configuration.grant)
         self.winds_down_until = -inf
         self._has_rounds = not (self.request and self.request.only_saves)
         if self.latest.end_is_unknown and not (self.is_stopped or success_in(self.ending)):
@@ -618,7 +621,7 @@ class Job:
         self._diverged = self.unhealthy = self.in_touch = False
         self._missed_entry, self._silent_s, self.leaderless_until = 0, 0.0, -inf
         self.lease.renew(now)
-        self.progress.reached(now, step)
+        self.progress.reached(now, configuration.effective_step)
 
     def staged(self, record: JobRecord, serial: int) -> None:
         self.latest = replace(
