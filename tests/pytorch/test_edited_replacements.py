@@ -8,6 +8,7 @@ import torch
 from torch.utils.data import DataLoader, DistributedSampler
 
 from cotune.torch import Job
+from tests.pytorch.test_resume import Holder
 from tests.pytorch.test_ways_out import launch  # noqa: F401
 from tests.pytorch.toys import classifier, points, train
 
@@ -90,7 +91,7 @@ def test_it_ends_only_itself(launch, tmp_path, case):  # noqa: F811
     assert steps == list(range(1, len(steps) + 1))
 
 
-def steps_of_replacement(launch, folder, script, first, second):  # noqa: F811
+def steps_of_replacement(launch, folder, script, first, second, asked=-1):  # noqa: F811
     (later := folder / "later").mkdir()
     workers = [launch.start(rank, script, folder, *first) for rank in (0, 1)]
     try:
@@ -99,7 +100,7 @@ def steps_of_replacement(launch, folder, script, first, second):  # noqa: F811
         workers[1].kill()
         (later / "stop").touch()
         workers.append(launch.start(1, script, later, *second))
-        return workers[-1].result()
+        return workers[asked].result()
     finally:
         for worker in workers:
             worker.kill()
@@ -111,18 +112,13 @@ def test_ranks_that_always_had_seeds_of_their_own_are_still_replaced(launch, tmp
 
 
 def script_with_state(folder, seed):
-    noise = torch.Generator().manual_seed(int(os.environ["RANK"]))
-
-    def draw(*_):
-        torch.rand(1, generator=noise)
-
-    torch.nn.modules.module.register_module_forward_hook(draw)
-    return sampled_script(folder, seed, options={"state": {"noise": noise}})
+    """A kill takes that with it. With only a generator there, the job would not go back."""
+    return sampled_script(folder, seed, options={"state": {"own": Holder(1)}})
 
 
 def test_another_order_is_refused_though_the_job_goes_back_to_its_start(launch, tmp_path):  # noqa: F811
     with pytest.raises(RuntimeError, match="another seed"):
-        steps_of_replacement(launch, tmp_path, script_with_state, (0,), (1,))
+        steps_of_replacement(launch, tmp_path, script_with_state, (0,), (1,), asked=0)
 
 
 class Passes:
