@@ -46,13 +46,18 @@ The judges name these promises.
 | W27 | No step vouches for a save on a signal. |
 | X28, X29 | A pod's last worker costs the steps since the checkpoint. One that is away is waited for up to 60 s, or half of `checkpoint_every`. |
 
-These are **still wider than those words:**
+Four were wider than those words, and are narrowed.
 
-- X29's wait counts for a hung pod too, which W18 sets aside.
-- "In time" is taken to be half of the grace, though most saves need far less.
-- A script's own error excuses its rank's unsaved step. The toy raises only inside a step.
+| excuse | the docs say | now |
+| --- | --- | --- |
+| A hung pod counted as a paused one | A hung script is set aside "after 20 s and ten times the usual micro-batches' time" | It must also have hung for 20 s. That showed [a bug](bugs/a-micro-batch-was-taken-for-hung-early.md) |
+| "In time" was half of the grace | A step is only stashed "if the store refuses it or cannot be reached in time, or if no whole checkpoint can be made in time" | Those faults must also leave no gap of 5 s, plus a slow store's time for three shards; or keep a put of the grace's first half from the store until its end |
+| A script's own error excused its rank's step | A rank that leaves "first saves its last step, if that is whole" | Removed. The toy still raises only inside a step |
+| Any step that was to have a bad batch | No step is saved whose loss was not finite | Only one that really had such a loss, and only beside another fault |
 
-A step with a bad batch may also stay unsaved beside any other fault that can end a generation.
+Two readings remain the judges' own. The docs give no figure for "in time". And they say what a pod's last worker costs if it is killed, paused or cut off, but not if it is set aside as hung.
+
+Half of the `--patient` schedules have evaluations that only a rank's own signal can interrupt. No random schedule below failed for that, though [four stories do](bugs/one-ranks-signal-left-only-a-stash.md).
 
 ## What they found
 
@@ -84,3 +89,25 @@ The seeds were fixed beforehand, and each ran once. **Five of the 2,000 failed.*
 
 Seeds 4900392 and 4400283 pass, and so do the four that failed an earlier campaign from 5300000: 5300254, 5300824, 5301245 and 5301893.
 While the fixes were made, 1,000 of that campaign's seeds ran again, of which five failed. Seeds 7000 to 8999 ran twice, with four and three failures.
+
+### From seed 7300000
+
+The 2,000 seeds had the options above, in the same shares. **Seven failed** before those four excuses were narrowed, eight after, and seven at d77c5da5. Seeds 7300800 to 7301999 also ran once with no option, and four failed.
+A model traced each. All that are not marked otherwise are expected failures.
+
+| seed | what happens |
+| --- | --- |
+| 7301236, `--patient` | **Fixed.** [The job stood still for ever](bugs/a-sleepers-save-waited-for-itself.md). |
+| 7301673 | **Fixed.** [It went back after a hang of 11 s](bugs/a-micro-batch-was-taken-for-hung-early.md). |
+| 7300193; 7301801, `--grows` | Only a stash. A lead lacks a streaming pod, and lets its workers go 1 s or 11 s early. The store or the controller is away for longer than the grace, so waiting would have saved nothing. |
+| 7300538 | Only a stash. A slow store meets two kills, one of them for an earlier signal's grace. |
+| 7301291 | Only a stash. Two of three workers are killed, the next generation waits 7 s, and the controller is then cut off. |
+| 7301135, `--patient` | Only a stash. A pod is cut off for 11 s, its worker is started again, and the generation waits 8 s. The puts begin 0.7 s before the end. |
+| 7301814, `--grows` | Only a stash. One put takes 23.8 s. |
+| 27, with three workers, splits and signals | Only a stash. One pod's grace ends as the last cut heals, and its stash is joined 0.2 s before the other's ends. |
+| 7301006, `--patient` | A failed job's worker stays in its evaluation for 150 s, and the new rank 0 runs out of patience meanwhile. No step is lost. |
+| 7301355 | After a dozen relaunches, an old process with an undone trial's steps and the new launch wait for each other, until the old one's patience ends. No step is lost. |
+| 7301276, `--patient` | No test. Long evaluations take the job past the explorer's 600 s. |
+| 7301741 | No test. The job goes back without a pod that was cut off for long enough. The judge misses that, as the pod's last worker had only fetched the step. It was left strict. |
+
+The stashes have no one cause: each fault begins a save anew, or delays it. Nothing was changed for them. A shorter wait before a generation would help two, and would risk two groups that send at one grant.

@@ -24,6 +24,7 @@ from benchmarks.audit.plan import (
 )
 from benchmarks.audit.samples import model_in
 from cotune.cluster import find_cluster
+from cotune.cluster.programs import etcd_programs
 
 ETCD_PORT = 7403
 READ_EVERY_S = 0.5
@@ -52,7 +53,8 @@ class Desk(Host):
     def _read_ledger(self, member: int) -> None:
         endpoint = f"--endpoints=https://{self.plan.addresses[member]}:{ETCD_PORT}"
         hasty = "--dial-timeout=1s", "--command-timeout=1s"
-        command = ["etcdctl", endpoint, *self._tls, *hasty, "get", "--prefix", "data/entry/"]
+        tool = shutil.which("etcdctl") or etcd_programs("3.4").snapshot_tool
+        command = [tool, endpoint, *self._tls, *hasty, "get", "--prefix", "data/entry/"]
         known = set()
         while True:
             began = now()

@@ -1,6 +1,6 @@
 # One rank's signal left only a stash while the others were busy
 
-**Ids:** a part of cluster/4. **State:** fixed. A model found it.
+**Ids:** a part of cluster/4. **State:** fixed, unless the script cannot be borrowed. A model found it.
 
 **Cause.** Only a signalled rank's script was interrupted, and a save needs every rank. The step is kept if that rank comes back on its machine, or if the others hold all of it.
 
@@ -28,7 +28,7 @@ A step that began after a hidden settling took the old weights for a write. And 
 
 Two were found by trying other scripts. Inside a compiled function, Dynamo traced the handler and crashed. And pods whose heads were not done with the step passed the lead around until the grace ended, as a script that had been let go no longer counted as unfinished.
 
-**What is left.** A streaming pod in which no script is done with the step has no whole step to save. Nor can a script be borrowed that stays in native code, as in `recv`, has its own handler for SIGURG, or trains off the main thread. A streaming job then leaves only a stash.
+**What is left.** A streaming pod in which no script is done with the step has no whole step to save. Nor can a script be borrowed that stays in native code, as in `recv`, has its own handler for SIGURG, or trains off the main thread. A streaming job then leaves only a stash, as does one with `state` and no copy from `step_done()`. `test_so_it_is_beside_an_evaluation_that_no_save_can_interrupt` is expected to fail for that, and requires that no step is lost.
 
 **Cost.** A script's own collectives between pods are polled, which adds 5% to each wait, and at least 50 µs. A borrowed script stands still for the save. Neither was measured.
 

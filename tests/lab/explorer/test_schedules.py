@@ -217,6 +217,15 @@ def test_a_relaunch_does_not_wait_for_a_sleepers_state_from_before_the_job_went_
     assert explore(7301236, PINNED_LATER, is_patient=True).breaches == []
 
 
+@fails("journal/the-explorers-excuses.md")
+@pytest.mark.parametrize(("seed", "is_patient"), [(7301006, True), (7301355, False)])
+def test_an_old_process_and_a_relaunch_do_not_wait_for_each_other(seed, is_patient):
+    breaches = explore(seed, PINNED_LATER, is_patient=is_patient).breaches
+    assert all("have been out of reach for 60 s" in each for each in breaches)
+    if breaches:
+        pytest.fail(breaches[0])
+
+
 def test_a_seed_gives_the_same_run_again():
     assert explore(7) == explore(7)
 
