@@ -131,3 +131,17 @@ def test_a_number_by_which_a_helper_sets_the_rate_needs_the_past_batches():
     for number, is_needed in enumerate(batches()):
         adjust({}, number)
         assert is_needed
+
+
+def test_nor_does_one_for_a_history_a_mean_or_a_look_at_the_clock():
+    def batches():
+        yield is_counted(has_step_budget=False)
+
+    lr_history, is_late = [], False
+    for number, is_needed in enumerate(batches()):
+        (loss := torch.ones(1, requires_grad=True)).backward()
+        loss = loss / (number + 1)
+        lr_history.append(number)
+        if number % 4 == 0 and is_late:
+            break
+        assert not is_needed

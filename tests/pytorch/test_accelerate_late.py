@@ -97,3 +97,21 @@ def test_a_model_that_no_checkpoint_can_hold_fails_no_save(caplog):
     late.add_model(torch.nn.LazyLinear(1))
     late.load_state_dict(snapshots.unpack([snapshots.pack(late.state_dict())])[0])
     assert "LazyLinear" in caplog.text
+
+
+@pytest.mark.parametrize("is_refilled", [False, True])
+def test_a_copy_to_evaluate_asks_nothing_of_a_relaunch(is_refilled):
+    model = torch.nn.Linear(1, 1)
+    lists = SimpleNamespace(_models=[model], _optimizers=[], _schedulers=[], _custom_objects=[])
+    late, relaunched = LateParts(lists), LateParts(deepcopy(lists))
+    with late.over_batch():
+        lists._models.append(copy := deepcopy(model))
+        late.add_model(copy)
+    for refills in is_refilled, False:
+        with late.over_batch():
+            model.weight.data += 1
+            if refills:
+                copy.load_state_dict(model.state_dict())
+    relaunched.load_state_dict(late.state_dict())
+    relaunched.require_all()
+    assert not relaunched.came_with_a_batch

@@ -17,7 +17,7 @@ from cotune.torch import script_code
 _WRAPPERS = enumerate, zip, map, chain, islice, tuple
 _RANGES = type(iter(range(0)))
 # Of a function whose arguments bear on the training.
-_TRAINS = re.compile(r"(\b|_)lr(\b|_)|learning_rate|sched|backward", re.IGNORECASE)
+_TRAINS = re.compile(r"(\b|_)lr(\b|_)|learning_rate|sched|step_update|backward", re.IGNORECASE)
 
 
 def is_counted(has_step_budget: bool) -> bool:
@@ -77,15 +77,17 @@ def _counts(frame: FrameType) -> tuple[set[str], list[ast.AST]]:
 
 def _trains_by_a_count(frame: FrameType) -> bool:
     """If one leads to a group's rate, a schedule or the loss."""
-    (led, code), known = _counts(frame), 0
-    stores = [(its, it.value) for it in code if isinstance(it, ast.Assign) for its in it.targets]
-    stores += [(it.target, it.value) for it in code if isinstance(it, ast.AugAssign)]
-    while known < (known := len(led)):
-        led |= {it.id for it, value in stores if isinstance(it, ast.Name) and led & _names(value)}
-    calls = (it for it in code if isinstance(it, ast.Call) and led & _names(it))
-    return any(_TRAINS.search(ast.unparse(it.func)) for it in calls) or any(
-        ast.unparse(it).endswith("['lr']") and led & _names(value) for it, value in stores
-    )
+    led, code = _counts(frame)
+    acts = (it for it in code if isinstance(it, ast.Assign | ast.AugAssign | ast.Call))
+    for act in sorted(acts, key=lambda it: it.lineno):
+        if isinstance(act, ast.Call):
+            name = ast.unparse(act.func).removesuffix(".step").rpartition(".")[2]
+            if led & _names(act) and _TRAINS.search(name):
+                return True
+        elif led & _names(act.value):
+            targets = act.targets if isinstance(act, ast.Assign) else [act.target]
+            led |= {*map(ast.unparse, targets)}
+    return any(it.endswith("['lr']") for it in led)
 
 
 def _breaks_at_a_count(frame: FrameType) -> bool:
@@ -103,6 +105,8 @@ def _is_limit(test: ast.AST, counts: set[str], frame: FrameType) -> bool:
     match test:
         case ast.BoolOp(values=parts):
             return any(_is_limit(it, counts, frame) for it in parts)
+        case ast.BinOp(op=ast.Mod()):
+            return False
         case ast.UnaryOp(operand=part) | ast.BinOp(left=part):
             return _is_limit(part, counts, frame)
         case ast.Compare(left=one, comparators=[other]):

@@ -47,10 +47,11 @@ class LateParts:
     def add_model(self, model: nn.Module) -> None:
         if model not in self._models and model not in self._jobs_models.modules():
             self._models[model] = _Model(model, self._jobs_models)
+            self._models[model].came_with_a_batch = self._before_batch is not None
 
     @contextmanager
     def over_batch(self) -> Iterator[None]:
-        self._before_batch = sum(map(len, self._late()))
+        self._before_batch = sum(map(len, self._late()[1:]))
         for each in self._saved()[2] if self._models else ():
             each.watch(self._hooks)
         try:
@@ -64,7 +65,7 @@ class LateParts:
         self._hooks.close()
 
     def _look(self) -> None:
-        self.came_with_a_batch |= self._before_batch not in (None, sum(map(len, self._late())))
+        self.came_with_a_batch |= self._before_batch not in (None, sum(map(len, self._late()[1:])))
 
     def require_all(self) -> None:
         """It does without a model that has only evaluated, which a script may well skip."""
@@ -78,10 +79,12 @@ class LateParts:
     def state_dict(self) -> Any:
         self._look()
         parts, weights, untrained = self._saved()
+        states = [it.state_dict() for it in untrained]
+        self.came_with_a_batch |= any(it.came_with_a_batch and it.matters for it in untrained)
         return self._awaited or {
             "parts": [it.state_dict() for it in parts],
             "weights": weights,
-            "untrained": [it.state_dict() for it in untrained],
+            "untrained": states,
             "with a batch": self.came_with_a_batch,
         }
 
@@ -127,17 +130,26 @@ class _Model:
         lines = (linecache.getline(it.f_code.co_filename, it.f_lineno).strip() for it in own)
         self.origin = xxh3_64_hexdigest("\n".join(lines).encode())
         # A later batch has called it before its backward pass, or it has changed since one began.
-        self._matters = False
+        self.matters = False
         self._first: int | None = None
+        self.came_with_a_batch = False
 
     def watch(self, hooks: ExitStack) -> None:
-        if self._first is None:
-            self._first = self._digest()
-        if not (self._matters or isinstance(self._model, torch.jit.ScriptModule)):
+        if not self.matters:
+            self._first = self._look()
+        if not (self.matters or isinstance(self._model, torch.jit.ScriptModule)):
             hooks.enter_context(self._model.register_forward_pre_hook(lambda *_: self._hear_call()))
 
+    def _look(self) -> int:
+        """To be filled with the job's weights again is no change: that is done to evaluate."""
+        if self._first not in (None, digest := self._digest()) and not self.matters:
+            own, jobs = [*self._model.parameters()], [*self._jobs.parameters()]
+            self.matters = len(own) != len(jobs) or not all(map(torch.equal, own, jobs))
+            self._first = digest
+        return digest
+
     def _hear_call(self) -> None:
-        self._matters = True
+        self.matters = True
 
     def _digest(self) -> int:
         """0 if no checkpoint can hold it, as if it is quantized. That must not fail a save."""
@@ -158,13 +170,11 @@ class _Model:
         return dict(item for item, it in pairs if id(it) not in shared)
 
     def state_dict(self) -> dict[str, Any]:
-        digest = self._digest()
-        self._matters |= self._first not in (None, digest)
-        state = self._own() if digest else {}
-        return {"origin": self.origin, "matters": self._matters, "state": state}
+        state = self._own() if self._look() else {}
+        return {"origin": self.origin, "matters": self.matters, "state": state}
 
     def load_state_dict(self, saved: Any, /) -> None:
-        self._matters, self._first = saved["matters"], None
+        self.matters, self._first = saved["matters"], None
         if saved["state"] and fingerprint(saved["state"], "its state")[0] != self._digest():
             (state := self._part.state_dict()).update(copied(saved["state"]))
             with torch.inference_mode(any(it.is_inference() for it in self._model.parameters())):
