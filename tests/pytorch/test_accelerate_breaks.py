@@ -145,3 +145,14 @@ def test_nor_does_one_for_a_history_a_mean_or_a_look_at_the_clock():
         if number % 4 == 0 and is_late:
             break
         assert not is_needed
+
+
+def test_a_bar_that_is_made_before_the_loop_hides_no_count():
+    def batches():
+        yield is_counted(has_step_budget=False)
+
+    bar = tqdm(enumerate(batches()), disable=True)
+    for number, is_needed in bar:
+        if number >= 5:
+            break
+        assert is_needed

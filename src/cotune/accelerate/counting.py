@@ -65,8 +65,11 @@ def _counts(frame: FrameType) -> tuple[set[str], list[ast.AST]]:
     *outer, loop = None, None, *_around(frame)
     if not (isinstance(loop, ast.For) and frame.f_lineno < loop.body[0].lineno):
         return set(), []
-    counts = set[str]()
-    if isinstance(loop.target, ast.Tuple) and "enumerate" in _names(loop.iter):
+    counts, read = set[str](), _names(loop.iter)
+    for each in ast.walk(outer[-1] or loop):  # A progress bar may be made on a line of its own.
+        if isinstance(each, ast.Assign) and ast.unparse(each.targets[0]) == ast.unparse(loop.iter):
+            read |= _names(each.value)
+    if isinstance(loop.target, ast.Tuple) and "enumerate" in read:
         counts |= _names(loop.target.elts[0])
     if isinstance(epochs := outer[-1], ast.For | ast.While):
         resets = (it for it in {*ast.walk(epochs)} - {*ast.walk(loop)} if type(it) is ast.Assign)
