@@ -156,3 +156,15 @@ def test_a_bar_that_is_made_before_the_loop_hides_no_count():
         if number >= 5:
             break
         assert is_needed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its condition is not read")
+def test_a_warm_up_that_is_over_needs_no_past_batch():
+    def batches():
+        yield is_counted(has_step_budget=False)
+
+    epoch, group = 2, {}
+    for number, is_needed in enumerate(batches()):
+        if epoch == 0:
+            group["lr"] = number / 10
+        assert not is_needed

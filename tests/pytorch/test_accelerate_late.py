@@ -1,6 +1,7 @@
 """What a script prepares or registers inside its loop outlasts a relaunch."""
 
 import signal
+from contextlib import suppress
 from copy import deepcopy
 from types import SimpleNamespace
 
@@ -115,3 +116,21 @@ def test_a_copy_to_evaluate_asks_nothing_of_a_relaunch(is_refilled):
     relaunched.load_state_dict(late.state_dict())
     relaunched.require_all()
     assert not relaunched.came_with_a_batch
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its use is guessed from its calls")
+@pytest.mark.parametrize("use", ["teaches by a method", "is kept", "evaluates before backward"])
+def test_a_relaunch_may_lack_only_a_copy_that_evaluates(use):
+    model = torch.nn.Linear(1, 1)
+    lists = SimpleNamespace(_models=[model], _optimizers=[], _schedulers=[], _custom_objects=[])
+    late, relaunched = LateParts(lists), LateParts(lists)
+    late.add_model(copy := deepcopy(model))
+    with late.over_batch():
+        if use != "is kept":
+            (copy if "evaluates" in use else copy.forward)(torch.ones(1))
+    relaunched.load_state_dict(late.state_dict())
+    goes_on = False
+    with suppress(InputError):
+        relaunched.require_all()
+        goes_on = True
+    assert goes_on == ("evaluates" in use)

@@ -1,11 +1,13 @@
 """The training loader gives stock's rows and draws, however the script uses it or is resized."""
 
 import signal
+from contextlib import suppress
 
 import pytest
 import torch
 from torch.utils.data import DataLoader, Dataset
 
+from cotune.core.errors import CotuneError
 from rigs.ports import free_port
 from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher
@@ -185,3 +187,15 @@ def test_one_worker_may_add_an_optimizer(issue_ticket, tmp_path):
     assert worker.process.exitcode == -signal.SIGTERM, worker.result()
     [stock] = Launcher(tmp_path, "ddp", 1).run(unfreeze, False, True)
     assert launcher.run(unfreeze)[0] == pytest.approx(stock, abs=1e-6)
+
+
+def evaluate_on_the_rest():
+    accelerator, model = make_accelerator({"pin": (32, 1)}), torch.nn.Linear(1, 1)
+    parts = model, torch.optim.SGD(model.parameters()), DataLoader(torch.ones(3, 1))
+    with suppress(CotuneError):
+        return len([*skip_first_batches(accelerator.prepare(*parts)[2], 1)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for training")
+def test_what_the_function_leaves_may_be_read_to_evaluate(tmp_path):
+    assert Launcher(tmp_path, "cotune", 1).run(evaluate_on_the_rest) == [2]
