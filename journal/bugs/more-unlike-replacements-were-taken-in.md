@@ -14,3 +14,6 @@ A model found these while it tested [the last fix](an-edited-replacement-was-tak
 Cost: 32 bytes in each step's tally. Time was not measured.
 
 Test: `test_it_ends_only_itself`, whose six new cases failed before.
+
+The test of going back to the start passed without its fix at first, as its job never went back. Mending it showed what is still open: only the workers that knew the old order fail.
+The replacement takes the lead, and still waited for them after 200 s. No fix has been tried. `test_the_replacement_with_another_order_ends_too` is expected to fail.

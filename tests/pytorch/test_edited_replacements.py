@@ -157,3 +157,19 @@ def test_one_rank_alone_may_pass_state_and_the_others_do_not_go_on_without_it(la
         for worker in workers:
             worker.kill()
     assert again[0] == 1 and steps[-len(again) :] == again
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the others knew the order")
+def test_the_replacement_with_another_order_ends_too(launch, tmp_path):  # noqa: F811
+    workers = [launch.start(rank, script_with_state, tmp_path, 0) for rank in (0, 1)]
+    try:
+        while not (tmp_path / "trains").exists():
+            time.sleep(0.05)
+        workers[1].kill()
+        workers.append(launch.start(1, script_with_state, tmp_path, 1))
+        workers[0].process.join()
+        workers[2].process.join(2)
+        assert workers[2].process.exitcode is not None
+    finally:
+        for worker in workers:
+            worker.kill()
