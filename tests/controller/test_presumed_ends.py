@@ -101,3 +101,19 @@ def test_half_stays_booked_for_a_launch_whose_exit_a_firewall_has_mimicked():
     world.reports.clear()
     wait(world, 1)
     assert world.controller.links.booked(world.controller.jobs["job"], 0) >= 50
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/a-lone-sleeper-waits.md"
+)
+def test_half_of_a_job_that_missed_a_generation_trains_once_the_other_half_has_exited():
+    sleeper = (world := World()).start()
+    world.runners.remove(sleeper)
+    world.kill(world.start(after=1))
+    world.runners.append(sleeper)
+    asking = world.now, sleeper.spec, "lost-worker", next(world.tokens), 1
+    sleeper.do(sleeper.lead.request_generation(*asking, unopposed=False, whole=False))
+    for _ in range(30):
+        sleeper.do(sleeper.lead.tick(world.now, whole=False))
+        wait(world, 5)
+    assert sleeper.configuration.generation == 3
