@@ -21,7 +21,8 @@ A second model found that the first fix refused two scripts that 0.5.0 resumed: 
 Still open, each with a test that is expected to fail. No further fix was tried:
 
 - A script that skips a teacher is not refused if it calls that only by a method, such as `forward`. It ended 6e-3 from stock. Nor is one that skips a snapshot which it keeps for the end. The same goes for either if it was made in mid-epoch, under a budget.
-- One that skips a copy which evaluates before a batch's backward pass is refused, as that looks like a teacher.
+- With a budget, an average that is prepared in mid-epoch is lost if the checkpoint is of that very step, as it has yet to change. It ended 1.1e-2 from stock.
+- A script that skips a copy which evaluates before a batch's backward pass is refused, as that looks like a teacher. So is one whose refilled copy is in bfloat16, and so differs from the job's weights. 0.5.0 resumed the latter rightly.
 - Evaluating on what the function `skip_first_batches` gives now needs `torch.no_grad()` around the loop, as the training loader does. 0.5.0 ran it without.
 
 Tests: `tests/pytorch/test_accelerate_late.py` and `test_it_draws_what_stocks_does`.

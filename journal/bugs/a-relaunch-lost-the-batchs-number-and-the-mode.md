@@ -11,7 +11,7 @@ A model found these, testing from outside.
 
 Cost: such a resume repeats one epoch's forward passes. The modes are read at each backward pass. Neither was measured.
 
-Still open, with a test that is expected to fail: a count that bears on the training in another way, as inside the model. [Giving every job its batches again](the-connectors-fixes-had-gaps.md) would break a promise.
+Still open, with a test that is expected to fail: a count that bears on the training in another way, as inside the model, through `lr_scheduler.update` (2.5e-3 from stock) or by a `break` at a remainder (7e-2). [Giving every job its batches again](the-connectors-fixes-had-gaps.md) would break a promise.
 
 The first rules also fired on a `break` that was no limit, a list named `lr_history` and a mean loss, and missed a bar that is made before the loop. Those are fixed. They still fire on a warm-up that is over, so that a script's own save in mid-epoch is refused until it is skipped while catching up. No fix for that was tried; its test is expected to fail.
 

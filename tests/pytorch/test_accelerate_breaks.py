@@ -168,3 +168,22 @@ def test_a_warm_up_that_is_over_needs_no_past_batch():
         if epoch == 0:
             group["lr"] = number / 10
         assert not is_needed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rule knows these")
+@pytest.mark.parametrize("use", ["a remainder", "a schedule's update"])
+def test_other_uses_of_the_number_need_the_past_batches(use):
+    def batches():
+        yield is_counted(has_step_budget=False)
+
+    lr_scheduler, needs = set(), []
+    if use == "a remainder":
+        for number, is_needed in enumerate(batches()):
+            needs.append(is_needed)
+            if (number + 1) % 6 == 0:
+                break
+    else:
+        for number, is_needed in enumerate(batches()):
+            needs.append(is_needed)
+            lr_scheduler.update([number])
+    assert needs == [True]

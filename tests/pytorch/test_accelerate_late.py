@@ -134,3 +134,17 @@ def test_a_relaunch_may_lack_only_a_copy_that_evaluates(use):
         relaunched.require_all()
         goes_on = True
     assert goes_on == ("evaluates" in use)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its use is guessed from its changes")
+@pytest.mark.parametrize("is_new_average", [True, False])
+def test_a_new_average_is_told_from_a_rounded_copy_to_evaluate(is_new_average):
+    model = torch.nn.Linear(1, 1)
+    lists = SimpleNamespace(_models=[model], _optimizers=[], _schedulers=[], _custom_objects=[])
+    with (late := LateParts(lists)).over_batch():
+        late.add_model(copy := deepcopy(model).bfloat16())
+    if not is_new_average:
+        with late.over_batch():
+            model.weight.data.fill_(1.2345)
+            copy.load_state_dict(model.state_dict())
+    assert late.state_dict()["with a batch"] == is_new_average
