@@ -12,3 +12,5 @@ A session's own collective inside one pod still waits in native code, as do FSDP
 Cost: each of those waits is polled, which adds 5% to it, and at least 50 µs. Not measured.
 
 Test: `test_so_they_do_from_inside_fsdp2s_collectives` in tests/pytorch/test_sharded.py. Both cases failed before.
+
+Still open, as a model then found: only the trained model's collectives are watched, and not those of a sharded average in `shared`. No fix has been tried. `average` in tests/pytorch/test_signals_in_shards.py is expected to fail.

@@ -15,3 +15,5 @@ Still open: streaming pods settle in the weights that they hold, so a copy from 
 Cost: the weights are compared with their copy as that is dropped, and those that differ are kept for a step longer. A save's first vote is 160 bytes longer. Not measured.
 
 Tests: tests/pytorch/test_rounding_evaluations.py. The first one's three cases failed before.
+
+A model then found that it still strikes under `ZeroRedundancyOptimizer`, and in the second of two evaluations that each follow `step_done()`, as only the first counts as a moment. No fix has been tried. Both are expected to fail in tests/pytorch/test_signals_in_shards.py.
