@@ -14,4 +14,4 @@ Cost: two dictionaries are copied for each module, twice a step.
 Tests: tests/pytorch/test_functional_calls.py.
 
 The fix made a wrong answer, which a model found. If FSDP2's `reshard_after_forward` is a number, an evaluation leaves other shards in the modules. The job noted those, and a save in the next step put them back.
-The relaunch ended 0.70 from stock. Its test is the first of tests/pytorch/test_signals_in_shards.py. It is open.
+The relaunch ended 0.70 from stock. Its test is the first of tests/pytorch/test_signals_in_shards.py. No sharded tensor is swapped any more, so a `functional_call` on those is still unguarded.

@@ -29,7 +29,6 @@ def replacing_a_shard():
         return model[0].weight is present
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stale shards")
 def test_a_save_brings_no_stale_shard_back(tmp_path):
     assert Launcher(tmp_path, "cotune", 1).run(replacing_a_shard) == [True]
 

@@ -43,11 +43,11 @@ class StandIns:
             self._find_tables()
 
     def _swaps(self, first: int) -> Iterator[_Swap]:
-        """FSDP2 takes its gathered weights out by itself."""
+        """FSDP2 swaps its own weights, and the shards that were noted may be stale ones."""
         for table, noted in zip(self._tables[first::2], self._noted[first::2], strict=True):
             for name, own in noted.items():
                 other = table.get(name, own)
-                if other is not own and is_sharded(other) == is_sharded(own):
+                if other is not own and not (is_sharded(other) or is_sharded(own)):
                     yield _Swap(table, name, own, other)
 
     @contextmanager
