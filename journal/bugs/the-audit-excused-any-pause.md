@@ -40,6 +40,10 @@ All are live training for 300 s, on 4 or 5 cores of a machine that other tests w
 | 8402, at 0924c24d | 2,428 | **failed:** (12), and one step done again in a cut, probably (6); two spoilers missed |
 | 6102, at 1cf26776 | 5,318 | passed |
 | 6202, at 1cf26776 | 5,393 | passed, though neither (6) nor (9) had been fixed |
+| 8401, on later builds | | passed at its fourth run in all |
+| 8402, on a later build | | **failed:** (6) |
+| 8402, with no `etcdctl`, so that the ledger was not judged | | **failed:** `hasty` did 20 steps again. Not traced |
+| 8402, at 05f7716e | 4,149 | **failed:** `no_version_skipped`. A version was replaced after its first step had been aborted. Not traced |
 
 1. [A reset transfer waited two minutes.](a-reset-transfer-waited-two-minutes.md) Fixed.
 2. `three` stood for 190 s as `waiting-for-copy`, with all ranks alive. The cause was not found, and it has not recurred. [Two standstills like it](a-relaunch-waited-for-ranks-that-were-there.md) are fixed.

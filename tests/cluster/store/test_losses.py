@@ -133,8 +133,15 @@ async def test_an_object_with_no_whole_copy_fails_a_read_and_shows_until_it_is_d
     store = store_of(rig.cluster, patience=1800)
     shard = await store.put(1, 7, os.urandom(50_000))
     await until(lambda: len(files_of(rig.cluster, shard)) == 3)
+    # A node that runs may mend one file from the next, or from a copy that is still on its way.
+    for process in rig.processes:
+        process.kill()
     for path in files_of(rig.cluster, shard).values():
         flip_a_bit(path)
+    for process in rig.processes:
+        process.start()
+    for number in range(3):
+        await report_of(rig, number, lambda it: it.state == "serving")
     with pytest.raises(NoCopy, match="cotune fork"):
         await store.get(shard)
     report = await report_of(rig, 0, lambda it: it.missing_blocks == 1)
