@@ -5,9 +5,11 @@ from msgspec.structs import replace
 
 from cotune.controller import live
 from cotune.controller.core.trace import Span
+from cotune.controller.core.work import Seed
 from cotune.core.entries import Manifest
 from cotune.core.measurements import LinkSample
 from cotune.history.report.content import Figure, LinkPoint
+from cotune.history.report.page import render
 from tests.controller.core.world import FASTER, SAFE, World
 
 
@@ -85,3 +87,42 @@ def test_a_generation_that_only_saves_is_no_restart():
 
 def test_a_stopped_job_is_among_the_top_figures():
     assert Figure("Stopped", "1", "job") in stopped().figures
+
+
+def test_a_stopped_job_has_no_failure():
+    (job,) = stopped().jobs
+    assert (job.state, job.failure) == ("stopped", None)
+
+
+def test_a_version_is_marked_until_it_has_run():
+    (job := (world := World()).start()).step(3)
+    world.settle()
+    world.wish(job, FASTER)
+    world.tick()
+    world.settle()
+    assert [each.has_run for each in content(world).decisions] == [True, False]
+    job.step(9)
+    world.settle()
+    assert [each.has_run for each in content(world).decisions] == [True, True]
+
+
+def test_a_failover_does_not_shorten_a_standstill():
+    (world := World()).start().step(5)
+    world.settle()
+    world.now += 100
+    world.tick()
+    world.settle()
+    world.elect()
+    world.settle()
+    world.now += 10
+    assert [each.held for each in content(world).faults] == [{"job": pytest.approx(110, abs=1)}]
+
+
+def test_a_fork_is_shown_before_its_launch():
+    (job := (world := World()).start()).step(3)
+    job.checkpoint()
+    world.command(Seed("child", world.log()[-1].checkpoint))
+    world.settle()
+    page = content(world, "child")
+    assert {each.name: each.state for each in page.jobs}["child"] in ("forking", "forked")
+    assert "child" in render(page)

@@ -88,7 +88,7 @@ def test_a_deferred_change_is_listed_with_the_step_at_which_it_began(tmp_path):
     deferral = replace(saved.entry, kind="deferral")
     index = events.index(saved)
     events[index : index + 1] = [replace(saved, entry=each) for each in (early, deferral)]
-    shown = [it for _, it in content_of(events).decisions if it.version == named.version]
+    shown = [it for _, it, _ in content_of(events).decisions if it.version == named.version]
     assert [each.effective_step for each in shown] == [named.effective_step] != [1]
 
 

@@ -181,8 +181,9 @@ def test_json_has_the_saving_the_load_and_who_finished(tmp_path):
         json.loads(CliRunner().invoke(app, [*words, "--json"]).stdout)
         for words in (["simulate", str(path), "--out", str(tmp_path)], ["report", str(tmp_path)])
     ]
-    assert (told[0]["last_job"], told[0]["unfinished"]) == ("b", [])
+
     for each in told:
+        assert (each["last_job"], each["unfinished"]) == ("b", [])
         link, jobs = each["links"][0], [job["totals"] for job in each["jobs"]]
         assert link["load"] - link["fleet_load"] == pytest.approx(0.75, abs=0.01)
         assert all(max(it["least_saved_s"], 0) < it["saved_s"] < it["most_saved_s"] for it in jobs)
@@ -281,3 +282,68 @@ async def test_on_a_phone_names_are_whole_and_run_nothing_and_back_stays_on_the_
         assert await shown_jobs(page) == {"a"}
         await page.go_back()
         assert await shown_jobs(page) == {"a", MARKUP} and page.url.startswith(report.as_uri())
+
+
+def test_the_loss_is_not_drawn_across_the_time_in_which_a_job_was_dead(tmp_path):
+    job = content_of(simulate(sample(tmp_path), "untuned")).jobs[0]
+    steps = [StepPoint(at, 1, Setting(32, 1), 1 + (at > 100)) for at in range(1, 1001)]
+    job = replace(job, began=0, ended=1000, steps=steps[:95] + steps[900:])
+    before, after = Charts.loss_chart(job).path.split("M")[1:]
+    xs = [[float(point.split(",")[0]) for point in line.split()] for line in (before, after)]
+    assert max(xs[0]) <= 95 and min(xs[1]) >= 900
+
+
+def test_a_held_out_target_is_named_and_not_drawn_against_the_training_loss(tmp_path):
+    events = simulate(sample(tmp_path), "untuned")
+    for index, event in enumerate(events):
+        if isinstance(event, ev.GenerationAsked):
+            events[index] = replace(event, spec=replace(event.spec, target_is_held_out=True))
+    html = render(content_of(events))
+    assert "held-out target" in html and 'class="target"' not in html
+
+
+def test_a_stop_for_a_switch_of_setting_is_no_fault_and_no_restart(tmp_path):
+    events = simulate(sample(tmp_path), "untuned")
+
+    def shown(setting):
+        regrouped = [
+            ev.Regrouped(20, "a", 2, "rejoined", ""),
+            ev.GenerationEntered(20, "a", 0, 2, 0, 0),
+        ]
+        later = [
+            replace(
+                it, at=it.at + 9, measurement=replace(it.measurement, generation=2, setting=setting)
+            )
+            for it in events
+            if isinstance(it, ev.StepMeasured) and it.at > 20
+        ]
+        earlier = [it for it in events if it.at <= 20 and not isinstance(it, ev.JobAccounted)]
+        content = content_of([*earlier, *regrouped, *later, ev.TargetReached(later[-1].at, "a", 0)])
+        (job,) = content.jobs
+        return (
+            len(content.faults),
+            job.restarts,
+            round(job.totals.faults_s),
+            round(job.totals.setbacks_s),
+        )
+
+    assert shown(Setting(32, 1)) == (1, 1, 9, 0)
+    assert shown(Setting(16, 1)) == (0, 0, 0, 9)
+
+
+def test_a_version_that_never_ran_is_marked(tmp_path):
+    events = simulate(sample(tmp_path), "untuned")
+    last = next(it for it in reversed(events) if isinstance(it, ev.EntrySaved))
+    saved = last.entry.configuration
+    late = replace(last.entry, configuration=replace(saved, version=saved.version + 1))
+    content = content_of([*events, replace(last, at=events[-1].at, entry=late)])
+    assert [each.has_run for each in content.decisions[-2:]] == [True, False]
+    assert Page(render(content)).texts.count("not run") == 1
+
+
+def test_a_history_whose_ledger_ends_early_claims_no_broken_promise(report):
+    events = read_history(report.parent)
+    cut = [it for it in events if it.at < 10 or isinstance(it, WORKERS)]
+    text = " ".join(Page(render(content := content_of(cut))).texts)
+    assert content.violations and "cannot confirm" in text and "Broken promises" not in text
+    assert "Broken promises" in render(replace(content, gaps=()))

@@ -74,7 +74,8 @@ def show_overview(overview: Overview) -> None:
 
 def show_explanation(explanation: Explanation, is_range: bool = False) -> None:
     job, steps, entries = explanation.job, explanation.steps, explanation.entries
-    target = "" if job.target_loss is None else f", target loss {job.target_loss:g}"
+    held_out = "held-out " * job.target_is_held_out
+    target = "" if job.target_loss is None else f", {held_out}target loss {job.target_loss:g}"
     restarts = f", after {count(job.restarts, 'restart')}" * bool(job.restarts)
     _say(f"{job.name}: {job.state} at step {job.step}{restarts}{target}")
     if notes := _notes(job):

@@ -33,6 +33,8 @@ def report(
     if as_json:
         jobs = [{"name": j.name, "state": j.state, "totals": j.totals} for j in content.jobs]
         links = [{"name": each.name, **each.loads} for each in content.links if each.points]
-        print_json({"report": str(path), "totals": content.totals, "jobs": jobs, "links": links})
+        ends = {"last_job": content.last_job, "unfinished": content.unfinished}
+        told = {"report": str(path), "totals": content.totals, "jobs": jobs, "links": links}
+        print_json(told | ends)
     else:
         console.print(str(path), soft_wrap=True)

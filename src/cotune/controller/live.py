@@ -56,7 +56,7 @@ class Recent:
         self, controller: Controller, now: float, first: str, log: Callable[[str], Iterable[Entry]]
     ) -> Content:
         """Where not all jobs fit, those whose names contain `first` come first, then live ones."""
-        jobs = [job for job in controller.jobs.values() if job.saved.spec]
+        jobs = [job for job in controller.jobs.values() if job.saved.spec or job.saved.checkpoints]
         jobs.sort(key=lambda j: (j.name != first, first.lower() not in j.name.lower(), not j.live))
         shown = sorted(jobs[:JOBS_SHOWN], key=lambda job: (not job.live, job.name))
         spans, since = {job: job.trace.spans() for job in shown}, now - WINDOW_S
@@ -113,7 +113,7 @@ def _figures(controller: Controller, now: float, links: list[LinkContent]) -> It
     workers = sum(job.workers for job in live)
     frozen = controller.tuner.frozen
     yield Figure("Jobs", f"{len(live):,}", f"launched with {count(workers, 'worker')}")
-    yield Figure("Not running", f"{held_up:,}", bad=held_up > 0)
+    yield Figure("Held up", f"{held_up:,}", bad=held_up > 0)
     ended = (job for job in controller.jobs.values() if job.outcome == "failed")
     if failed := sorted(job.name for job in ended if job_status(job, now).state == "failed"):
         yield Figure("Failed", f"{len(failed):,}", some(failed), bad=True)
@@ -155,6 +155,7 @@ def _decisions(
             each = replace(each, reason=_AS_BEFORE)
         if entry.kind not in OF_CHECKPOINTS or not versions:
             versions[each.generation, each.version] = each
+    newest = job.confirmed.version if job.confirmed else 0
     for each in versions.values():
         position = (each.generation, each.effective_step)
         index = bisect_left(spans, position, key=attrgetter("generation", "last"))
@@ -163,7 +164,8 @@ def _decisions(
             span = spans[index]
             ahead = min((span.last + 1 - each.effective_step) / span.steps, 1.0)
             at = span.ended_at - span.seconds * ahead
-        yield DecisionContent(at, in_own_steps(each, job.books.account.odometer))
+        has_run = each.version <= newest and not each.why_empty
+        yield DecisionContent(at, in_own_steps(each, job.books.account.odometer), has_run)
 
 
 def _job(job: Job, steps: list[StepPoint], origin: float, now: float) -> JobContent:
@@ -180,6 +182,7 @@ def _job(job: Job, steps: list[StepPoint], origin: float, now: float) -> JobCont
         own=status.own,
         advised=status.advised,
         target_loss=status.target_loss,
+        target_is_held_out=status.target_is_held_out,
         restarts=status.restarts,
         step=status.step,
         steps=steps,

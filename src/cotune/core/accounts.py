@@ -221,6 +221,8 @@ class Account(Struct, omit_defaults=True):
     has_summed: bool = False
     # Of the machine that led the last step.
     lead_clock: LeadClock | None = None
+    # The generations that began only to change its setting.
+    switches: int = 0
 
     def __post_init__(self) -> None:
         race, forecast = self.race, self.forecast
@@ -245,7 +247,7 @@ class Account(Struct, omit_defaults=True):
         if step.since_s is not None and step.generation == self.position[0] + 1:
             self.ended_at = ended_at - step.since_s  # Another leader's clock may have dated that.
         if step.generation > self.position[0] > 0:
-            self._restart(step.step, ended_at - seconds)
+            self._restart(step, ended_at - seconds)
         elif step.paused_s > seconds:  # Between two steps.
             self._pause(ended_at - seconds - step.paused_s, step.paused_s)
         elif step.since_s and self.position == (step.generation, step.step - 1):
@@ -367,9 +369,14 @@ class Account(Struct, omit_defaults=True):
         totals.forecast_s = -forecast.seconds * _gain(forecast.own, forecast.least_tuned)
         totals.least_forecast_s = -forecast.seconds * _gain(forecast.own, forecast.least_twin)
 
-    def _restart(self, first_step: int, began_at: float) -> None:
+    def _restart(self, first: Measurement, began_at: float) -> None:
         """Steps that are done again lose their place in every total, and so their savings."""
-        old = self.totals
+        old, first_step = self.totals, first.step
+        # A worker's return keeps the setting. So tuning is to blame for this stop, and no fault.
+        is_switch = self.cause == "rejoined" and first_step > self.position[1]
+        is_switch &= self.stay is not None and self.stay[0] != first.setting
+        self.switches += is_switch
+        self.is_setback |= is_switch
         trained_s = old.seconds - old.faults_s - old.setbacks_s
         lost_s = min(max(self.position[1] + 1 - first_step, 0) * self.step_s, trained_s)
         kept = 1 - lost_s / trained_s if lost_s > 0 else 1.0
@@ -381,7 +388,8 @@ class Account(Struct, omit_defaults=True):
         stopped_at = min(self.ended_at + unseen_s, max(began_at, self.ended_at))
         if began_at > stopped_at and not self.is_rest:
             lost_s += began_at - stopped_at
-            self._hold(Hold(stopped_at, began_at, self.cause))
+            if not is_switch:
+                self._hold(Hold(stopped_at, began_at, self.cause))
         self.totals = replace(
             Totals(*(kept * each for each in astuple(old))),
             sent_bytes=old.sent_bytes,

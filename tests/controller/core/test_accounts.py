@@ -306,7 +306,7 @@ def test_after_a_failover_the_page_keeps_a_jobs_times_and_its_outage(world):
     assert (drawn.state, drawn.ended, content.ended) == ("finished", 70, 570)
     assert (fault.at, fault.held) == (10, {"job": 50})
     assert fault.text == "job lost a worker" and content.began == 0
-    assert [(at, each.generation) for at, each in content.decisions] == [(0, 1), (60, 2)]
+    assert [(at, each.generation) for at, each, _ in content.decisions] == [(0, 1), (60, 2)]
 
 
 def test_at_worst_a_setting_that_stalled_made_no_progress(world):

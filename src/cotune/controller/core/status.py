@@ -76,6 +76,8 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     standstill: Standstill | None = None
     # As the tuner counts it.
     weight: float = 1.0
+    # If so, `loss` is of other data than its target.
+    target_is_held_out: bool = False
 
 
 class LinkStatus(Struct, frozen=True, kw_only=True):
@@ -184,8 +186,8 @@ def job_status(job: Job, now: float) -> JobStatus:
     kept = {each.step: record.own_step(each) for each in record.checkpoints}
     return JobStatus(
         name=job.name,
-        state=_state(job, now),
-        failure=None if job.only_seems_ended else (job.ending and job.ending.why) or None,
+        state=(state := _state(job, now)),
+        failure=job.ending.why or None if job.ending and state == "failed" else None,
         workers=spec.workers if spec else 0,
         pods=tuple(sorted(spec.pod_sizes)) if spec else (),
         mode=spec.mode if spec else None,
@@ -198,7 +200,7 @@ def job_status(job: Job, now: float) -> JobStatus:
         target_loss=spec.target_loss if spec else None,
         current=job.confirmed and in_own_steps(job.confirmed, odometer),
         pending=in_own_steps(job.pending, odometer) if job.pending and job.live else None,
-        restarts=max(job.generation - 1 - job.latest.saves, 0),
+        restarts=max(job.generation - 1 - job.latest.saves - job.books.account.switches, 0),
         pinned=job.pin_for(spec),
         checkpoints=tuple(kept.values()),
         silent_s=now - job.progress.heard_at,
@@ -208,6 +210,7 @@ def job_status(job: Job, now: float) -> JobStatus:
         dropped_distances=job.books.account.dropped_distances,
         standstill=job.standstill(now) or _held_start(job, now),
         weight=job.weight_for(spec),
+        target_is_held_out=bool(spec and spec.target_is_held_out),
     )
 
 
@@ -268,9 +271,10 @@ def present_hold(job: Job, now: float) -> Hold | None:
     account = job.books.account
     if not job.live or not account.step_s or account.is_rest or _state(job, now) in ENDED:
         return None
-    # Only this leader's clock can be compared with `now`.
-    began = account.ended_at if job.books.recent else job.progress.known_since
-    return Hold(began, now, "overdue") if is_overdue(now - began, account.step_s) else None
+    # Only this leader's clock can show that it stands still, but the last one's tells since when.
+    seen = account.ended_at if job.books.recent else job.progress.known_since
+    began = min(account.ended_at or seen, seen)
+    return Hold(began, now, "overdue") if is_overdue(now - seen, account.step_s) else None
 
 
 def _named_by(entry: Entry) -> Manifest | None:

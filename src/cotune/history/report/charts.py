@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from cotune.core.accounts import is_overdue
 from cotune.core.configuration import Setting
 from cotune.history.report.content import Content, JobContent, LinkPoint, StepPoint
 from cotune.history.report.formats import clock, time_of_day
@@ -18,6 +19,8 @@ WIDTH, HEIGHT = 1000, 100
 LINK_POINTS, LOSS_POINTS = 500, 80
 MAX_TICKS = 10
 LAST_LOSSES = 10
+# The width of a loss that has no neighbour to be joined to.
+_DOT = 8
 TICK_STEPS = (1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21600, 43200, 86400)
 # A loss curve's first plunge would flatten the rest, so the top of its chart cuts off this share.
 LOSSES_CUT_OFF = 0.03
@@ -112,30 +115,46 @@ class Charts:
 
     @staticmethod
     def loss_chart(job: JobContent) -> LossChart | None:
-        """Across the job's own life. The line breaks where the loss was not finite."""
-        known = np.array([(step.at, step.loss) for step in job.steps if step.loss is not None])
-        if not len(known) or not np.isfinite(known[:, 1]).any():
+        """Across the job's own life. The line breaks at a standstill, and at a NaN."""
+        life_s = max(job.ended - job.began, 1e-9)
+        stretches = list(_stretches([it for it in job.steps if it.loss is not None], life_s))
+        known = np.concatenate(stretches)[:, 1] if stretches else np.empty(0)
+        if not len(finite := known[np.isfinite(known)]):
             return None
-        times, losses = _thinned(known, LOSS_POINTS).T
-        finite = known[np.isfinite(known[:, 1]), 1]
+        lines = [_thinned(it, math.ceil(LOSS_POINTS * len(it) / len(known))) for it in stretches]
+        losses = np.concatenate(lines)[:, 1]
         shown = losses[np.isfinite(losses)] if np.isfinite(losses).any() else finite
-        targets = [] if job.target_loss is None else [job.target_loss]
+        targets = [] if job.target_loss is None or job.target_is_held_out else [job.target_loss]
         lowest = float(min([shown.min(), *targets]))
         highest = float(max([np.quantile(shown, 1 - LOSSES_CUT_OFF), *targets]))
 
         def y(loss: float) -> float:
             return round(HEIGHT * (highest - loss) / (highest - lowest or 1), 1)
 
-        xs = (times - job.began) / max(job.ended - job.began, 1e-9) * WIDTH
-        pieces = itertools.groupby(zip(xs, losses, strict=True), lambda p: math.isfinite(p[1]))
+        def drawn(points: Iterable[NDArray[np.float64]]) -> str:
+            xys = [((at - job.began) / life_s * WIDTH, y(loss)) for at, loss in points]
+            dash = f"H{xys[0][0] - _DOT:.0f}" * (len(xys) == 1)
+            return "M" + " ".join(f"{x:.0f},{height:g}" for x, height in xys) + dash
+
         path = "".join(
-            "M" + " ".join(f"{x:.0f},{y(loss):g}" for x, loss in piece)
-            for is_finite, piece in pieces
+            drawn(piece)
+            for line in lines
+            for is_finite, piece in itertools.groupby(line, lambda it: math.isfinite(it[1]))
             if is_finite
         )
         recent = [step.loss for step in job.steps[-LAST_LOSSES:] if step.loss is not None]
         last = sum(recent) / len(recent) if recent else None
         return LossChart(path, y(targets[0]) if targets else None, highest, lowest, last)
+
+
+def _stretches(steps: Sequence[StepPoint], life_s: float) -> Iterator[NDArray[np.float64]]:
+    """The times and losses between the standstills that are long enough to see."""
+    ends, seconds = np.array([(it.at, it.seconds) for it in steps]).reshape(-1, 2).T
+    waits = np.diff(ends) - seconds[1:]
+    seen = np.flatnonzero(waits > life_s / LOSS_POINTS).tolist()
+    cuts = [index + 1 for index in seen if is_overdue(waits[index], seconds[index])]
+    rows = np.array([(it.at, it.loss) for it in steps])
+    return filter(len, np.split(rows, cuts))
 
 
 def _as_sent(steps: Iterable[StepPoint]) -> Iterator[StepPoint]:

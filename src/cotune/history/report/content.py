@@ -67,6 +67,8 @@ class JobContent(Struct, frozen=True, kw_only=True):
     own: Setting | None = None
     advised: Setting | None = None
     target_loss: float | None
+    # If so, the losses of its steps say nothing of how near it is.
+    target_is_held_out: bool = False
     restarts: int
     # Its last, as its script counts.
     step: int
@@ -76,6 +78,7 @@ class JobContent(Struct, frozen=True, kw_only=True):
 class DecisionContent(NamedTuple):
     at: float
     configuration: Configuration
+    has_run: bool = True
 
 
 class Live(Struct, frozen=True):
@@ -104,6 +107,9 @@ class Content(Struct, frozen=True, kw_only=True):
     notes: Sequence[str] = ()
     # Of the whole fleet.
     totals: Totals | None = None
+    # As in `Results`.
+    last_job: str | None = None
+    unfinished: Sequence[str] = ()
     # What the history lacks.
     gaps: Sequence[str] = ()
     live: Live | None = None

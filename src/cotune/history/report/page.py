@@ -50,8 +50,8 @@ def _shown(decisions: Sequence[DecisionContent]) -> Sequence[DecisionContent]:
     if len(decisions) <= MAX_DECISIONS:
         return decisions
     by_job: dict[str, list[int]] = defaultdict(list)
-    for index, (_, configuration) in enumerate(decisions):
-        by_job[configuration.job].append(index)
+    for index, decision in enumerate(decisions):
+        by_job[decision.configuration.job].append(index)
     share, kept = max(MAX_DECISIONS // len(by_job), LEAST_FOR_A_JOB), []
     for indices in by_job.values():
         settings = [decisions[index].configuration.setting for index in indices]

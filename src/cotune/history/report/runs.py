@@ -37,17 +37,14 @@ def content_of(events: Sequence[Event]) -> Content:
     facts += [count(len(run.jobs), "job"), count(workers, "worker"), clock(run.ended - origin)]
     if outcome.scale != 1:
         facts.append(f"bytes and rates divided by {outcome.scale:g}")
-    decisions = (
-        DecisionContent(at, in_own_steps(configuration, job.account.odometer))
-        for job in run.jobs.values()
-        for at, configuration in job.versions
-    )
+    decisions = (each for job in run.jobs.values() for each in _decisions(job))
+    gaps = list(_gaps(run, events, is_run))
     return Content(
         title=outcome.scenario,
         subtitle=" · ".join(facts),
         began=origin,
         ended=run.ended,
-        figures=list(_figures(run, outcome, is_run)),
+        figures=list(_figures(run, outcome, is_run, is_whole=not gaps)),
         links=_links(run),
         jobs=[_job(run.jobs[job.name], job.totals, is_run) for job in outcome.jobs],
         decisions=sorted(decisions, key=attrgetter("at")),
@@ -55,8 +52,18 @@ def content_of(events: Sequence[Event]) -> Content:
         violations=[str(violation) for violation in outcome.violations],
         notes=outcome.notes,
         totals=outcome.totals,
-        gaps=list(_gaps(run, events, is_run)),
+        last_job=outcome.last_job,
+        unfinished=outcome.unfinished,
+        gaps=gaps,
     )
+
+
+def _decisions(job: JobTimeline) -> Iterator[DecisionContent]:
+    """No version is skipped, so each has run that is not beyond the newest step's."""
+    newest = max((event.measurement.version for event in job.steps), default=0)
+    for at, saved in job.versions:
+        has_run = saved.version <= newest and not saved.why_empty
+        yield DecisionContent(at, in_own_steps(saved, job.account.odometer), has_run)
 
 
 def _beginning(events: Sequence[Event]) -> RunStarted:
@@ -88,7 +95,7 @@ def _lacks_steps(job: JobTimeline) -> bool:
     return any(skips) or counted > (steps[-1].generation, steps[-1].step)
 
 
-def _figures(run: Timeline, outcome: Results, is_run: bool) -> Iterator[Figure]:
+def _figures(run: Timeline, outcome: Results, is_run: bool, is_whole: bool) -> Iterator[Figure]:
     if is_run:
         if outcome.geomean_s is None:
             short = f"{count(len(outcome.unfinished), 'job')} unfinished"
@@ -106,7 +113,10 @@ def _figures(run: Timeline, outcome: Results, is_run: bool) -> Iterator[Figure]:
         reversals = f"{outcome.herding.reversals_per_job_minute:.2f} reversals a job-minute"
         yield Figure("Largest move", f"{outcome.herding.largest_move:.0%}", reversals)
     checked = f"{count(len(outcome.promises_checked), 'promise')} checked"
-    yield Figure("Violations", str(len(outcome.violations)), checked, bad=bool(outcome.violations))
+    if (failed := len(outcome.violations)) and not is_whole:
+        yield Figure("Violations", "Not known", f"{count(failed, 'check')} failed", bad=True)
+    else:
+        yield Figure("Violations", str(failed), checked, bad=bool(failed))
 
 
 def _links(run: Timeline) -> list[LinkContent]:
@@ -142,6 +152,7 @@ def _job(job: JobTimeline, totals: Totals, is_run: bool) -> JobContent:
         own=quote.own.setting if quote else None,
         advised=account.advised,
         target_loss=job.target_loss,
+        target_is_held_out=job.target_is_held_out,
         restarts=job.restarts,
         step=job.own_steps,
         steps=[

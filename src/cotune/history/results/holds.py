@@ -25,7 +25,8 @@ _SILENT = "pause", "isolate"
 _CAUSES = {
     "lost-worker": "lost a worker",
     "rejoined": "waited for a worker to join",
-    "pre-empted": "was pre-empted",
+    # A launcher answers one worker's crash by signalling the others, so nothing tells them apart.
+    "pre-empted": "stopped, for a signal or a crash",
     "diverged": "diverged",
     "undone": "undid a trial",
     "retry": "did a step again",
@@ -218,7 +219,7 @@ class _Suspects(NamedTuple):
 def _holds_of(job: JobTimeline) -> list[Hold]:
     account, holds = Account(), dict[Hold, None]()
     for event in job.steps:
-        account.add(event.measurement, event.at)
+        job.count_in(account, event)
         holds.update(dict.fromkeys(account.holds))
     return [*holds, *filter(None, [job.last_hold])]
 

@@ -16,7 +16,7 @@ from cotune.core.accounts import Account, Hold, is_overdue
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.entries import Ending
 from cotune.core.errors import InputError
-from cotune.core.jobs import LinkSpec
+from cotune.core.jobs import LinkSpec, StartCause
 from cotune.history import events as ev
 
 Series: TypeAlias = NDArray[np.float64]
@@ -43,9 +43,12 @@ class JobTimeline:
     workers: int = 0
     pods: tuple[int, ...] = ()
     target_loss: float | None = None
+    target_is_held_out: bool = False
     generations: int = 0
     # Those that only saved.
     saves: set[int] = field(default_factory=set)
+    # Why each generation began, where the history says.
+    causes: dict[int, StartCause] = field(default_factory=dict)
     versions: list[Version] = field(default_factory=list)
     steps: list[ev.StepMeasured] = field(default_factory=list)
     # When it asked for each generation.
@@ -58,7 +61,7 @@ class JobTimeline:
 
     @property
     def restarts(self) -> int:
-        return max(self.generations - 1 - len(self.saves), 0)
+        return max(self.generations - 1 - len(self.saves) - self.account.switches, 0)
 
     @cached_property
     def account(self) -> Account:
@@ -70,7 +73,7 @@ class JobTimeline:
                 seen.sent_bytes > totals.sent_bytes
             ):  # The leader had to guess at a lost lead's steps.
                 parts = {f"{name}_s": seconds for name, seconds in seen.parts.items()}
-                parts["faults_s"] = max(seen.faults_s - totals.setbacks_s, 0.0)
+                parts["faults_s"] = max(seen.faults_s + seen.setbacks_s - totals.setbacks_s, 0.0)
                 account.totals = replace(totals, **parts | {"setbacks_s": totals.setbacks_s})
         if hold := self.last_hold:
             account.totals.faults_s += hold.ended - hold.began
@@ -78,8 +81,12 @@ class JobTimeline:
 
     def _with_steps(self, account: Account) -> Account:
         for event in self.steps:
-            account.add(event.measurement, event.at)
+            self.count_in(account, event)
         return account
+
+    def count_in(self, account: Account, event: ev.StepMeasured) -> None:
+        account.cause = account.cause or self.causes.get(account.position[0] + 1, "")
+        account.add(event.measurement, event.at)
 
     @property
     def last_hold(self) -> Hold | None:
@@ -214,7 +221,10 @@ class Timeline:
                 job.workers = max(job.workers, event.rank + 1)
                 job.generations = max(job.generations, event.generation)
             case ev.GenerationAsked():
-                self._job(event.job).asked_at.append(event.at)
+                (job := self._job(event.job)).asked_at.append(event.at)
+                job.target_is_held_out = event.spec.target_is_held_out
+            case ev.Regrouped():
+                self._job(event.job).causes[event.generation] = event.cause
             case ev.Fault():
                 self.faults.append(event)
             case ev.LeaderElected():
@@ -246,6 +256,7 @@ _KINDS_USED = (
     ev.JobAccounted,
     ev.GenerationEntered,
     ev.GenerationAsked,
+    ev.Regrouped,
     ev.LinkCounted,
     ev.Fault,
     ev.LeaderElected,
