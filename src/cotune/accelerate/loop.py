@@ -484,7 +484,7 @@ class Loop:
         # As under the stock accelerator, an epoch's short last step has a smaller gradient.
         left = (job.data.per_epoch or math.inf) - self._skipped - job.batches_done // own * own
         weight = len(step.peek(own)) if step.is_own else int(min(own, left))
-        job.holding.begin_step(step.setting.streams)
+        job.holding.begin_step(step.setting.kind.pods_differ)
         for batch in step:
             self._weight, self._accelerator.sync_gradients = weight, not step.has_more
             self.loader.end_of_dataloader = not (step.has_more or job.data.more)

@@ -275,11 +275,11 @@ class Account(Struct, omit_defaults=True):
         batches = step.setting.accumulation * updates
         totals.sent_bytes += sent
         totals.batches += batches
-        if (bits := step.signals.sent_bits) is not None and not step.setting.streams:
+        if (bits := step.signals.sent_bits) is not None and not step.setting.kind.sums_in_pod:
             totals.coded_batches += batches
             totals.coded_bits += batches * bits
             totals.coded_noise += batches * (step.codec_error or 0.0)
-        self.has_summed |= not step.setting.streams and step.signals.sent_bits is None
+        self.has_summed |= not step.setting.kind.sums_in_pod and step.signals.sent_bits is None
         if self.quote and (self.has_summed or not step.signals.is_sparse):
             self._run(self.quote, step, seconds, sent, batches)
         if settles:

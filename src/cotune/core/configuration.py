@@ -11,6 +11,8 @@ from typing import Literal, TypeAlias
 from msgspec import Struct
 from msgspec.structs import force_setattr
 
+from cotune.core.kinds import STREAMED, SUMMED, StepKind
+
 FULL_BITS, HALF_BITS = 32.0, 16.0
 # The rung of a streaming pod's own sum. A large model's moves in half as many bits.
 IN_POD_BITS = 16.0
@@ -26,9 +28,11 @@ Position: TypeAlias = tuple[int, int]
 Warrant = Literal["evidence", "rival", "pin", "pending"]
 
 # When what a streaming pod sends after a step is taken up: before the next step, or a step later.
-# It is empty where all workers hold one model.
+# It is empty for a summed step. Any new kind must be a value here too: older releases refuse one
+# that they do not know, but would drop a new field of `Setting`, and so run a sum.
 Landing = Literal["", "on-time", "split", "late"]
 LANDINGS: tuple[Landing, ...] = ("on-time", "split", "late")
+_KINDS: dict[Landing, StepKind] = {"": SUMMED, **dict.fromkeys(LANDINGS, STREAMED)}
 # A split landing of 1 bit sends this much on time, and others by their root: 0.06 of 0.45.
 _ON_TIME_OF_ONE_BIT = 0.09
 # Blocks alone do harm under so many bits for each other pod.
@@ -99,7 +103,7 @@ class Setting(
     bound: float = 0.0
 
     def __post_init__(self) -> None:
-        if self.bits < HALF_BITS and not (self.form or self.streams):
+        if self.bits < HALF_BITS and not (self.form or self.kind.sums_in_pod):
             by_rate = "cautious" if self.bits >= _LEAST_CAUTIOUS_BITS else "bold"
             form, bound = BOUNDED_RUNGS.get(self.bits, (by_rate, 0.0))
             force_setattr(self, "form", form)
@@ -113,8 +117,17 @@ class Setting(
         return cls(bits / way, accumulation, landing="late") if way > 1 else cls(bits, accumulation)
 
     @property
+    def kind(self) -> StepKind:
+        return STREAMED if self.local_steps > 1 else _KINDS[self.landing]
+
+    @property
     def streams(self) -> bool:
-        return bool(self.landing) or self.local_steps > 1
+        """For training scripts. The library asks for a fact of `kind`."""
+        return self.kind is STREAMED
+
+    @property
+    def can_harm(self) -> bool:
+        return self.bits < self.kind.harmless_bits
 
     def is_cautious_within(self, bound: float) -> bool:
         return self.form == "cautious" and 0 < self.bound <= bound
@@ -126,7 +139,7 @@ class Setting(
     @property
     def lateness(self) -> int:
         """0 for one model, and from 1 in the order of `LANDINGS`."""
-        return 1 + LANDINGS.index(self.landing or "late") if self.streams else 0
+        return 1 + LANDINGS.index(self.landing or "late") if self.kind.sends_weights else 0
 
     def parts(
         self, bits: float | None = None, step: int = 0, rate_share: float = 1.0
@@ -155,7 +168,7 @@ class Setting(
     @property
     def gradient_bits(self) -> float:
         """The rung whose error an update must allow for. A streaming job's bits are for weights."""
-        return FULL_BITS if self.streams else self.bits
+        return FULL_BITS if self.kind.sums_in_pod else self.bits
 
     def __str__(self) -> str:
         local = f", {self.local_steps} local steps" if self.local_steps > 1 else ""

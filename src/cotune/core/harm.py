@@ -79,7 +79,8 @@ class Terms(NamedTuple):
         """The share of extra training that would bring a setting's harm within the tolerance."""
         if not self._cover(setting) or setting.is_cautious_within(self.safe_bound):
             return 0.0
-        harm = (streaming_harm if setting.streams else summing_harm)(setting.bits, self.pods)
+        harm_of = streaming_harm if setting.kind.pods_differ else summing_harm
+        harm = harm_of(setting.bits, self.pods)
         harm *= 1 if self.has_stock_optimizer else _OTHER_OPTIMIZER
         if setting.form and self.safe_bound:
             harm *= (SAFE_BOUND / self.safe_bound) ** 2
@@ -91,7 +92,8 @@ class Terms(NamedTuple):
 
     def allow(self, setting: Setting) -> bool:
         """Whether they let a job stream so. They allow no coded sum, and no other batch."""
-        if self.is_doubted or not (setting.streams and (self.tolerance or self.extra_training)):
+        has_terms = self.tolerance or self.extra_training
+        if self.is_doubted or not (setting.kind.pods_differ and has_terms):
             return False
         are_wide = self.tolerance > USUAL_TOLERANCE or self.extra_training > 0
         most_pods = MEASURED_PODS if are_wide else _HARMLESS_PODS
@@ -106,4 +108,4 @@ class Terms(NamedTuple):
         return next((terms.tolerance for terms in wider if terms.allow(setting)), None)
 
     def _cover(self, setting: Setting) -> bool:
-        return setting.streams or (self.cover_sums and bool(setting.form))
+        return setting.kind.pods_differ or (self.cover_sums and bool(setting.form))

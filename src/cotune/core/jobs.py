@@ -125,18 +125,18 @@ class JobSpec(Struct, frozen=True, kw_only=True):
 
     @property
     def may_stream(self) -> bool:
-        return any(setting.streams for setting in self.offered)
+        return any(setting.kind.pods_differ for setting in self.offered)
 
     @property
     def least_fitting_bits(self) -> float:
         """The fewest that it may stream for good, if harm costs it only time; else infinity."""
-        streamed = (each.bits for each in self.harmless if each.streams)
+        streamed = (each.bits for each in self.harmless if each.kind.sends_weights)
         return inf if self.finite or not self.iid_data else min(streamed, default=inf)
 
     @property
     def options_to_stream(self) -> Options:
         """All that its owner must pass, if only their word keeps the job from streaming."""
-        streamed = [each for each in self.offered if each.streams]
+        streamed = [each for each in self.offered if each.kind.pods_differ]
         if not streamed or self.mode != "full" or not all(map(self.needs_evidence, streamed)):
             return {}
         of_data: Options = {} if self.iid_data else {"iid_data": True}
@@ -147,11 +147,10 @@ class JobSpec(Struct, frozen=True, kw_only=True):
 
     def allows(self, setting: Setting | None) -> bool:
         """An operator may pin a job to stream at any bits, down to the fewest on offer."""
-        if setting is None or not setting.streams:
+        if setting is None or not setting.kind.sends_weights:
             return setting in self.offered
-        alike = (
-            it for it in self.offered if it.streams and it.accumulation == setting.accumulation
-        )
+        way = setting.kind, setting.accumulation
+        alike = (it for it in self.offered if (it.kind, it.accumulation) == way)
         return min((it.bits for it in alike), default=inf) <= setting.bits <= FULL_BITS
 
     def needs_evidence(self, setting: Setting) -> bool:
@@ -159,7 +158,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
 
     def needs_word(self, setting: Setting) -> bool:
         """Whether no evidence can stand in for its owner's word."""
-        cannot_try = self.finite or (setting.streams and not self.iid_data)
+        cannot_try = self.finite or (setting.kind.pods_differ and not self.iid_data)
         return cannot_try and self.needs_evidence(setting)
 
     def permits(self, setting: Setting, warrant: Warrant | None) -> bool:
@@ -203,10 +202,10 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         harmless = tuple(
             each
             for each in self.offered
-            if each.bits * (spread if each.streams else 1) >= least
+            if each.bits * (spread if each.kind.sends_weights else 1) >= least
             or (may_code and each.is_cautious_within(self.safe_bound))
             if (each.accumulation == own.accumulation or frees_batch)
-            and (self.iid_data or not each.streams)
+            and (self.iid_data or not each.kind.pods_differ)
         )
         return replace(self, harmless=harmless, fixed_batch=not frees_batch)
 
@@ -217,9 +216,11 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         """
         spec = replace(self, pod_sizes=pod_sizes)
         if len(pod_sizes) <= 1:
-            return spec._at_full_bits(lambda it: it.streams or it.bound > 0 or spec.workers == 1)
+            return spec._at_full_bits(
+                lambda it: it.kind.sums_in_pod or it.bound > 0 or spec.workers == 1
+            )
         batches = {each.accumulation for each in self.harmless}
-        usable = (each for each in self.offered if self.iid_data or not each.streams)
+        usable = (each for each in self.offered if self.iid_data or not each.kind.pods_differ)
         mild = (each for each in usable if each.accumulation in batches and spec.terms.allow(each))
         return replace(spec, harmless=tuple(dict.fromkeys((*self.harmless, *mild))))
 
@@ -227,7 +228,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         """Neither a trial nor a tolerance then allows a setting, though a pin still does."""
         is_exact = doubt is Doubt.EDITS or self.whitens
         least = FULL_BITS if is_exact else HALF_BITS
-        harmless = tuple(it for it in self.harmless if it.bits >= least and not it.streams)
+        harmless = tuple(it for it in self.harmless if it.bits >= least and not it.can_harm)
         doubts = (*self.doubts, doubt.value)
         return replace(self, harmless=harmless, finite=True, averages=False, doubts=doubts)
 
@@ -238,7 +239,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         return reduce(JobSpec.doubted, new, self)
 
     def as_one_model(self) -> "JobSpec":
-        return self._at_full_bits(lambda setting: setting.streams)
+        return self._at_full_bits(lambda setting: setting.kind.pods_differ)
 
     def _at_full_bits(self, applies: Callable[[Setting], bool]) -> "JobSpec":
         def changed(*settings: Setting) -> tuple[Setting, ...]:

@@ -229,9 +229,9 @@ class StepCost(NamedTuple):
 def step_cost(stand_in: StandIn, setting: Setting, pod_sizes: Collection[int]) -> StepCost:
     looks_ahead = setting.form == "bold"
     sharers, shared = _sharers(stand_in, pod_sizes), UPDATE_PASSES + looks_ahead * LOOKAHEAD_PASSES
-    shared += SPARE_PASSES * (sharers == 1 and setting.streams)
+    shared += SPARE_PASSES * (sharers == 1 and setting.kind.pods_differ)
     update_s = stand_in.passes_s(GATHER_PASSES + shared / sharers)
-    if not setting.streams:
+    if not setting.kind.sums_in_pod:
         return StepCost(round_cost(stand_in, setting.bits, pod_sizes), update_s)
     in_pod = round_cost(stand_in, IN_POD_BITS, [max(pod_sizes)])
     return StepCost(in_pod, update_s, stream_cost(stand_in, *setting.parts(), pod_sizes))

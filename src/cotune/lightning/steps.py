@@ -119,8 +119,8 @@ class StepLoop(_TrainingEpochLoop):
         self.take_batch = fetcher.take
         trainer = self.trainer
         # A streaming pod holds its own weights until the commit.
-        is_in_step = step.is_own and not step.setting.streams
-        job.holding.begin_step(step.setting.streams)
+        is_in_step = step.is_own and not step.setting.kind.pods_differ
+        job.holding.begin_step(step.setting.kind.pods_differ)
         trainer.fit_loop.trainer_state.begin_step()
         collective = [each for each in trainer.callbacks if isinstance(each, _HEAR_EVERY_STEP)]
         with ExitStack() as self._until_commit, ExitStack() as self._after_commit:

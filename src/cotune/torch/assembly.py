@@ -133,7 +133,7 @@ def make_spec(
     averages = options.average_weights and learner.goal.script_judges and not is_finite
     gradients, codes = learner.gradients, name and launch.workers > 1
     offered = limits.offered(is_finite)
-    rungs = sorted({setting.bits for setting in offered if not setting.streams}, reverse=True)
+    rungs = sorted({each.bits for each in offered if not each.kind.sums_in_pod}, reverse=True)
     budget = options.max_samples, options.max_steps, options.epochs
     heeded = limits.heeded - ({Doubt.FALLING_RATE} if is_finite else set())
     spec = JobSpec(
@@ -174,7 +174,7 @@ def make_spec(
         learner.rehearsal = Rehearsal(gradients.shapes, spec.terms.allowance, spec.length)
     has_terms = codes and (options.tolerance or options.extra_training)
     allowed = filter(spec.terms._replace(pods=2).allow, spec.offered)
-    would_stream = has_terms and any(each.streams for each in allowed)
+    would_stream = has_terms and any(each.kind.pods_differ for each in allowed)
     if would_stream and not spec.iid_data and launch.rank == 0:
         _log.warning("the job does not stream, as its pods' data may differ. %s", IID_ADVICE)
     return spec

@@ -36,7 +36,7 @@ class Gauges:
         sent = sum(transfer.sent_bytes for transfer in step.transfers)
         added = 1, step.step_s, max(waiting_s, 0.0), step.parts.spine_s, sent
         self._sums = _Sums(*map(sum, zip(self._sums, added, strict=True)))
-        noise = {} if step.setting.streams else {"added_noise": step.codec_error or 0.0}
+        noise = {} if step.setting.kind.sums_in_pod else {"added_noise": step.codec_error or 0.0}
         bits = step.signals.sent_bits
         self._coding = {} if bits is None else {"sent_bits": bits, **noise}
 
@@ -50,5 +50,5 @@ class Gauges:
         if not (setting := self.setting):
             return {}
         knobs = {"bits": setting.step_bits, "accumulation": setting.accumulation}
-        gauges = {**knobs, "streaming": setting.streams, **self._means, **self._coding}
+        gauges = {**knobs, "streaming": setting.kind.sends_weights, **self._means, **self._coding}
         return {f"cotune/{name}": float(value) for name, value in gauges.items()}

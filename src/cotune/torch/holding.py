@@ -147,7 +147,7 @@ class Holding:
         Streaming pods settle in the weights that they hold, and slices have no common hash.
         """
         setting, held = self._learner.gauges.setting, self._holds()
-        if not setting or setting.streams or self._learner.state.slices.count:
+        if not setting or setting.kind.pods_differ or self._learner.state.slices.count:
             return
         if written := {it: old for it, old in held.weights.items() if not are_equal(it, old)}:
             moments = self._before_hooks or [replace(held, weights={})]

@@ -278,14 +278,14 @@ class Learner(Generic[Batch]):
         """Returns this worker's micro-batches."""
         assignment, accumulation = self.assignment, setting.accumulation
         if assignment.share(accumulation) > 1:  # The job's last step is cut short.
-            assignment = assignment.cut(accumulation, setting.streams)
+            assignment = assignment.cut(accumulation, setting.kind.pods_differ)
         extra = 0 if assignment.quotas else self._extra_micro_batches(setting)
         self.updater.counted = accumulation / (accumulation + extra)
         self.updater.share = assignment.share(accumulation) / self.updater.counted
         self.resizer.begin(assignment.sizes, self.state.progress.step)
         self.seek(assignment)
         self.micro_batches = assignment.micro_batches(accumulation) + extra * self.workers
-        if setting.streams:
+        if setting.kind.sums_in_pod:
             has_company = self.assignment.has_company(self.rank)
             self.gradients.begin(halved=has_company, by_tiles=has_company)
         else:
@@ -342,7 +342,7 @@ class Learner(Generic[Batch]):
         tally = msgspec.structs.replace(
             tally,
             sizes=np.array(sizes, np.float32),
-            sketch=self.statistics.sketch(count * finite, step, setting.streams),
+            sketch=self.statistics.sketch(count * finite, step, setting.kind.pods_differ),
             norm_sketch=norm_sketch,
             replica=self.replica.vote(step - 1 - self._opened_at, self.assignment.is_latecomer),
             order=spread(self.batches.order),
@@ -377,7 +377,7 @@ class Learner(Generic[Batch]):
     def rehearse(self, samples: Floats, count: float, setting: Setting) -> None:
         """Given all pods' `samples` of the step under way, if it has any."""
         if self.rehearsal and self.leads and len(samples) and count:
-            progress, streams = self.state.progress, setting.streams
+            progress, streams = self.state.progress, setting.kind.pods_differ
             parts = samples / np.float32(count)
             given = parts, self.updater.clip_factor, self.pod_shares, progress.loss_curve
             self.rehearsal.observe(progress.step + 1, *given, streams)
@@ -482,7 +482,7 @@ class Learner(Generic[Batch]):
         if result.applied:
             self.buffers.adopt(offer.buffers)
         elif tally.micro_batches:
-            self.buffers.skip(offer.buffers, is_alone=self.workers == 1, keeps=not setting.streams)
+            self.buffers.skip(offer.buffers, self.workers == 1, keeps=not setting.kind.pods_differ)
         else:
             self.buffers.undo()
         if tally.count > 0:
@@ -498,7 +498,7 @@ class Learner(Generic[Batch]):
             note_step(progress, result.loss, result.grad_norm)
             progress.loss_curve.add(progress.step, result.loss)
             if self.rehearsal:
-                has_risen = self.rehearsal.sees_rise(result.loss, setting.streams)
+                has_risen = self.rehearsal.sees_rise(result.loss, setting.kind.pods_differ)
                 self.updater.premises.note(Doubt.RISEN_LOSS, has_risen)
             clipped = min(result.grad_norm, self.updater.max_grad_norm or math.inf)
             progress.spikes.observe(result.loss, result.lr, clipped)
@@ -543,7 +543,7 @@ class Learner(Generic[Batch]):
             loss = tally.loss / tally.count if routine else None
             return Signals(loss, own_steps=own_steps, ends_sound=self._ends_sound(result, tally))
         held_out_loss, self.held_out_loss = self.held_out_loss, None
-        place = self.state.progress.own_steps, result.setting.streams
+        place = self.state.progress.own_steps, result.setting.kind.pods_differ
         return Signals(
             loss=result.loss,
             noise_scale=self.state.progress.noise_scale,

@@ -51,13 +51,13 @@ class Limits:
         least = 0.0 if self.min_bits is None else self.min_bits
         if not (isinstance(least, int | float) and least >= 0):
             raise InputError(f"min_bits must be a number, 0 or more, not {least!r}")
-        if default.streams and not 0 < default.bits <= FULL_BITS:
+        if default.kind.sends_weights and not 0 < default.bits <= FULL_BITS:
             raise InputError(f"a pin streams at above 0 and up to 32 bits, not {default.bits:g}")
-        if not default.streams and default.bits not in RUNGS:
+        if not default.kind.sends_weights and default.bits not in RUNGS:
             rungs = ", ".join(f"{bits:g}" for bits in RUNGS)
             raise InputError(f"pin names {default.bits:g} bits, but the rungs are {rungs}")
         require_positive(int, pin=default.accumulation, max_local_steps=self.max_local_steps)
-        if default.streams and (ban := self._ban_on_streaming):
+        if default.kind.pods_differ and (ban := self._ban_on_streaming):
             raise InputError(f"the job is pinned to stream, but {ban} forbids that")
         if (self.pin or (FULL_BITS,))[0] < least or default.accumulation > largest:
             raise InputError(

@@ -244,7 +244,7 @@ class Loop:
     def _train(self, step: Step[Any]) -> None:
         trainer, job, passes = self._trainer, self.job, self._passes
         trainer.state.global_step, done = job.global_step, job.batches_done
-        job.holding.begin_step(step.setting.streams)
+        job.holding.begin_step(step.setting.kind.pods_differ)
         if self._completions:
             self._completions.hand_over()
         for number, _ in enumerate(passes.run(job, step)):
@@ -260,7 +260,8 @@ class Loop:
             elif not self._trainer_state.step_is_open:
                 self._trainer_state.step_is_open = True
                 self._tell("on_step_begin")
-                job.holding.begin_step(step.setting.streams)  # An abort does not repeat that hook.
+                # An abort does not repeat that hook.
+                job.holding.begin_step(step.setting.kind.pods_differ)
             done += step.has_more
         refuse(
             _CLIPS_OTHERS, trainer.args.max_grad_norm > 0 and job.has_unsummed_gradients, _FREEZE
@@ -296,7 +297,7 @@ class Loop:
     def _commit(self, step: Step[Any]) -> StepResult:
         trainer, progress = self._trainer, self.job.progress
         batches, count = progress.batches_seen, progress.samples_seen
-        self._rate, self._streams = trainer._get_learning_rate(), step.setting.streams
+        self._rate, self._streams = trainer._get_learning_rate(), step.setting.kind.pods_differ
         try:
             result = step.commit()
         except InputError as error:

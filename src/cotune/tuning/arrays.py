@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cotune.core.configuration import FULL_BITS, LANDINGS, Setting
+from cotune.core.kinds import StepKind
 
 Reals = NDArray[np.float64]
 Indices = NDArray[np.intp]
@@ -19,8 +20,8 @@ def knobs(settings: Iterable[Setting]) -> Reals:
     Bits that are summed and bits that are streamed do different harm, so each is a knob.
     """
     rows = [
-        (1 / each.gradient_bits, each.accumulation, FULL_BITS / each.step_bits * each.streams or 1)
-        for each in settings
+        (1 / s.gradient_bits, s.accumulation, FULL_BITS / s.step_bits * s.kind.sends_weights or 1)
+        for s in settings
     ]
     return np.log(np.array(rows, dtype=np.float64).reshape(-1, 3), dtype=np.float64)
 
@@ -43,7 +44,9 @@ class Grid:
         self.knobs = knobs(self.settings)
         rows = [(each.bits, each.accumulation) for each in self.settings]
         self.bits, self.accumulation = np.array(rows, dtype=float).T
-        self.streams: Mask = np.array([each.streams for each in self.settings])
+        kinds = [each.kind for each in self.settings]
+        self.pods_differ: Mask = np.array([each.pods_differ for each in kinds])
+        self.sends_weights: Mask = np.array([each.sends_weights for each in kinds])
         # Of a streamed step's bits, the share that the next step waits for.
         self.on_time: Reals = np.array([each.parts()[0] / each.bits for each in self.settings])
         # The ways to ask less of a link: the logarithms of two, and a later landing.
@@ -54,6 +57,9 @@ class Grid:
 
     def __len__(self) -> int:
         return len(self.settings)
+
+    def of_kind(self, kind: StepKind) -> Mask:
+        return np.array([each.kind is kind for each in self.settings])
 
 
 @lru_cache(maxsize=32)

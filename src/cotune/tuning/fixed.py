@@ -16,7 +16,7 @@ def nearest(offered: Sequence[Setting], wanted: Setting) -> Setting:
     def distance(setting: Setting) -> tuple[bool, bool, float, float]:
         ratios = setting.bits / wanted.bits, setting.accumulation / wanted.accumulation
         doublings = round(sum(abs(math.log2(ratio)) for ratio in ratios), 9)
-        is_unlike = setting.streams != wanted.streams
+        is_unlike = setting.kind != wanted.kind
         return is_unlike, setting.landing != wanted.landing, doublings, -setting.bits
 
     return min(offered, key=distance)

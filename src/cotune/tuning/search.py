@@ -194,7 +194,7 @@ class SearchPolicy:
             quick_s[is_safe & ~outlook.unproven] = min(LONG_CROSSING_S, long_s)
         delay = np.log(np.maximum(crossing_s, quick_s) / long_s)
         distance = np.abs(grid.thrift - grid.thrift[belief.default]) @ (0.1, 10, 0)
-        can_stream = grid.streams & (grid.accumulation == spec.default.accumulation)
+        can_stream = grid.pods_differ & (grid.accumulation == spec.default.accumulation)
         if delay[belief.default] and spec.averages and (can_stream & ~seat.off_limits).any():
             # No sum would make up for the average, and its workers send only what fits.
             first_s = crossing_s / belief.planned_share * (_LEAST_OPENING_BITS / grid.bits).clip(1)
@@ -204,10 +204,10 @@ class SearchPolicy:
         if delay[belief.default] and (streamed := _first_streamed(spec)):
             # Streaming has its own costs, and is not left lightly, so it must beat every rung.
             time = np.log(round_times(outlook, pace)) + outlook.ruled_out
-            rivals = time[~grid.streams & (grid.accumulation == streamed.accumulation)]
+            rivals = time[~grid.pods_differ & (grid.accumulation == streamed.accumulation)]
             index = grid.index[streamed]
             distance[index] -= AS_WRITTEN * (time[index] < rivals.min(initial=math.inf))
-        return np.asarray(delay + distance + AS_WRITTEN / 2 * grid.streams)
+        return np.asarray(delay + distance + AS_WRITTEN / 2 * grid.pods_differ)
 
     def _timed_opening(self, now: float, belief: Belief) -> Reals:
         seat = self._seats[belief.spec.name]
@@ -302,7 +302,7 @@ class SearchPolicy:
             return Reason("as-written", f"the exchange costs no time at {new}, the owner's setting")
         if board.seats[move.row].outlook.ruled_out[belief.grid.index[move.old]]:
             return Reason("harm", f"more of {move.old} could raise the final loss")
-        if move.old.streams and not new.streams:
+        if move.old.kind.pods_differ and not new.kind.pods_differ:
             return Reason("faster", f"one model should save {move.gain:.0%} over {move.old}")
         return Reason("faster", f"{new} should save {move.gain:.0%} over {move.old}")
 

@@ -222,7 +222,7 @@ class Generation:
         rounds, voted = self._rounds, self._rounds.halting.voted
         if self._context.has_rank_state and (committed is None or rounds.stamp.step > voted):
             return True
-        if rounds.configuration.setting.streams:
+        if rounds.configuration.setting.kind.sums_in_pod:
             # Every pod has taken the step, so another may have landed it.
             return rounds.parcels.has_all(rounds.stamp, Kind.BALLOT)
         # In one trip the lead decides on its own pod's vote, which a lost worker's may not be.
@@ -303,7 +303,7 @@ class Generation:
 
     async def _step(self, start: Start, orders: Orders) -> Committed:
         rounds, began = self._rounds, self._clock()
-        configuration, streams = rounds.configuration, rounds.configuration.setting.streams
+        configuration, streams = rounds.configuration, rounds.configuration.setting.kind.pods_differ
         assignment = self._assign(orders)
         if streams:
             assert self._streaming
@@ -342,7 +342,7 @@ class Generation:
         skipped: bool,
         foreign_stamps: tuple[Stamp, ...] = (),
     ) -> None:
-        position, streams = (stamp.generation, stamp.step), configuration.setting.streams
+        position, streams = (stamp.generation, stamp.step), configuration.setting.kind.pods_differ
         before = self._holdings.live
         spread = before.spread if before else None
         ending = applied.finished, applied.reached

@@ -87,9 +87,9 @@ class Assignment(Struct, frozen=True):
         """The batch over the one that the setting names."""
         return sum(self.quotas) / len(self.quotas) / accumulation if self.quotas else 1.0
 
-    def cut(self, accumulation: int, streams: bool) -> "Assignment":
+    def cut(self, accumulation: int, by_pod: bool) -> "Assignment":
         """To a smaller batch. Streaming pods keep their shares, as their pieces land at those."""
-        pods = self.pods if streams and self.pods else (0,) * len(self.quotas)
+        pods = self.pods if by_pod and self.pods else (0,) * len(self.quotas)
         shares = pod_shares(self.participants, self.quotas, pods)
         costs, quotas = {pod: 1 / share for pod, share in shares.items() if share}, dict[int, int]()
         for pod, count in share_out(accumulation * len(pods), costs).items():

@@ -30,7 +30,7 @@ def options_for(spec: JobSpec, setting: Setting) -> Options:
     """The options by which an owner vouches for a setting that could do harm."""
     safe = (spec.default, *spec.harmless)
     options: Options = {}
-    is_coarser = all(setting.bits < each.bits for each in safe if each.streams == setting.streams)
+    is_coarser = all(setting.bits < each.bits for each in safe if each.kind == setting.kind)
     if is_coarser and (spec.iid_data or not spec.terms.allow(setting)):
         # A tolerance would allow far more harm than the cautious form does.
         is_safe = setting.is_cautious_within(spec.safe_bound)
@@ -38,7 +38,7 @@ def options_for(spec: JobSpec, setting: Setting) -> Options:
         options |= {"tolerance": tolerance} if tolerance else {"min_bits": setting.bits}
     if all(setting.accumulation != each.accumulation for each in safe):
         options["max_accumulation"] = max(setting.accumulation, spec.default.accumulation)
-    if setting.streams and not (spec.iid_data or "min_bits" in options):
+    if setting.kind.pods_differ and not (spec.iid_data or "min_bits" in options):
         options["iid_data"] = True
     return options
 
@@ -48,7 +48,7 @@ def why_not(spec: JobSpec, setting: Setting, recent: Sequence[Measurement]) -> s
     if _upsets_count(spec, setting, recent):
         return "its script sets the rate by a count of steps, so the batch must stay"
     if not spec.needs_evidence(setting):
-        if spec.rehearses and setting.streams and not _has_rehearsed(recent[-1]):
+        if spec.rehearses and setting.kind.pods_differ and not _has_rehearsed(recent[-1]):
             return "no rehearsal shows that streaming would stay within its tolerance"
         return "its gain is too small, too unsure or too costly to other jobs"
     options = as_typed(options_for(spec, setting))
@@ -114,7 +114,7 @@ def terms_of(spec: JobSpec) -> str:
 
 
 def _has_rehearsed(step: Measurement) -> bool:
-    return step.setting.streams or bool(step.signals.rehearsed_pods)
+    return step.setting.kind.pods_differ or bool(step.signals.rehearsed_pods)
 
 
 def _upsets_count(spec: JobSpec, setting: Setting, recent: Sequence[Measurement]) -> bool:

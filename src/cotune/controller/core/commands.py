@@ -109,11 +109,11 @@ def _require_offered(job: Job, setting: Setting) -> None:
     assert job.latest.spec
     if not job.latest.spec.allows(setting):
         offered = job.latest.spec.offered
-        summed = sorted({each.bits for each in offered if not each.streams})
-        streamed = min((each.bits for each in offered if each.streams), default=None)
+        summed = sorted({each.bits for each in offered if not each.kind.sends_weights})
+        streamed = min((each.bits for each in offered if each.kind.sends_weights), default=None)
         bits = ", ".join(f"{bits:g}" for bits in summed)
         counts = ", ".join(map(str, sorted({each.accumulation for each in offered})))
-        if setting.streams:
+        if setting.kind.sends_weights:
             counts += (
                 f", and streams at {streamed:g} bits or more" if streamed else ", and no streaming"
             )

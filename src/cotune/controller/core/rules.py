@@ -34,8 +34,8 @@ def why_empty(job: Job, opening: Decision, spec: JobSpec, has_diverged: bool) ->
         return ""
     if not spec.permits(pending.setting, pending.warrant):
         return f"the job's options forbid {pending.setting}"
-    streams_unpinned = pending.setting.streams and pending.warrant != "pin"
-    if spec.rehearses and streams_unpinned and not opening.setting.streams:
+    streams_unpinned = pending.setting.kind.pods_differ and pending.warrant != "pin"
+    if spec.rehearses and streams_unpinned and not opening.setting.kind.pods_differ:
         return f"the job may have yet to rehearse {pending.setting}"
     last = job.confirmed.setting if has_diverged and job.confirmed else None
     if pending.setting in (last, *opening.diverged) and pending.setting != opening.setting:
@@ -91,7 +91,7 @@ def _objection(
             "harm", f"only the owner's word can allow {wanted}"
         )
     # The policy did not choose what follows, and may have seen a coarser setting fail.
-    finer = held if held and (held.streams, held.bits) > (wanted.streams, wanted.bits) else wanted
+    finer = max(wanted, held or wanted, key=lambda it: (it.kind.pods_differ, it.bits))
     if wanted.accumulation != spec.default.accumulation and (spec.fixed_batch or job.counts_steps):
         own = replace(finer, accumulation=spec.default.accumulation)
         may_count = "its script may count steps: give the job its scheduler"

@@ -50,7 +50,7 @@ def _fault(event: RoundApplied, witness: RoundApplied, last_step: int) -> str | 
 
 def _local_fault(event: RoundApplied, in_its_pod: RoundApplied) -> str | None:
     assert event.local
-    if event.local.updates > (event.setting.local_steps if event.setting.streams else 0):
+    if event.local.updates > (event.setting.local_steps if event.setting.kind.pods_differ else 0):
         return f"its pod made {event.local.updates} updates by itself at {event.setting}"
     if event.local != in_its_pod.local:
         return f"its own weights differ from those of rank {in_its_pod.rank}, in the same pod"

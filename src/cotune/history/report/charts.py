@@ -162,7 +162,7 @@ def _as_sent(steps: Iterable[StepPoint]) -> Iterator[StepPoint]:
     for setting, stay in itertools.groupby(steps, lambda step: step.setting):
         shown, doublings, mean = setting, 0, 0.0
         for step in stay:
-            if setting.streams and step.sent_bits:
+            if setting.kind.sends_weights and step.sent_bits:
                 mean += BITS_GAIN * (math.log2(step.sent_bits / setting.step_bits) - mean)
             if abs(mean - doublings) > BITS_APART:
                 doublings = round(mean)

@@ -98,7 +98,7 @@ class _Bandit:
         self._random = np.random.default_rng(
             [seed, zlib.crc32(spec.name.encode() + (memory or b""))]
         )
-        knobs = [(each.bits, each.accumulation, each.streams) for each in spec.offered]
+        knobs = [(each.bits, each.accumulation, each.kind.pods_differ) for each in spec.offered]
         self._bits, self._batch, self._streams = np.array(knobs, dtype=float).T
         self._exposed = np.array([_exposed(each) for each in spec.offered])
         self._worth = self._batch / (self._batch + EXPECTED_CRITICAL_BATCH)
@@ -166,7 +166,7 @@ class _Bandit:
         held = self._spec.offered.index(current)
         rewards[held] *= LOYALTY
         # Going back to one model would send a whole state.
-        near &= self._streams >= current.streams
+        near &= self._streams >= current.kind.pods_differ
         return np.where(near if near.any() else allowed, rewards, -np.inf)
 
     def _update_s(self) -> Reals:
@@ -181,7 +181,7 @@ class _Bandit:
         step_s, compute_s = fmean(m.step_s for m in pull), fmean(m.compute_s for m in pull)
         busy_s = fmean(max((each.busy_s for each in m.transfers), default=0.0) for m in pull)
         rest_s = max(step_s - compute_s - busy_s * _exposed(setting), 0.0)
-        if setting.streams and busy_s > 0.9 * step_s:
+        if setting.kind.sends_weights and busy_s > 0.9 * step_s:
             rest_s = old[1]
         bit_s = busy_s * self._congestion.free(self._spec) / setting.bits
         new, kept = (compute_s / setting.accumulation, rest_s, bit_s), TIME_MEMORY * any(old)
@@ -227,7 +227,7 @@ class _Bandit:
 
 def _exposed(setting: Setting) -> float:
     """The share of its crossing that a step always waits for."""
-    return setting.parts()[0] / setting.bits if setting.streams else 1.0
+    return setting.parts()[0] / setting.bits if setting.kind.sends_weights else 1.0
 
 
 def _fall_features(

@@ -110,8 +110,6 @@ def shunned_after(offered: Sequence[Setting], failed: Sequence[Setting]) -> set[
         each
         for each in offered
         for bad in failed
-        if each.bits <= bad.bits
-        and each.accumulation >= bad.accumulation
-        and each.streams == bad.streams
+        if each.bits <= bad.bits and each.accumulation >= bad.accumulation and each.kind == bad.kind
     }
     return next((ban for ban in (riskier, set(failed)) if set(offered) - ban), set())

@@ -86,8 +86,8 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
 
     def spec(self) -> JobSpec:
         offered = self.offered
-        default = max(offered, key=lambda each: (not each.streams, each.bits, -each.accumulation))
-        summed = {IN_POD_BITS if each.streams else each.bits for each in offered}
+        default = max(offered, key=lambda it: (not it.kind.sums_in_pod, it.bits, -it.accumulation))
+        summed = {IN_POD_BITS if each.kind.sums_in_pod else each.bits for each in offered}
         rungs = tuple(sorted(summed, reverse=True))
         spec = JobSpec(
             name=self.name,

@@ -137,7 +137,8 @@ class Recording(Struct, frozen=True, dict=True):
 
     @cached_property
     def in_one_pod(self) -> "Recording":
-        return Recording(self.path, tuple(run for run in self.runs if not run.setting.streams))
+        runs = (run for run in self.runs if not run.setting.kind.sums_in_pod)
+        return Recording(self.path, tuple(runs))
 
     @cached_property
     def on_one_worker(self) -> "Recording":

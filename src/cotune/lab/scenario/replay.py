@@ -54,7 +54,7 @@ class Replay:
         self.job = job
         self._unlanded = 0.0
         self._last_setting: Setting | None = None
-        summed = {setting.bits for setting in job.offered if not setting.streams}
+        summed = {setting.bits for setting in job.offered if not setting.kind.sums_in_pod}
         self._precisions = sorted(summed, reverse=True)
         self._draws = _noise(job_random(seed, job.name, "signals"), len(self._precisions) + 1)
         # The signals change only from one row of the recording to the next.

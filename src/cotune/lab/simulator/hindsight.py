@@ -198,4 +198,4 @@ def _fixed_name(setting: Setting) -> str:
 
 def _held_label(policy: str, value: Setting) -> str:
     knob = f"x{value.accumulation}" if policy == "precision-only" else f"{value.bits:g} bits"
-    return f"{policy} at {knob}{', streaming' * value.streams}"
+    return f"{policy} at {knob}{', streaming' * value.kind.sends_weights}"

@@ -316,7 +316,7 @@ class JobActor:
     def _apply(self) -> Measurement:
         now, name, steps = self._clock.now, self.job.name, self._steps
         stamp, setting, parts = self._stamp(), self._configuration.setting, steps.parts
-        if streamed_bits := steps.streamed_bits if setting.streams else None:
+        if streamed_bits := steps.streamed_bits if setting.kind.sends_weights else None:
             self.replay.stream(setting, streamed_bits, self._share)
         else:
             self.replay.advance(setting, self._share)

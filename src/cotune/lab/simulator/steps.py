@@ -60,7 +60,7 @@ class Steps:
         """`micro_batches` are those of the worker that has most."""
         before, self._setting = self._setting, setting
         self._begin = partial(self.begin, setting, micro_batches, pause_s)
-        self._is_uniting = bool(before and before.streams and not setting.streams)
+        self._is_uniting = bool(before and before.kind.pods_differ and not setting.kind.pods_differ)
         if self._is_uniting:  # One pod's state goes to the others, between two steps.
             self._outbox.post(WIRE_OVERHEAD * self._state_bytes, self._unite)
             return

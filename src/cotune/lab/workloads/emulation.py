@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from cotune.codecs.interface import Usage
 from cotune.codecs.streaming import Piece, shard_count
 from cotune.core.configuration import Setting
+from cotune.core.kinds import STREAMED, SUMMED
 from cotune.core.measurements import Signals
 from cotune.lab.workloads.emulated_spine import EmulatedSpine
 from cotune.lab.workloads.script import Script
@@ -75,7 +76,7 @@ class EmulatedPod(Alone):
         return Sending(rank, (rank,), tuple(range(shards)), on_time_bits, late_bits)
 
     def begin(self, setting: Setting) -> None:
-        if setting.streams:
+        if setting.kind.pods_differ:
             self.streamed.begin()
 
     def commit(self, contribution: Contribution, setting: Setting) -> Updating[Any]:
@@ -118,12 +119,12 @@ class EmulatedJob:
 
     def step(self) -> StepResult:
         self.steps += 1
-        if not self.setting.streams:
+        if not self.setting.kind.pods_differ:
             self._unite()
         spec, borne = self.pods[0].script.job._spec, self.pods[0].learner.noise_share
         self.spine.noise_share = spec.noise_share(self.setting, borne)
         contributions = [pod.contribute(self.setting) for pod in self.pods]
-        outcomes = (self._stream if self.setting.streams else self._sum)(contributions)
+        outcomes = {SUMMED: self._sum, STREAMED: self._stream}[self.setting.kind](contributions)
         for pod, (result, _) in zip(self.pods, outcomes, strict=True):
             pod.script.note(result)
         result, applied = outcomes[0]

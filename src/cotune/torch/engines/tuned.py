@@ -248,7 +248,7 @@ class Tuned(Engine):
         self._holding.unseen.show()
         # A streaming pod, or a trainer, takes its own writes back.
         learner = self._learner
-        is_ours = not (setting.streams or learner.is_hosted)
+        is_ours = not (setting.kind.pods_differ or learner.is_hosted)
         has_written = is_ours and self._signs_at_top != self._few.signs_of_writes()
         is_suspect = self._script_writes or has_written or not self._has_summed
         may_write = is_ours and (is_suspect or self._is_small)
@@ -257,7 +257,7 @@ class Tuned(Engine):
         learner.pass_writes.begin(copies if is_ours else {}, own_passes)
         self._trainer.is_in_step = True
         self._reach(Phase.COMPUTING)
-        if setting.streams:
+        if setting.kind.pods_differ:
             self._digest, self._written = None, 0
             if self._streamed.begin():
                 self._script_writes, self._written = True, self._learner.state.digest()
@@ -280,10 +280,10 @@ class Tuned(Engine):
         self._reach(Phase.COMMITTING)
         with self._serving():
             self._trainer.note_order()
-            if not (setting.streams or self._learner.voted_digest):
+            if not (setting.kind.pods_differ or self._learner.voted_digest):
                 # Now, while the other thread sends the last chunks.
                 self._learner.voted_digest = self._learner.state.digest()
-            digest = self._written if setting.streams else self._learner.voted_digest
+            digest = self._written if setting.kind.pods_differ else self._learner.voted_digest
             self._answer(self._computing.answer, with_digest(contribution, digest))
             result = None
             while not result and isinstance(request := self._next_request(), Apply):
@@ -342,9 +342,9 @@ class Tuned(Engine):
         result, answer = yield from request.work(setting)
         self._digest = answer.digest or None if result else None
         self._custody.on("updated")
-        if result and not setting.streams and voted != given:
+        if result and not setting.kind.pods_differ and voted != given:
             self._script_writes = True
-        self._has_summed |= bool(result and result.applied and not setting.streams)
+        self._has_summed |= bool(result and result.applied and not setting.kind.pods_differ)
         self._answer(request.answer, answer)
         return result
 
@@ -513,7 +513,7 @@ class Tuned(Engine):
             with self._holding.earlier_weights(may_settle=goes_on and self._streamed.is_unsettled):
                 yield
             step = self._computing if self._trainer.is_in_step and goes_on else None
-            if step and step.setting.streams and not self._streamed.is_in_step:
+            if step and step.setting.kind.pods_differ and not self._streamed.is_in_step:
                 weights = self._learner.gradients.parameters
                 self._after_save = {it: it.detach().clone() for it in weights}
         self._script.on("resume")

@@ -260,7 +260,7 @@ class Updater:
     ) -> Updating[None]:
         optimizer, weights = self.schedule.optimizer, self.gradients.parameters
         self.has_bounded = False
-        is_checked = self.could_stream and (is_watched(step) or setting.streams)
+        is_checked = self.could_stream and (is_watched(step) or setting.kind.pods_differ)
         # A streaming pod's update may be skipped or taken back, which no such object would follow.
         read_state = self.scripts_state if self.script_steps and not self._has_stepped else int
         if is_checked and (self.script_steps or not is_stock(optimizer)):

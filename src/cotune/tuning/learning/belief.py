@@ -102,7 +102,7 @@ class Belief:
         """Of each setting's bytes, those that must have room."""
         bits, least = self.grid.bits, self.least_fitting_bits
         planned = np.maximum(bits - (1 - _FITTING_SHARE) * np.minimum(bits, _FITTING_BITS), least)
-        return np.where(self.grid.streams, np.minimum(planned / bits, 1.0), 1.0)
+        return np.where(self.grid.sends_weights, np.minimum(planned / bits, 1.0), 1.0)
 
     def observe(self, step: Measurement) -> None:
         memory, index = self.memory, self.grid.index.get(step.setting)
@@ -156,14 +156,15 @@ class Belief:
         progress_left = self._progress_left()
         own_s, hidden_s, sent_bytes = self.timing.predict(grid, self.spec)
         bars = np.maximum(self.hazards.ruled_out(), self.trials.barred())
-        streams = bool(grid.streams[present])
+        streams = bool(grid.pods_differ[present])
         steps_left = progress_left / self._progress_made[present]
-        reunion = np.where(grid.streams, 0.0, self._reunion(steps_left) if streams else 0.0)
+        reunion = np.where(grid.pods_differ, 0.0, self._reunion(steps_left) if streams else 0.0)
         if streams:  # One model would make the same trip, and wait for the same slow pod.
-            own_s = np.where(grid.streams, own_s, own_s + own_s[present])
+            own_s = np.where(grid.pods_differ, own_s, own_s + own_s[present])
         larger = np.log(grid.accumulation / self.spec.default.accumulation).clip(0)
-        averaging = (_AVERAGING_GAIN - _AVERAGING_LOST * larger) * self.spec.averages * grid.streams
-        ample = np.log(grid.bits / self.enough_bits).clip(0) * self.spec.averages * grid.streams
+        averages = self.spec.averages * grid.pods_differ
+        averaging = (_AVERAGING_GAIN - _AVERAGING_LOST * larger) * averages
+        ample = np.log(grid.bits / self.enough_bits).clip(0) * averages
         return Outlook(
             log_rounds=slowdown - np.log(grid.accumulation) - averaging,
             reluctance=self.hazards.charges() + _AMPLE_GAIN * ample,
@@ -209,9 +210,9 @@ class Belief:
         if self.spec.rehearses and self.memory.rehearsed_pods < len(self.spec.pod_sizes):
             # The bold form would take streaming's place, and most models bear it worse.
             is_bold = np.array([each.form == "bold" for each in self.grid.settings])
-            barred = barred | self.grid.streams | is_bold & self.spec.may_stream
+            barred = barred | self.grid.pods_differ | is_bold & self.spec.may_stream
         if not self.spec.iid_data:
-            barred = barred | self.grid.streams & self.trials.can_hurt
+            barred = barred | self.grid.pods_differ & self.trials.can_hurt
         return np.asarray(barred | self.trials.can_hurt & (self.spec.finite or has_fallen))
 
     def _progress_left(self) -> float:

@@ -129,9 +129,9 @@ class Hazards:
             found |= [it == each for it in grid.settings]
             # Only the bits can be to blame, and fewer of their kind would be no better.
             if self._differs_only_in_exchange(each):
-                alike = grid.streams == each.streams
+                alike = grid.of_kind(each.kind)
                 found |= alike & (grid.bits <= each.bits)
-                if each.streams and self._spec.least_fitting_bits < math.inf:
+                if each.kind.sends_weights and self._spec.least_fitting_bits < math.inf:
                     # Nor may its workers come down to them.
                     found |= alike & (np.vectorize(fewest_fitting)(grid.bits) < each.bits)
         return found
@@ -144,7 +144,7 @@ class Hazards:
         """The owner's setting, or that with an exchange too mild to stop a loss from falling."""
         spec = self._spec
         is_fine = spec.terms.usual.allow(setting) or setting.is_cautious_within(spec.safe_bound)
-        is_fine |= setting.bits >= MILD_BITS and not setting.streams
+        is_fine |= setting.bits >= MILD_BITS and not setting.kind.pods_differ
         return setting == spec.default or (is_fine and self._differs_only_in_exchange(setting))
 
     def _differs_only_in_exchange(self, setting: Setting) -> bool:

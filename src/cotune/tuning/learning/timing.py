@@ -121,7 +121,7 @@ class Timing(Struct, array_like=True):
         _warmly(self.usual_micro_batch_s, parts.compute_s / batches)
         _warmly(self.update_s, parts.update_s)
         slack, trip = self.slack_s
-        if setting.streams:
+        if setting.kind.sends_weights:
             work_s, on_time_s = (
                 step.step_s - parts.spine_s,
                 busy_s * setting.parts()[0] / setting.bits,
@@ -165,7 +165,7 @@ class Timing(Struct, array_like=True):
             compute_s + np.maximum(self._streamed_s(spec) + _streaming_s(spec, grid.bits), 0.0),
             spec.gradient_bytes * grid.bits / FULL_BITS * (len(spec.pod_sizes) - 1),
         )
-        own_s, hidden_s, sent = np.where(grid.streams, streamed, summed)
+        own_s, hidden_s, sent = np.where(grid.sends_weights, streamed, summed)
         # The round trips come first, and use up time in which the bytes would have hidden.
         distance_s = trips_s(sent, self.round_trip_s)
         return Times(own_s + distance_s, np.maximum(hidden_s - distance_s, 0.0), sent)

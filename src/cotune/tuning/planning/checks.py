@@ -24,14 +24,14 @@ def due_check(belief: Belief, outlook: Outlook, costs: Reals) -> Check | None:
     """Of the cheapest mild rung, if the family has been without one for long."""
     memory, spec, grid = belief.memory, belief.spec, belief.grid
     held, phase = memory.setting, phase_of(memory.trace.progress)
-    if held is None or held.streams or is_mild(held, spec) or phase < WARM_UP_PHASE:
+    if held is None or held.kind.pods_differ or is_mild(held, spec) or phase < WARM_UP_PHASE:
         return None
     since = max(phase - _CHECK_PHASE, WARM_UP_PHASE)
     for _, trace in belief.family.all_histories():
         for block, end in zip(trace.blocks, trace.edges()[1:], strict=True):
-            if end > since and (block.setting.streams or is_mild(block.setting, spec)):
+            if end > since and (block.setting.kind.pods_differ or is_mild(block.setting, spec)):
                 return None
-    mild = [is_mild(each, spec) and not each.streams for each in grid.settings]
+    mild = [is_mild(each, spec) and not each.kind.pods_differ for each in grid.settings]
     extra = np.where(mild, costs - costs[grid.index[held]], np.inf)
     best = int(extra.argmin())
     # What it loses itself, and what its bytes cost the others.

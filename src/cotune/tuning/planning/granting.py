@@ -39,8 +39,8 @@ class Granter:
         beliefs: Mapping[str, Belief],
     ) -> Iterator[Decision]:
         board, regrants = planner.board, 0
-        settings = ((board.setting(row), beliefs[name]) for name, row in board.row.items())
-        fits = np.array([it.streams and it.bits > own.least_fitting_bits for it, own in settings])
+        rows = ((board.setting(row), beliefs[name]) for name, row in board.row.items())
+        fits = np.array([s.kind.sends_weights and s.bits > b.least_fitting_bits for s, b in rows])
         ranks = priorities(board.value, board.chosen(board.sent_bytes) * self._ranked * ~fits)
         for row, (seat, priority) in enumerate(zip(board.seats, ranks.tolist(), strict=True)):
             view, belief = jobs.get(seat.name), beliefs[seat.name]

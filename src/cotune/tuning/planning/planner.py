@@ -90,7 +90,7 @@ class Planner:
         if net[new] < 0:
             net += seat.inertia()
         least, gain = net[new], -float(np.expm1(min(extra[new], 1.0)))
-        streams, unproven = seat.grid.streams, seat.outlook.unproven
+        streams, unproven = seat.grid.pods_differ, seat.outlook.unproven
         if streams[present] and not streams[new] and unproven[new]:
             # Going back to one model ends the generation, and would end a trial with it.
             new = int(np.where(streams | unproven, np.inf, net).argmin())

@@ -308,8 +308,8 @@ class Lead:
 
     def stream_on(self, step: int) -> None:
         """A version that would end streaming at `step` is reported as missed, and so deferred."""
-        taken = self._taken
-        if taken and taken.effective_step == step > self._announced and not taken.setting.streams:
+        unites = (taken := self._taken) and not taken.setting.kind.pods_differ
+        if taken and unites and taken.effective_step == step > self._announced:
             self._taken, self._missed = self._in_force, True
 
     def doubt(self) -> None:

@@ -33,7 +33,7 @@ def measure(
 
 def with_usage(signals: Signals, setting: Setting, usage: Usage) -> Signals:
     """Adds what the coders sent in all pods, and the noise that they measured."""
-    if setting.streams or not usage.values:
+    if setting.kind.sums_in_pod or not usage.values:
         return signals
     errors = ((setting.bits, usage.noise / usage.sampled),) if usage.sampled else ()
     return replace(signals, sent_bits=8 * usage.sent_bytes / usage.values, codec_errors=errors)

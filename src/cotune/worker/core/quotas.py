@@ -77,21 +77,21 @@ class Quotas:
         self._by_accumulation = {}
         self._sizes: dict[tuple[int, int, bool], tuple[int, ...]] = {}
 
-    def of(self, accumulation: int, streams: bool = False) -> tuple[int, ...]:
+    def of(self, accumulation: int, by_pod: bool = False) -> tuple[int, ...]:
         """By rank; empty if each does the setting's own accumulation."""
-        if (key := (accumulation, streams)) not in self._by_accumulation:
+        if (key := (accumulation, by_pod)) not in self._by_accumulation:
             self._by_accumulation[key] = self._choose(*key)
         return self._by_accumulation[key]
 
-    def sizes(self, usual: int, accumulation: int, streams: bool = False) -> tuple[int, ...]:
+    def sizes(self, usual: int, accumulation: int, by_pod: bool = False) -> tuple[int, ...]:
         """Samples in each rank's micro-batches; empty unless that is quicker than `of`."""
         if not (usual and self.slowness and len(self._participants) == self._workers):
             return ()
-        if (key := (usual, accumulation, streams)) not in self._sizes:
+        if (key := (usual, accumulation, by_pod)) not in self._sizes:
             # Since sizes change anyway, those a little slower than most are spared too.
             costs = {rank: median(self._ratios[rank] or [1.0]) for rank in self._participants}
-            sizes = self._resize(usual, costs, streams)
-            quotas = dict(enumerate(self.of(accumulation, streams) or [1] * self._workers))
+            sizes = self._resize(usual, costs, by_pod)
+            quotas = dict(enumerate(self.of(accumulation, by_pod) or [1] * self._workers))
             is_quicker = _rate(sizes, costs) > _WORTH_SHRINKING * _rate(quotas, costs)
             self._sizes[key] = (
                 tuple(sizes[rank] for rank in self._participants) if is_quicker else ()
@@ -100,7 +100,7 @@ class Quotas:
 
     def of_redone(self, micro_batches: int) -> tuple[int, ...]:
         """For a streamed step that keeps the batch with which it was begun."""
-        chosen = self._whole(micro_batches, dict.fromkeys(self._participants, 1.0), streams=True)
+        chosen = self._whole(micro_batches, dict.fromkeys(self._participants, 1.0), by_pod=True)
         quotas = tuple(chosen.get(rank, 0) for rank in range(self._workers))
         return quotas if len(set(quotas)) > 1 else ()
 
@@ -149,11 +149,11 @@ class Quotas:
                 ratios.popleft()
         return crawls
 
-    def _resize(self, usual: int, all_costs: dict[int, float], streams: bool) -> dict[int, int]:
+    def _resize(self, usual: int, all_costs: dict[int, float], by_pod: bool) -> dict[int, int]:
         """Every rank keeps a sample, so it has as many micro-batches, and can still be timed."""
         grains = min(usual, _GRAINS)
         sizes: dict[int, int] = {}
-        for costs in self._by_pod(all_costs).values() if streams else [all_costs]:
+        for costs in self._by_pod(all_costs).values() if by_pod else [all_costs]:
             shares = share_out(grains * len(costs), costs, 1, ceil(grains * _MOST_GROWTH))
             edges = (edge * usual // grains for edge in accumulate(shares.values(), initial=0))
             sizes |= dict(zip(costs, (end - start for start, end in pairwise(edges)), strict=True))
@@ -165,13 +165,13 @@ class Quotas:
             pods[self._pods[rank]][rank] = cost
         return pods
 
-    def _choose(self, accumulation: int, streams: bool) -> tuple[int, ...]:
+    def _choose(self, accumulation: int, by_pod: bool) -> tuple[int, ...]:
         costs = {
             rank: 1.0 if self._is_even else self.slowness.get(rank, 1.0)
             for rank in self._participants
         }
         rate = partial(_rate, costs=costs)
-        chosen = self._whole(accumulation * self._workers, costs, streams)
+        chosen = self._whole(accumulation * self._workers, costs, by_pod)
         fewer = {rank: int(accumulation * _NOTABLE / cost) for rank, cost in costs.items()}
         fewer = {rank: min(count, accumulation) for rank, count in fewer.items()}
         may_shrink = not self._keeps_batch and any(fewer.values())
@@ -182,9 +182,9 @@ class Quotas:
             return ()
         return tuple(chosen.get(rank, 0) for rank in range(self._workers))
 
-    def _whole(self, batch: int, costs: Mapping[int, float], streams: bool) -> dict[int, int]:
+    def _whole(self, batch: int, costs: Mapping[int, float], by_pod: bool) -> dict[int, int]:
         chosen, (each, rest) = share_out(batch, costs), divmod(batch, self._workers)
-        if streams and not rest and {self._pods[rank] for rank in costs} == set(self._pods):
+        if by_pod and not rest and {self._pods[rank] for rank in costs} == set(self._pods):
             # Each pod keeps its share of the batch, on which its matched rate rests.
             for pod, there in self._by_pod(costs).items():
                 chosen |= share_out(each * self._pods.count(pod), there)

@@ -143,15 +143,15 @@ class Rendezvous:
 
     def redone(self, begin: Begin) -> int:
         """The micro-batches of the first step, if it was aborted after some pod's update."""
-        live, streams = self._inventory.live, begin.configuration.setting.streams
-        return live.updated if live and live.position == begin.carried and streams else 0
+        live, apart = self._inventory.live, begin.configuration.setting.kind.pods_differ
+        return live.updated if live and live.position == begin.carried and apart else 0
 
     def _may_stay_apart(self, begin: Begin) -> bool:
         """Only a summed step calls for uniting pods, and they first settle in a generation."""
         live = self._inventory.live
         waits = live and (live.finished or live.spread)
         takes_no_step = self.saving or begin.configuration.why_empty
-        return begin.configuration.setting.streams or bool(takes_no_step or waits)
+        return begin.configuration.setting.kind.pods_differ or bool(takes_no_step or waits)
 
     def starts(self, call: int, begin: Begin) -> dict[int, Start]:
         answers, plan = self.answers, self.plan

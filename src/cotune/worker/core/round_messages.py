@@ -649,7 +649,7 @@ class Start(Message, frozen=True):
         """Whether each pod may begin with an optimizer of its own."""
         if self.carried:
             return self.carried.apart
-        return bool(self.checkpoint) and self.configuration.setting.streams
+        return bool(self.checkpoint) and self.configuration.setting.kind.pods_differ
 
 
 class Released(Message, frozen=True):

@@ -25,7 +25,8 @@ class SpineWait:
             return None
         share = self._spine_s / self._step_s
         self._steps, self._step_s, self._spine_s = 0, 0.0, 0.0
-        if share < _WORTH_SAYING or step.setting.streams or not (options := spec.options_to_stream):
+        waits = share >= _WORTH_SAYING and not step.setting.kind.pods_differ
+        if not waits or not (options := spec.options_to_stream):
             return None
         self._has_said = True
         return (

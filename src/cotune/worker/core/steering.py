@@ -26,8 +26,8 @@ class Steering:
         self.spec, self._workers, self._elastic = spec, workers, elastic
         # Of the last step.
         self.step_s = math.inf
-        # The step that is to be decided next is streamed.
-        self.streams = False
+        # In the step that is to be decided next.
+        self.pods_differ = False
         self._quotas = Quotas(workers, (), spec.keeps_batch, (), spec.even_shares)
         self.keep_even, self._packing = self._quotas.keep_even, PackingChoice()
 
@@ -45,7 +45,7 @@ class Steering:
         new: set[int],
     ) -> None:
         """`redone`: the micro-batches of the first step, if some pod has updated with them."""
-        self._active_pods, self._redone, self.streams = (
+        self._active_pods, self._redone, self.pods_differ = (
             [pods[rank] for rank in participants],
             redone,
             False,
@@ -61,8 +61,8 @@ class Steering:
     def unites(self, following: Setting) -> bool:
         """Whether the pods must go back to one model first."""
         if self._apart:
-            return not following.streams
-        return self.streams and not (following.streams and self.spec.may_stream)
+            return not following.kind.pods_differ
+        return self.pods_differ and not (following.kind.pods_differ and self.spec.may_stream)
 
     def order(
         self, now: float, sequel: Sequel, opening: bool, last: bool, resizable: int = 0
@@ -71,7 +71,7 @@ class Steering:
         setting = sequel.configuration.setting
         settle = self.unites(setting)
         orders = replace(sequel.orders, last=last)
-        self.streams = setting.streams
+        self.pods_differ = setting.kind.pods_differ
         if setting.gradient_bits == HALF_BITS:
             orders = replace(orders, packing=self._packing.packing)
         if opening and self._redone:
@@ -79,14 +79,14 @@ class Steering:
             accumulation = math.ceil(self._redone / self._workers)
             orders = replace(orders, quotas=quotas, accumulation=accumulation)
         elif self._elastic:
-            sizes = self._quotas.sizes(resizable, setting.accumulation, setting.streams)
-            quotas = () if sizes else self._quotas.of(setting.accumulation, setting.streams)
+            sizes = self._quotas.sizes(resizable, setting.accumulation, self.pods_differ)
+            quotas = () if sizes else self._quotas.of(setting.accumulation, self.pods_differ)
             timed = self.spec.mode != "observe" and self._quotas.wants_timing(now)
             orders = replace(orders, quotas=quotas, sizes=sizes, timed=timed)
         # A distance lands at the share for which it was earned, and a checkpoint lacks none.
         shares = (
             landing_shares(self._participants, orders.quotas, self._pods)
-            if setting.streams
+            if setting.kind.sends_weights
             else None
         )
         settle |= self._shares is not None and (sequel.snapshot or shares != self._shares)
@@ -105,7 +105,7 @@ class Steering:
         parts = parts_of(vote, len(self._active_pods), step_s, update_s)
         measurement = measure(self.spec.name, vote, setting, step_s, parts, signals)
         self.step_s = step_s
-        if not setting.streams:
+        if not setting.kind.sums_in_pod:
             self._packing.observe(measurement.transfers, self._smallest_pod * self.spec.cores)
         self._quotas.observe(now, vote.paces, step_s / setting.accumulation / 10)
         return measurement

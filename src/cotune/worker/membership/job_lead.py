@@ -236,7 +236,7 @@ class JobLead:
             self._roster.note_commit((self._generation, step))
             # No other generation could begin, so this one goes on.
             stays = self._controller.lacks_leader and not opening
-            if stays and self._steering.streams:
+            if stays and self._steering.pods_differ:
                 self._lead.stream_on(step + 1)
             saves = self._placement.keeps_checkpoints and not (opening or course.reason)
             sequel = self._lead.decide(
@@ -276,7 +276,7 @@ class JobLead:
             steering.keep_even()
         if applied.needs_one_model and steering.spec.may_stream:
             steering.spec = steering.spec.as_one_model()
-            if self.running and not setting.streams and len(set(self._convener.pods)) > 1:
+            if self.running and not setting.kind.pods_differ and len(set(self._convener.pods)) > 1:
                 # So that the tuner hears of it.
                 self._course.regroup("rejoined", "the optimizer needs one model")
         for doubt in (it for it in applied.doubts if it not in steering.spec.doubts):
@@ -373,7 +373,7 @@ class JobLead:
             left_s = LAST_STEPS_S - roster.leaving_for(now := self._clock())
             can_step = not (course.is_trained or roster.missing(now) or self._lead.weights_in_doubt)
             needed_s = self._steering.step_s * (2 - course.is_stopping)
-            if self._steering.streams and can_step and left_s > needed_s:
+            if self._steering.pods_differ and can_step and left_s > needed_s:
                 course.regroup("pre-empted", why)
             elif not self._lead.weights_in_doubt:
                 self._end_generation("pre-empted", why)

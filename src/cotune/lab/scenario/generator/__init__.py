@@ -161,7 +161,7 @@ def _keys(draws: random.Random, model: Model, path: Path, stretch: int) -> Table
 
 def _target(draws: random.Random, runs: Runs) -> float:
     """A little above where the most precise runs end."""
-    summed = [run for run in runs if not run.setting.streams]
+    summed = [run for run in runs if not run.setting.kind.sums_in_pod]
     bits = max(run.setting.bits for run in summed)
     precise = [run for run in summed if run.setting.bits == bits]
     first, last = precise[0].losses[0], max(run.lowest_loss for run in precise)

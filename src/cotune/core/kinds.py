@@ -1,0 +1,25 @@
+"""The kinds of step, and the facts in which they differ.
+
+Code asks for the fact that it depends on. Only a table that has a row for every kind may name one,
+so that a new kind fails loudly there, and is taken for another nowhere.
+"""
+
+from math import inf
+from typing import NamedTuple
+
+
+class StepKind(NamedTuple):
+    name: str
+    # No gradient crosses the spine, so none is coded for it. Each pod votes by a ballot.
+    sums_in_pod: bool
+    # Each pod has weights and an optimizer of its own, and updates them before the commit.
+    pods_differ: bool
+    # The setting's bits are for the weights' moves. They are no rung, and fall to fit the link.
+    sends_weights: bool
+    # With fewer bits than these, it can harm learning.
+    harmless_bits: float
+
+
+SUMMED = StepKind("summed", False, False, False, harmless_bits=16)
+STREAMED = StepKind("streamed", True, True, True, harmless_bits=inf)
+KINDS = SUMMED, STREAMED
