@@ -98,6 +98,19 @@ async def test_a_deletion_that_a_failover_cut_short_is_finished(make, is_upgrade
     assert await world.resumes_from("run") == "refused"
 
 
+@pytest.mark.parametrize("is_old", [False, True])
+@with_store
+async def test_a_deletion_that_an_earlier_releases_rule_may_have_begun_is_dropped(make, is_old):
+    last = await (world := make(kept=1)).train("run")
+    world.command(Delete("run"))
+    world.settle()
+    fleet = records.decode(records.FLEET, world.ledger[records.FLEET], FleetRecord)
+    dooms = tuple(replace(each, is_sure=not is_old) for each in fleet.dooms)
+    world.ledger[records.FLEET] = records.encode(replace(fleet, dooms=dooms))
+    await world.fail_over()
+    assert await world.resumes_from("run") == (last if is_old else "refused")
+
+
 @pytest.mark.parametrize("is_later", [False, True])
 @with_store
 async def test_an_unreadable_record_holds_things_up_only_if_it_is_news(make, is_later, monkeypatch):
@@ -241,7 +254,7 @@ async def test_after_a_restore_no_job_is_forgotten_by_its_age_in_the_backup(make
     await world.restore(backup)
     assert world.holds(last) and world.names == {"fresh", "main", "other"}
     await world.train("later")
-    assert world.holds(last) and world.names == {"fresh", "main", "later"}
+    assert world.holds(last) and world.names == {"fresh", "main", "other", "later"}
 
 
 @with_store
@@ -288,41 +301,6 @@ async def test_nothing_makes_an_ended_job_younger(make, touch, whole, monkeypatc
     await world.rest()
     await world.train("last")
     assert world.names == {"result", "last"}
-
-
-@pytest.mark.parametrize("fails_over", [False, True])
-@pytest.mark.parametrize("outcome", ["failed", "finished"])
-@pytest.mark.parametrize("steps", [0, 1])
-@with_store
-async def test_a_launch_makes_an_ended_job_younger_only_by_a_step(make, steps, outcome, fails_over):
-    world = make(kept=2)
-    for name in ("first", "second"):
-        await world.train(name)
-    job = await world.launch("first")
-    if fails_over:
-        await world.fail_over()
-    job.step(steps)
-    job.finish(outcome)
-    await world.rest()
-    world.kill(job)
-    await world.train("last")
-    assert world.names == {"first" if steps else "second", "last"}
-
-
-@with_store
-async def test_a_launch_that_trains_no_step_makes_no_failed_job_younger(make):
-    async def fail(job):
-        job.finish("failed")
-        await world.rest()
-        world.kill(job)
-
-    world = make(kept=2)
-    await world.checkpoint(first := await world.launch("first"), 10)
-    await fail(first)
-    await world.train("second")
-    await fail(await world.launch("first"))
-    await world.train("last")
-    assert world.names == {"second", "last"}
 
 
 async def end_with_an_empty_round(world, name):
@@ -391,28 +369,9 @@ def test_an_exit_that_an_earlier_release_noted_is_known_as_presumed():
     assert records.decode("", records.encode(noted), Ending).is_presumed
 
 
-@pytest.mark.parametrize("then", ["nothing", "failover", "cancel", "a failed launch"])
-@with_store
-async def test_a_killed_job_is_kept_until_it_is_cancelled_and_is_new_then(make, then):
-    """It may only be cut off, or have left a stash."""
-    await exit_early(world := make(kept=1), "killed", is_saved=False)
-    await world.train("good")
-    if then == "failover":
-        await world.fail_over()
-    elif then == "cancel":
-        await world.order(Cancel("killed"))
-    elif then == "a failed launch":
-        (await world.launch("killed")).finish("failed")
-        await world.rest()
-    await wait(world, FORSAKEN_AFTER_S + 1)
-    assert world.names == ({"killed"} if then == "cancel" else {"good", "killed"})
-    await world.train("later")
-    assert world.names == ({"later"} if then == "cancel" else {"later", "killed"})
-
-
 @pytest.mark.parametrize("then", ["nothing", "a launch", "failed launches"])
 @with_store
-async def test_a_stopped_job_is_kept_until_it_ends_and_is_new_then(make, then):
+async def test_a_stopped_job_is_kept_though_it_is_cancelled(make, then):
     await exit_early(world := make(kept=1), "stopped", is_saved=True)
     await world.train("first")
     await wait(world, FORSAKEN_AFTER_S + 1)
@@ -428,8 +387,8 @@ async def test_a_stopped_job_is_kept_until_it_ends_and_is_new_then(make, then):
     if then == "a launch":
         await world.launch("stopped")
     await world.order(Cancel("stopped"))
-    await wait(world, 1)
-    assert world.names == {"stopped"}
+    await world.train("third")
+    assert world.names == {"stopped", "third"}
 
 
 @pytest.mark.parametrize("steps", [0, 1])
@@ -449,7 +408,7 @@ async def test_a_job_whose_stop_no_leader_saw_outlasts_a_launch_that_fails(make,
     world.kill(job)
     assert world.status("stopped").state == ("failed" if steps else "stopped")
     await world.train("other")
-    assert world.names == ({"other"} if steps else {"stopped", "other"})
+    assert world.names == {"stopped", "other"}
 
 
 @pytest.mark.parametrize("steps", [0, 1])
@@ -462,22 +421,7 @@ async def test_a_fork_has_not_ended_by_a_launch_that_fails_before_its_first_step
     world.kill(job)
     assert world.status("fork").state == ("failed" if steps else "stopped")
     await world.train("other")
-    assert world.names == ({"other"} if steps else {"fork", "other"})
-
-
-@pytest.mark.parametrize("waited", [0, FORSAKEN_AFTER_S + 1])
-@with_store
-async def test_a_restore_does_not_renew_the_cancel_of_a_stopped_job(make, waited):
-    await exit_early(world := make(kept=2), "old", is_saved=True)
-    await wait(world, waited)
-    newer = await world.launch("newer")
-    backup = dict(world.ledger)
-    await world.order(Cancel("old"))
-    await world.checkpoint(newer, 10)
-    await world.end(newer)
-    await world.restore(backup)
-    await world.train("last")
-    assert world.names == {"newer", "last"}
+    assert world.names == {"fork", "other"}
 
 
 @with_store
@@ -760,7 +704,7 @@ async def test_a_fault_that_fails_many_jobs_costs_none_of_them_its_checkpoints(m
     for name in "de":
         await world.train(name)
     await world.rest()
-    assert world.names == {"d", "e"}
+    assert all(map(world.holds, last)) and world.names == set("abcde")
 
 
 @with_store

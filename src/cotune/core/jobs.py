@@ -270,7 +270,7 @@ class FleetSpec(Struct, frozen=True):
     seed: int = 0
     # The one pod that has the checkpoint store. None: every pod reaches it without the spine.
     store_pod: int | None = None
-    # Older ended jobs are forgotten, and their checkpoints deleted. None keeps them all.
+    # As in `controller.core.retention`. None keeps them all.
     ended_jobs_kept: int | None = None
     # A higher weight that an owner gives counts as this.
     max_weight: float = MAX_WEIGHT

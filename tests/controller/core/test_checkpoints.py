@@ -168,6 +168,7 @@ def test_a_forgotten_jobs_objects_are_deleted_and_its_name_never_starts_afresh()
     world = World(replace(fleet_of(), ended_jobs_kept=1))
     for name in ("old", "newer"):
         job = world.start(name)
+        job.checkpoint()
         job.finish()
         world.settle()
         world.kill(job)

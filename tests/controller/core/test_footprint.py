@@ -32,7 +32,8 @@ def growth_for_each_job(monkeypatch, kept):
     world, sizes = World(fleet, make_policy=lambda: make_policy("joint", fleet)), []
     for number in range(2 * JOBS):
         job = world.start(f"job-{number:02}")
-        job.step(3)
+        job.step()
+        job.checkpoint()
         job.finish()
         world.settle()
         world.kill(job)

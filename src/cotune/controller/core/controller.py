@@ -19,10 +19,10 @@ from cotune.controller.core.findings import Findings, Located
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
 from cotune.controller.core.origins import awaited_by, is_outdone
-from cotune.controller.core.records import FleetRecord, JobRecord
-from cotune.controller.core.retention import WHOLE_ENDED_JOBS, Retention, keeps_all_checkpoints
+from cotune.controller.core.records import FleetRecord, JobRecord, success_in
+from cotune.controller.core.retention import WHOLE_ENDED_JOBS, Retention
 from cotune.controller.core.shelf import load_jobs
-from cotune.controller.core.stamps import Stamps
+from cotune.controller.core.stamps import closing, stamped
 from cotune.controller.core.thinning import older_allowed, older_of, thinned
 from cotune.controller.core.tuner import Tuner
 from cotune.controller.core.work import (
@@ -81,9 +81,8 @@ class Controller:
             shared = records.decode(records.FLEET, stored[records.FLEET], FleetRecord)
         self.tuner = Tuner(now, fleet, policy, self.links, self.jobs, shared)
         self._author = Author(self.links, self.tuner.open_generation, self.tuner.turns, has_store)
-        self._retention = Retention(stored, shared, fleet.ended_jobs_kept, has_store)
         self.era = stored.get(records.ERA, b"").decode()
-        self._stamps = Stamps(self.era, self.jobs.values())
+        self._retention = Retention(stored, shared, fleet.ended_jobs_kept, self.era)
         self._writer = Writer(stored.get(records.SERIAL))
         # Jobs that may owe the ledger something, the longest waiting first.
         self._owing: dict[Job, None] = {}
@@ -238,9 +237,9 @@ class Controller:
         return self._write(now)
 
     def _may_thin(self, job: Job) -> bool:
-        """A stop is not filed, so after a restore a job that is not heard from may have stopped."""
-        is_unknown = job.live and job.latest.era != self.era and not job.in_touch
-        return not (is_unknown or job.behind or keeps_all_checkpoints(job))
+        """Any other may have failed or stopped, and its newest checkpoint may be a ruined one."""
+        is_closed = job.latest.has_ended and (job.latest.closed or success_in(job.ending))
+        return bool(job.running or is_closed) and not job.behind
 
     def record(self, now: float, name: str) -> JobRecord:
         """As saved. Blank for a job that the ledger does not hold."""
@@ -248,8 +247,7 @@ class Controller:
 
     def to_review(self) -> Iterator[tuple[str, JobRecord]]:
         """The jobs that a new leader compares with the store, each as it is when its turn comes."""
-        yield from self._retention.at_risk()
-        yield from ((name, self.jobs[name].saved) for name in list(self.jobs) if name in self.jobs)
+        return ((name, self.jobs[name].saved) for name in list(self.jobs) if name in self.jobs)
 
     def surveyed(self, now: float, name: str, findings: Findings) -> list[Work]:
         """What the store holds of a job, which the ledger may never have heard of."""
@@ -264,9 +262,9 @@ class Controller:
         job = self.find(now, name) if is_news else self.jobs.get(name)
         if findings.record and (job is None or findings.replaces(job.with_account(job.latest))):
             job = self._succeed(now, name)
-        self._retention.surveyed(name, findings, job.with_account(job.latest) if job else None)
         if job:
             job.survey(findings)
+            self._retention.is_due |= job.latest.has_ended
             if job.request or job.is_catching_up or findings.own_steps or job.crossed:
                 self._owing[job] = None
         return self._write(now)
@@ -474,7 +472,7 @@ class Controller:
 
     def _stage(self, now: float, job: Job, batch: Batch) -> None:
         """Add what a job owes to the batch: an entry, and with it the lesson that caused it."""
-        is_found = job.is_catching_up
+        is_found, stated = job.is_catching_up, job.finishing
         record = self._author.next_record(now, job, self._writer.latency_s, self.tuner.frozen)
         if (most_older := self._older_allowed.pop(job.name, None)) is not None:
             record = record or job.latest
@@ -482,8 +480,12 @@ class Controller:
         if record is None and not job.must_save and job.findings.labelled(job.latest) is job.latest:
             return
         before = job.newest
-        record = self._stamps.stamped(now, job, record or job.latest, is_found)
-        job.staged(record, self._writer.next_serial)
+        record, serial = (
+            stamped(now, self.era, job, record or job.latest, is_found),
+            self._writer.next_serial,
+        )
+        closed = None if is_found else closing(job, record, stated, (self.era, serial))
+        job.staged(replace(record, closed=closed), serial)
         self.links.count(job)
         if not job.live and not job.request:
             self.tuner.release(now, job)

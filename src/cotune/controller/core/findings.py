@@ -207,7 +207,7 @@ class Findings(Struct, frozen=True):
             concluded=None,
             era=self.era,
             ended_unheard=False,
-            ended_at=0.0,
+            closed=None,
         )
 
 

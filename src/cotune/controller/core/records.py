@@ -58,10 +58,12 @@ class Doom(Struct, frozen=True, array_like=True):
     life: int
     edition: tuple[int, int]
     era: str = ""
+    # Up to 0.5.1, `ended_jobs_kept` also forgot jobs that had failed.
+    is_sure: bool = False
 
     @classmethod
     def of(cls, name: str, record: "JobRecord") -> "Doom":
-        return cls(name, record.life, record.edition, record.era)
+        return cls(name, record.life, record.edition, record.era, True)
 
 
 class FleetRecord(Struct, frozen=True):
@@ -123,7 +125,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     era: str = ""
     # A later era ended it with no word from its lead, so it may have gone further than this says.
     ended_unheard: bool = False
-    # When it ended or exited, unless it has trained again; and when it was cancelled.
+    # When it last ended, and when it was cancelled.
     ended_at: float = 0.0
     cancelled_at: float = 0.0
     # By round, the script's steps in those checkpoints whose manifests do not say.
@@ -138,6 +140,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     restores: int = 0
     # How many of its generations only saved.
     saves: int = 0
+    # The era and serial of the write in which it ended well, or was cancelled as it trained.
+    closed: tuple[str, int] | None = None
 
     @property
     def is_live(self) -> bool:
@@ -146,11 +150,6 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     @property
     def has_ended(self) -> bool:
         return not self.is_live and bool(self.entry or self.cancelled)
-
-    @property
-    def has_failed(self) -> bool:
-        ending = self.entry.ending if self.entry else None
-        return bool(ending and ending.outcome == "failed") and not self.cancelled
 
     @property
     def has_exited(self) -> bool:
@@ -185,11 +184,6 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         return (is_adopted or self.ended_unheard) and not self.cancelled
 
     @property
-    def may_go_on(self) -> bool:
-        """Nobody has said that it is over. A lead that seems to have exited may only be cut off."""
-        return (self.has_exited and not self.cancelled) or self.end_is_unknown
-
-    @property
     def is_forking(self) -> bool:
         """Its name is taken for a fork, whose checkpoint has yet to be copied."""
         return bool(self.life) and not any(self.edition)
@@ -207,11 +201,6 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         """When it is last known to have trained, begun or ended. 0 if it never did."""
         account = self.account or Account()
         return max(self.ended_at, self.cancelled_at, account.ended_at, account.opened_at)
-
-    @property
-    def age(self) -> float:
-        """Orders the jobs that have ended. Before `ended_at` was kept, the last write did."""
-        return self.ended_at or self.serial
 
     @property
     def number(self) -> int:

@@ -1,16 +1,17 @@
 """What is kept of jobs that have ended.
 
-The latest stay whole. An older one is archived: one record, with its last checkpoint, or with all
-of them if it failed or was stopped, as its last may then be the ruined one. Only at the operator's
-command, or under `ended_jobs_kept`, is any forgotten and its checkpoints deleted. A job is neither,
-nor does it count among those kept, until this leader has compared it with the store. One whose end
-is only presumed can be archived, but is never forgotten unasked.
+One rule deletes unasked: a closed job goes once `ended_jobs_kept` others have since ended well
+with a checkpoint. After `WHOLE_ENDED_JOBS` such ends, it keeps only its last checkpoint. A job is
+closed if its last launch ended well, or was cancelled as it trained, and this ledger saw that.
+
+All but the latest ended jobs are archived as one record each, which costs them no checkpoint.
 """
 
 from collections import deque
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Mapping
+from heapq import nlargest
 from math import inf
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
@@ -30,40 +31,32 @@ _MAX_UNCOLLECTED = 200
 _RETRY_S = 30.0
 _FORGOTTEN_NAMES = 4096
 
-# What the store holds of a job: its newest checkpoint; no snapshot, as after a deletion that a
-# restore has undone; or only others, which are left to an operator.
-Holding = Literal["newest", "none", "others"]
+
+class _Closed(NamedTuple):
+    serial: int
+    # It ended well, with a checkpoint.
+    counts: bool
+    has_earlier_checkpoints: bool
 
 
-class _End(NamedTuple):
-    age: float
-    has_failed: bool
-    # The round of its newest checkpoint.
-    saved: int
-
-    @classmethod
-    def of(cls, record: JobRecord) -> "_End":
-        return cls(record.age, record.has_failed, record.edition[0])
+def _outlasted(closed: Mapping[str, _Closed], count: int | None) -> set[str]:
+    latest = nlargest(count or 0, (each.serial for each in closed.values() if each.counts))
+    if len(latest) != count:
+        return set()
+    return {name for name, each in closed.items() if each.serial < latest[-1]}
 
 
 class Retention:
     def __init__(
-        self,
-        stored: Mapping[str, bytes],
-        fleet: FleetRecord,
-        most_kept: int | None,
-        has_store: bool,
+        self, stored: Mapping[str, bytes], fleet: FleetRecord, most_kept: int | None, era: str
     ) -> None:
-        self._most_kept = most_kept
+        self._most_kept, self._era = most_kept, era
         names = filter(None, map(records.job_of_archive, stored))
-        # Encoded records; and their ages, where any are to be forgotten.
+        # Encoded records; and those of them that the rule may yet apply to.
         self.archive = {name: stored[records.archive_key(name)] for name in names}
-        self._ages: dict[str, _End] = {}
-        for name in self.archive if most_kept else ():
-            self._note_age(name, self._record(name))
-        # Each holds only while that round is its job's newest checkpoint.
-        self._holdings: dict[str, tuple[Holding, int]] = {}
-        self._unsurveyed: Holding | None = None if has_store else "newest"
+        self._closed = {
+            name: it for name in self.archive if (it := self._closing(self._record(name)))
+        }
         # Forgotten jobs that may still have objects in the store. No job may take such a name, as
         # its checkpoints would be deleted with the old ones.
         dooms = {doom.name: doom for doom in fleet.dooms}
@@ -86,30 +79,24 @@ class Retention:
         return xxh3_64_intdigest(name.encode()) in self.forgotten
 
     def spares(self, name: str, findings: Findings) -> bool:
-        """Whether what the store has under a forgotten name may not be the forgotten job's."""
-        if name in self.uncollected and not (self.uncollected[name] or findings.era):
+        """Whether what the store has under a forgotten name may be another's, or should stay."""
+        doom, theirs = self.uncollected.get(name), findings.record
+        is_by_old_rule = (
+            self._most_kept and name in self.uncollected and not (doom and doom.is_sure)
+        )
+        if is_by_old_rule and theirs and theirs.checkpoints and findings.holds(theirs):
+            return True
+        if name in self.uncollected and not (doom or findings.era):
             return False  # An earlier release began it, and the ledger has never gone back.
         if name in self._unwritten:
             findings = replace(findings, record=None)
         # No job has that life.
-        doom = self.uncollected.get(name) or Doom(name, -1, (0, 0))
-        return findings.outlives(doom)
-
-    def surveyed(self, name: str, findings: Findings, ours: JobRecord | None) -> None:
-        """`ours` is None for a job that may be in the archive."""
-        if ours is None and name not in self.archive:
-            return
-        record = findings.current(ours or self._record(name))
-        lacking: Holding = "others" if findings.positions else "none"
-        holding: Holding = "newest" if record.checkpoints and findings.holds(record) else lacking
-        self.is_due |= record.has_ended
-        self._holdings[name] = holding, record.edition[0]
+        return findings.outlives(doom or Doom(name, -1, (0, 0)))
 
     def forget(self, name: str, record: JobRecord) -> None:
         """The next write takes it from the ledger. Only then are its objects deleted."""
         self.uncollected[name] = Doom.of(name, record)
         self.forgotten.append(xxh3_64_intdigest(name.encode()))
-        self._holdings.pop(name, None)
         self._unwritten.append(name)
 
     def release(self, name: str) -> None:
@@ -134,15 +121,7 @@ class Retention:
     def revive(self, name: str, now: float, fleet: FleetSpec) -> Job | None:
         if name not in self.archive:
             return None
-        job = Job(name, self._take(name), now, fleet, archived=True)
-        if self._most_kept is None:  # No review comes to it, and it has no more to lose.
-            self._holdings[name] = "newest", job.latest.edition[0]
-        return job
-
-    def at_risk(self) -> Iterable[tuple[str, JobRecord]]:
-        """The archived jobs that may be forgotten unasked."""
-        names = list(self.archive) if self._most_kept is not None else []
-        return ((name, self._record(name)) for name in names if name in self.archive)
+        return Job(name, self._take(name), now, fleet, archived=True)
 
     def totals(self) -> Totals:
         """Of the archived jobs together."""
@@ -154,66 +133,47 @@ class Retention:
         """Out of the archive."""
         record = self._record(name)
         del self.archive[name]
-        self._ages.pop(name, None)
+        self._closed.pop(name, None)
         if self._totals:
             self._totals = self._totals.without(fleet_totals([_account(record)]))
         return record
 
     def expire(self, jobs: dict[str, Job], busy: Container[Job], batch: Batch) -> None:
-        """Move the oldest ended jobs out of `jobs`, and the oldest of all out of the archive."""
+        """Apply the rule, and move the oldest ended jobs from `jobs` to the archive."""
         self.is_due = False
         ended = [job for job in jobs.values() if job.latest.has_ended and not job.is_catching_up]
-        ended = [job for job in ended if not job.only_seems_ended]
-        all_ages = {job.name: _End.of(job.latest) for job in ended}
-        over = (job for job in ended if not job.latest.may_go_on)
-        ages = {job.name: all_ages[job.name] for job in over}
-        older = self._beyond(WHOLE_ENDED_JOBS, all_ages)
-        older += self._unkept(ages)
-        for job in (jobs[name] for name in dict.fromkeys(older)):
-            is_needed = job.request or job.behind or job.rations.silent or job in busy
-            if job.saved is job.latest and not is_needed:
-                kept = job.saved.checkpoints[0 if keeps_all_checkpoints(job) else -1 :]
-                record = replace(job.saved, checkpoints=kept, account=job.books.account)
-                self.archive[job.name] = batch.archive(job.name, record)
-                self._note_age(job.name, record)
-                if self._totals:
-                    self._totals = fleet_totals([(self._totals, 1), _account(record)])
+        closed = self._closed | {job.name: it for job in ended if (it := self._closing(job.latest))}
+        doomed, trimmed = _outlasted(closed, self._most_kept), _outlasted(closed, WHOLE_ENDED_JOBS)
+        ended.sort(key=lambda job: (job.latest.ended_at, job.latest.serial), reverse=True)
+        for place, job in reversed(list(enumerate(ended))):
+            is_old = place >= WHOLE_ENDED_JOBS or job.name in doomed or job.name in trimmed
+            is_needed = job.request or job.behind or job.rations.silent or job.has_waiters
+            self.is_due |= is_old and job.saved is not job.latest
+            if is_old and job.saved is job.latest and not (is_needed or job in busy):
+                self._shelve(job.name, job.with_account(job.saved), job.name in trimmed, batch)
                 del jobs[job.name]
-        for name in self._holdings.keys() - jobs.keys() - self._ages.keys():
-            del self._holdings[name]
-        for name in self._unkept(ages | self._ages):
-            if name in self.archive and len(self.uncollected) < _MAX_UNCOLLECTED:
-                self.forget(name, self._take(name))
+        for name, each in list(self._closed.items()):
+            if name in doomed:
+                if len(self.uncollected) < _MAX_UNCOLLECTED:
+                    self.forget(name, self._take(name))
+            elif name in trimmed and each.has_earlier_checkpoints:
+                self._shelve(name, self._take(name), True, batch)
+            elif name in trimmed and not self._most_kept:
+                del self._closed[name]
 
-    def _note_age(self, name: str, record: JobRecord) -> None:
-        if self._most_kept and not record.may_go_on:
-            self._ages[name] = _End.of(record)
+    def _closing(self, record: JobRecord) -> _Closed | None:
+        if not (record.closed and record.has_ended and record.closed[0] == self._era):
+            return None
+        kept = len(record.checkpoints)
+        return _Closed(record.closed[1], kept > 0 and not record.cancelled, kept > 1)
 
-    def _unkept(self, ages: Mapping[str, _End]) -> list[str]:
-        """One fault can fail a whole fleet, whose jobs then all need their checkpoints."""
-        failed = {name for name, end in ages.items() if end.has_failed}
-        return self._beyond(self._most_kept, ages, failed) if self._most_kept else []
-
-    def _beyond(
-        self, count: int, ages: Mapping[str, _End], peers: Container[str] = ()
-    ) -> list[str]:
-        """The surveyed jobs that `count` others have outlasted, oldest first.
-
-        One that has no checkpoint, or has lost it, outlasts only its like. Of `peers`, none
-        outlasts another that has one.
-        """
-        older, whole, others, seen = [], 0, 0, 0
-        for name in sorted(ages, key=lambda it: ages[it].age, reverse=True):
-            found, saved = self._holdings.get(name, (None, None))
-            holding = found if saved == ages[name].saved else self._unsurveyed
-            if holding == "newest":
-                if (others if name in peers else whole) >= count:
-                    older.append(name)
-                whole, others = whole + 1, others + (name not in peers)
-            elif holding == "none" and seen >= count:
-                older.append(name)
-            seen += holding in ("newest", "none")
-        return older[::-1]
+    def _shelve(self, name: str, record: JobRecord, trims: bool, batch: Batch) -> None:
+        record = replace(record, checkpoints=record.checkpoints[-1:]) if trims else record
+        self.archive[name] = batch.archive(name, record)
+        if closed := self._closing(record):
+            self._closed[name] = closed
+        if self._totals:
+            self._totals = fleet_totals([(self._totals, 1), _account(record)])
 
     def retries(self, now: float) -> list[Collect]:
         """Call only while all that has been expired is saved."""
@@ -224,11 +184,6 @@ class Retention:
 
     def _record(self, name: str) -> JobRecord:
         return records.decode(records.archive_key(name), self.archive[name], JobRecord)
-
-
-def keeps_all_checkpoints(job: Job) -> bool:
-    """It has failed or was stopped, so no later job may cost it a checkpoint."""
-    return bool(job.ending and job.ending.outcome == "failed") or job.is_stopped
 
 
 def _account(record: JobRecord) -> tuple[Totals, int]:

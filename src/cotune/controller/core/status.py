@@ -99,7 +99,7 @@ class FleetStatus(Struct, frozen=True, kw_only=True):
     frozen: bool
     jobs: tuple[JobStatus, ...]
     links: tuple[LinkStatus, ...]
-    # Jobs that ended long ago. Each still has its last checkpoint.
+    # Jobs that ended long ago. Each still has at least its last checkpoint.
     archived: tuple[str, ...]
     # Of all jobs, archived ones too. Times count once for each worker.
     totals: Totals
