@@ -102,6 +102,7 @@ class Story(World):
 
     def kill(self):
         self.job = super().kill(self.job)
+        self.closed.pop("a", None)
 
     def cancel(self):
         """As `revoke` does too, which takes no refusal amiss."""
