@@ -32,6 +32,7 @@ from cotune.worker.core.round import Obey, Round
 from cotune.worker.core.round import Work as RoundWork
 from cotune.worker.core.round_messages import Ballot, Committed, Ready, Spread, TreeMessage
 from cotune.worker.core.round_roster import Roster
+from cotune.worker.kinds.streaming import Streaming
 from cotune.worker.membership.departure import Departure
 from cotune.worker.membership.job_lead import JobLead
 from cotune.worker.membership.succession import Succession
@@ -39,7 +40,6 @@ from cotune.worker.parcels import Parcels, _labels
 from cotune.worker.recovery import landing, shards
 from cotune.worker.recovery.stash import Stash
 from cotune.worker.rounds import NOTHING_SENT, Rounds
-from cotune.worker.streaming import Streaming
 from cotune.worker.trainer import Arrivals
 from rigs.explorer.cluster import Folder
 from rigs.explorer.exchange import Attempt, Exchange

@@ -11,7 +11,7 @@ import torch
 from cotune.history.events import GenerationEntered
 from cotune.history.files import read_history
 from cotune.torch import Job
-from cotune.worker.streaming import Streaming
+from cotune.worker.kinds.streaming import Streaming
 from tests.pytorch.launching import Launcher
 from tests.pytorch.test_losses import once
 from tests.pytorch.test_resume import Holder

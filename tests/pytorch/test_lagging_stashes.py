@@ -18,9 +18,9 @@ from cotune.core.labels import Kind
 from cotune.history.check import check
 from cotune.history.files import read_history
 from cotune.torch import Job
-from cotune.worker import streaming
 from cotune.worker.core import pod_state
 from cotune.worker.core.round_messages import Present
+from cotune.worker.kinds import streaming
 from cotune.worker.membership.member import Member
 from cotune.worker.parcels import Parcels
 from tests.pytorch import test_aborted_updates as tally

@@ -21,7 +21,7 @@ from cotune.history.check import check
 from cotune.history.events import StepMeasured
 from cotune.history.files import read_history
 from cotune.torch import Job
-from cotune.worker.streaming import Streaming
+from cotune.worker.kinds.streaming import Streaming
 from rigs.ports import free_port
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import Line, classifier, points, train, weights

@@ -2,7 +2,6 @@
 
 from typing import Protocol, runtime_checkable
 
-from cotune.collective.core.plan import Plan
 from cotune.core.labels import Kind, Label
 from cotune.worker.abilities import follows
 from cotune.worker.context import Context
@@ -21,8 +20,8 @@ class BroadcastsBuffers(Protocol):
     async def adopt_buffers(self, offer: bytes) -> None: ...
 
 
-async def broadcast_buffers(context: Context, rounds: Rounds, plan: Plan) -> None:
-    trainer, stamp = context.trainer, rounds.stamp
+async def broadcast_buffers(context: Context, rounds: Rounds) -> None:
+    trainer, stamp, plan = context.trainer, rounds.stamp, rounds.plan
     if not (follows(trainer, BroadcastsBuffers) and trainer.broadcasts_buffers):
         return
     if context.placement.rank == plan.lead:

@@ -145,7 +145,7 @@ class Rounds:
         self._share, self._leads = plan.share(rank), rank == plan.lead
         self._is_head = rank == plan.pod(rank).head
         parent, children = plan.vote_parent(rank), plan.vote_children(rank)
-        self._plan, self._decide, self._far = plan, decide, plan.counterparts(rank)
+        self.plan, self._decide, self._far = plan, decide, plan.counterparts(rank)
         self._pair = RoundPair(
             start.configuration, parent, children, self._far, decide, self._conclude
         )
@@ -205,9 +205,9 @@ class Rounds:
     def begin(self, spec: CodecSpec, in_one_trip: bool = False) -> None:
         """Only a step can go `in_one_trip`, as the lead then decides on its own pod's vote."""
         self._spec, self._final_tensors = spec, 0
-        self._defers_last = spec.is_plain and self._plan.gradient_bytes <= _MOST_DEFERRED_BYTES
+        self._defers_last = spec.is_plain and self.plan.gradient_bytes <= _MOST_DEFERRED_BYTES
         if in_one_trip and self.exchange.can_keep(spec):
-            self.trip = Trip(self.parcels, self._plan, self._placement.rank, self.stamp)
+            self.trip = Trip(self.parcels, self.plan, self._placement.rank, self.stamp)
         self._begin_attempt(spec)
 
     def ready(self, tensors: int) -> None:
@@ -433,7 +433,7 @@ class Rounds:
         self._pace(self._round.obeyed.grant)
 
     def _pace(self, grant: Grant) -> None:
-        allowance = control_allowance(self._plan, self._placement.rank)
+        allowance = control_allowance(self.plan, self._placement.rank)
         self.exchange.obey(paced_grant(grant, self.ration, allowance, self._holds_back))
 
     def _obey(self, obey: Obey) -> None:

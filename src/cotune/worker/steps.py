@@ -13,6 +13,7 @@ from cotune.codecs.spec import FP32
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Configuration, Position, Stamp
 from cotune.core.errors import WeightsDiffer
+from cotune.core.kinds import STREAMED, SUMMED, StepKind
 from cotune.core.labels import Kind
 from cotune.core.messages import ORIGIN
 from cotune.core.tickets import Address
@@ -35,6 +36,10 @@ from cotune.worker.core.round_messages import (
     Start,
 )
 from cotune.worker.core.snapshots import is_in_doubt
+from cotune.worker.kinds.pod_round import PodRound
+from cotune.worker.kinds.step import Stepping, hand_up_backup
+from cotune.worker.kinds.streaming import Streaming
+from cotune.worker.kinds.summing import Summing
 from cotune.worker.machine import SharesMachine
 from cotune.worker.membership.job_lead import JobLead
 from cotune.worker.recovery.haste import Haste
@@ -44,8 +49,6 @@ from cotune.worker.recovery.saved_parts import SavedParts
 from cotune.worker.recovery.shards import Shards
 from cotune.worker.recovery.uploader import Uploader
 from cotune.worker.rounds import Rounds, Voting
-from cotune.worker.streaming import Streaming
-from cotune.worker.summing import hand_up_backup, summed_step
 from cotune.worker.trainer import (
     Applied,
     Arrivals,
@@ -90,9 +93,12 @@ class Generation:
         self._digest = self._pod_digest = 0
         self._stepping = self._apart = self._holds_state = False
         self._applying = asyncio.Lock()
-        self._streaming: Streaming | None = None
-        if isinstance(self._trainer, Streams):
-            self._streaming = Streaming(context, self._trainer, self._rounds, self._applying)
+        self._pod = PodRound(context, self._rounds)
+        self._streaming = Streaming(context, self._rounds, self._pod, self._applying)
+        self._kinds: dict[StepKind, Stepping] = {
+            SUMMED: Summing(context, self._rounds),
+            STREAMED: self._streaming,
+        }
         # It ends when training has.
         self.training: asyncio.Task[None] | None = None
         self.finished = False
@@ -102,7 +108,7 @@ class Generation:
     def doubt(self) -> Doubt:
         if self._rounds.outages:
             return Doubt.OUTAGE
-        if self._rounds.troubled or (self._streaming and self._streaming.in_pod.troubled):
+        if self._rounds.troubled or self._pod.in_pod.troubled:
             return Doubt.TROUBLE
         return Doubt.NONE if self._stepping else Doubt.IDLE
 
@@ -129,13 +135,12 @@ class Generation:
 
     def doing(self) -> tuple[Activity, tuple[int, ...]]:
         """What this worker is doing, and the peers to which it has no link."""
-        rounds, streaming = self._rounds, self._streaming
         activity: Activity = "elsewhere" if self._holds_state else "loading"
         if is_in_step(self._trainer):
             activity = "computing"
-        elif not self.training or rounds.is_waiting or (streaming and streaming.in_pod.is_waiting):
+        elif not self.training or self._rounds.is_waiting or self._pod.in_pod.is_waiting:
             activity = "waiting"
-        return activity, rounds.down
+        return activity, self._rounds.down
 
     def hold_back(self, is_so: bool) -> None:
         if self.training:
@@ -147,7 +152,7 @@ class Generation:
             self._rounds.pace()
 
     def listen(self, door: Address) -> Ports:
-        in_pod = self._streaming.in_pod.exchange.address if self._streaming else None
+        in_pod = self._pod.in_pod.exchange.address
         relay, machine = self._opening.relay.listen(), self._context.find_machine()
         return Ports(self._rounds.exchange.address, relay, door, in_pod, machine)
 
@@ -164,8 +169,8 @@ class Generation:
         self._first_step = start.configuration.effective_step
         self._holdings.neighbours = (plan.vote_parent(rank), *plan.vote_children(rank))
         self._rounds.join(start, plan, lead.decide if lead else None)
-        if self._streaming:
-            self._streaming.join(start, plan, lead.decide if lead else None)
+        self._pod.join(start, lead.decide if lead else None)
+        self._streaming.join(plan)
         self._shards = Shards(
             self._context, plan, start, self._rounds.exchange.pacer, uploader, parts
         )
@@ -238,8 +243,7 @@ class Generation:
             self.give_up_grant()
         self._control_traffic.pay_with(None)
         self._rounds.close()
-        if self._streaming:
-            self._streaming.in_pod.close()
+        self._pod.in_pod.close()
         self._opening.relay.close()
         if self._shards:
             self._shards.close()
@@ -283,12 +287,12 @@ class Generation:
     async def _obey(self, verdict: Committed, shards: Shards) -> None:
         generation, step, rank = verdict.stamp.generation, verdict.stamp.step, self._placement.rank
         if self._apart:
-            assert self._streaming and self._holdings.live
+            assert self._holdings.live
             settles = self.finished or verdict.orders.settle
             if settles and (spread := self._holdings.live.spread):
                 self._digest = await self._streaming.settle(spread)
             # Any worker may turn out to be the only one that has settled.
-            if settles or (self._streaming.heads and (verdict.snapshot or verdict.orders.copy)):
+            if settles or (self._pod.heads and (verdict.snapshot or verdict.orders.copy)):
                 await self._opening.record_pod_weights((generation, step))
         if verdict.snapshot and self._placement.keeps_checkpoints:
             if self.finished and not verdict.orders.last:
@@ -303,16 +307,10 @@ class Generation:
 
     async def _step(self, start: Start, orders: Orders) -> Committed:
         rounds, began = self._rounds, self._clock()
-        configuration, streams = rounds.configuration, rounds.configuration.setting.kind.pods_differ
+        configuration, kind = rounds.configuration, rounds.configuration.setting.kind
+        assert kind.pods_differ or not self._apart, "pods with different optimizers must unite"
         assignment = self._assign(orders)
-        if streams:
-            assert self._streaming
-            step = await self._streaming.step(assignment, orders, self._digest, self._pod_digest)
-        else:
-            assert not self._apart, "pods with different optimizers cannot sum their gradients"
-            step = await summed_step(
-                self._context, rounds, self._plan, assignment, orders, self._digest
-            )
+        step = await self._kinds[kind].step(assignment, orders, self._digest, self._pod_digest)
         if start.has_rank_state:  # Ranks that end a step apart would send the job back.
             await rounds.all_can_apply()
         await self._stands()
@@ -342,23 +340,23 @@ class Generation:
         skipped: bool,
         foreign_stamps: tuple[Stamp, ...] = (),
     ) -> None:
-        position, streams = (stamp.generation, stamp.step), configuration.setting.kind.pods_differ
+        position, apart = (stamp.generation, stamp.step), configuration.setting.kind.pods_differ
         before = self._holdings.live
         spread = before.spread if before else None
         ending = applied.finished, applied.reached
         doubt = is_in_doubt(applied.signals, skipped, bool(before and before.in_doubt))
-        live = Held(position, streams, None, *ending, spread=spread, in_doubt=doubt)
-        live = replace(live, may_differ=streams and applied.digest == NO_DIGEST)
+        live = Held(position, apart, None, *ending, spread=spread, in_doubt=doubt)
+        live = replace(live, may_differ=apart and applied.digest == NO_DIGEST)
         pods = tuple(spread.shares) if spread else ()
         self._holdings.live = replace(live, unproven=applied.signals.unproven, pods=pods)
-        if streams:
+        if apart:
             was_written = live.may_differ and bool(applied.pod_digest)
         else:
             was_written = applied.digest_before not in (0, self._digest)
         is_unmatched = was_written and len(self._plan.ranks) > 1 and not applied.is_matched
         self._holdings.note_applied(position, applied, is_unmatched)
         self._digest, self._pod_digest = applied.digest, applied.pod_digest
-        self.finished, self._apart = applied.finished, streams
+        self.finished, self._apart = applied.finished, apart
         self._context.recorder.record(
             RoundApplied,
             self._placement.rank,
@@ -368,7 +366,7 @@ class Generation:
             foreign_stamps,
             skipped=skipped,
             warrant=configuration.warrant,
-            local=InPod(self._placement.pod, 1, applied.pod_digest) if streams else None,
+            local=InPod(self._placement.pod, 1, applied.pod_digest) if apart else None,
         )
 
     async def _catch_up(self, arrivals: Arrivals | None) -> None:

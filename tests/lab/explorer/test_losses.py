@@ -19,8 +19,8 @@ from cotune.history.events import (
 from cotune.history.results.regroups import regroups
 from cotune.tuning.policy import Decision
 from cotune.worker.core import rollback_schedule
+from cotune.worker.kinds.streaming import Streaming
 from cotune.worker.membership import vacancy
-from cotune.worker.streaming import Streaming
 from rigs.explorer import broken
 from rigs.explorer.cluster import Restless
 from rigs.explorer.losses import judge_losses, late_landings

@@ -1,70 +1,51 @@
-"""A streamed step: each pod sums and updates by itself, and all then swap a part of their weights.
-
-The pod's sum is a round of its own, with its own links, vote and redoing. Its outcome and the pod's
-pieces then reach every worker as parcels, and each derives the job's commit from those.
-"""
+"""A streamed step: each pod sums and updates by itself, and all swap a part of their weights."""
 
 import asyncio
-import struct
 from collections import Counter
 from collections.abc import Iterable
 from functools import partial
 from math import inf
 from operator import itemgetter
+from typing import cast
 
 import numpy as np
-import xxhash
 from msgspec.structs import replace
 
-from cotune.codecs.spec import BF16
 from cotune.codecs.streaming import FACTORED_SHARE, Piece
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Stamp
-from cotune.core.errors import WeightsDiffer
 from cotune.core.labels import Kind
 from cotune.core.measurements import Transfer
-from cotune.worker.broadcast import broadcast_buffers
 from cotune.worker.context import Context
-from cotune.worker.core.ballots import count, pack, unpack
 from cotune.worker.core.bit_rate import BitRate, floor_bits
 from cotune.worker.core.crossing import Parcel
-from cotune.worker.core.round import TALLY_TYPE, Decide, Sequel
-from cotune.worker.core.round_messages import Ballot, Committed, Orders, Ready, Spread, Start
+from cotune.worker.core.round import TALLY_TYPE
+from cotune.worker.core.round_messages import Ballot, Orders, Spread
 from cotune.worker.core.steering import SETTLING_BITS
-from cotune.worker.last_count import with_divisor
-from cotune.worker.recorder import Recorder
+from cotune.worker.kinds.last_count import with_divisor
+from cotune.worker.kinds.pod_round import PodRound
+from cotune.worker.kinds.step import Decided
 from cotune.worker.recovery.holdings import Unlanded
 from cotune.worker.recovery.landing import land
-from cotune.worker.rounds import NOTHING_SENT, Rounds, as_commit, vote_of
-from cotune.worker.summing import Decided, contribute
+from cotune.worker.rounds import Rounds
 from cotune.worker.trainer import (
     Applied,
     Arrivals,
     Assignment,
-    Commit,
-    Contribution,
-    HasBf16Gradient,
     Sending,
     Streams,
 )
 
 
 class Streaming:
-    """Lasts one generation. It listens from the start, but connects only once it is needed.
-
-    The trainer is changed only under `changing`, so that no change is cancelled halfway.
-    """
+    """The trainer is changed only under `changing`, so that no change is cancelled halfway."""
 
     def __init__(
-        self, context: Context, trainer: Streams, rounds: Rounds, changing: asyncio.Lock
+        self, context: Context, rounds: Rounds, pod_round: PodRound, changing: asyncio.Lock
     ) -> None:
-        self._context, self._trainer, self._rounds = context, trainer, rounds
+        self._context, self._trainer, self._rounds = context, cast(Streams, context.trainer), rounds
         self._rank, self._pod = context.placement.rank, context.placement.pod
-        self._changing = changing
-        unrecorded = Recorder(replace(context.placement, history=None))
-        paired = trainer.paired if isinstance(trainer, HasBf16Gradient) else None
-        self.in_pod = Rounds(context._replace(recorder=unrecorded), rounds.worry, buffers=paired)
-        self._connected = False
+        self._pod_round, self._changing = pod_round, changing
         # The step before, if its late pieces are still to land.
         self._late: Stamp | None = None
         self._rate, self._least_bits = BitRate(), inf
@@ -73,13 +54,10 @@ class Streaming:
         self._rate_share, self._spares = 1.0, False
         # The last step's time without its wait for the spine, and when it ended.
         self._own_s, self._committed_at = 0.0, rounds.clock()
-        # Of the last step. Only the pod's head has it.
-        self._pod_vote = Ready(Stamp(0, 0, 0, 0), 0)
 
-    def join(self, start: Start, plan: Plan, decide: Decide | None) -> None:
-        pod, self._start, self._plan, self._decide = plan.pod(self._rank), start, plan, decide
+    def join(self, plan: Plan) -> None:
+        pod, self._plan = plan.pod(self._rank), plan
         self._least_bits = self._context.spec.placed(Counter(plan.pod_of)).least_fitting_bits
-        self._ranks, self.heads = pod.ranks, self._rank == pod.head
         self._shards = tuple(n for n in range(plan.shards) if pod.owner(n) == self._rank)
 
     async def step(
@@ -87,10 +65,8 @@ class Streaming:
     ) -> Decided:
         rounds, holdings, clock = self._rounds, self._context.holdings, self._rounds.clock
         stamp, setting = rounds.stamp, rounds.configuration.setting
-        await broadcast_buffers(self._context, rounds, self._plan)
-        # No step is applied unless the whole pod takes it under this version, from equal weights.
-        ticket = struct.pack("<2q2Q", stamp.step, stamp.version, digest, pod_digest)
-        commit, foreign_stamps, busy_s = await self._sum_in_pod(assignment, orders, ticket)
+        given = assignment, orders, (digest, pod_digest), self._take_transfer
+        commit, foreign_stamps, busy_s = await self._pod_round.sum(*given)
         summed = clock()
         commit = await with_divisor(commit, self._context, rounds, self._plan, assignment)
         busy_s += clock() - summed
@@ -106,7 +82,7 @@ class Streaming:
         parts = [(Kind.LATE if it.late else Kind.ON_TIME, it.shard, it.payload) for it in pieces]
         parts += [(Kind.ON_TIME, shard, b"") for shard in self._shards if not sending.on_time_bits]
         await rounds.may_vote()
-        parts += self._ballot(stamp, digest, news, commit)
+        parts += self._pod_round.ballot(stamp, digest, news, commit, self._rate.strain)
         posted = clock()
         rounds.parcels.post(stamp, sorted(parts, key=itemgetter(0)))
 
@@ -118,8 +94,7 @@ class Streaming:
         waited_s = clock() - posted
         self._own_s, self._committed_at = posted - self._committed_at, posted + waited_s
         self._rate.observe(self._own_s, posted, self._committed_at)
-        verdict, vote = self._count(ballots.values(), waited_s)
-        rounds.take(verdict)
+        verdict, vote = self._pod_round.commit(ballots.values(), waited_s)
         arrivals = Arrivals(
             due,
             spread.shares,
@@ -149,29 +124,6 @@ class Streaming:
         self._late = None
         return digest
 
-    async def _sum_in_pod(
-        self, assignment: Assignment, orders: Orders, ticket: bytes
-    ) -> tuple[Commit, tuple[Stamp, ...], float]:
-        """Also returns any foreign stamps, and the time for the micro-batches and their sum."""
-        rounds, in_pod, is_alone = self._rounds, self.in_pod, len(self._ranks) == 1
-        if not (is_alone or self._connected):
-            self._connected, start = True, replace(self._start, addresses=self._start.in_pod)
-            plan = Plan(self._plan.pod_of, self._plan.gradient_bytes, self._ranks, start.machines)
-            in_pod.join(start, plan, self._decide_in_pod if self.heads else None)
-        if not is_alone:
-            in_pod.begin(BF16)
-        ready = (lambda _: None) if is_alone else in_pod.ready
-        own = await contribute(
-            self._context, rounds, assignment, orders, ready, self._take_transfer
-        )
-        if is_alone:
-            self._pod_vote = vote = vote_of(rounds.stamp, self._rank, own, 0, NOTHING_SENT)
-            return Commit.of_one(own, vote.non_finite_ranks), (), own.compute_s
-        contributed = rounds.clock()
-        verdict, foreign_stamps, _ = await in_pod.settle(own, xxhash.xxh3_64_intdigest(ticket))
-        busy_s = own.compute_s + rounds.clock() - contributed
-        return as_commit(verdict, self._ranks), foreign_stamps, busy_s
-
     def _take_transfer(self) -> Transfer | None:
         if (transfer := self._rounds.exchange.take_transfer()) and transfer.sent_bytes:
             self._rate.crossed(transfer.busy_s)
@@ -199,42 +151,16 @@ class Streaming:
             self._least_bits = inf
         return replace(applied, signals=replace(applied.signals, sent_bits=sent_bits))
 
-    def _decide_in_pod(self, vote: Ready) -> Sequel | None:
-        if vote.digest is None:
-            self.in_pod.fail(WeightsDiffer(f"the weights of the workers in pod {self._pod} differ"))
-            return None
-        self._pod_vote = vote
-        return Sequel(self._start.configuration, snapshot=False)
-
     def _sending(self, on_time_bits: float, late_bits: float, factors: bool = False) -> Sending:
         coding = on_time_bits, late_bits, factors, self._spares
-        return Sending(self._pod, self._ranks, self._shards, *coding)
-
-    def _ballot(
-        self, stamp: Stamp, digest: int, news: Contribution, commit: Commit
-    ) -> list[tuple[Kind, int, bytes]]:
-        """The pod's, if this worker gives it."""
-        if not self.heads:
-            return []
-        vote = replace(
-            self._pod_vote,
-            stamp=stamp,
-            digest=digest,
-            tally=news.tally.astype(TALLY_TYPE, copy=False).tobytes(),
-            non_finite_ranks=commit.non_finite_ranks or (() if news.finite else self._ranks),
-            result_finite=True,
-            offer=None if news.offer is None else (self._rank, news.offer),
-        )
-        ballot = Ballot(vote, self._rounds.clock(), self._rate.strain)
-        return [(Kind.BALLOT, 0, packed)] if (packed := pack(ballot, self._decide)) else []
+        return Sending(self._pod, self._pod_round.ranks, self._shards, *coding)
 
     async def _gather(
         self, stamp: Stamp, sends_late: bool
     ) -> tuple[dict[int, Ballot], list[Piece], list[Piece]]:
         """The pods' ballots, the pieces that land, and this pod's that are to land a step later."""
         pods, late = self._plan.pods, stamp if sends_late else None
-        parcels = await self._rounds.parcels.gather(stamp, Kind.BALLOT, pods)
-        ballots = {it.label.origin: unpack(it.payload) for it in parcels}
+        ballots = await self._pod_round.gather(stamp)
         others = {pod: ballot for pod, ballot in ballots.items() if pod != self._pod}
         self._rate.hear({pod: it.sent_at for pod, it in others.items()}, self._rounds.clock())
         self._elsewhere = max((ballot.strain for ballot in others.values()), default=0.0)
@@ -257,13 +183,6 @@ class Streaming:
     async def _pieces(self, stamp: Stamp | None, kind: Kind, pods: Iterable[int]) -> list[Piece]:
         parcels = await self._rounds.parcels.gather(stamp, kind, pods) if stamp else ()
         return [_piece(parcel) for parcel in parcels if parcel.payload]
-
-    def _count(self, ballots: Iterable[Ballot], waited_s: float) -> tuple[Committed, Ready]:
-        commit, vote = count([replace(it, vote=replace(it.vote, tally=b"")) for it in ballots])
-        return (
-            replace(commit, stamp=self._rounds.stamp),
-            replace(vote, compute_and_spine_s=self._pod_vote.compute_s + waited_s),
-        )
 
 
 def _piece(parcel: Parcel) -> Piece:

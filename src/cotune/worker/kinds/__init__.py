@@ -1,0 +1,1 @@
+"""A module for each kind of step, and what they share."""
