@@ -42,8 +42,8 @@ _REVIEW_PAUSE_S, _REVIEW_RETRY_S = 0.05, 2.0
 _REVIEW_TURN_S = 30.0
 _MAX_RECORDS_READ = 16
 _HEADERS_S = 5.0
-# An unacknowledged snapshot is looked at this often, and given up if it is out of reach so long.
-_CROSSING_POLL_S, _CROSSING_LOST_S = 1.0, 10.0
+# An unacknowledged snapshot is looked at this often.
+_CROSSING_POLL_S = 1.0
 
 _log = structlog.get_logger()
 
@@ -110,9 +110,8 @@ class Collector:
         self._turns = WeakValueDictionary[str, asyncio.Lock]()
         self._due: dict[str, Collect] = {}
         self._failed: dict[str, Collect] = {}
-        # The jobs that have an unacknowledged snapshot, and since when it has not been whole.
+        # The jobs that have an unacknowledged snapshot.
         self._crossing: dict[str, Collect] = {}
-        self._missed_since: dict[str, float] = {}
         self._busy: set[str] = set()
         self._work, self._rereading = asyncio.Event(), asyncio.Lock()
 
@@ -197,8 +196,6 @@ class Collector:
             await self._collect(collect := self._due.pop(job))
             if collect.record and collect.record.unacknowledged:
                 self._crossing[job] = collect
-            else:
-                self._missed_since.pop(job, None)
             self._busy.remove(job)
 
     def _next_job(self, in_order: bool) -> str | None:
@@ -347,12 +344,7 @@ class Collector:
         if not (listed := record.unacknowledged):
             return {}
         is_whole, is_safe = await self._store(job).standing(listed)
-        if is_whole:
-            self._missed_since.pop(job, None)
-            return {listed.position: "done" if is_safe else "whole"}
-        now = asyncio.get_running_loop().time()
-        is_lost = now - self._missed_since.setdefault(job, now) > _CROSSING_LOST_S
-        return {listed.position: "lost" if is_lost else "unknown"}
+        return {listed.position: "missing" if not is_whole else "done" if is_safe else "whole"}
 
     async def _own_steps(
         self, store: Store, record: JobRecord, keys: frozenset[str]

@@ -34,6 +34,16 @@ class Signalled(World):
         self.do(self.controller.surveyed(self.now, self.first.name, findings))
         self.settle()
 
+    def search(self, seconds, job=None):
+        """No look shows the snapshot. `job` repeats its request, and is heard."""
+        for _ in range(seconds):
+            self.now += 1
+            self.find("missing")
+            self.tick()
+            if job:
+                job.do(job.lead.tick(self.now))
+            self.settle()
+
 
 @pytest.fixture
 def world():
@@ -68,12 +78,39 @@ def test_a_relaunch_waits_to_hear_that_it_can_be_read_and_then_starts_from_it(wo
 
 def test_one_that_a_relaunch_had_to_do_without_is_never_acknowledged(world):
     job = world.submit(world.first.name)
-    world.find("lost")
+    world.search(10, job)
+    assert not job.heard_of(Begin)
+    world.search(3, job)
     assert job.heard_of(Begin)[0].checkpoint == world.acknowledged
     job.step()
     world.find("done")
     assert world.record.checkpoints == (world.acknowledged,)
     assert world.record.has_left(world.listed.position)
+
+
+@pytest.mark.parametrize("asks", ["afterwards", "before", "before, and is hung up on"])
+def test_looks_from_an_outage_that_the_relaunch_shared_give_up_nothing(world, asks):
+    job = world.submit(world.first.name) if asks != "afterwards" else None
+    world.settle()
+    if asks.endswith("on"):
+        world.controller.disconnected(job.name)
+    world.search(60)
+    job = job or world.submit(world.first.name)
+    world.search(2, job)
+    assert not job.heard_of(Begin)
+    world.find("whole")
+    assert job.heard_of(Begin)[0].checkpoint == world.listed
+
+
+def test_a_search_that_the_store_no_longer_answers_gives_up_nothing(world):
+    job = world.submit(world.first.name)
+    world.search(5, job)
+    for _ in range(30):
+        world.now += 1
+        job.do(job.lead.tick(world.now))
+        world.tick()
+        world.settle()
+    assert not job.heard_of(Begin)
 
 
 def test_a_later_checkpoint_takes_its_place(world):

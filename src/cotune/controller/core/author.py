@@ -99,7 +99,8 @@ class Author:
         is_unsure = self._has_store and (not job.surveyed or job.findings.lost(job.latest))
         if (is_unsure and not goes_on) or awaited_by(now, job, request):
             return None
-        if not origin.carried and job.findings.crossing(job.latest) == "unknown":
+        is_unseen = job.findings.crossing(job.latest) in ("unknown", "missing")
+        if is_unseen and not (origin.carried or job.store_search.has_failed):
             return None
         if self._links.may_be_using_grant(job):
             if not job.has_halved(now):
@@ -132,14 +133,14 @@ class Author:
             return None
         if newest and _moves(newest, configuration) and not self._turns.take(now, spec):
             return None
-        lost = given_up(job, request, origin)
+        lost, saved = given_up(job, request, origin), saved_of(job)
         job.generation_opened(now, configuration)
         record = _appended(job, "generation", configuration, carried=origin.carried, lost=lost)
         assert record.entry
         entry = replace(record.entry, upload=carried_upload(job, request, origin))
         if request.only_saves:
             entry, record = replace(entry, only_saves=True), replace(record, saves=record.saves + 1)
-        if saved_of(job) is not entry.unacknowledged:
+        if saved is not entry.unacknowledged:
             entry = replace(entry, unacknowledged=None)
         record = replace(record, entry=entry, first_version=configuration.version)
         if origin.goes_back:

@@ -263,7 +263,7 @@ class Controller:
         if findings.record and (job is None or findings.replaces(job.with_account(job.latest))):
             job = self._succeed(now, name)
         if job:
-            job.survey(findings)
+            job.survey(now, findings)
             self._retention.is_due |= job.latest.has_ended
             if job.request or job.is_catching_up or findings.own_steps or job.crossed:
                 self._owing[job] = None
@@ -316,7 +316,7 @@ class Controller:
         if self.is_emptying(command.job):
             raise InputError(f"an old job named {command.job!r} is still being deleted")
         if findings:
-            job.survey(findings)
+            job.survey(now, findings)
         apply_command(now, job, command)
         if isinstance(command, Weigh):
             self.tuner.reweigh(now, job)
@@ -474,7 +474,9 @@ class Controller:
         """Add what a job owes to the batch: an entry, and with it the lesson that caused it."""
         is_found, stated = job.is_catching_up, job.finishing
         record = self._author.next_record(now, job, self._writer.latency_s, self.tuner.frozen)
-        if (most_older := self._older_allowed.pop(job.name, None)) is not None:
+        if (most_older := self._older_allowed.pop(job.name, None)) is not None and self._may_thin(
+            job
+        ):
             record = record or job.latest
             record = replace(record, checkpoints=thinned(record.checkpoints, most_older))
         if record is None and not job.must_save and job.findings.labelled(job.latest) is job.latest:

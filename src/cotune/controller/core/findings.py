@@ -19,8 +19,8 @@ from cotune.core.errors import InputError
 
 _ADOPTED = Reason("adopted", "an operator took this checkpoint from the store")
 
-# How far an unacknowledged snapshot has come. While it is `whole`, a launch can read it.
-Crossing = Literal["unknown", "whole", "done", "lost"]
+# How far an unacknowledged snapshot had come at one look. A launch can read a `whole` one.
+Crossing = Literal["unknown", "whole", "done", "missing"]
 
 
 class Located(Manifest, frozen=True):

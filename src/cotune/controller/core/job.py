@@ -15,6 +15,7 @@ from cotune.controller.core.progress import StepEstimate
 from cotune.controller.core.records import JobRecord, success_in
 from cotune.controller.core.saved_trace import SavedTrace
 from cotune.controller.core.spoilage import Spoilage
+from cotune.controller.core.store_search import StoreSearch
 from cotune.controller.core.testimony import Testimony
 from cotune.controller.core.thinning import older_of
 from cotune.controller.core.trace import Trace
@@ -78,7 +79,7 @@ class Job:
         self.seed: Manifest | None = None
 
         # From the store.
-        self.findings = Findings()
+        self.findings, self.store_search = Findings(), StoreSearch(control_interval)
         # The store, or the lead of its newest generation, has shown what the ledger lacks.
         self.surveyed = False
         # The record that an operator has made of a stray snapshot.
@@ -374,6 +375,8 @@ class Job:
         self.has_waiters = report.phase != "finished" and bool(report.holds or report.standstill)
         self._confirm(now, newest, report.committed)
         self.holders.hear(now, report, newest.generation)
+        if report.request:
+            self.store_search.asked(now, is_new=self.request is None)
         if report.left == newest.generation:
             if report.generation == report.left > self.ended_generation and self._has_rounds:
                 self.winds_down_until = now + min(LONGEST_WINDING_DOWN_S, report.winding_down_s)
@@ -478,6 +481,7 @@ class Job:
                 self._stops_at[silent.generation] = now + max(ANSWER_S, held_s)
 
     def tick(self, now: float, may_be_sending: bool) -> None:
+        self.store_search.tick(now)
         for generation in [each for each, at in self._stops_at.items() if at <= now]:
             self._unbook(generation)
         if not self.live:
@@ -499,7 +503,8 @@ class Job:
     def save_steps(self) -> None:
         self.must_save = True
 
-    def survey(self, findings: Findings) -> None:
+    def survey(self, now: float, findings: Findings) -> None:
+        self.store_search.looked(now, findings.crossing(self.latest) == "missing")
         self.findings, self.surveyed = findings, True
 
     # What an operator does.
@@ -658,6 +663,7 @@ class Job:
         self.request, self.opening = request, None
         if not request:
             self._evicting_since = inf
+            self.store_search.restart()
             self.holders.forget_request()
 
     def _take_back_end(self) -> None:

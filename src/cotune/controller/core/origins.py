@@ -34,9 +34,9 @@ class Origin(NamedTuple):
 
 
 def saved_of(job: Job) -> Manifest | None:
-    """An unacknowledged snapshot stands in for the checkpoint, for as long as it can be read."""
-    is_lost = job.findings.crossing(job.latest) in (None, "lost")
-    return job.checkpoint if is_lost else job.latest.unacknowledged
+    """An unacknowledged snapshot stands in for the checkpoint, unless it is sought in vain."""
+    listed = job.latest.unacknowledged
+    return listed if listed and not job.store_search.has_failed else job.checkpoint
 
 
 def origin_of(job: Job, request: GenerationRequest) -> Origin:
