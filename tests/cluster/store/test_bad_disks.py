@@ -93,15 +93,15 @@ async def test_a_hung_disk_is_named_and_keeps_no_caller_waiting(tmp_path, afflic
         afflict("/store-2/", ["pwrite"], (thawed := threading.Event()).wait)
         try:
             near = store_of(cluster, pod=1)
-            mirrors = asyncio.gather(
-                *(store_of(cluster, pod=1).mirror(1, n, data, False) for n in range(2, 10))
+            preseeds = asyncio.gather(
+                *(store_of(cluster, pod=1).preseed(1, n, data, False) for n in range(2, 10))
             )
             await until(lambda: nodes[2]._transfers.turns.queued)
             async with asyncio.timeout(120):
                 monkeypatch.setattr(health, "_HUNG_AFTER", 10**6)
                 assert await near.get(shard) == data
                 monkeypatch.setattr(health, "_HUNG_AFTER", 1)
-                await mirrors
+                await preseeds
                 saved = await near.put(2, 1, data)
             assert files_of(cluster, saved).keys() == {0, 1}
             assert "its disk hangs" in nodes[2]._describe().detail

@@ -6,6 +6,7 @@ import os
 from collections import Counter
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from cotune.cluster import create_cluster, status
@@ -15,6 +16,7 @@ from cotune.cluster.store.caps import Route
 from cotune.cluster.store.disk import Disk
 from cotune.core.entries import Manifest
 from cotune.storage.checkpoints import NeedsGrant, Store, StoreError, StoreFull, hedging
+from cotune.storage.checkpoints.nodes import messages
 from cotune.storage.checkpoints.nodes.wire import Wire
 from rigs.cluster import Rig
 from tests.cluster.store.helping import (
@@ -76,38 +78,45 @@ async def test_an_upload_stays_in_its_pod_and_the_store_takes_it_over_the_spine_
 async def test_nothing_crosses_if_each_pod_brings_its_own_copy(tmp_path, crossed, lag_s):
     async with healed(tmp_path, pods=TWO_PODS) as (cluster, _):
         data = os.urandom(3 * MB)
-        saving = asyncio.create_task(store_of(cluster, pod=0).put(1, 1, data, mirror_pod=1))
+        saving = asyncio.create_task(store_of(cluster, pod=0).put(1, 1, data, preseed_pod=1))
         await asyncio.sleep(lag_s)
-        await store_of(cluster, pod=1).mirror(1, 1, data, False)
+        await store_of(cluster, pod=1).preseed(1, 1, data, False)
         shard = await saving
         assert pods_of(cluster, shard).keys() == {0, 1} and not crossed.spent
         assert all(path.read_bytes() == data for path in files_of(cluster, shard).values())
 
 
+def test_a_preseed_has_the_names_on_the_wire_that_nodes_of_0_5_1_know():
+    described, priority = messages.Object("job", "key", "", 0, ""), min(messages.Priority)
+    put = msgspec.to_builtins(messages.Put(0, described, priority, is_preseed=True))
+    copy = msgspec.to_builtins(messages.Copy(0, described, priority, 1, has_preseed=True))
+    assert (put["is_mirror"], put["has_mirror"], copy["has_mirror"]) == (True, False, True)
+
+
 @synchronous
-async def test_a_mirror_that_differs_is_no_copy(tmp_path, crossed, monkeypatch):
-    monkeypatch.setattr(transfers, "MIRROR_PATIENCE_S", 0.2)
+async def test_a_preseed_that_differs_is_no_copy(tmp_path, crossed, monkeypatch):
+    monkeypatch.setattr(transfers, "PRESEED_PATIENCE_S", 0.2)
     async with healed(tmp_path, pods=TWO_PODS) as (cluster, _):
-        await store_of(cluster, pod=1).mirror(1, 1, b"another", False)
-        shard = await store_of(cluster, pod=0).put(1, 1, b"weights", mirror_pod=1)
+        await store_of(cluster, pod=1).preseed(1, 1, b"another", False)
+        shard = await store_of(cluster, pod=0).put(1, 1, b"weights", preseed_pod=1)
         assert crossed.spent == shard.size
         assert (await store_of(cluster).contents()).keys == (shard.key,)
 
 
 @synchronous
-async def test_a_mirror_whose_worker_is_paused_is_not_waited_for(tmp_path, monkeypatch):
+async def test_a_preseed_whose_worker_is_paused_is_not_waited_for(tmp_path, monkeypatch):
     async def paused(*_):
         monkeypatch.setattr(Wire, "write", write)
         await asyncio.sleep(3600)
 
     write = Wire.write
-    monkeypatch.setattr(transfers, "MIRROR_PATIENCE_S", 0.2)
+    monkeypatch.setattr(transfers, "PRESEED_PATIENCE_S", 0.2)
     async with healed(tmp_path, pods=TWO_PODS) as (cluster, _):
         monkeypatch.setattr(Wire, "write", paused)
-        mirroring = asyncio.create_task(store_of(cluster, pod=1).mirror(1, 1, b"weights", False))
+        preseeding = asyncio.create_task(store_of(cluster, pod=1).preseed(1, 1, b"weights", False))
         await until(lambda: Wire.write is write)
-        await store_of(cluster, pod=0).put(1, 1, b"weights", mirror_pod=1)
-        assert not mirroring.done()
+        await store_of(cluster, pod=0).put(1, 1, b"weights", preseed_pod=1)
+        assert not preseeding.done()
 
 
 @synchronous

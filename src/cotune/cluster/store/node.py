@@ -177,7 +177,7 @@ class StoreNode:
                 is_record = f"/{RECORDS}/" in described.key and described.size <= _MAX_RECORD_BYTES
                 await transfers.put(wire, request, activity, is_record and caller == KEEPER)
             case Copy(object=described, target=target):
-                put = Put(target, described, request.priority, has_mirror=request.has_mirror)
+                put = Put(target, described, request.priority, has_preseed=request.has_preseed)
                 await transfers.copy(put, self._membership[target], activity)
             case Delete(objects=objects):
                 await self._disk.delete({each.id: int(time.time()) for each in objects})

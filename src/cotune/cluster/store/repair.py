@@ -265,7 +265,7 @@ class Repair:
             began = time.monotonic()
             await self._disk.check_names()
             await self._disk.save_deletions()
-            await self._transfers.drop_unused_mirrors()
+            await self._transfers.drop_unused_preseeds()
             if self._peers.is_healed and not self._peers.absent:
                 await self._disk.forget_deletions(time.time() - _TOMBSTONES_KEPT_S)
             await asyncio.sleep(max(_TIDY_S, _SCRUBBING_PART * (time.monotonic() - began)))

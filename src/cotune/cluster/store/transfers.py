@@ -33,9 +33,9 @@ from cotune.storage.checkpoints.nodes.wire import FRAME_BYTES, Wire
 from cotune.transport.pacer import Pacer
 
 # How long a copy from another pod waits for this pod's workers to begin bringing the same bytes.
-MIRROR_PATIENCE_S = 5.0
+PRESEED_PATIENCE_S = 5.0
 
-_MIRROR_KEPT_S = 600.0
+_PRESEED_KEPT_S = 600.0
 _POLL_S = 0.05
 
 
@@ -58,10 +58,10 @@ class Transfers:
     ) -> None:
         self._disk, self._peers, self._caller, self._caps = disk, peers, caller, Caps(peers, pods)
         self.turns, self._buffer_s = Turns(), peers.directory.buffer_s
-        self._mirrors: dict[tuple[object, ...], tuple[Path, float]] = {}
-        # The mirrors that are on their way, with their buckets; and by bucket, when one last ended.
-        self._mirroring: dict[Wire, tuple[str, Activity]] = {}
-        self._mirrored_at: dict[str, float] = {}
+        self._preseeds: dict[tuple[object, ...], tuple[Path, float]] = {}
+        # The preseeds under way, with their buckets; and by bucket, when one last ended.
+        self._preseeding: dict[Wire, tuple[str, Activity]] = {}
+        self._preseeded_at: dict[str, float] = {}
         # Copies that could share a file come one by one, so that only the first takes room.
         self._forks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
@@ -72,14 +72,14 @@ class Transfers:
             raise Failure("it is being drained")
         with self.turns.enter(request.priority, described.bucket, described.size) as turn:
             activity.turn = turn
-            if request.is_mirror:
-                return await self._put_mirror(wire, described, activity)
+            if request.is_preseed:
+                return await self._put_preseed(wire, described, activity)
             if described.id in disk.held and await disk.verify(described, turn):
                 return disk.check_wanted(described)
             in_turn = self._forks[described.digest] if described.is_moved else asyncio.Lock()
             async with in_turn, disk.drafting(described) as draft:
-                if request.has_mirror:
-                    await self._await_mirror(described, activity.progress)
+                if request.has_preseed:
+                    await self._await_preseed(described, activity.progress)
                 if not await self._find_same_bytes(described, draft, turn):
                     pod = request.unbooked_from
                     pacer = None if pod is None or is_record else self._caps.coming_from(pod)
@@ -163,11 +163,11 @@ class Transfers:
             except Failure as failure:
                 raise own_failure or AtTarget(failure) from None
 
-    async def drop_unused_mirrors(self) -> None:
-        before = time.monotonic() - _MIRROR_KEPT_S
-        self._mirrored_at = {job: at for job, at in self._mirrored_at.items() if at > before}
-        old = [content for content, (_, at) in self._mirrors.items() if at < before]
-        await self._disk.remove_files(*(self._mirrors.pop(content)[0] for content in old))
+    async def drop_unused_preseeds(self) -> None:
+        before = time.monotonic() - _PRESEED_KEPT_S
+        self._preseeded_at = {job: at for job, at in self._preseeded_at.items() if at > before}
+        old = [content for content, (_, at) in self._preseeds.items() if at < before]
+        await self._disk.remove_files(*(self._preseeds.pop(content)[0] for content in old))
 
     async def _receive(
         self,
@@ -213,40 +213,40 @@ class Transfers:
             raise Full("its disk is full")
 
     async def _find_same_bytes(self, described: Object, draft: Path, turn: Turn) -> bool:
-        if mirror := self._mirrors.pop(_content(described), None):
-            await direct.on_disk(mirror[0].rename, draft)
+        if preseed := self._preseeds.pop(_content(described), None):
+            await direct.on_disk(preseed[0].rename, draft)
             return True
         like = self._disk.find_like(described)
         if like and like.size == described.size and await self._disk.verify(like, turn):
             return await self._disk.borrow(like, draft)
         return False
 
-    async def _put_mirror(self, wire: Wire, described: Object, activity: Activity) -> None:
+    async def _put_preseed(self, wire: Wire, described: Object, activity: Activity) -> None:
         def is_needless() -> bool:
             is_held = self._disk.find(described.bucket, described.key, described.digest)
-            return bool(is_held) or _content(described) in self._mirrors
+            return bool(is_held) or _content(described) in self._preseeds
 
-        self._mirroring[wire] = described.bucket, activity
+        self._preseeding[wire] = described.bucket, activity
         try:
             async with self._disk.drafting(described) as draft:
                 if not is_needless():
                     await self._receive(wire, described, draft, activity, is_record=False)
                 if not is_needless():
                     kept = draft.rename(self._disk.new_draft())
-                    self._mirrors[_content(described)] = kept, time.monotonic()
+                    self._preseeds[_content(described)] = kept, time.monotonic()
         finally:
-            del self._mirroring[wire]
-            self._mirrored_at[described.bucket] = time.monotonic()
+            del self._preseeding[wire]
+            self._preseeded_at[described.bucket] = time.monotonic()
 
-    async def _await_mirror(self, described: Object, progress: Progress) -> None:
-        """For as long as the job's mirrors advance here, or wait their turn."""
+    async def _await_preseed(self, described: Object, progress: Progress) -> None:
+        """For as long as the job's preseeds advance here, or wait their turn."""
         last, job, progress.is_queued = time.monotonic(), described.bucket, True
-        while _content(described) not in self._mirrors:
-            now, last = time.monotonic(), max(last, self._mirrored_at.get(job, -inf))
-            for wire, (bucket, activity) in self._mirroring.items():
+        while _content(described) not in self._preseeds:
+            now, last = time.monotonic(), max(last, self._preseeded_at.get(job, -inf))
+            for wire, (bucket, activity) in self._preseeding.items():
                 if bucket == job:
                     last = now if activity.heartbeat.is_queued else max(last, wire.heard_at)
-            if now > last + MIRROR_PATIENCE_S:
+            if now > last + PRESEED_PATIENCE_S:
                 break
             await asyncio.sleep(_POLL_S)
         progress.is_queued = False

@@ -30,7 +30,7 @@ class Upload:
     # A signal's grace is running out.
     is_urgent: bool = False
     # A pod whose workers give their own store nodes the same bytes.
-    mirror_pod: int | None = None
+    preseed_pod: int | None = None
     stamp: str = field(default_factory=new_stamp)
     # Two machines of one pod will do, if the spine is slow; and whether they have had to.
     may_be_left_crossing: bool = False

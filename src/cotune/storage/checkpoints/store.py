@@ -96,7 +96,7 @@ class Store:
         step: int,
         data: Blob,
         is_urgent: bool = False,
-        mirror_pod: int | None = None,
+        preseed_pod: int | None = None,
         crossing: set[Shard] | None = None,
     ) -> Shard:
         """Return once it lies whole on two machines' disks, or an S3 service has it undamaged.
@@ -105,7 +105,7 @@ class Store:
         the two nodes that have it will copy it across by themselves.
         """
         upload = await self._named(f"{generation}/{step}", data)
-        upload.is_urgent, upload.mirror_pod = is_urgent, mirror_pod
+        upload.is_urgent, upload.preseed_pod = is_urgent, preseed_pod
         upload.may_be_left_crossing = crossing is not None
         shard = await self._put(upload)
         if crossing is not None and upload.is_crossing:
@@ -126,13 +126,13 @@ class Store:
         for shard in manifest.shards if rereads else ():
             await self.get_into(shard, np.empty(shard.size, np.uint8).data)
 
-    async def mirror(self, generation: int, step: int, data: Blob, is_urgent: bool) -> None:
+    async def preseed(self, generation: int, step: int, data: Blob, is_urgent: bool) -> None:
         """Try once to give this pod's nodes what another pod puts, so that it need not cross."""
         upload = await self._named(f"{generation}/{step}", data)
         upload.is_urgent = is_urgent
         if isinstance(self._backend, Nodes):
             with contextlib.suppress(Failure):
-                await self._backend.mirror(upload)
+                await self._backend.preseed(upload)
 
     async def put_record(self, edition: Edition, data: bytes) -> None:
         await self._put(await self._named("/".join(map(str, (RECORDS, *edition))), data))

@@ -122,9 +122,9 @@ class PostingTrainer:
         self.is_set_up = self.has_checkpoint = False
         self.start = AgreedStart(learner)
         large = shard_count(learner.workers, self.gradient.nbytes)
-        # The header gets one of its own, as its shard is the only one that no other pod mirrors.
-        may_mirror = learner.workers > 1 and self.state_bytes - _SLACK_BYTES >= LARGE_BYTES
-        self._shared_shards = large + (large > 1 or may_mirror)
+        # The header gets one of its own, as its shard is the only one that no other pod preseeds.
+        may_preseed = learner.workers > 1 and self.state_bytes - _SLACK_BYTES >= LARGE_BYTES
+        self._shared_shards = large + (large > 1 or may_preseed)
         self.shards = self._shared_shards + 1
         self.elastic, self._assignment = learner.batches.elastic, learner.assignment
         self.has_rank_state = bool(learner.state.extra.objects) or learner.batches.is_irreplaceable

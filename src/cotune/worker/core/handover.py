@@ -299,7 +299,7 @@ def uploaders(
     return sorted(sorted(ranks) if near_pods is None else ranks, key=lambda rank: rank != first)
 
 
-def mirror_of(plan: Plan, store_pods: Collection[int | None], maker: int) -> int | None:
+def preseed_of(plan: Plan, store_pods: Collection[int | None], maker: int) -> int | None:
     """The pod that gives its own store nodes the same shard, so that no copy crosses the spine."""
     pods, own = [pod for pod in sorted(plan.pods) if pod in store_pods], plan.pod_of[maker]
     return pods[pods.index(own) - 1] if own in pods and len(pods) > 1 else None

@@ -16,7 +16,7 @@ from cotune.core.errors import WeightsDiffer
 from cotune.storage.checkpoints import Pacer, Store
 from cotune.storage.checkpoints.wholeness import with_life
 from cotune.worker.context import Context
-from cotune.worker.core.handover import mirror_of, uploaders
+from cotune.worker.core.handover import preseed_of, uploaders
 from cotune.worker.core.round import TALLY_TYPE
 from cotune.worker.core.round_messages import OwnPart, Start, Uploaded
 from cotune.worker.core.slices import can_make
@@ -79,7 +79,7 @@ class Shards:
         self._shared = self._trainer.shards - isinstance(self._trainer, HasOwnPart)
         if self._placement.keeps_checkpoints and self._bytes_of(self._shared) >= LARGE_BYTES:
             makers = self._makers(self._uploaders(False, ()))
-            copiers = [*makers, *self._mirrors(makers).values()]
+            copiers = [*makers, *self._preseeds(makers).values()]
             uploader.expect(self._bytes_of(copiers.count(self._placement.rank)))
 
     @cached_property
@@ -179,11 +179,11 @@ class Shards:
         able = {*uploaders(self._plan, self._near_pods), *filter(self._plan.share, pod)}
         return next((rank for rank in self._finished(pod) if rank in able), pod[0])
 
-    def _mirrors(self, makers: Sequence[int | None]) -> dict[int, int]:
+    def _preseeds(self, makers: Sequence[int | None]) -> dict[int, int]:
         """By shard, a rank of another pod that makes it too. The first may differ by rank."""
         store, plan, found = self._placement.ticket.store, self._plan, dict[int, int]()
         for index, maker in enumerate(makers):
-            pod = mirror_of(plan, store.pods, maker) if store and maker is not None else None
+            pod = preseed_of(plan, store.pods, maker) if store and maker is not None else None
             if index and pod is not None:
                 there = self._finished(plan.pods[pod].ranks)
                 able = [it for it in there if can_make(it, index, self._slices)]
@@ -220,16 +220,16 @@ class Shards:
                 await self._checks.vouch()
         except Unsavable as error:
             return self.uploader.report(Uploaded(*position, mine[0], None, str(error)))
-        await self._take(position, apart, mine, {} if apart else self._mirrors(makers))
+        await self._take(position, apart, mine, {} if apart else self._preseeds(makers))
 
     async def _take(
-        self, position: Position, apart: bool, mine: Sequence[int], mirrors: Mapping[int, int]
+        self, position: Position, apart: bool, mine: Sequence[int], preseeds: Mapping[int, int]
     ) -> None:
         """If no step waits for the copies, each shard leaves as soon as it is made."""
         uploader = self.uploader
-        mirrored = [index for index, rank in mirrors.items() if rank == self._placement.rank]
+        preseeded = [index for index, rank in preseeds.items() if rank == self._placement.rank]
         order = [
-            index for pair in zip_longest(mine, mirrored) for index in pair if index is not None
+            index for pair in zip_longest(mine, preseeded) for index in pair if index is not None
         ]
         if (size := self._bytes_of(len(order))) >= LARGE_BYTES:
             await uploader.staging.begin(size)
@@ -244,9 +244,9 @@ class Shards:
                 made = [await self._make(index, apart) for index in batch]
             shards = dict(zip(batch, made, strict=True))
             large = {n for n, data in shards.items() if len(data) >= LARGE_BYTES}
-            for each in large.intersection(mirrored):
-                uploader.mirror(position, shards[each])
-            pods = {n: self._plan.pod_of[mirrors[n]] for n in large.intersection(mirrors)}
+            for each in large.intersection(preseeded):
+                uploader.preseed(position, shards[each])
+            pods = {n: self._plan.pod_of[preseeds[n]] for n in large.intersection(preseeds)}
             if own := {n: data for n, data in shards.items() if n in mine}:
                 uploader.add(position, own, None, pods)
 

@@ -168,17 +168,17 @@ class Uploader:
         snapshot: Position,
         shards: Mapping[int, Blob],
         own_step: int | None,
-        mirrors: Mapping[int, int] = {},
+        preseeds: Mapping[int, int] = {},
     ) -> None:
-        """`mirrors` has, for some of them, the pod that brings its own copy."""
+        """`preseeds` has, for some of them, the pod that brings its own copy."""
         self._snapshot, self.advanced_at = snapshot, self._clock()
         self._unfinished |= shards.keys()
-        self._uploads.append(self._tasks.start(self._upload(snapshot, shards, own_step, mirrors)))
+        self._uploads.append(self._tasks.start(self._upload(snapshot, shards, own_step, preseeds)))
 
-    def mirror(self, snapshot: Position, data: Blob) -> None:
+    def preseed(self, snapshot: Position, data: Blob) -> None:
         """Nobody waits for it. If it fails, the other pod's copy crosses the spine."""
-        mirroring = self._store("mirrors").mirror(*snapshot, data, self._is_urgent)
-        self._uploads.append(self._tasks.start(mirroring))
+        preseeding = self._store("preseeds").preseed(*snapshot, data, self._is_urgent)
+        self._uploads.append(self._tasks.start(preseeding))
 
     def _store(self, use: str = "shards") -> Store:
         """Each sends only a few at once, and neither use may wait for the other."""
@@ -194,13 +194,13 @@ class Uploader:
         self.reports.append(uploaded)
         self._send(uploaded)
 
-    async def _put(self, snapshot: Position, data: Blob, mirror: int | None) -> tuple[Shard, bool]:
+    async def _put(self, snapshot: Position, data: Blob, preseed: int | None) -> tuple[Shard, bool]:
         """Also says whether it is crossing."""
         waits = pauses(_FIRST_PAUSE_S, _LONGEST_PAUSE_S, self._randomness)
         while True:
             try:
                 crossing = set[Shard]() if self._is_urgent else None
-                shard = await self._store().put(*snapshot, data, self._is_urgent, mirror, crossing)
+                shard = await self._store().put(*snapshot, data, self._is_urgent, preseed, crossing)
                 return shard, bool(crossing)
             except StoreError as error:
                 if isinstance(error, StoreFull):
@@ -221,11 +221,11 @@ class Uploader:
         snapshot: Position,
         shards: Mapping[int, Blob],
         own_step: int | None,
-        mirrors: Mapping[int, int],
+        preseeds: Mapping[int, int],
     ) -> None:
         async def upload(index: int, data: Blob) -> None:
             layout = self._checks.layout_of(data) if self._checks else ""
-            shard, is_crossing = await self._put(snapshot, data, mirrors.get(index))
+            shard, is_crossing = await self._put(snapshot, data, preseeds.get(index))
             self.advanced_at = self._clock()
             if own_step is not None:
                 self.own_parts = shard, bytes(data)

@@ -138,7 +138,7 @@ class Nodes:
     async def put(self, upload: Upload) -> None:
         await _Placing(self, await self._round(), upload, self._object(upload)).run()
 
-    async def mirror(self, upload: Upload) -> None:
+    async def preseed(self, upload: Upload) -> None:
         """To the node of this pod that the other pod's copy will be offered to first."""
         tries = await self._round()
         near = (each for each in tries.directory.active if not each.is_far_from(self.pod))
@@ -469,7 +469,7 @@ class _Placing:
             await finish(*tasks)
 
     async def _copy_in_pod(self, crossing: asyncio.Task[None]) -> None:
-        """The wait for a disk or a mirror does not count, as that is no sign of a slow spine."""
+        """The wait for a disk or a preseed does not count, as that is no sign of a slow spine."""
         waited_s, pause_s = 0.0, _CROSSING_PATIENCE_S / 8
         while waited_s < _CROSSING_PATIENCE_S and not crossing.done():
             await asyncio.wait([crossing], timeout=pause_s)
@@ -513,8 +513,8 @@ class _Placing:
 
     def _offer_copy(self, slow: Progress | None) -> Attempt[None] | None:
         """Either end of a copy may be what is slow, so each trial changes both if it can."""
-        key, mirror, failures = self._object.key, self._upload.mirror_pod, self._tries.failures
-        if slow and slow.is_queued and mirror is not None:
+        key, preseed, failures = self._object.key, self._upload.preseed_pod, self._tries.failures
+        if slow and slow.is_queued and preseed is not None:
             return None
         others = [each for each in self._candidates(slow) if each not in self._tries.busy]
         sources = [each for each in (*self._holders, *others) if each not in failures]
@@ -525,7 +525,7 @@ class _Placing:
             return self._tries.attempt(source, partial(self._send, source))
         target = self._tries.best(
             (each for each in self._directory.active if self._directory.are_apart(source, each)),
-            lambda it: (it.pod != mirror, it.rank(key)),
+            lambda it: (it.pod != preseed, it.rank(key)),
         )
         return self._tries.attempt(target, partial(self._copy, source, target)) if target else None
 
@@ -535,10 +535,10 @@ class _Placing:
         self._holders.append(node)
 
     async def _copy(self, source: Member, target: Member, progress: Progress) -> None:
-        has_mirror = target.pod is not None and target.pod == self._upload.mirror_pod
-        has_mirror &= target.pod != source.pod
+        has_preseed = target.pod is not None and target.pod == self._upload.preseed_pod
+        has_preseed &= target.pod != source.pod
         priority, self._copying = _priority(self._upload), progress
-        request = messages.Copy(source.number, self._object, priority, target.number, has_mirror)
+        request = messages.Copy(source.number, self._object, priority, target.number, has_preseed)
         try:
             if source not in self._holders:
                 first_leg = Progress()

@@ -5,7 +5,7 @@ from enum import IntEnum
 from math import inf
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from cotune.core.tickets import ELSEWHERE
 from cotune.storage.checkpoints.failures import Failure, Final, Full, Missing
@@ -71,9 +71,10 @@ class Put(Request):
     object: Object
     priority: Priority
     # Another pod uploads the same bytes. These only wait for its `Put`, to spare it the spine.
-    is_mirror: bool = False
+    # The names on the wire are those that nodes of 0.5.1 know.
+    is_preseed: bool = field(default=False, name="is_mirror")
     # This is that `Put`.
-    has_mirror: bool = False
+    has_preseed: bool = field(default=False, name="has_mirror")
     # The caller's pod, if it sends over links on which its job may have no booking.
     unbooked_from: int | None = None
 
@@ -84,7 +85,7 @@ class Copy(Request):
     object: Object
     priority: Priority
     target: int
-    has_mirror: bool = False
+    has_preseed: bool = field(default=False, name="has_mirror")
 
 
 class Get(Request):
