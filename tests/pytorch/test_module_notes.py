@@ -2,6 +2,7 @@
 
 import math
 import os
+import signal
 from contextlib import nullcontext
 
 import pytest
@@ -14,6 +15,7 @@ from cotune.torch.checkpoint import snapshots
 from cotune.torch.tensors.buffers import ROOM_BYTES, Buffers
 from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher, agreed_port
+from tests.pytorch.test_aborted_writes import preempt
 
 
 class Table(nn.Linear):
@@ -283,11 +285,25 @@ def test_its_module_registers_it_anew_and_until_then_the_script_can_read_it(tmp_
     assert found == (["nan of 1", "1 of 1", "3 of 2"],) * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its maker may not register it again")
-def test_an_aborted_step_leaves_nothing_in_a_buffer_that_it_has_registered():
-    (buffers := Buffers(model := Centre("flag"))).begin()
-    model(1)
-    buffers.undo()
-    buffers.begin()
-    model(1)
-    assert model.count == 1
+def centred_until_a_signal(way, stop):
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    model = nn.ModuleList([nn.Linear(1, 1), Centre(way)])
+    session = session_of(model, 8)
+    for step in session.steps():
+        for _ in step:
+            loss = model[0](torch.ones(1)).sum() + (session.own_steps >= 5 and model[1](1))
+            loss.backward()
+            step.record(loss)
+            if session.own_steps == stop:
+                preempt(step)
+                stop = None
+        step.commit()
+    return model[1].count.item()
+
+
+@pytest.mark.parametrize("way", ["none", "absent"])
+def test_an_aborted_step_that_has_registered_a_buffer_ends_the_launch(issue_ticket, tmp_path, way):
+    launcher = on_cluster(issue_ticket, tmp_path, 1)
+    with pytest.raises(RuntimeError, match="had registered the buffer"):
+        launcher.run(centred_until_a_signal, way, 5)
+    assert launcher.run(centred_until_a_signal, way, 6) == [3]

@@ -65,7 +65,7 @@ class Holding:
         # For a save, and for an abort of the step under way.
         self._held = self._undo = Copies()
         # An epoch or a step has begun since the last commit.
-        self._has_begun = self._is_final = False
+        self._has_begun = self._is_in_step = self._is_final = False
         self.untrained = _Untrained(learner.gradients.frozen, learner.gradients.parameters)
         self._trained = _InStepWrites(self._mark_weights)
         self._optimizer_state = _InStepWrites(partial(_mark, self._count_writes))
@@ -237,7 +237,7 @@ class Holding:
     def begin_step(self, streams: bool) -> None:
         """Before a step's hooks. A streaming pod looks after what a step writes by itself."""
         self._look()
-        names = [*filter(_is_scripts, self._parts)]
+        self._is_in_step, names = True, [*filter(_is_scripts, self._parts)]
         weights = self.untrained.weights * self.untrained.moves
         if not streams:
             names += ["optimizer"] * self._optimizer_state.begin()
@@ -253,7 +253,7 @@ class Holding:
         Returns the copies. `digest` is the job's last, and shows a write that they lack.
         """
         self._holds()
-        self._uncopied = None if writes_trained else digest
+        self._uncopied, self._is_in_step = None if writes_trained else digest, True
         if (self.untrained.weights or writes_trained) and not self._undo.options:
             self._look()
             moving = self.untrained.weights * self.untrained.moves
@@ -265,7 +265,7 @@ class Holding:
 
     def take_back_passes(self) -> None:
         """They were aborted. What the script does until it begins them again is its own affair."""
-        self._holds()
+        self._refuse_new_buffers()
         digest = self._uncopied
         if self._undo.options:
             self.take_back_step()
@@ -292,10 +292,24 @@ class Holding:
         if self._has_begun:
             self._look()
             self._find_writes()
-        return self._lost
+        return self._lost or self._new_buffer()
+
+    def _new_buffer(self) -> str:
+        """It has no earlier value, and whatever registered it may not do so again."""
+        self._holds()
+        added = self._is_in_step and self._learner.buffers.added()
+        return f"the buffer {min(added)}" if added else ""
+
+    def _refuse_new_buffers(self) -> None:
+        if buffer := self._new_buffer():
+            raise CotuneError(
+                f"a step was aborted after it had registered {buffer}, which the job cannot take "
+                "back: launch it again. To avoid that, register it when its module is made"
+            )
 
     def take_back_step(self) -> None:
         """It was aborted, so its hooks will be called again."""
+        self._refuse_new_buffers()
         if lost := self.uncopied_change():
             raise CotuneError(
                 f"a step was aborted just as the script first changed {lost} inside one, and the "
@@ -357,7 +371,7 @@ class Holding:
 
     def release(self) -> None:
         self._held = self._undo = Copies()
-        self._has_begun, self._lost, self._uncopied = False, "", None
+        self._has_begun, self._is_in_step, self._lost, self._uncopied = False, False, "", None
         self._trained.end()
         self._optimizer_state.end()
 

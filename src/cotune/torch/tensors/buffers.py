@@ -134,6 +134,7 @@ class Buffers:
         # With the buffers as they were when it last looked.
         self.notes, self._noted = Notes(), dict[str, Value]()
         self._registered = Registered()
+        self.added = self._registered.added
 
     def offer_all(self, untrained: Iterable[Tensor]) -> Offered:
         self.catch_up()

@@ -22,6 +22,16 @@ class Registered:
         self._modules = modules
         self._before = [(vars(it).copy(), dict(it._buffers.items())) for it in modules.values()]
 
+    def added(self) -> list[str]:
+        """The buffers that the modules lacked as the step began."""
+        pairs = zip(self._modules.items(), self._before, strict=True)
+        return [
+            prefix + name
+            for (prefix, module), (_, before) in pairs
+            for name, buffer in module._buffers.items()
+            if buffer is not None and before.get(name) is None
+        ]
+
     def take_back(self, names: Iterable[str]) -> None:
         """With all else that their modules have registered or noted in this step."""
         owners = {owner_of(name): name for name in names}
