@@ -143,14 +143,11 @@ class FitLoop(_FitLoop):
             own["loaders"] = self._loader_states = LoaderStates(
                 self._combined_loader, self.trainer_state
             )
-        # Where Lightning has started the processes itself, it has set no RANK.
-        place = {"RANK": trainer.global_rank, "WORLD_SIZE": trainer.world_size}
-        place["LOCAL_WORLD_SIZE"] = trainer.num_devices
-        unset = {name: str(value) for name, value in place.items() if name not in os.environ}
         with ExitStack() as undo:
-            for name, value in unset.items() if trainer.world_size > 1 else ():
-                os.environ[name] = value
-                undo.callback(os.environ.pop, name)
+            # Where Lightning has started the processes itself, it has not set this.
+            if trainer.world_size > 1 and "LOCAL_WORLD_SIZE" not in os.environ:
+                os.environ["LOCAL_WORLD_SIZE"] = str(trainer.num_devices)
+                undo.callback(os.environ.pop, "LOCAL_WORLD_SIZE")
             require_same_workers(trainer.world_size, "set devices and num_nodes to match")
             return TrainerAdapter(
                 module,

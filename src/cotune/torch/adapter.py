@@ -14,7 +14,7 @@ from packaging.requirements import Requirement
 from torch import Tensor
 from torch.random import fork_rng
 
-from cotune.core.environment import ticket_path
+from cotune.core.environment import is_disabled, ticket_path
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint.own_state import Stateful
 from cotune.torch.contents import digest
@@ -321,9 +321,11 @@ def require_tested_version(library: str) -> None:
 
 def is_asked_for() -> bool:
     """If not, the library's own loop runs. That could not resume from an export."""
-    if "COTUNE_POD" in os.environ:  # Else the launch may be of a kind that only the library knows.
+    # Else the launch may be of a kind that only the library knows.
+    if "COTUNE_POD" in os.environ and not (ticket_path(os.environ) or is_disabled(os.environ)):
         # Where Lightning starts the processes itself, it sets no RANK.
-        Launch.read({"RANK": "0", **os.environ}).ticket_file()
+        lacks_rank = "WORLD_SIZE" in os.environ and not dist.is_initialized()
+        Launch.read({"RANK": "0", **os.environ} if lacks_rank else os.environ).ticket_file()
     return bool(ticket_path(os.environ) or os.environ.get("COTUNE_RESUME"))
 
 

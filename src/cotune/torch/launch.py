@@ -1,9 +1,8 @@
-"""Where this process stands in its job, from the variables that torchrun or Slurm set."""
+"""Where this process stands in its job: its rank, its pod and its addresses."""
 
 import asyncio
 import logging
 import os
-import re
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -11,19 +10,21 @@ from functools import cached_property
 from ipaddress import ip_address
 from pathlib import Path
 
+import torch.distributed as dist
 import xxhash
 
 from cotune.core.environment import is_disabled, ticket_path
 from cotune.core.errors import InputError
 from cotune.core.tickets import Address, Ticket, read_ticket
-from cotune.transport.hosts import EVERYWHERE, address_towards, own_names
+from cotune.torch.ranks import DEFAULT_MASTER, find_ranks, groups_hosts, groups_store, number
+from cotune.transport.hosts import EVERYWHERE, address_towards, addresses_on, is_among, own_names
 from cotune.transport.uplink import locate
 from cotune.worker.placement import GRACE_S, QUORUM, Placement
 
 # Below the kernel's ephemeral ports, and clear of PyTorch's usual 29500.
 DERIVED_PORTS = (20_000, 28_999)
 LEAD_PORTS = 8
-DEFAULT_MASTER_PORT = 29_500
+_INTERFACES = "GLOO_SOCKET_IFNAME"
 _TORCHRUN_TIMEOUT, _TORCHRUN_TIMEOUT_S = "TORCH_ELASTIC_SHUTDOWN_TIMEOUT", 30
 
 _log = logging.getLogger(__name__)
@@ -35,30 +36,30 @@ class Launch:
     workers: int
     master: Address
     environment: Mapping[str, str]
+    # None if nothing says.
+    on_one_machine: bool | None = None
 
     @classmethod
     def read(cls, environment: Mapping[str, str]) -> "Launch":
-        host, port, rank, workers = "127.0.0.1", DEFAULT_MASTER_PORT, 0, 1
-        # SLURM_NTASKS is also set in a batch script's own shell, which is a single process.
-        if "SLURM_STEP_NUM_TASKS" in environment:
-            workers = _number(environment, "SLURM_STEP_NUM_TASKS")
-            host = first_slurm_host(environment.get("SLURM_STEP_NODELIST", host))
-            port += _number(environment, "SLURM_JOB_ID") % 1000
-        if "WORLD_SIZE" in environment and "RANK" in environment:
-            rank, workers = _number(environment, "RANK"), _number(environment, "WORLD_SIZE")
-        elif "WORLD_SIZE" in environment and _number(environment, "WORLD_SIZE") != workers:
-            raise InputError(
-                f"WORLD_SIZE is {environment['WORLD_SIZE']}, but RANK is not set and srun has not"
-                " started that many tasks"
-            )
-        elif workers > 1:
-            rank = _number(environment, "SLURM_PROCID")
-        if not 0 <= rank < workers:
-            raise InputError(f"rank {rank} does not fit a job of {workers} workers")
-        if "MASTER_PORT" in environment:
-            port = _number(environment, "MASTER_PORT")
-        host = environment.get("MASTER_ADDR", "").strip("[] ") or host
-        return cls(rank, workers, Address(host, port), environment)
+        """With a process group, call it on all ranks."""
+        source, rank, workers, is_local, master = find_ranks(environment)
+        if workers == 1:
+            return cls(rank, workers, DEFAULT_MASTER, environment, True)
+        host, port = (
+            environment.get("MASTER_ADDR", "").strip("[] "),
+            (master or DEFAULT_MASTER).port,
+        )
+        port = number(environment, "MASTER_PORT") if "MASTER_PORT" in environment else port
+        if dist.is_initialized() and not (host and "RANK" in environment):
+            if store := groups_store():
+                host, port = store
+            elif not host:
+                hosts = groups_hosts(next(iter(_named_addresses(environment)), None))
+                is_local = len(set(hosts)) == 1
+                host = DEFAULT_MASTER.host if is_local else hosts[0]
+        if not (host := host or (master.host if master else "")):
+            raise InputError(f"{source} do not say where rank 0 is: export MASTER_ADDR as its host")
+        return cls(rank, workers, Address(host, port), environment, is_local)
 
     @property
     def disabled(self) -> bool:
@@ -69,13 +70,14 @@ class Launch:
         """How many of the ranks the job can do without."""
         if "COTUNE_MIN_WORKERS" not in self.environment:
             return 0
-        if not 0 < (least := _number(self.environment, "COTUNE_MIN_WORKERS")) <= self.workers:
+        if not 0 < (least := number(self.environment, "COTUNE_MIN_WORKERS")) <= self.workers:
             raise InputError(f"COTUNE_MIN_WORKERS is 1 to WORLD_SIZE, {self.workers}, not {least}")
         return self.workers - least
 
     @property
     def rendezvous(self) -> str:
         """For `init_process_group`. torchrun's own store is found only through the variables."""
+        _named_addresses(self.environment)  # Gloo's own error does not name the variable.
         given = {"RANK", "MASTER_ADDR", "MASTER_PORT"} <= self.environment.keys()
         return "env://" if given else f"tcp://{self.master}"
 
@@ -86,7 +88,7 @@ class Launch:
         given = self.environment
         place: dict[str, object] = {"RANK": self.rank, "WORLD_SIZE": self.workers}
         place |= {"MASTER_ADDR": self.master.host, "MASTER_PORT": self.master.port}
-        if self._on_one_machine:
+        if self.on_one_machine:
             return place | {"LOCAL_WORLD_SIZE": self.workers, "LOCAL_RANK": self.rank}
         local, node = given.get("SLURM_LOCALID", 0), given.get("SLURM_NODEID", self.rank)
         return place | {"LOCAL_RANK": local, "NODE_RANK": node}
@@ -95,11 +97,11 @@ class Launch:
     def grace_s(self) -> float:
         """Never past torchrun's SIGKILL, or the stash would be begun too late."""
         given = self.environment
-        wanted = _number(given, "COTUNE_GRACE") if "COTUNE_GRACE" in given else GRACE_S
+        wanted = number(given, "COTUNE_GRACE") if "COTUNE_GRACE" in given else GRACE_S
         if "TORCHELASTIC_MAX_RESTARTS" not in given:
             return wanted
         is_set = _TORCHRUN_TIMEOUT in given
-        kill_s = _number(given, _TORCHRUN_TIMEOUT) if is_set else _TORCHRUN_TIMEOUT_S
+        kill_s = number(given, _TORCHRUN_TIMEOUT) if is_set else _TORCHRUN_TIMEOUT_S
         if wanted > kill_s and self.rank == 0:
             words = "a save gets %d s, not %g, as torchrun then kills it; set %s above COTUNE_GRACE"
             _log.warning(words, kill_s, wanted, _TORCHRUN_TIMEOUT)
@@ -131,7 +133,7 @@ class Launch:
             pod=self._pod(ticket),
             lead=Address(self._lead_host(), port),
             spare_ports=tuple(spare_ports),
-            host=self.environment.get("COTUNE_HOST") or self._own_address(),
+            host=self._own_address(),
             history=self.path("COTUNE_HISTORY"),
             checkpoint_every=checkpoint_every,
             quorum=quorum,
@@ -144,7 +146,7 @@ class Launch:
     @property
     def _has_restarts_left(self) -> bool:
         given = {"TORCHELASTIC_RESTART_COUNT": "0", "TORCHELASTIC_MAX_RESTARTS": "0"}
-        used, most = (_number(given | dict(self.environment), name) for name in given)
+        used, most = (number(given | dict(self.environment), name) for name in given)
         return used < most
 
     @property
@@ -153,7 +155,7 @@ class Launch:
 
     def _pod(self, ticket: Ticket) -> int:
         if "COTUNE_POD" in self.environment:
-            return _number(self.environment, "COTUNE_POD")
+            return number(self.environment, "COTUNE_POD")
         host, _ = names = own_names()
         for name in names:
             if name in ticket.host_pods:
@@ -174,48 +176,54 @@ class Launch:
     def _lead_ports(self, ticket: Ticket) -> list[int]:
         """MASTER_PORT belongs to torchrun, and the next one up is often another job's."""
         if "COTUNE_PORT" in self.environment:
-            return [_number(self.environment, "COTUNE_PORT")]
+            return [number(self.environment, "COTUNE_PORT")]
         low, high = ticket.ports or DERIVED_PORTS
         first, count = xxhash.xxh32_intdigest(ticket.job.encode()), high - low + 1
         return [low + (first + later) % count for later in range(min(LEAD_PORTS, count))]
 
     def _lead_host(self) -> str:
         """Like PyTorch's own store, rank 0 of several machines listens on all of its addresses."""
-        return self.master.host if self.rank or self._on_one_machine else EVERYWHERE
-
-    @property
-    def _on_one_machine(self) -> bool:
-        if "RANK" in self.environment:
-            return self.environment.get("LOCAL_WORLD_SIZE", "1") == str(self.workers)
-        return self.environment.get("SLURM_STEP_NUM_NODES") == "1" or self.workers == 1
+        return self.master.host if self.rank or self.on_one_machine else EVERYWHERE
 
     @property
     def _is_surely_local(self) -> bool:
         """By the launcher's word; or where it gives none, as no other machine can reach rank 0."""
-        is_told = not {"LOCAL_WORLD_SIZE", "SLURM_STEP_NUM_NODES"}.isdisjoint(self.environment)
-        is_loopback = self.master.host in ("127.0.0.1", "::1", "localhost")
-        return self._on_one_machine or (is_loopback and not is_told)
+        if self.on_one_machine is None:
+            return self.master.host in ("127.0.0.1", "::1", "localhost")
+        return self.on_one_machine
 
     def _own_address(self) -> str:
+        """Gloo takes turns among several interfaces. A worker has one address, on the first."""
+        named = _named_addresses(self.environment) if self.workers > 1 else []
+        said = f"{_INTERFACES} is {self.environment.get(_INTERFACES)}"
+        if given := self.environment.get("COTUNE_HOST"):
+            if named and not is_among(given, named):
+                raise InputError(f"{said}, but COTUNE_HOST, {given}, is not there: unset either")
+            return given
+        route = self._route_to_master()
+        if named and not self.on_one_machine:
+            if not ip_address(named[0]).is_loopback:
+                return named[0]
+            if not is_among(self.master.host, [route]):
+                raise InputError(f"{said}, which cannot reach rank 0 at {self.master.host}")
+        # Only rank 0's machine sees it on loopback. Others know that machine by another address.
+        return EVERYWHERE if ip_address(route).is_loopback and not self.on_one_machine else route
+
+    def _route_to_master(self) -> str:
         try:
-            address = address_towards(self.master)
+            return address_towards(self.master)
         except OSError as error:
             why = f"cannot reach MASTER_ADDR {self.master.host}: {error}"
             if "SLURM_JOB_ID" in self.environment:
                 why += "; export it as the first node's NodeAddr, which `scontrol show node` gives"
             raise InputError(why) from None
-        # Only rank 0's machine sees it on loopback. Others know that machine by another address.
-        hidden = ip_address(address).is_loopback and not self._on_one_machine
-        return EVERYWHERE if hidden else address
 
 
-def first_slurm_host(nodes: str) -> str:
-    """`rack[2-3]-gpu[07,09],login` gives `rack2-gpu07`."""
-    return re.sub(r"\[(\d+)[^]]*]", r"\1", nodes).partition(",")[0]
-
-
-def _number(environment: Mapping[str, str], name: str) -> int:
-    value = environment.get(name, "")
-    if not value.strip().isdecimal():
-        raise InputError(f"{name} must be a whole number, not {value!r}")
-    return int(value)
+def _named_addresses(environment: Mapping[str, str]) -> list[str]:
+    """Of the interfaces that gloo would use, in order. It passes over a value of one letter."""
+    names, found = environment.get(_INTERFACES, ""), []
+    for name in filter(None, names.split(",")) if len(names) > 1 else ():
+        if not (addresses := addresses_on(name)):
+            raise InputError(f"{_INTERFACES} names {name!r}, but this host has no address on it")
+        found += addresses
+    return found

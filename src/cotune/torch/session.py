@@ -42,6 +42,7 @@ from cotune.torch.hybrid.pod import ShardedPod
 from cotune.torch.launch import Launch
 from cotune.torch.options import Options
 from cotune.torch.peers import Peers
+from cotune.torch.ranks import refuse_other_group
 from cotune.torch.source import Batch, Data, Opened
 from cotune.torch.step import SessionStep
 from cotune.torch.support import (
@@ -207,6 +208,7 @@ class Session(Generic[Batch]):
         if self._started:
             raise CotuneError("job.steps() covers every epoch, and runs once; pass epochs=N")
         self._started = True
+        refuse_other_group(self.rank, self.workers)
         try:
             with ExitStack() as stack:
                 stack.callback(self.data.close)
@@ -248,6 +250,7 @@ class Session(Generic[Batch]):
         `ends` is asked after that. If it holds on every rank, there is no further update.
         """
         assert self._running
+        refuse_other_group(self.rank, self.workers)
         if self.step and not self.step.committed:
             end = "update" if self.script_steps else "commit"
             raise CotuneError(f"the last step was left without step.{end}()")

@@ -2,7 +2,10 @@
 
 import asyncio
 import socket
+from collections.abc import Collection
 from ipaddress import ip_address
+
+import psutil
 
 from cotune.core.tickets import Address
 
@@ -28,6 +31,24 @@ def address_towards(peer: Address) -> str:
     with socket.socket(family_of(address), socket.SOCK_DGRAM) as route:
         route.connect((address, peer.port))
         return str(route.getsockname()[0])
+
+
+def addresses_on(interface: str) -> list[str]:
+    """IPv4 first. No peer could call a link-local IPv6 one, which holds this machine's scope."""
+    found = psutil.net_if_addrs().get(interface, ())
+    families = socket.AF_INET, socket.AF_INET6
+    return [it.address for it in found if it.family in families and "%" not in it.address]
+
+
+def is_among(host: str, addresses: Collection[str]) -> bool:
+    """Any address on loopback stands for all of them."""
+    try:
+        own = ip_address(_address_of(host))
+    except OSError:
+        return False
+    return any(
+        own == it or (own.is_loopback and it.is_loopback) for it in map(ip_address, addresses)
+    )
 
 
 async def resolve(host: str) -> str:
