@@ -260,6 +260,7 @@ class FitLoop(_FitLoop):
                 opening = self.job.opening_epoch(is_held=self.trainer_state.is_frozen)
                 with opening:
                     self.on_advance_start()
+                self.tallies.outputs.watch()
                 self.job.reader.opened_by_trainer = progress.epoch
                 if not progress.position:
                     self.epoch_loop.reset()

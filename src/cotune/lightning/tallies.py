@@ -25,6 +25,7 @@ from cotune.lightning.incomplete_metrics import (
     unmonitored,
 )
 from cotune.lightning.rank_sums import COUNT, Sharing, Sums, counts
+from cotune.lightning.step_outputs import StepOutputs, fitting
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.trees import fingerprint
 from cotune.torch.tools import swapped
@@ -46,6 +47,7 @@ class Tallies:
         self._noted: dict[str, Any] | None = None
         self._metrics: dict[str, Metric] = {}
         self._restored: set[str] = set()
+        self.outputs = StepOutputs(trainer)
         self._has_begun = False
         # The open epoch's logged figures lack some rank's sums.
         self._lacks_a_rank = False
@@ -61,6 +63,9 @@ class Tallies:
     def running(self) -> Iterator[None]:
         """Lightning clears its own until training begins."""
         self._metrics, self._has_begun = self._find_metrics(), True
+        self.outputs.watch()
+        if self._trainer.fit_loop.open_epoch is not None:
+            self.outputs.restore((self._noted or {}).get("outputs"))
         self.take_back()
         if self._trainer.fit_loop.trainer_state.was_restored:
             for metric in self._metrics.values():  # Its figure is made of all ranks' sums.
@@ -92,12 +97,13 @@ class Tallies:
             has_gap |= self._lacks_a_rank
             with passing_over(self._trainer) if has_gap else nullcontext():
                 stock_end()
+            self.outputs.end_epoch()
             self._lacks_a_rank, self._had_gap = False, has_gap
             self.back_up()
 
         loop = self._trainer.fit_loop
         stock_end, ending = loop.on_advance_end, swapped(loop, on_advance_end=end_epoch)
-        with swapped(results, log=log, update_metrics=update), ending:
+        with swapped(results, log=log, update_metrics=update), ending, self.outputs.explained():
             yield
 
     def _find_metrics(self) -> dict[str, Metric]:
@@ -193,7 +199,8 @@ class Tallies:
                 mark_incomplete(metric)
 
     def state_dict(self) -> dict[str, Any]:
-        return _fitting(self._noted or self._now())
+        state = _fitting(self._noted or self._now())
+        return state | ({"outputs": fitting(state["outputs"])} if state.get("outputs") else {})
 
     def load_state_dict(self, saved: Any) -> None:
         if saved and saved["left out"] and not self._has_begun:
@@ -218,6 +225,7 @@ class Tallies:
             "epoch": self._trainer.fit_loop.open_epoch,
             "marks": self._marks,
             "had a gap": self._had_gap,
+            "outputs": self.outputs.now() if is_whole else None,
         }
 
     def _restore(self, key: str, options: Any, syncs: list[bool], sums: Any) -> None:

@@ -1,0 +1,56 @@
+"""Lightning's manual has a module gather its steps' outputs in a list, for the epoch's end."""
+
+from collections import defaultdict
+
+import lightning.pytorch as pl
+import pytest
+import torch
+from torch.utils.data import DataLoader
+
+from cotune.lightning import Trainer
+from tests.pytorch.test_lightning_like_stock import Module
+from tests.pytorch.test_trainer_relaunches import ROWS, fit, twice  # noqa: F401
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+
+class Gathering(Module):
+    def __init__(self, width=1):
+        super().__init__()
+        self.width, self.losses, self.named = width, [], defaultdict(list)
+        self.history, self.ends = [], {}
+
+    def on_before_backward(self, loss):
+        self.losses.append(loss.expand(self.width))
+        self.named["rows"].append({"step": self.global_step, "loss": loss})
+        self.history.append(self.global_step)
+
+    def on_train_epoch_end(self):
+        steps = [each["step"] for each in self.named.pop("rows")]
+        self.ends[self.current_epoch] = torch.stack(self.losses)[:, 0].tolist(), steps
+        self.losses.clear()
+
+
+def launch(leaves, at, kind=Trainer, width=1):
+    return fit(Gathering(width), DataLoader(ROWS, 4), leaves, kind, at, max_epochs=2)
+
+
+@pytest.mark.parametrize(
+    "at", [("on_validation_epoch_end", 8), ("on_train_epoch_end", 8), ("on_before_backward", 3)]
+)
+def test_a_relaunch_ends_the_epoch_with_all_of_its_outputs(twice, at):  # noqa: F811
+    ours = twice(lambda leaves: launch(leaves, at))
+    assert ours.ends == launch(None, at, pl.Trainer).ends
+    assert ours.history == [*range(at[1], 16)]
+
+
+def test_only_the_latest_of_large_outputs_come_back(twice, caplog):  # noqa: F811
+    at = "on_validation_epoch_end", 8
+    ours = twice(lambda leaves: launch(leaves, at, width=10_000))
+    assert ours.ends[0][0] == launch(None, at, pl.Trainer).ends[0][0][-2:]
+    assert "not as in an unbroken run" in caplog.text
+
+
+def test_a_hook_that_fails_for_want_of_outputs_is_told_why(twice):  # noqa: F811
+    with pytest.raises(RuntimeError, match="let it pass over an empty one"):
+        twice(lambda leaves: launch(leaves, ("on_validation_epoch_end", 8), width=100_000))
