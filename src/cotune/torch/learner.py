@@ -12,8 +12,6 @@ import msgspec
 import numpy as np
 import torch
 
-from cotune.codecs.ladder import spec_of
-from cotune.codecs.spec import FP32
 from cotune.collective.core.statistics import contributors
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
@@ -274,7 +272,7 @@ class Learner(Generic[Batch]):
         self.pass_writes.tries = 0
         self._forget_statistics()
 
-    def begin(self, setting: Setting) -> int:
+    def begin(self, setting: Setting, halved: bool, by_tiles: bool) -> int:
         """Returns this worker's micro-batches."""
         assignment, accumulation = self.assignment, setting.accumulation
         if assignment.share(accumulation) > 1:  # The job's last step is cut short.
@@ -285,12 +283,7 @@ class Learner(Generic[Batch]):
         self.resizer.begin(assignment.sizes, self.state.progress.step)
         self.seek(assignment)
         self.micro_batches = assignment.micro_batches(accumulation) + extra * self.workers
-        if setting.kind.sums_in_pod:
-            has_company = self.assignment.has_company(self.rank)
-            self.gradients.begin(halved=has_company, by_tiles=has_company)
-        else:
-            by_tiles = bool(setting.form) or len(set(self.assignment.pods)) < self.workers
-            self.gradients.begin(self.gradients.halves_sum(spec_of(setting) != FP32), by_tiles)
+        self.gradients.begin(halved, by_tiles)
         self.buffers.begin()
         # Every save checks this too, but the first may be minutes away.
         is_due = self.workers > 1 and self.state.progress.step.bit_count() == 1

@@ -42,7 +42,7 @@ class SessionStep(Generic[Batch]):
         self.loaded: deque[Batch] = deque()
         self._count = self._loss = 0.0
         # For this worker, unless the epoch ends sooner.
-        self.micro_batches = learner.begin(setting)
+        self.micro_batches = engine.stepping(setting).open(setting)
         self.all_micro_batches, self.progress = learner.micro_batches, learner.state.progress
         self.data, self.sizes = learner.batches, learner.resizer
         self.gradients, self.buffers = learner.gradients, learner.buffers

@@ -24,9 +24,9 @@ from cotune.lab.workloads.workload import Workload
 from cotune.torch.engines.plain import Alone
 from cotune.torch.generators import Generators
 from cotune.torch.job import Step
+from cotune.torch.kinds import Stepping, by_kind
 from cotune.torch.streaming.pod_reports import last_count
 from cotune.torch.streaming.streamed import Streamed
-from cotune.torch.update.summed import apply_sum
 from cotune.torch.update.tally import Tally
 from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker.core.measuring import with_usage
@@ -52,7 +52,7 @@ class EmulatedPod(Alone):
             self.script = Script(workload, seed, **options)
         self.learner = self._learner = self.script.job._learner
         self.streamed, self.drive = Streamed(self.learner, rank), self.learner.updater.drive
-        self._hooks = ExitStack()
+        self._kinds, self._hooks = by_kind(self.learner, self.streamed), ExitStack()
         self._hooks.enter_context(self.learner.gradients.collected_during_backward())
         self._generators = Generators({})
         self._drawn = self._generators.capture()
@@ -75,9 +75,11 @@ class EmulatedPod(Alone):
         rank, shards = self.learner.rank, shard_count(len(self.learner.gradients.local))
         return Sending(rank, (rank,), tuple(range(shards)), on_time_bits, late_bits)
 
+    def stepping(self, setting: Setting) -> Stepping:
+        return self._kinds[setting.kind]
+
     def begin(self, setting: Setting) -> None:
-        if setting.kind.pods_differ:
-            self.streamed.begin()
+        self.stepping(setting).begin()
 
     def commit(self, contribution: Contribution, setting: Setting) -> Updating[Any]:
         self._contribution = contribution
@@ -161,7 +163,8 @@ class EmulatedJob:
         self.spine.add(pod_sums, self.setting, self.steps, first.total, finite)
         for other in others:
             np.copyto(other.total, first.total)
-        return [pod.drive(apply_sum(pod.learner, commit, self.setting)) for pod in self.pods]
+        at = self.setting
+        return [pod.drive(pod.stepping(at).apply(commit, at, True)) for pod in self.pods]
 
     def _stream(self, contributions: Sequence[Contribution]) -> list[tuple[StepResult, Applied]]:
         setting, news, pieces = self.setting, [], []

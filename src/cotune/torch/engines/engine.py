@@ -7,7 +7,9 @@ from typing import Any
 from torch import Tensor
 
 from cotune.core.configuration import Setting
+from cotune.torch.kinds import Stepping
 from cotune.torch.learner import Learner
+from cotune.torch.update.summed import Summed
 from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker.trainer import Contribution
 
@@ -36,6 +38,9 @@ class Engine:
     def commit(self, contribution: Contribution, setting: Setting) -> Updating[StepResult | None]:
         """None if the step was aborted."""
         raise NotImplementedError
+
+    def stepping(self, setting: Setting) -> Stepping:
+        return Summed(self._learner)
 
     def join(self) -> None:
         """Returns once the job's checkpoint is restored, or it is known that there is none."""

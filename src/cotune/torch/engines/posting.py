@@ -23,11 +23,11 @@ from cotune.torch.checkpoint.state import Word
 from cotune.torch.engines.matching import without_digests
 from cotune.torch.engines.start import AgreedStart
 from cotune.torch.holding import Holding, is_same
+from cotune.torch.kinds import by_kind
 from cotune.torch.learner import Learner
 from cotune.torch.rate_limiter import RateLimiter
 from cotune.torch.streaming import pod_reports
 from cotune.torch.streaming.streamed import Streamed
-from cotune.torch.update.summed import apply_sum
 from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker.core.handover import shard_count
 from cotune.worker.recovery.room import LARGE_BYTES
@@ -113,6 +113,7 @@ class PostingTrainer:
         self.join_machine = learner.updater.sharding.join
         self.paired = learner.gradients.bf16.paired
         self.streamed, self.measured = Streamed(learner, pod), learner.gauges.add
+        self.kinds = by_kind(learner, self.streamed)
         self.last_count, self.count_in = pod_reports.last_count, pod_reports.count_in
         self.limiter = RateLimiter()
         self.follow = self.limiter.follow
@@ -213,12 +214,15 @@ class PostingTrainer:
 
     async def apply(self, commit: Commit) -> Applied:
         commit, self._is_matched = without_digests(commit, len(self._assignment.participants))
-        applied = await self._in_commit(
-            partial(apply_sum, self._learner, commit, is_matched=self._is_matched)
-        )
+        applied = await self._apply(commit)
         self._learner.gradients.alternate()
         self._learner.replica.pod = None
         return self._unless_outlier(applied)
+
+    async def _apply(self, verdict: Commit | Arrivals) -> Applied:
+        return await self._in_commit(
+            lambda at: self.kinds[at.kind].apply(verdict, at, self._is_matched)
+        )
 
     def _unless_outlier(self, applied: Applied) -> Applied:
         """It raises in the step loop, so that all ranks hear of it whatever the script does."""
@@ -247,11 +251,7 @@ class PostingTrainer:
         return await self._in_commit(update)
 
     async def land(self, arrivals: Arrivals) -> Applied:
-        def land(at: Setting) -> Updating[tuple[StepResult, Applied]]:
-            yield from ()
-            return self.streamed.land(arrivals, at)
-
-        return self._unless_outlier(await self._in_commit(land))
+        return self._unless_outlier(await self._apply(arrivals))
 
     async def send_rest(self, sending: Sending) -> list[Piece]:
         return await self._call(lambda: self.streamed.send_rest(sending))

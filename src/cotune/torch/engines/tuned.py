@@ -35,6 +35,7 @@ from cotune.torch.generators import States
 from cotune.torch.holding import Holding
 from cotune.torch.hybrid.pod import ShardedPod
 from cotune.torch.hybrid.trainer import SlicedTrainer
+from cotune.torch.kinds import Stepping
 from cotune.torch.learner import Learner
 from cotune.torch.pass_writes import put_back
 from cotune.torch.peers import Peers, Phase
@@ -106,8 +107,6 @@ class Tuned(Engine):
         # Only a summed step shows whether its passes write.
         self._script_writes = self._has_summed = False
         self._is_small = 4 * learner.gradients.packing.size < _ALWAYS_COPIED_BYTES
-        # Of the weights, if the script wrote to them just before this streamed step.
-        self._written = 0
         self._applied_steps, self._groups = 0, self._groups_now()
         self._grace_s, self._keeps_checkpoints = grace_s, placement.keeps_checkpoints
         self._script, self._custody, self._left_at = Script(), Custody(), time.monotonic()
@@ -237,6 +236,9 @@ class Tuned(Engine):
     def is_let_go(self) -> bool:
         return self._custody.state == "let go"
 
+    def stepping(self, setting: Setting) -> Stepping:
+        return self._trainer.kinds[setting.kind]
+
     def begin(self, setting: Setting) -> None:
         self._script.on("enter")  # No save may find the model between two sets of weights.
         try:
@@ -257,11 +259,9 @@ class Tuned(Engine):
         learner.pass_writes.begin(copies if is_ours else {}, own_passes)
         self._trainer.is_in_step = True
         self._reach(Phase.COMPUTING)
-        if setting.kind.pods_differ:
-            self._digest, self._written = None, 0
-            if self._streamed.begin():
-                self._script_writes, self._written = True, self._learner.state.digest()
-            self._glimpse = self._few.digest()
+        self._script_writes |= self.stepping(setting).begin()
+        if setting.kind.pods_differ:  # The model now holds the pod's own weights.
+            self._digest, self._glimpse = None, self._few.digest()
 
     def backward_pass(self, last: bool) -> contextlib.AbstractContextManager[None]:
         assert self._computing is not None
@@ -280,10 +280,7 @@ class Tuned(Engine):
         self._reach(Phase.COMMITTING)
         with self._serving():
             self._trainer.note_order()
-            if not (setting.kind.pods_differ or self._learner.voted_digest):
-                # Now, while the other thread sends the last chunks.
-                self._learner.voted_digest = self._learner.state.digest()
-            digest = self._written if setting.kind.pods_differ else self._learner.voted_digest
+            digest = self.stepping(setting).vote()
             self._answer(self._computing.answer, with_digest(contribution, digest))
             result = None
             while not result and isinstance(request := self._next_request(), Apply):
@@ -291,7 +288,7 @@ class Tuned(Engine):
                     result = yield from self._apply(request, setting)
             if not result:
                 self._unserved = request
-                self._streamed.drop_step()
+                self.stepping(setting).drop_step()
             # A script that saves its model after the last step must get the mean of the pods'.
             self._learner.state.awaits_script = bool(result)
             while self._streamed.owes_settling and not self._unserved:
@@ -342,9 +339,9 @@ class Tuned(Engine):
         result, answer = yield from request.work(setting)
         self._digest = answer.digest or None if result else None
         self._custody.on("updated")
-        if result and not setting.kind.pods_differ and voted != given:
-            self._script_writes = True
-        self._has_summed |= bool(result and result.applied and not setting.kind.pods_differ)
+        if result and not setting.kind.pods_differ:
+            self._script_writes |= voted != given
+            self._has_summed |= result.applied
         self._answer(request.answer, answer)
         return result
 

@@ -54,14 +54,14 @@ class _Counters(msgspec.Struct):
 
 
 class Streamed:
-    """A step is `begin`, the micro-batches, `update` and `land`."""
+    """Its `update` comes between `vote` and `apply`, which lands the step."""
 
     def __init__(self, learner: Learner[Any], pod: int) -> None:
         self._learner, self._pod = learner, pod
         self._sharding = learner.updater.sharding
         self._weights: PodWeights | None = None
-        # Of the weights that the script was shown last.
-        self._digest = 0
+        # Of the weights that the script was shown last; and as it left them, if it wrote to them.
+        self._digest = self._vote = 0
         # All pods share these, so no step may write to them. The digest is of its beginning.
         self._frozen, self._frozen_digest = Hashed(learner.gradients.frozen), 0
         optimizer = learner.updater.schedule.optimizer
@@ -102,8 +102,11 @@ class Streamed:
         # The last step was taken back, so its late pieces must not land.
         self._was_void = False
 
+    def open(self, setting: Setting) -> int:
+        has_company = self._learner.assignment.has_company(self._learner.rank)
+        return self._learner.begin(setting, halved=has_company, by_tiles=has_company)
+
     def begin(self) -> bool:
-        """True if the script has written to the weights since the last step."""
         is_written, weights = self._take_writes(), self._started()
         self._average.notice_writes()
         self._frozen_digest = self._frozen.digest()
@@ -111,7 +114,11 @@ class Streamed:
             self._unwritten = weights.committed.values.copy()
         weights.use_own()
         self._signs = self._few.signs_of_writes()
+        self._vote = self._learner.state.digest() if is_written else 0
         return is_written
+
+    def vote(self) -> int:
+        return self._vote
 
     def update(
         self, commit: Commit, setting: Setting, sending: Sending
@@ -139,6 +146,12 @@ class Streamed:
             self._judge_update(offer)
         pieces = self._code(sending, gradients.total if update.applied else None, self._step + 1)
         return self._news(update, tally, offer, distances), pieces
+
+    def apply(
+        self, verdict: Arrivals, setting: Setting, is_matched: bool
+    ) -> Updating[tuple[StepResult, Applied]]:
+        yield from ()
+        return self.land(verdict, setting)
 
     def land(self, arrivals: Arrivals, setting: Setting) -> tuple[StepResult, Applied]:
         learner, weights = self._learner, self._started()
