@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cotune.core.configuration import FULL_BITS, LANDINGS, Setting
-from cotune.core.kinds import StepKind
+from cotune.core.kinds import KINDS
 
 Reals = NDArray[np.float64]
 Indices = NDArray[np.intp]
@@ -45,6 +45,7 @@ class Grid:
         rows = [(each.bits, each.accumulation) for each in self.settings]
         self.bits, self.accumulation = np.array(rows, dtype=float).T
         kinds = [each.kind for each in self.settings]
+        self.of_kind = {kind: np.array([each is kind for each in kinds]) for kind in KINDS}
         self.pods_differ: Mask = np.array([each.pods_differ for each in kinds])
         self.sends_weights: Mask = np.array([each.sends_weights for each in kinds])
         # Of a streamed step's bits, the share that the next step waits for.
@@ -57,9 +58,6 @@ class Grid:
 
     def __len__(self) -> int:
         return len(self.settings)
-
-    def of_kind(self, kind: StepKind) -> Mask:
-        return np.array([each.kind is kind for each in self.settings])
 
 
 @lru_cache(maxsize=32)

@@ -129,7 +129,7 @@ class Hazards:
             found |= [it == each for it in grid.settings]
             # Only the bits can be to blame, and fewer of their kind would be no better.
             if self._differs_only_in_exchange(each):
-                alike = grid.of_kind(each.kind)
+                alike = grid.of_kind[each.kind]
                 found |= alike & (grid.bits <= each.bits)
                 if each.kind.sends_weights and self._spec.least_fitting_bits < math.inf:
                     # Nor may its workers come down to them.

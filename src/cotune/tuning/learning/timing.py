@@ -16,6 +16,7 @@ from msgspec import Struct, field
 
 from cotune.core.configuration import BOUNDED_RUNGS, FULL_BITS, HALF_BITS, IN_POD_BITS, in_pod_bits
 from cotune.core.jobs import JobSpec, RungCost
+from cotune.core.kinds import STREAMED, SUMMED
 from cotune.core.measurements import Measurement, Parts, trips_s
 from cotune.tuning.arrays import Grid, Mask, Reals
 from cotune.tuning.learning.trace import Mean
@@ -48,6 +49,12 @@ class Times(NamedTuple):
     hidden_s: Reals
     # Over each of the job's links.
     sent_bytes: Reals
+
+
+class _Crossing(NamedTuple):
+    sent_bytes: int
+    bytes_s: float
+    distance_s: float
 
 
 class Timing(Struct, array_like=True):
@@ -120,16 +127,22 @@ class Timing(Struct, array_like=True):
             self.micro_batch_s = {setting.accumulation: own}
         _warmly(self.usual_micro_batch_s, parts.compute_s / batches)
         _warmly(self.update_s, parts.update_s)
-        slack, trip = self.slack_s
-        if setting.kind.sends_weights:
-            work_s, on_time_s = (
-                step.step_s - parts.spine_s,
-                busy_s * setting.parts()[0] / setting.bits,
-            )
-            _warmly(self.streamed_s, work_s - step.compute_s - _streaming_s(spec, setting.bits))
-            late_s = busy_s + distance_s - work_s
-            _warmly(trip, max(parts.spine_s - max(on_time_s, late_s), 0.0))
-            return
+        observe = {SUMMED: self._observe_summed, STREAMED: self._observe_streamed}[setting.kind]
+        observe(step, spec, parts, _Crossing(sent, busy_s, distance_s))
+
+    def _observe_streamed(
+        self, step: Measurement, spec: JobSpec, parts: Parts, crossing: _Crossing
+    ) -> None:
+        setting, work_s = step.setting, step.step_s - parts.spine_s
+        _warmly(self.streamed_s, work_s - step.compute_s - _streaming_s(spec, setting.bits))
+        on_time_s = crossing.bytes_s * setting.parts()[0] / setting.bits
+        late_s = crossing.bytes_s + crossing.distance_s - work_s
+        _warmly(self.slack_s[1], max(parts.spine_s - max(on_time_s, late_s), 0.0))
+
+    def _observe_summed(
+        self, step: Measurement, spec: JobSpec, parts: Parts, crossing: _Crossing
+    ) -> None:
+        setting, slack, (sent, busy_s, distance_s) = step.setting, self.slack_s[0], crossing
         sent_bits = step.signals.sent_bits
         if not setting.form and bool(sent_bits) != (setting.bits in self.sent_bits):
             self.overhead.pop(setting.bits, None)  # A merged payload packs worse than a pod's own.
@@ -147,28 +160,31 @@ class Timing(Struct, array_like=True):
             _warmly(slack, slack_s)
 
     def predict(self, grid: Grid, spec: JobSpec) -> Times:
-        rungs = grid.rungs
-        sent = np.array([_payload_bytes(spec, self._bits(spec, bits)) for bits in rungs.tolist()])
-        sent = (sent * _between(self.overhead, rungs, 1.0))[grid.rung_of]
-        coding_s = self._coding_s(spec, rungs)[grid.rung_of]
-        pod_s = self._pod_s(spec, rungs)[grid.rung_of]
         make_up = [spec.terms.make_up(each) for each in grid.settings] if spec.extra_training else 0
         compute_s = self.compute_s(grid.accumulation) * np.add(1, make_up)
-        update_s = _or_zero(self.update_s)
-        slack_s, trip_s = map(_or_zero, self.slack_s)
-        round_s = compute_s + update_s + pod_s + coding_s
-        # With a negative slack, even the shortest crossing is waited for.
-        own_s = np.maximum(compute_s + update_s - slack_s, 0.0)
-        summed = Times(own_s, np.maximum(round_s - own_s, 0.0), sent)
-        streamed = Times(
-            np.full(len(grid), max(trip_s, self.round_trip_s / 2)),
-            compute_s + np.maximum(self._streamed_s(spec) + _streaming_s(spec, grid.bits), 0.0),
-            spec.gradient_bytes * grid.bits / FULL_BITS * (len(spec.pod_sizes) - 1),
-        )
-        own_s, hidden_s, sent = np.where(grid.sends_weights, streamed, summed)
+        own_s, hidden_s, sent = times = np.empty((3, len(grid)))
+        for kind, cost in {SUMMED: self._summed, STREAMED: self._streamed}.items():
+            np.copyto(times, cost(grid, spec, compute_s), where=grid.of_kind[kind])
         # The round trips come first, and use up time in which the bytes would have hidden.
         distance_s = trips_s(sent, self.round_trip_s)
         return Times(own_s + distance_s, np.maximum(hidden_s - distance_s, 0.0), sent)
+
+    def _summed(self, grid: Grid, spec: JobSpec, compute_s: Reals) -> Times:
+        rungs, work_s = grid.rungs, compute_s + _or_zero(self.update_s)
+        sent = np.array([_payload_bytes(spec, self._bits(spec, bits)) for bits in rungs.tolist()])
+        sent = (sent * _between(self.overhead, rungs, 1.0))[grid.rung_of]
+        coding_s = self._coding_s(spec, rungs)[grid.rung_of]
+        round_s = work_s + self._pod_s(spec, rungs)[grid.rung_of] + coding_s
+        # With a negative slack, even the shortest crossing is waited for.
+        own_s = np.maximum(work_s - _or_zero(self.slack_s[0]), 0.0)
+        return Times(own_s, np.maximum(round_s - own_s, 0.0), sent)
+
+    def _streamed(self, grid: Grid, spec: JobSpec, compute_s: Reals) -> Times:
+        return Times(
+            np.full(len(grid), max(_or_zero(self.slack_s[1]), self.round_trip_s / 2)),
+            compute_s + np.maximum(self._streamed_s(spec) + _streaming_s(spec, grid.bits), 0.0),
+            spec.gradient_bytes * grid.bits / FULL_BITS * (len(spec.pod_sizes) - 1),
+        )
 
     @property
     def pace(self) -> float:
