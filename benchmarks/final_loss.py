@@ -57,7 +57,7 @@ def setting_of(run: Run) -> Setting | None:
     """None if the job is offered no such setting."""
     if run.way in ("default", "streamed"):
         options = {"tolerance": LIMIT} if run.way == "streamed" else {}
-        with patch("cotune.torch.limits.CAUTIOUS_BY_DEFAULT", True):
+        with patch("cotune.core.terms.CAUTIOUS_BY_DEFAULT", True):
             job = Script(find(run.model), seed=0, **options).job
         offered = job._spec.placed(dict.fromkeys(range(run.pods), 1)).harmless
         return min((each for each in offered if each.streams == bool(options)), default=None)

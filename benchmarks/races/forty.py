@@ -12,7 +12,8 @@ import tomlkit
 
 from cotune.core.errors import InputError
 from cotune.lab.scenario.recording_csv import write_recording
-from cotune.lab.workloads.catalogue import MORE_UNSEEN
+from cotune.lab.workloads.catalogue import MORE_UNSEEN, find
+from cotune.torch.update.rates import trend_of
 
 from .arena import Spine
 from .fleet import SEEDS_A_FLEET
@@ -107,6 +108,7 @@ class Forty:
                 "compute": f"{job.micro_batch_s * CROWDING:.3f} s",
                 "max_accumulation": MAX_ACCUMULATION,
                 "compute_jitter": COMPUTE_JITTER,
+                "rate": _trend(job.model),
                 **recorded[job.model],
             }
             for number, job in enumerate(self.jobs)
@@ -114,6 +116,12 @@ class Forty:
         table = {"name": "forty", "seed": self.seed, "jobs": jobs, "hardware": HARDWARE}
         (path := folder / "forty.toml").write_text(tomlkit.dumps(table | self.spine.tables(PODS)))
         return path
+
+
+def _trend(model):
+    """What the library makes of the scheduler that a live job passes it."""
+    workload = find(model)
+    return trend_of(workload.scheduled_optimizer(workload.model())[1])
 
 
 def _recorded(model, folder):

@@ -6,7 +6,9 @@ from pathlib import Path
 
 from msgspec import to_builtins
 
+from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.errors import CotuneError
+from cotune.core.terms import Limits
 from cotune.history.results import results
 from cotune.lab.scenario.loading import load
 from cotune.lab.simulator.comparison import compare, rank, resolve
@@ -14,7 +16,7 @@ from cotune.lab.simulator.estimate import steps_to_target
 from cotune.lab.simulator.hindsight import BEST_FIXED, Entrant, entrants
 from cotune.lab.simulator.simulation import simulate
 from cotune.lab.workloads.catalogue import find
-from cotune.torch.limits import Limits
+from cotune.torch.limits import runnable
 
 from . import arena, forty_parts
 from .contenders import checkout, name_and_options
@@ -91,7 +93,7 @@ def simulated(fleet, contender):
 def best_fixed(fleet, count):
     """The fixed settings that do best in the simulator, of those that a `Job` is offered."""
     scenario = _scenario(fleet)
-    offered = set(Limits(1, None, None, MAX_ACCUMULATION, None, None).offered(is_finite=False))
+    offered = set(runnable(Setting(FULL_BITS, 1), Limits()))
     menus = tuple(tuple(each for each in job.offered if each in offered) for job in scenario.jobs)
     scenario = Entrant(BEST_FIXED, BEST_FIXED, menus).narrow(scenario)
     finalists = [each.policy for each in entrants(scenario, [BEST_FIXED])[BEST_FIXED]]

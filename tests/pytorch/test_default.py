@@ -14,8 +14,8 @@ from cotune.cluster import create_cluster
 from cotune.codecs.streaming import Stream
 from cotune.core.configuration import SAFE_BITS, Setting
 from cotune.core.harm import Doubt
+from cotune.core.terms import Limits
 from cotune.torch import Job, Resumable, Session
-from cotune.torch.limits import Limits
 from cotune.worker.core import bit_rate
 from cotune.worker.core.packing import PackingChoice
 from tests.pytorch.launching import Launcher

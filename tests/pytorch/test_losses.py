@@ -19,6 +19,7 @@ from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 from cotune.core.errors import CotuneError
 from cotune.core.harm import Doubt
 from cotune.core.jobs import JobSpec
+from cotune.core.terms import Limits
 from cotune.history.check import check
 from cotune.history.events import CheckpointAcknowledged, GenerationEntered, Regrouped, RoundApplied
 from cotune.history.files import read_history
@@ -27,7 +28,6 @@ from cotune.storage.checkpoints import Store
 from cotune.torch import Job
 from cotune.torch.engines.posting import Call
 from cotune.torch.engines.tuned import Tuned
-from cotune.torch.limits import Limits
 from cotune.torch.streaming.streamed import Streamed
 from cotune.worker.core import rollback_schedule
 from cotune.worker.parcels import Parcels

@@ -4,13 +4,13 @@ import msgspec
 import pytest
 import torch
 from torch import nn
+from torch.utils.data import DataLoader
 
 from cotune.core.configuration import Setting
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.tickets import Ticket
 from cotune.torch import Job
 from cotune.torch.launch import Launch
-from cotune.torch.limits import Limits
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import Line, classifier, line_job, points, train, weights
 
@@ -104,9 +104,10 @@ def test_a_scheduler_that_the_script_steps_too():
 
 
 def test_the_owners_limits_bound_what_is_offered():
-    limits = Limits(3, None, 8, None, max_global_batch=256, global_micro_batch=48)
+    model, limits = nn.Linear(2, 2), {"accumulation": 3, "min_bits": 8, "max_global_batch": 256}
+    job = Job(model, torch.optim.Adam(model.parameters()), DataLoader(range(480), 48), **limits)
     counts = [(1,), (2,), (3,), (4,)]
-    assert set(limits.offered()) == {Setting(b, *each) for b in (32, 16, 8) for each in counts}
+    assert set(job._spec.offered) == {Setting(b, *each) for b in (32, 16, 8) for each in counts}
 
 
 def test_slurm_gives_rank_and_lead_and_the_ticket_gives_the_pod(tmp_path, monkeypatch):

@@ -137,7 +137,7 @@ def is_cautious(setting):
 def test_a_cautious_default_never_streams_or_leaves_its_bound_and_a_plateau_is_no_stall(
     monkeypatch, crossing_s
 ):
-    monkeypatch.setattr("cotune.torch.limits.CAUTIOUS_BY_DEFAULT", True)
+    monkeypatch.setattr("cotune.core.terms.CAUTIOUS_BY_DEFAULT", True)
     run = Run(declared(epochs=50), crossing_s)
     settings = run.train(700, floor=4.0)
     assert all(map(is_cautious, settings)) and settings[-1].form and not run.snapshots
@@ -181,14 +181,14 @@ def test_the_bound_follows_what_the_optimizer_is_known_to_bear(monkeypatch, kind
         pytest.skip(f"this PyTorch has no {kind}")
     monkeypatch.setattr(torch.optim, "AdamW", partial(getattr(torch.optim, kind), **options))
     assert {each.bits for each in declared(epochs=50).harmless} <= {16, 32}
-    monkeypatch.setattr("cotune.torch.limits.CAUTIOUS_BY_DEFAULT", True)
+    monkeypatch.setattr("cotune.core.terms.CAUTIOUS_BY_DEFAULT", True)
     spec = declared(epochs=50)
     assert all(map(is_cautious, spec.harmless))
     assert min(spec.harmless).bound == bound and spec.whitens == (kind == "Muon")
 
 
 def test_one_switch_makes_the_cautious_form_the_default(monkeypatch):
-    monkeypatch.setattr("cotune.torch.limits.CAUTIOUS_BY_DEFAULT", True)
+    monkeypatch.setattr("cotune.core.terms.CAUTIOUS_BY_DEFAULT", True)
     assert set(Run(declared(epochs=50), CONGESTED_S).train(10)) == {Setting(SAFE_BITS, 1)}
 
 
@@ -469,6 +469,32 @@ def test_only_a_scheduler_that_cannot_fall_is_no_finite_schedule(scheduler, deca
     optimizer = torch.optim.AdamW(model.parameters())
     job = Job(model, optimizer, [0], scheduler=scheduler(optimizer), target_loss=1.0)
     assert job._spec.finite == decays
+
+
+@pytest.mark.parametrize("keeper", ["the job", "the script"])
+@pytest.mark.parametrize(
+    ("scheduler", "options", "is_open"),
+    [
+        (lambda it: LambdaLR(it, warm_up), {}, True),
+        (lambda it: LambdaLR(it, warm_up), {"max_accumulation": 8}, True),
+        (lambda it: LambdaLR(it, warm_up), {"max_steps": 99}, False),
+        (lambda it: LambdaLR(it, warm_up), {"tolerance": 0}, False),
+        (lambda it: LambdaLR(it, warm_up), {"tolerance": 0.02}, False),
+        (lambda it: LambdaLR(it, warm_up), {"steady_rate": False}, False),
+        (lambda it: SequentialLR(it, [LinearLR(it, 0.1), ConstantLR(it, 1.0)], [5]), {}, True),
+        (lambda it: SequentialLR(it, [LinearLR(it), CosineAnnealingLR(it, 9)], [5]), {}, False),
+        (lambda it: CosineAnnealingLR(it, 100), {"steady_rate": True}, True),
+    ],
+)
+def test_a_held_out_target_leaves_a_job_open_unless_its_rate_is_known_to_fall(
+    keeper, scheduler, options, is_open
+):
+    model = Line((2, 2))
+    scheduler = scheduler(optimizer := torch.optim.AdamW(model.parameters()))
+    given = {"scheduler": scheduler} if keeper == "the job" else {"shared": {"rate": scheduler}}
+    spec = Job(model, optimizer, [0], held_out_target=1.0, **given, **options)._spec
+    assert (spec.is_open_ended, spec.averages, spec.finite) == (is_open, is_open, not is_open)
+    assert (Doubt.RARE_ROWS in spec.heeded) != is_open
 
 
 @pytest.mark.parametrize(

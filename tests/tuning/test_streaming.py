@@ -153,7 +153,8 @@ def test_a_job_whose_pods_sum_dearly_does_not_stream(tmp_path):
 
 
 def test_only_a_job_that_ends_at_its_target_may_send_what_fits_and_not_below_its_min_bits():
-    unasked = declared(held_out_target=1.0)
+    assert declared(held_out_target=1.0).least_fitting_bits == 1 / 128
+    unasked = declared(target_loss=1.0)
     assert unasked.least_fitting_bits == FEWEST.bits
     assert min(each.bits for each in unasked.offered if each.streams) == 1 / 16
     assert declared(held_out_target=1.0, min_bits=0).least_fitting_bits == 1 / 128

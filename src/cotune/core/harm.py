@@ -40,6 +40,7 @@ class Doubt(StrEnum):
     RARE_ROWS = "much of a gradient comes from classes that a pod seldom sees"
     REHEARSAL = "a rehearsal shows that streaming could cost more than its tolerance"
     RISEN_LOSS = "its loss has risen since it began to stream"
+    STALLED = "it has stopped nearing its held-out target"
 
 
 def streaming_harm(bits: float, pods: float) -> float:

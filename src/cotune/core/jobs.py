@@ -128,9 +128,18 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         return any(setting.kind.pods_differ for setting in self.offered)
 
     @property
+    def is_open_ended(self) -> bool:
+        """It may send what fits, as it leaves off once its rate falls or it stalls.
+
+        This is no field, which a leader of 0.5.1 would drop.
+        """
+        return not self.finite and {Doubt.FALLING_RATE, Doubt.STALLED} <= {*self.heeded}
+
+    @property
     def least_fitting_bits(self) -> float:
         """The fewest that it may stream for good, if harm costs it only time; else infinity."""
-        streamed = (each.bits for each in self.harmless if each.kind.sends_weights)
+        allowed = self.offered if self.is_open_ended else self.harmless
+        streamed = (each.bits for each in allowed if each.kind.sends_weights)
         return inf if self.finite or not self.iid_data else min(streamed, default=inf)
 
     @property
@@ -185,30 +194,6 @@ class JobSpec(Struct, frozen=True, kw_only=True):
             return borne * min(max(self.safe_bound, FINEST_BOUND) / bound, 1.0) ** 2
         return borne
 
-    def vouched(
-        self,
-        min_bits: float | None,
-        frees_batch: bool,
-        local_steps: int = 1,
-        is_exact: bool = False,
-        may_code: bool = False,
-    ) -> "JobSpec":
-        """With what is harmless. A limit that the owner gave is their word for all within it."""
-        own = self.default
-        unasked = (FULL_BITS if is_exact else HALF_BITS) if self.finite else MILD_BITS
-        least = min(unasked, own.bits) if min_bits is None else min_bits
-        # A count of local steps lowers a floor, but is no word for streaming.
-        spread = 1 if self.finite and min_bits is None else local_steps
-        harmless = tuple(
-            each
-            for each in self.offered
-            if each.bits * (spread if each.kind.sends_weights else 1) >= least
-            or (may_code and each.is_cautious_within(self.safe_bound))
-            if (each.accumulation == own.accumulation or frees_batch)
-            and (self.iid_data or not each.kind.pods_differ)
-        )
-        return replace(self, harmless=harmless, fixed_batch=not frees_batch)
-
     def placed(self, pod_sizes: dict[int, int]) -> "JobSpec":
         """The job on these pods. Their number decides how few bits it may send.
 
@@ -229,6 +214,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         is_exact = doubt is Doubt.EDITS or self.whitens
         least = FULL_BITS if is_exact else HALF_BITS
         harmless = tuple(it for it in self.harmless if it.bits >= least and not it.can_harm)
+        if doubt is Doubt.STALLED:  # A larger batch may be to blame too.
+            harmless = ()
         doubts = (*self.doubts, doubt.value)
         return replace(self, harmless=harmless, finite=True, averages=False, doubts=doubts)
 

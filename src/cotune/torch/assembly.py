@@ -12,6 +12,7 @@ from cotune.collective.costs import rung_costs
 from cotune.core.errors import InputError
 from cotune.core.harm import IID_ADVICE, Doubt
 from cotune.core.jobs import JobSpec
+from cotune.core.terms import Limits, decide_terms
 from cotune.torch.checkpoint.optimizer_part import OptimizerPart
 from cotune.torch.checkpoint.parts import ModelPart, PassingBuffers
 from cotune.torch.checkpoint.recipe import Recipe
@@ -22,7 +23,7 @@ from cotune.torch.hybrid.gradients import ShardGradients
 from cotune.torch.hybrid.pod import ShardedPod, own_part_of, refuse_sharded_state
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
-from cotune.torch.limits import Limits
+from cotune.torch.limits import own_setting, runnable
 from cotune.torch.options import Options
 from cotune.torch.source import Batch, Data, Identity, Opened, OwnData, Sizes, Worker
 from cotune.torch.streaming.weights import have_extremes
@@ -39,6 +40,7 @@ from cotune.torch.update.optimizers import (
 )
 from cotune.torch.update.rehearsal import Rehearsal
 from cotune.torch.update.several import GroupOptions, members
+from cotune.torch.update.target_watch import TargetWatch
 from cotune.torch.update.updater import Updater
 from cotune.worker.core.outliers import OutlierCheck
 
@@ -124,53 +126,60 @@ def make_learner(script: Script, data: Opened[Batch], recipe: Recipe) -> Learner
 
 
 def make_spec(
-    script: Script, learner: Learner[Any], recipe: Recipe, limits: Limits, name: str, is_iid: bool
+    script: Script,
+    learner: Learner[Any],
+    recipe: Recipe,
+    limits: Limits,
+    name: str,
+    data: Opened[Any],
 ) -> JobSpec:
     """A job with no ticket has no `name`."""
     model, optimizer, options, launch, pod = script
-    # With no target, the script ends the job by a count of its own.
-    is_finite = options.has_budget or learner.updater.schedule.decays or options.target_loss is None
-    averages = options.average_weights and learner.goal.script_judges and not is_finite
     gradients, codes = learner.gradients, name and launch.workers > 1
-    offered = limits.offered(is_finite)
-    rungs = sorted({each.bits for each in offered if not each.kind.sums_in_pod}, reverse=True)
-    budget = options.max_samples, options.max_steps, options.epochs
-    heeded = limits.heeded - ({Doubt.FALLING_RATE} if is_finite else set())
+    own = own_setting(options.pin, options.accumulation, limits)
+    offered = runnable(own, limits)
+    summed = (each for each in offered if not each.kind.sums_in_pod)
+    rungs = sorted({it.bits for it in summed if it.bits >= (limits.min_bits or 0)}, reverse=True)
+    global_micro_batch = data.batch_size and data.batch_size * launch.workers
+    is_iid = data.is_iid or options.iid_data or limits.is_pinned or limits.min_bits is not None
+    # In the plain types that a controller reads. numpy's float is not one.
+    target = None if options.target_loss is None else float(options.target_loss)
     spec = JobSpec(
         name=name,
         offered=offered,
-        default=limits.default,
-        finite=is_finite,
+        default=own,
         names_its_pod=True,
-        length=limits.length(*budget, learner.batches.per_epoch),
+        length=options.length(own.accumulation, global_micro_batch, learner.batches.per_epoch),
         gradient_bytes=gradients.local.nbytes * gradients.pod_shards,
         even_shares=bool(pod),
         costs=rung_costs(gradients.shapes, rungs) if codes else (),
         cores=torch.get_num_threads(),
-        target_loss=options.target_loss,
-        family=options.family,
+        target_loss=target,
+        family=options.family and str(options.family),
         recipe=recipe.digest(model, options.max_grad_norm),
-        weight=options.weight,
+        weight=float(options.weight),
         mode=options.mode,
         has_stock_optimizer=is_stock(optimizer),
-        iid_data=is_iid or options.iid_data or bool(options.pin) or options.min_bits is not None,
+        iid_data=is_iid,
         whitens=may_magnify_rounding(optimizer),
         step_whitens=step_may_whiten(optimizer),
         safe_bound=safe_bound(optimizer),
         target_is_held_out=options.held_out_target is not None,
-        averages=averages,
-        heeded=tuple(it.value for it in Doubt if it in heeded),
     )
-    spec = limits.vouch(spec)
-    learner.state.average.is_wanted, learner.could_code = averages, limits.opens_coder
-    if limits.pin:
-        learner.pinned_bits = spec.default.bits * (spec.length or math.inf)
-    if launch.workers > 1 and options.mode == "full":
+    spec = decide_terms(spec, limits)
+    learner.state.average.is_wanted, learner.could_code = spec.averages, limits.opens_coder
+    if limits.is_pinned:
+        learner.pinned_bits = own.bits * (spec.length or math.inf)
+    if options.mode == "full":  # One worker can stray only by its batch.
+        heeded = limits.heeded if launch.workers > 1 else limits.heeded & {Doubt.STALLED}
         learner.updater.premises.heeded = heeded
+    if target is not None and limits.watches_target:
+        learner.state.own["target watch"] = learner.target_watch = TargetWatch(target)
+    learner.updater.may_pass_again = spec.is_open_ended
     if pod or share_memory(gradients.parameters) or have_extremes(gradients.parameters):
         spec = spec.as_one_model()
     can_stream = spec.may_stream and spec.iid_data and spec.terms.allowance
-    if is_finite and can_stream and learner.updater.premises.minds(Doubt.REHEARSAL):
+    if spec.finite and can_stream and learner.updater.premises.minds(Doubt.REHEARSAL):
         learner.rehearsal = Rehearsal(gradients.shapes, spec.terms.allowance, spec.length)
     has_terms = codes and (options.tolerance or options.extra_training)
     allowed = filter(spec.terms._replace(pods=2).allow, spec.offered)

@@ -42,8 +42,10 @@ from cotune.torch.update.churn import Churn
 from cotune.torch.update.hand_rate import HandRate, refuse_doubt
 from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.rehearsal import Rehearsal
+from cotune.torch.update.second_pass import BEGINS
 from cotune.torch.update.statistics import Statistics
 from cotune.torch.update.tally import Tally, digits_agree, spread
+from cotune.torch.update.target_watch import TargetWatch
 from cotune.torch.update.updater import Goal, StepResult, Updater, Updating, smooth_loss
 from cotune.worker.core.outliers import OutlierCheck
 from cotune.worker.core.quotas import pod_shares
@@ -115,6 +117,7 @@ class Learner(Generic[Batch]):
     # If it is pinned: the bits that this allows a value, over all of its steps.
     pinned_bits: float | None = None
     rehearsal: Rehearsal | None = None
+    target_watch: TargetWatch | None = None
     statistics: Statistics = field(init=False)
     _churn: Churn = field(init=False)
     # The next batch is so short that what a coder still owes would swamp its gradient.
@@ -496,6 +499,7 @@ class Learner(Generic[Batch]):
             clipped = min(result.grad_norm, self.updater.max_grad_norm or math.inf)
             progress.spikes.observe(result.loss, result.lr, clipped)
             self._look_for_outliers(tally)
+            self._watch_target(result)
             result = replace(result, samples_seen=progress.samples_seen)
         if not progress.finished:
             self.batches.adopt(offer.next_opening)
@@ -514,6 +518,20 @@ class Learner(Generic[Batch]):
         )
         self._was_spoiled = bool(result.non_finite_ranks) or math.isinf(result.grad_norm)
         return result, signals
+
+    def _watch_target(self, result: StepResult) -> None:
+        if not (watch := self.target_watch):
+            return
+        progress, updater, setting = self.state.progress, self.updater, result.setting
+        batches, again = progress.first_batches, progress.second_pass
+        training_loss = progress.loss_sum / progress.loss_weight
+        watch.observe(batches, result.lr, training_loss, self.held_out_loss)
+        strays = setting.can_harm or setting.accumulation != updater.own_accumulation
+        begins = updater.may_pass_again and again.observe(batches, updater.schedule.used, strays)
+        if begins and self.leads:
+            _log.warning(BEGINS, progress.own_steps)
+        has_stalled = watch.has_stalled or again.began_at <= batches
+        updater.premises.note(Doubt.STALLED, strays and has_stalled)
 
     def _look_for_outliers(self, tally: Tally) -> None:
         progress = self.state.progress

@@ -11,10 +11,11 @@ from torch.distributed import ProcessGroup
 
 from cotune.core.errors import InputError
 from cotune.core.inputs.files import suggest
-from cotune.core.jobs import Mode
+from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, Mode
+from cotune.core.terms import Limits, Target, Trend
 from cotune.torch.checkpoint.state import Stateful
 from cotune.torch.generators import Generator
-from cotune.torch.limits import Limits, Pin, require_mode, require_positive
+from cotune.torch.limits import Pin, is_number, require_mode, require_positive
 from cotune.torch.update.rates import Scaling
 from cotune.torch.update.updater import Goal
 from cotune.worker.core.outliers import OUTLIER_FACTOR
@@ -27,6 +28,7 @@ _WHOLE = (
     "accumulation",
     "max_accumulation",
     "max_global_batch",
+    "max_local_steps",
 )
 _REAL = "max_grad_norm", "weight", "checkpoint_every", "outlier_factor", "quorum"
 
@@ -52,6 +54,7 @@ class Options:
     extra_training: float | None = None
     iid_data: bool = False
     average_weights: bool = True
+    steady_rate: bool | None = None
     mode: Mode = "full"
     pin: Pin | None = None
     min_bits: float | None = None
@@ -82,7 +85,20 @@ class Options:
         require_mode(self.mode)
         require_positive(int, **{name: getattr(self, name) for name in _WHOLE})
         require_positive(float, **{name: getattr(self, name) for name in _REAL})
-        said = ["fitted_schedule"] * (self.fitted_schedule is not None)
+        for name in "tolerance", "extra_training":
+            share = getattr(self, name)
+            if share is not None and not (is_number(share) and 0 <= share <= 1):
+                raise InputError(f"{name} is a share from 0 to 1, as 0.05 is for 5%; not {share!r}")
+        least, target = self.min_bits, self.target_loss
+        if least is not None and not (isinstance(least, int | float) and least >= 0):
+            raise InputError(f"min_bits must be a number, 0 or more, not {least!r}")
+        if target is not None and not (is_number(target) and not math.isnan(target)):
+            raise InputError(f"target_loss must be a number, not {target!r}")
+        if not is_number(self.weight):
+            raise InputError(f"weight must be a number above 0, not {self.weight!r}")
+        if not isinstance(self.family, str | None):
+            raise InputError(f"family must be a string, not {self.family!r}")
+        said = [it for it in ("fitted_schedule", "steady_rate") if getattr(self, it) is not None]
         for name in "iid_data", "average_weights", *said:
             if not isinstance(value := getattr(self, name), bool):
                 raise InputError(f"{name} is True or False, not {value!r}")
@@ -109,7 +125,44 @@ class Options:
         ends = self.target_loss, self.max_samples, self.epochs
         return Goal(*ends, self.stop_at_target, self.max_steps)
 
-    def limits(self, global_micro_batch: int | None) -> Limits:
-        batch = self.max_accumulation, self.max_global_batch, global_micro_batch
-        terms = self.max_local_steps, self.tolerance, self.extra_training
-        return Limits(self.accumulation, self.pin, self.min_bits, *batch, *terms)
+    def limits(self, global_micro_batch: int | None, rate: Trend) -> Limits:
+        """Given a step's samples at accumulation 1, where the loader tells."""
+        largest = self.max_accumulation
+        if self.max_global_batch is not None:
+            if global_micro_batch is None:
+                raise InputError(
+                    "max_global_batch needs a loader with a batch_size; use max_accumulation"
+                )
+            largest = largest or max(DEFAULT_MAX_ACCUMULATION, self.accumulation)
+            largest = min(largest, self.max_global_batch // global_micro_batch)
+        if self.steady_rate is not None:
+            rate = "holds" if self.steady_rate else "falls"
+        target: Target = "training" if self.stop_at_target else "held-out"
+        return Limits(
+            target="none" if self.target_loss is None else target,
+            has_budget=self.has_budget,
+            rate=rate,
+            is_pinned=bool(self.pin),
+            min_bits=self.min_bits,
+            max_accumulation=largest,
+            max_local_steps=self.max_local_steps,
+            tolerance=self.tolerance,
+            extra_training=self.extra_training,
+            average_weights=self.average_weights,
+        )
+
+    def length(
+        self, own: int, global_micro_batch: int | None, epoch_batches: int | None
+    ) -> int | None:
+        """The steps that the job takes at its `own` accumulation, where its loader tells."""
+        ends = []
+        if self.max_samples and global_micro_batch:
+            ends.append(math.ceil(self.max_samples / (own * global_micro_batch)))
+        if self.max_steps:
+            ends.append(math.ceil(self.max_steps * self.accumulation / own))
+        if self.epochs and epoch_batches:
+            ends.append(self.epochs * math.ceil(epoch_batches / own))
+        if self.extra_training and not ends:
+            budget = "max_steps, or epochs or max_samples with a loader that has a length"
+            raise InputError(f"extra_training lengthens a budget, so it needs {budget}")
+        return min(ends, default=None)

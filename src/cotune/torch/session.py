@@ -24,6 +24,7 @@ from cotune.collective import cores
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.entries import JobOutcome, outcome_of
 from cotune.core.errors import CotuneError, InputError
+from cotune.core.terms import decide_terms
 from cotune.history.events import TargetReached
 from cotune.history.files import HistoryWriter
 from cotune.torch.assembly import Script, make_learner, make_spec, open_data
@@ -119,8 +120,9 @@ class Session(Generic[Batch]):
         recipe = Recipe(self.rates, opened.identity, self.rank, self.workers, options.stage)
         self._learner = learner = make_learner(script, opened, recipe)
         self.data, self.gradients, self.buffers = opened.source, learner.gradients, learner.buffers
-        self._limits, name = options.limits(global_micro_batch), ticket.job if ticket else ""
-        self._spec = make_spec(script, learner, recipe, self._limits, name, opened.is_iid)
+        self._limits = options.limits(global_micro_batch, self.rates.trend)
+        name = ticket.job if ticket else ""
+        self._spec = make_spec(script, learner, recipe, self._limits, name, opened)
         if options.extra_training:
             self._count_budget_in_steps(counts_samples=bool(global_micro_batch))
         updater, counts_updates = learner.updater, options.has_budget and not self.is_hosted
@@ -374,7 +376,7 @@ class Session(Generic[Batch]):
         # It may have been given a hook, or momentum, since the job was made.
         traits = {"whitens": may_magnify_rounding(optimizer), "safe_bound": safe_bound(optimizer)}
         if (spec := msgspec.structs.replace(self._spec, **traits)) != self._spec:
-            self._spec = self._limits.vouch(spec)
+            self._spec = decide_terms(spec, self._limits)
         if not may_stream(optimizer):
             self._spec = self._spec.as_one_model()
         may_edit = (self.script_steps or self.is_hosted) and self._limits.gives_no_word

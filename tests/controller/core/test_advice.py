@@ -11,7 +11,8 @@ from cotune.controller.core.advice import advise, options_for
 from cotune.controller.core.status import explain
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Measurement, Parts, Signals, Transfer
-from cotune.torch.limits import Limits
+from cotune.core.terms import Limits, decide_terms
+from cotune.torch.limits import runnable
 from cotune.tuning.policy import Assessment
 from tests.controller.core.world import SAFE, Wishful, World, spec_of
 
@@ -72,13 +73,13 @@ def test_no_larger_batch_is_advised_to_a_script_that_counts_steps(capsys):
 
 
 def test_the_options_that_are_named_do_allow_the_setting():
-    limits = Limits(1, None, None, None, None, None)
-    declared = spec_of("job", offered=limits.offered(), finite=True)
-    spec = limits.vouch(declared).placed(declared.pod_sizes)
+    own, limits = Setting(32, 1), Limits(has_budget=True)
+    declared = spec_of("job", default=own, offered=runnable(own, limits))
+    spec = decide_terms(declared, limits).placed(declared.pod_sizes)
     for setting in spec.offered:
         allowing = dataclasses.replace(limits, **options_for(spec, setting))
-        allowed = allowing.vouch(declared).placed(declared.pod_sizes)
-        assert setting in allowing.offered() and not allowed.needs_evidence(setting)
+        allowed = decide_terms(declared, allowing).placed(declared.pod_sizes)
+        assert setting in allowed.offered and not allowed.needs_evidence(setting)
 
 
 def test_no_figure_is_shown_for_an_option_that_has_not_run(capsys):

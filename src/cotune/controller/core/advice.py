@@ -6,6 +6,7 @@ from statistics import median
 
 from cotune.core.accounts import UNTRIED_ERROR, Advice, Price
 from cotune.core.configuration import Setting
+from cotune.core.harm import Doubt
 from cotune.core.jobs import JobSpec, Options, as_typed
 from cotune.core.measurements import Measurement
 from cotune.tuning.policy import Assessment
@@ -109,7 +110,9 @@ def terms_of(spec: JobSpec) -> str:
         terms.append("streaming only while its rehearsals pass")
     if spec.target_is_held_out:
         terms.append(f"held_out_target={spec.target_loss:g}")
-    terms += [f"sums of floats only, as {doubt}" for doubt in spec.doubts]
+    for doubt in spec.doubts:
+        kept_to = "its owner's setting" if doubt == Doubt.STALLED else "sums of floats"
+        terms.append(f"{kept_to} only, as {doubt}")
     return ", ".join(terms)
 
 

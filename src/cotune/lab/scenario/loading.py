@@ -129,6 +129,7 @@ class _Loader:
             compute_jitter=table.compute_jitter,
             loss_noise=table.loss_noise,
             averages=table.averages,
+            rate=table.rate,
             checkpoint_bytes=round(
                 table.checkpoint.size or GRADIENTS_IN_A_CHECKPOINT * table.gradient
             ),

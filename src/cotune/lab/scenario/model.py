@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from cotune.core.configuration import IN_POD_BITS, Setting
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, FleetSpec, JobSpec, LinkSpec
+from cotune.core.terms import Limits, Trend, decide_terms
 from cotune.lab.costs import StandIn, coding_cores, rung_costs
 from cotune.lab.hardware import Hardware
 from cotune.lab.scenario.faults import ScheduledFault
@@ -59,10 +60,6 @@ class ScenarioJob(Struct, frozen=True, kw_only=True):
     def pod_sizes(self) -> dict[int, int]:
         return dict(Counter(map(self.pod_of, range(self.workers))))
 
-    def allows(self, setting: Setting) -> bool:
-        largest = self.max_accumulation or DEFAULT_MAX_ACCUMULATION
-        return setting.bits >= (self.min_bits or 0) and setting.accumulation <= largest
-
 
 class ModelJob(ScenarioJob, frozen=True, kw_only=True, tag="model"):
     """Really trains one of cotune's workloads, so it can only run live. It is never scaled."""
@@ -78,11 +75,22 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
     compute_jitter: float
     loss_noise: float
     averages: bool = False
+    rate: Trend = "holds"
     checkpoint_bytes: int
 
     @property
+    def limits(self) -> Limits:
+        """It stands for a script that has given `max_accumulation`, and no budget."""
+        return Limits(
+            target="held-out" if self.averages else "training",
+            rate=self.rate,
+            min_bits=self.min_bits,
+            max_accumulation=self.max_accumulation or DEFAULT_MAX_ACCUMULATION,
+        )
+
+    @property
     def offered(self) -> tuple[Setting, ...]:
-        return tuple(run.setting for run in self.recording.runs if self.allows(run.setting))
+        return tuple(filter(self.limits.offers, (run.setting for run in self.recording.runs)))
 
     def spec(self) -> JobSpec:
         offered = self.offered
@@ -102,10 +110,8 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
             family=self.family,
             recipe=f"{self.recording.digest:x}-{self.stand_in.gradient_bytes:x}",
             weight=self.weight,
-            averages=self.averages,
         )
-        # It stands for a script that has given `max_accumulation`, at a rate that never falls.
-        return spec.vouched(self.min_bits, frees_batch=True).placed(self.pod_sizes)
+        return decide_terms(spec, self.limits).placed(self.pod_sizes)
 
     def scaled(self, factor: float) -> "ReplayJob":
         whole = self.stand_in.gradient_bytes

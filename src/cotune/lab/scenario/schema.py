@@ -21,6 +21,7 @@ from cotune.core.inputs.files import (
 )
 from cotune.core.inputs.keys import MAX_PODS, Fraction, Index, Period
 from cotune.core.jobs import MAX_WEIGHT
+from cotune.core.terms import Trend
 from cotune.lab.scenario.faults import Action, Direction, NodeKind
 
 MAX_JOBS = 10_000
@@ -34,7 +35,7 @@ MAX_ROUND_TRIP_S = 1.0
 
 REPLAY_KEYS = (
     *("gradient", "matrices", "compute", "compute_jitter"),
-    *("loss_noise", "averages", "overlap", "codec_speed"),
+    *("loss_noise", "averages", "rate", "overlap", "codec_speed"),
 )
 
 
@@ -171,6 +172,7 @@ class JobTable(Table):
     compute_jitter: Fraction = 0.0
     loss_noise: Annotated[Number, Field(ge=0)] = 0.02
     averages: bool = False
+    rate: Annotated[Trend, AnyCase] = "holds"
     overlap: Fraction = 0.0
     codec_speed: Rate | None = None
 

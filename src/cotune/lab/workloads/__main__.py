@@ -40,6 +40,8 @@ def train(workload: Workload, seed: int, max_batches: int, **options: Any) -> di
         if job.rank == 0 and result.applied and outcome is None:
             settings[str(result.setting)] += 1
             judge.end_step(model, result.setting.accumulation)
+            if judge.fresh_loss is not None:
+                job.report(judge.fresh_loss)
             if judge.reached or judge.batches >= workload.most_batches(max_batches):
                 outcome = judge.outcome() | {"settings": settings}
                 job.stop(reached_target=judge.reached)

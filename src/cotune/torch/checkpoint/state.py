@@ -37,6 +37,7 @@ from cotune.torch.checkpoint.stale_copies import refusing_stale_copies
 from cotune.torch.checkpoint.trees import with_factories
 from cotune.torch.tensors.hashes import Hashed, Spread
 from cotune.torch.update.scripts_schedulers import was_refitted
+from cotune.torch.update.second_pass import SecondPass
 from cotune.torch.update.several import members
 from cotune.worker.core.outliers import Baseline
 from cotune.worker.trainer import Blob
@@ -111,6 +112,7 @@ class Progress(msgspec.Struct):
     spikes: SpikeDetector = msgspec.field(default_factory=SpikeDetector, name="calm")
     gradient_baseline: Baseline = msgspec.field(default_factory=Baseline)
     loss_curve: LossCurve = msgspec.field(default_factory=LossCurve)
+    second_pass: SecondPass = msgspec.field(default_factory=SecondPass)
 
     @property
     def own_steps(self) -> int:

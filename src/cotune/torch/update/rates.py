@@ -1,15 +1,17 @@
 """The learning rates that the owner has set, times a factor for the batch size."""
 
 import math
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext
 from itertools import zip_longest
 from operator import lt
 from typing import Any, Literal, TypeAlias, get_args
 
 from torch.optim import SGD, Optimizer
+from torch.optim.lr_scheduler import ConstantLR, LambdaLR, LinearLR, MultiplicativeLR
 
 from cotune.core.errors import InputError
+from cotune.core.terms import Trend
 from cotune.torch.checkpoint.own_state import Stateful
 from cotune.torch.update.course import Course, Cuts, rated_groups
 from cotune.torch.update.optimizers import matched
@@ -19,6 +21,19 @@ from cotune.torch.update.several import members
 Rule = Literal["auto", "sqrt", "linear", "gain", "none"]
 # A rule's name, or a function of the batch over the owner's own batch.
 Scaling: TypeAlias = Rule | Callable[[float], float]
+
+
+def trend_of(scheduler: object) -> Trend:
+    """By its kind. Its functions are never called ahead of time, as they may keep state."""
+    kind = type(scheduler)
+    if parts := getattr(scheduler, "_schedulers", ()):
+        return "falls" if "falls" in map(trend_of, parts) else "unknown"
+    if kind is LinearLR:
+        ends = vars(scheduler)
+        return "falls" if ends["end_factor"] < ends["start_factor"] else "holds"
+    if kind in (LambdaLR, MultiplicativeLR):
+        return "unknown"
+    return "holds" if kind is ConstantLR else "falls"
 
 
 class Rates:
@@ -73,9 +88,15 @@ class Rates:
         return [*counts.values()]
 
     @property
-    def decays(self) -> bool:
-        """Any scheduler leaves this key. Of a rate set by hand, only its course can tell."""
-        return any("initial_lr" in group for group in self._groups)
+    def trend(self) -> Trend:
+        """Of a rate that `lr` gives, or that is set by hand, only its course can tell."""
+        if self.scheduler is not None:
+            return trend_of(self.scheduler)
+        # Any scheduler leaves this key, and the script may have others than it has registered.
+        if self.lr is not None or not any("initial_lr" in group for group in self._groups):
+            return "holds"
+        trends = {*map(trend_of, self.scripts.named.values())}
+        return "unknown" if trends and "falls" not in trends else "falls"
 
     @property
     def is_set_by_script(self) -> bool:
@@ -101,6 +122,11 @@ class Rates:
     @property
     def present(self) -> tuple[float, ...]:
         return tuple(float(group["lr"]) for group in self._groups)
+
+    @property
+    def used(self) -> tuple[float, ...]:
+        """In the last update, but for the batch's factor."""
+        return self._used
 
     def overrule(self, rates: tuple[float, ...]) -> None:
         for group, rate in zip(self._groups, rates, strict=True):
@@ -148,25 +174,30 @@ class Rates:
         return math.sqrt(ratio)
 
     @contextmanager
-    def applied(self, samples_seen: int, factor: float, match: float = 1.0) -> Iterator[float]:
+    def applied(
+        self, samples_seen: int, factor: float, match: float = 1.0, instead: Sequence[float] = ()
+    ) -> Iterator[float]:
         """Scales the rates for one update, and gives the first group's base rate.
 
         They are put back afterwards, as most schedulers compute each rate from the last. One that
-        the optimizer's step has written is kept. `match` is a streaming pod's.
+        the optimizer's step has written is kept. `match` is a streaming pod's, and `instead`
+        has rates to use in place of the schedule's.
         """
         self.set_rates(samples_seen)
         groups = self._groups
         bases = [group["lr"] for group in groups]
-        before, self._used = self._used, tuple(map(float, bases))
+        before, self._used = self._used, (*instead, *map(float, bases[len(instead) :]))
         self.has_fallen = any(map(lt, self._used, before))
         self._peaks = tuple(map(max, zip_longest(self._used, self._peaks, fillvalue=0.0)))
+        for group, rate in zip(groups, instead, strict=False):
+            group["lr"] = group["lr"] * 0 + rate
         if factor != 1:
             for group in groups:
                 group["lr"] = group["lr"] * factor
         given = [float(group["lr"]) for group in groups]
         try:
             with matched(self.optimizer, match) if match != 1 else nullcontext():
-                yield float(bases[0]) if bases else math.nan
+                yield self._used[0] if bases else math.nan
         finally:
             self.was_written_in_step = False
             for group, base, rate in zip(groups, bases, given, strict=True):
@@ -174,7 +205,7 @@ class Rates:
                     # Either it goes on from the scaled rate, or the next step writes it anew.
                     self.was_written_in_step = True
                     group["lr"] = group["lr"] / factor if factor not in (0, 1) else group["lr"]
-                elif factor != 1:
+                elif factor != 1 or instead:
                     group["lr"] = base
             self._leave_rates()
 

@@ -4,13 +4,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import (
-    ChainedScheduler,
-    ConstantLR,
-    LinearLR,
-    LRScheduler,
-    OneCycleLR,
-)
+from torch.optim.lr_scheduler import ChainedScheduler, LRScheduler, OneCycleLR
 
 from cotune.core.errors import CotuneError, InputError
 from cotune.torch.checkpoint.functions import ignores_argument
@@ -50,16 +44,6 @@ class Schedule(Rates):
         if self.scheduler is not None:
             self.course = Course(self.optimizer, [self.scheduler])
         self._lr_ignores_samples = self.lr is not None and ignores_argument(self.lr)
-
-    @property
-    def decays(self) -> bool:
-        """By a scheduler's kind. Of `lr`, or a rate set by hand, only its course can tell."""
-        scheduler, kind = self.scheduler, type(self.scheduler)
-        if scheduler is None:
-            return self.lr is None and super().decays
-        if kind is LinearLR:
-            return bool(vars(scheduler)["end_factor"] < vars(scheduler)["start_factor"])
-        return kind is not ConstantLR
 
     @property
     def is_set_by_script(self) -> bool:

@@ -102,6 +102,8 @@ class Updater:
     after_update: Callable[[], object] = bool
     # The job may come to round its sums.
     could_round: bool = False
+    # It goes through its schedule again, if that runs out after lossy steps.
+    may_pass_again: bool = False
     premises: Premises = field(default_factory=Premises)
     edits: GradientEdits = field(default_factory=GradientEdits)
     clipping: Clipping = field(init=False)
@@ -235,9 +237,9 @@ class Updater:
         is_counted = schedule.is_set_by_script or progress.writes_own_rate
         progress.counts_steps |= self.script_may_count and is_counted
         longer = match if match != 1 and self.matches_by_rate else 1.0
-        with schedule.applied(
-            progress.samples_seen - progress.extra_seen, factor * longer, match
-        ) as lr:
+        again = progress.second_pass.rates(progress.first_batches) if self.may_pass_again else ()
+        seen = progress.samples_seen - progress.extra_seen
+        with schedule.applied(seen, factor * longer, match, again) as lr:
             yield lr, factor
         progress.rate_has_fallen |= schedule.has_fallen
         self.premises.note(Doubt.FALLING_RATE, progress.rate_has_fallen)
