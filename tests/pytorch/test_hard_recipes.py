@@ -54,7 +54,7 @@ def test_a_run_that_churns_goes_exact_at_the_finest_rung_too():
 def test_the_tuner_cannot_leave_a_safe_rung_for_one_with_no_guard():
     spec = EmulatedJob(REPEATED_INPUTS, Setting(32, 1), 0, min_bits=2.7).pods[0].script.job._spec
     assert {each.bits for each in spec.harmless} == {32, 16, 8, 5, 2.7}
-    assert spec.heeded == (Doubt.EDITS.value,)
+    assert spec.heeded == (Doubt.EDITS, Doubt.STALLED)
 
 
 def test_a_narrow_model_still_learns_at_a_quarter_of_a_bit():
