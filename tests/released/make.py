@@ -5,6 +5,7 @@ python make.py format-2.tar.xz    # 0.2.0
 python make.py release-0.3.0.tar.xz
 python make.py release-0.4.0.tar.xz
 python make.py release-0.5.0.tar.xz
+python make.py release-0.5.1.tar.xz
 """
 
 import json
@@ -120,7 +121,7 @@ def release_0_3():
     shutil.rmtree(FOLDER / "live-history")
 
 
-def preempted(script, jobs, exports, in_one_pod=()):
+def preempted(script, jobs, exports, in_one_pod=(), over=()):
     """Jobs that were stopped in mid-epoch, and how each rank ends when the release resumes."""
 
     def printed(job, *arguments, **variables):
@@ -137,6 +138,8 @@ def preempted(script, jobs, exports, in_one_pod=()):
         stashed = [job for job in jobs if job.endswith("stashed")]
         for job in (job for job in jobs if job not in stashed):
             printed(job, job, 17, COTUNE_GRACE="10")
+        if "cancelled" in jobs:
+            cotune("cancel", "cancelled")
         for name, job in exports.items():
             cotune("export", job, FOLDER / name)
         cotune("backup", FOLDER / "stopped.backup")
@@ -147,7 +150,7 @@ def preempted(script, jobs, exports, in_one_pod=()):
         cotune("down")
         shutil.copytree(FOLDER, stopped, ignore=shutil.ignore_patterns("*.sock"))
         cotune("up", "--detach")
-        ends = {job: results(job, job) for job in jobs}
+        ends = {job: results(job, job) for job in jobs if job not in over}
         for name, job in exports.items():
             ends[name] = results(name, job, COTUNE_RESUME=str(FOLDER / name))
     finally:
@@ -171,16 +174,26 @@ def release_0_5():
     preempted(scripts.__file__, scripts.JOBS, exports, scripts.SHARDED)
 
 
+def release_0_5_1():
+    sys.path.insert(0, ROOT)
+    from tests.released import scripts_0_5_1 as scripts
+
+    exports = {"export": "stateful", "export-streamed": "streamed"}
+    preempted(scripts.__file__, scripts.JOBS, exports, over=scripts.OVER)
+
+
+RELEASES = {
+    "release-0.3.0.tar.xz": release_0_3,
+    "release-0.4.0.tar.xz": release_0_4,
+    "release-0.5.0.tar.xz": release_0_5,
+    "release-0.5.1.tar.xz": release_0_5_1,
+}
+
+
 def main(pack):
     FOLDER.mkdir()
-    if Path(pack).name == "release-0.5.0.tar.xz":
-        release_0_5()
-        return write(pack)
-    if Path(pack).name == "release-0.4.0.tar.xz":
-        release_0_4()
-        return write(pack)
-    if Path(pack).name == "release-0.3.0.tar.xz":
-        release_0_3()
+    if make := RELEASES.get(Path(pack).name):
+        make()
         return write(pack)
     cotune("up", "--detach")
     try:
