@@ -253,3 +253,13 @@ def test_a_spare_does_not_displace_a_rejected_pod_of_a_job_that_needs_all_ranks(
     world.at(8, world.start, 2)
     world.at(9, lambda: world.ranks.update({2: world.workers[2]}))
     assert_keeps_its_steps(world)
+
+
+def test_resets_after_a_leads_death_cost_no_step_though_the_leader_is_then_away(monkeypatch):
+    streaming(monkeypatch)
+    world = World(0, [0, 0, 1, 2], 24, step_s=0.4)
+    world.streams, world.network.latency, world.network.straggle = True, 0.002, 0
+    world.at(6, world.kill, 0, 4)
+    cut(world, {3}, {0, 1, 2}, 11, 4, rejects=True)
+    cut_off(world, CONTROLLER, 14, 13)
+    assert_keeps_its_steps(world)

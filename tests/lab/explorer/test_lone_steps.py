@@ -5,10 +5,12 @@ from itertools import product
 
 import pytest
 
-from cotune.history.events import RoundApplied
+from cotune.history.events import EntrySaved, RoundApplied
+from cotune.worker.steps import Generation
+from rigs.explorer.schedule import judge
 from tests.lab.explorer.test_losses import pre_empt_all
 from tests.lab.explorer.test_stopping import TWO_TRIPS
-from tests.lab.explorer.test_stories import finish, no_trials  # noqa: F401
+from tests.lab.explorer.test_stories import entered, finish, no_trials  # noqa: F401
 from tests.lab.explorer.test_ways_out import given_up, unsaved, when
 
 WAYS = {"out": [({0, 1}, {2, 3})], "back": [({2, 3}, {0, 1})]}
@@ -51,3 +53,59 @@ def test_nor_does_one_that_came_just_as_the_first_rank_applied_the_step(monkeypa
         when(world, has_applied, partial(cut_and_signal, world, "both"))
         finish(world)
         assert not given_up(world)
+
+
+def parted_at_step_10(seed, outage_s=0):
+    """As the first of two pods applies it. Both still reach the controller."""
+    world = unsaved(steps=14, seed=seed)
+    world.pods, world.network.latency = [0, 1], 0.05
+
+    def part():
+        world.network.cut(blocks := lambda *ends: {*ends} == {0, 1})
+        world.at(25, world.network.heal, blocks)
+        if outage_s:
+            world.at(1, world.cluster.fail_over, outage_s)
+
+    when(world, lambda: any(each.stamp.step == 10 for each in world.of(RoundApplied)), part)
+    assert world.run() and judge(world) == []
+    return world
+
+
+@pytest.mark.parametrize("outage_s", [0, 8])
+def test_of_two_sides_that_could_go_on_the_one_with_the_last_step_does(outage_s):
+    alone = set()
+    for seed in range(12):
+        world = parted_at_step_10(seed, outage_s)
+        assert entered(world)[1] == 10
+        ranks = [each.rank for each in world.of(RoundApplied) if each.stamp.step == 10]
+        alone |= {*ranks} if len(ranks) == 1 else set()
+    assert alone == {0, 1}
+
+
+def test_every_worker_has_begun_a_step_under_a_version_before_the_next_is_saved(monkeypatch):
+    """Also if only the lead applies that step, tells the controller so, and is killed."""
+
+    async def noting(generation, *arguments):
+        stamp = generation._rounds.stamp
+        begun.setdefault((generation._placement.rank, stamp.version), world.loop.time())
+        return await take_step(generation, *arguments)
+
+    def strike():
+        world.network.cut(blocks := lambda *ends: {*ends} == {0, 1})
+        world.at(10, world.network.heal, blocks)
+        world.at(0.5, world.kill, 0, 10)
+
+    def has_lead_applied_version_2():
+        return any(it.rank == 0 and it.stamp.version == 2 for it in world.of(RoundApplied))
+
+    take_step, alone = Generation._step, 0
+    monkeypatch.setattr(Generation, "_step", noting)
+    for seed in range(10):
+        world, begun = unsaved(steps=20, seed=seed), {}
+        world.pods, world.network.latency = [0, 1], 0.05
+        when(world, has_lead_applied_version_2, strike)
+        assert world.run() and judge(world) == []
+        saved_at = min(it.at for it in world.of(EntrySaved) if it.entry.configuration.version == 3)
+        assert max(begun[0, 2], begun[1, 2]) < saved_at
+        alone += {it.rank for it in world.of(RoundApplied) if it.stamp.version == 2} == {0}
+    assert alone

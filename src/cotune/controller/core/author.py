@@ -12,6 +12,7 @@ from cotune.controller.core.origins import (
     carried_upload,
     given_up,
     has_missed_end,
+    may_be_outdone,
     origin_of,
     saved_of,
 )
@@ -98,6 +99,8 @@ class Author:
         goes_on = origin.carried and origin.carried == request.live
         is_unsure = self._has_store and (not job.surveyed or job.findings.lost(job.latest))
         if (is_unsure and not goes_on) or awaited_by(now, job, request):
+            return None
+        if may_be_outdone(now, job, request):
             return None
         is_unseen = job.findings.crossing(job.latest) in ("unknown", "missing")
         if is_unseen and not (origin.carried or job.store_search.has_failed):

@@ -18,6 +18,8 @@ from cotune.core.messages import REDONE_STEPS, TOKEN_BITS, GenerationRequest
 
 # The steps of this long may be missing from the ledger.
 _UNSAVED_S = 30.0
+# Both sides of a cut notice it within about this of each other.
+_OTHER_SIDE_S = 3.0
 
 
 class Origin(NamedTuple):
@@ -126,10 +128,24 @@ def awaited_by(now: float, job: Job, request: GenerationRequest) -> Position | N
     return front if job.holders.may_answer(now, job.lease.silence(now) < wait_s) else None
 
 
-def is_outdone(request: GenerationRequest, waiting: GenerationRequest | None) -> bool:
-    """It lacks a part of its last step, and a group that asked before it can go on from there."""
-    if not (request.lost and request.holds and waiting and waiting.live and not waiting.lost):
+def may_be_outdone(now: float, job: Job, request: GenerationRequest) -> bool:
+    """A cut has kept it from the last step, so the side that applied that may ask first."""
+    if not request.live or request.only_saves or origin_of(job, request).goes_back:
         return False
+    generation, step = request.live
+    lacks_one = (generation, step + 1) in (_front(job), *job.holders.claimed(now))
+    # A new leader may have yet to hear of that step.
+    may_lack_one = generation == job.generation and job.holds_share and not job.progress.announced
+    return (lacks_one or may_lack_one) and job.holders.waited_s(now) < _OTHER_SIDE_S
+
+
+def is_outdone(request: GenerationRequest, waiting: GenerationRequest | None) -> bool:
+    """A group that asked before it can go on from a step that it lacks, wholly or in part."""
+    if not (request.holds and waiting and waiting.live and not waiting.lost):
+        return False
+    if not request.lost:
+        is_other_side = set(request.doors).isdisjoint(waiting.doors)
+        return is_other_side and waiting.live == (request.holds[0], request.holds[1] + 1)
     return request.lost != "unsound" and waiting.live[1] + REDONE_STEPS >= request.holds[1]
 
 
