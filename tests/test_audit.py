@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from benchmarks.audit import streams, work
+from benchmarks.audit import promises, streams, work
 from benchmarks.audit.plan import PODS, JobPlan
-from benchmarks.audit.record import JobRecord, Record
+from benchmarks.audit.record import Entry, JobRecord, Record
 from benchmarks.audit.samples import CORNER, corner_of, mean_corner
 
 SETTING = [1, 1, "late"]
@@ -72,3 +72,34 @@ def test_a_cut_excuses_a_job_with_state_only_beside_a_signal(signalled_at, is_ex
     events = [*parted, cut, signal | {"at": signalled_at}, *step_from("first", 1, 21, "last")]
     job = JobRecord(Record(events), JobPlan("a", (0, 1), {}, has_state=True))
     assert any(work.no_step_done_again(job)) != is_excused
+
+
+@pytest.mark.parametrize(
+    ("change", "is_skipped"),
+    [
+        ({}, False),
+        ({"outcome": "aborted"}, True),
+        ({"setting": [4, 4, "late"]}, True),
+        ({"setting": [2, 8, "late"]}, True),
+        ({"begun_by": "change"}, True),
+        ({"replaced_at": 15}, True),
+    ],
+    ids=str,
+)
+def test_a_version_may_run_only_a_redone_step_and_then_be_carried_over(change, is_skipped):
+    """Step 1 is aborted at 4 bits, and redone at 2 with its batch. A save then names step 2."""
+    events = [event | {"setting": [4, 4, "late"]} for event in step_from("first", 1, 10)]
+    redone = {"setting": [2, 4, "late"]} | change
+    events += [event | redone for event in step_from("first", 1, 20, "last")]
+    job = JobRecord(Record(events), JobPlan("a", (0, 1), {}))
+
+    def entry(kind, generation, version, step, bits, at):
+        rest = 1.0, 0, step - 1, 0, False, None, at - 1, at
+        return Entry(0, kind, generation, version, step, [bits, 1, "late"], *rest)
+
+    job.entries = [
+        entry(change.get("begun_by", "generation"), 2, 2, 1, 2, 12),
+        entry("generation", 3, 2, 2, 2, 14),
+        entry("generation", 4, 3, 2, 8, change.get("replaced_at", 30)),
+    ]
+    assert any(promises.no_version_skipped(job)) == is_skipped

@@ -125,7 +125,7 @@ class NodeHost(Host):
         self._start()
         in_background(self._copy_disk)
         in_background(self.suffer)
-        while now() < self.plan.at(1) + 2 * plans.PATIENCE_S:
+        while now() < self.plan.at(1) + plans.PATIENCE_S + plans.READ_BACK_S:
             time.sleep(1)
             with self._busy:
                 if (status := self._process.poll()) is not None:

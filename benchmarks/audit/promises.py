@@ -82,20 +82,29 @@ def _runs_under(sent: dict, entry: Entry) -> bool:
 
 def no_version_skipped(job: JobRecord):
     """Before a version is replaced, a round has committed under it. Clients see no empty one."""
-    done = [(sent, got) for life in job.lives for sent, got in life.done]
+    done = [sent for life in job.lives for sent, _ in life.done]
     for old, new in pairwise(job.entries):
         ran_empty = old.is_empty and _has_failed_at(job, old.setting, new.seen)
         if old.version != new.version and not ran_empty:
-            # It may have run just before a restart that still found it pending.
+            # Each generation that carries it names a step, and it may have run in any of them.
             named = (entry for versions in job.generations.values() for entry in versions)
-            steps = {entry.step for entry in named if entry.version == old.version}
-            tried = (sent for sent, _ in done if sent["step"] in steps)
             ran = any(
-                old.setting in (s["setting"], _as_redone(job, s, old)["setting"]) for s in tried
+                _is_first_under(job, sent, entry) and sent["at"] < new.seen
+                for entry in named
+                if entry.version == old.version
+                for sent in done
             )
             in_order = new.version == old.version + 1
             in_order &= new.generation > old.generation or new.step > old.step
             yield unless(ran and in_order, f"{old} was replaced by {new} before it ran")
+
+
+def _is_first_under(job: JobRecord, sent: dict, entry: Entry) -> bool:
+    """Only a generation's first step can be one that is redone."""
+    if sent["step"] != entry.step:
+        return False
+    redone = _as_redone(job, sent, entry) if entry.kind == "generation" else sent
+    return _runs_under(sent, entry) or _runs_under(redone, entry)
 
 
 def _has_failed_at(job: JobRecord, setting: list, by: float) -> bool:
