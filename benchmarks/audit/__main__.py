@@ -10,6 +10,7 @@ To skew or step a host's clock, first put its `time.time() - time.monotonic()` i
 """
 
 import argparse
+import asyncio
 import os
 import secrets
 import shutil
@@ -26,6 +27,9 @@ START_UP_S = 50
 
 def run(options) -> int:
     """All of it lives in private namespaces, which take every process with them when they end."""
+    from cotune.cluster.programs import ensure_programs
+
+    asyncio.run(ensure_programs())  # The hosts have no way out, and would refuse to fetch it.
     options.folder.mkdir(parents=True)
     private = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
     subprocess.run([*private, *SELF, "hosts", *sys.argv[2:]], check=True)

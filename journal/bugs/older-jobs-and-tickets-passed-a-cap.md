@@ -1,6 +1,6 @@
 # Older jobs and tickets passed a cap
 
-Ids: rates2/1, and two of its leads. State: fixed, but for a job of 0.5.0 and another pod's lower cap.
+Ids: rates2/1, and two of its leads. State: fixed. Jobs of 0.5.0 [are now refused](../one-release-back.md), and their booking is gone.
 
 A model found these while it tested [the fix of rates/9](caps-were-booked-for-the-wrong-jobs.md), which caused them.
 
@@ -14,4 +14,4 @@ As under 0.5.0, such a job books only its own pod's link, and so sent 102 Mb/s i
 
 Cost: a one-pod job of 0.5.0 holds a share that it seldom uses, as it did. Not measured.
 
-Tests: the last three of tests/controller/core/test_arrivals.py, and `test_so_does_a_ticket_from_before_its_pod_had_nodes`.
+Tests: tests/controller/core/test_arrivals.py, and `test_so_does_a_ticket_from_before_its_pod_had_nodes`.

@@ -1,15 +1,19 @@
 # The etcd that is fetched lacks later security fixes
 
-Ids: K45, later K2. State: open.
+Ids: K45, later K2. State: narrowed. It is fetched only for replicas on loopback, but a copy that is already there still runs between hosts, with a warning.
 
 A model noted this from etcd's releases. With no etcd on `PATH`, 3.4.16 is fetched from conda-forge, and serves between hosts too.
 
 conda-forge was searched five times more, last with `micromamba search etcd`: of its 21 builds, as our mirror lists them, 3.4.16 is the newest. Debian 12 has 3.4.23, which is taken from `PATH` if it is installed, but
-installing it needs root and differs by distribution. To refuse the old one between hosts would leave such a host with no cluster.
+installing it needs root and differs by distribution.
 Only holders of the cluster's certificates get past etcd's TLS handshake.
+
+A cluster with a replica off loopback now fetches nothing, and says what to install. Refusing a copy that is already in the cache was weighed, and not done. A cluster of 0.5.1 that runs it
+could then not be upgraded one node at a time, as a change of series stops every replica. The testbed and the audit, whose hosts are namespaces of one machine, would need an etcd of their own too:
+nothing that a node can see tells such a namespace from a container on a real network.
 
 Fetching Debian's package by its hash was weighed last. Its archive drops a file when the package is updated, so a pinned hash would one day
 leave every new host with no cluster, and an unpinned fetch needs apt and Debian's keys. It is built for Debian's C library. And 3.4.23 is
 itself years behind, so it would not end the bug. etcd's own releases cannot be reached from where this is built, so that fetch could not be tested.
 
-Test: `test_the_fetched_etcd_is_one_that_would_be_taken_from_path`, in tests/cluster/test_machines.py, expected to fail.
+Tests: `test_the_old_etcd_is_fetched_only_for_replicas_on_loopback`; and `test_the_fetched_etcd_is_one_that_would_be_taken_from_path`, in tests/cluster/test_machines.py, expected to fail.

@@ -1,6 +1,6 @@
 # Transfers outside the exchange passed the grant
 
-Ids: grants/9, grants/18, K30, later K11. State: fixed, but for grants that are smaller than a job's control traffic.
+Ids: grants/9, grants/18, K30, later K11. State: fixed, but for the roll calls of a job that waits, and single bursts.
 
 Models found these, by the kernel's counts. Under 6% loss an upload ran at 1.058 of its ceiling. After an outage of 4 s, a state for a replacement left at 1.46. A restart's download opened with a burst.
 
@@ -14,4 +14,7 @@ The limit: none of these messages waits. A late ping gets a live worker dropped,
 
 A least ceiling for each job was built (41c5bd5c), and undone. Jobs for which a cap had no such room waited. A model that tested it found that it cut a job of 0.5.0, which names no least, to 3.2 B/s, and hung it. Nor did it end the bug: four waiting jobs sent 37 kb/s outside any grant, and a launch of six workers sent 3.3 times a ceiling of 128 kb/s for 2 s. The hang is worse than a few kB over a tiny cap.
 
-Tests: `test_an_upload_pays_for_what_the_kernel_sends_again`, `test_a_state_that_is_not_acknowledged_does_not_pile_up_in_the_givers_sockets`, `test_on_a_small_grant_nothing_is_asked_for_before_it_is_paid`, `test_the_reports_of_a_job_that_sends_nothing_else_are_paid_for`, `test_roll_calls_count_against_the_grant`, and tests/worker/test_send_rate.py.
+A simpler one has now been kept. The cluster computes the least from a job's largest pod, so it holds for the jobs of any release, and no job's is zero. Shares stay equal, and no job waits for it:
+a launch that would bring some job's share under its least is refused. No policy may grant less. A cap that is lowered under running jobs, or workers that join, can still leave less.
+
+Tests: `test_an_upload_pays_for_what_the_kernel_sends_again`, `test_a_state_that_is_not_acknowledged_does_not_pile_up_in_the_givers_sockets`, `test_on_a_small_grant_nothing_is_asked_for_before_it_is_paid`, `test_the_reports_of_a_job_that_sends_nothing_else_are_paid_for`, `test_roll_calls_count_against_the_grant`, tests/worker/test_send_rate.py, and the last two of tests/controller/core/test_arrivals.py.

@@ -78,6 +78,23 @@ def test_an_etcd_that_is_passed_over_is_named_with_the_line_that_takes_it(
     assert not capsys.readouterr().err
 
 
+@pytest.mark.parametrize("host", ["127.0.0.1", "192.0.2.1"])
+def test_the_old_etcd_is_fetched_only_for_replicas_on_loopback(
+    install, capsys, monkeypatch, tmp_path, host
+):
+    monkeypatch.setattr(programs, "_prefix", lambda: tmp_path / "cache")
+    monkeypatch.setattr(programs, "install", fetch := AsyncMock())
+    replicas = [Address("localhost", 1), Address(host, 1)]
+    if is_exposed := host != "127.0.0.1":
+        with pytest.raises(CotuneError, match=f"security fixes for use at {host}"):
+            asyncio.run(ensure_programs("3.4", replicas))
+        assert not fetch.called
+        asyncio.run(ensure_programs("3.4"))  # As an earlier release has done.
+    asyncio.run(ensure_programs("3.4", replicas))
+    assert fetch.call_count == 1
+    assert ("lacks security fixes" in capsys.readouterr().err) == is_exposed
+
+
 @pytest.mark.xfail(strict=True, reason="conda-forge has no etcd later than 3.4.16")
 def test_the_fetched_etcd_is_one_that_would_be_taken_from_path():
     series, _, patch = programs._PACKAGES[0].removeprefix("etcd=").rpartition(".")

@@ -10,9 +10,10 @@ from cotune.controller.switchboard import Switchboard
 from cotune.core.configuration import Setting
 from cotune.core.entries import Manifest
 from cotune.core.measurements import Measurement, Signals
-from cotune.core.messages import JOB, OPERATOR, Presence, Report, Update, encode
+from cotune.core.messages import JOB, OPERATOR, GenerationRequest, Presence, Report, Update, encode
+from cotune.core.releases import RELEASE, UNNAMED
 from cotune.transport import ChannelClosed
-from tests.controller.core.world import fleet_of
+from tests.controller.core.world import fleet_of, spec_of
 from tests.controller.rig import synchronous, until
 
 
@@ -129,18 +130,19 @@ async def test_a_reset_is_no_exit_if_its_machine_is_cut_off(answers):
     assert board.leader.hung_up.called == answers
 
 
-@pytest.mark.parametrize(
-    ("fields", "has_store_nodes", "is_refused"),
-    [
-        ({}, True, True),
-        ({}, False, False),
-        ({"is_unled": False, "is_answer": True}, True, False),
-        (msgspec.to_builtins(Presence()), True, False),
-    ],
-    ids=["0.4.0", "0.4.0 with its own S3 service", "0.5.0", "this release"],
-)
+@pytest.mark.parametrize("sends", ["request", "measurements"])
+@pytest.mark.parametrize("release", ["0.5.0", "0.5.1", "this one"])
 @synchronous
-async def test_a_lead_that_could_never_save_is_refused_by_name(fields, has_store_nodes, is_refused):
-    channel = calling(encode({"type": "Presence", "term": None} | fields))
-    await Switchboard(fleet_of(), int, has_store_nodes=has_store_nodes).handle(channel)
-    assert (b"0.4.0" in channel.send.call_args.args[0]) == is_refused
+async def test_a_lead_from_before_the_last_release_is_refused_by_name(release, sends):
+    request = msgspec.to_builtins(GenerationRequest(0, 1, spec_of("job"), "first"))
+    request["spec"] |= {"names_its_pod": True} if release == "0.5.1" else {}
+    signals = msgspec.to_builtins(Signals(None))[: 14 if release == "0.5.0" else 15]
+    step = "job", 1, 1, 1, Setting(32, 1), 1.0, 1.0, 0.0, (), signals
+    fields = {"request": request, "measurements": [step]}
+    channel = calling(encode({"type": "Report", "generation": 1, sends: fields[sends]}))
+    channel.release = RELEASE if release == "this one" else UNNAMED
+    board = Switchboard(fleet_of(), int)
+    board.leader = mock.Mock(term=mock.Mock(number=1))
+    await board.handle(channel)
+    assert (b"0.5.0 or earlier" in channel.send.call_args.args[0]) == (release == "0.5.0")
+    assert board.leader.report.called == (release != "0.5.0")

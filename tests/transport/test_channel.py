@@ -4,8 +4,10 @@ import os
 import socket
 import struct
 
+import msgspec
 import pytest
 
+from cotune.core import releases
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
 from cotune.transport import ChannelClosed, Refused, connect, serve, tcp, tls
@@ -112,6 +114,26 @@ def test_another_version_is_refused_by_number(monkeypatch):
 
     really_say = tls._say
     monkeypatch.setattr(tls, "_say", say)
+    asyncio.run(run())
+
+
+def test_each_end_learns_the_others_release_and_refuses_one_before_the_last(monkeypatch):
+    async def run():
+        async with echoing() as server:
+            channel = await connect(server.address, "bob", KEYS["bob"])
+            channel.abort()
+            assert channel.release == releases.RELEASE
+            monkeypatch.setattr(tls, "RELEASE", (0, 7))
+            monkeypatch.setattr(tls, "PREVIOUS", (0, 6))
+            monkeypatch.setattr(tls, "_say", say_as_0_5)
+            with pytest.raises(Refused, match=r"cotune 0\.5 and cotune 0\.7 cannot work together"):
+                await connect(server.address, "bob", KEYS["bob"])
+
+    async def say_as_0_5(sock, end, greeting):
+        fields = msgspec.structs.astuple(greeting)
+        await really_say(sock, end, fields[:5] if greeting.identity else fields)
+
+    really_say = tls._say
     asyncio.run(run())
 
 

@@ -5,8 +5,9 @@ from unittest import mock
 import pytest
 
 from cotune.core.configuration import Grant
+from cotune.core.jobs import CONTROL_PER_RANK
 from cotune.transport.pacer import Pacer
-from cotune.worker.core.send_rate import CONTROL_PER_RANK, paced_grant
+from cotune.worker.core.send_rate import paced_grant
 from rigs.toy import Toy
 from tests.worker.test_alone import places, run_all
 

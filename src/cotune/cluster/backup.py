@@ -65,7 +65,7 @@ async def restore(
     node = first_controller(local)
     _verify(path)
     _require_own(cluster, path)
-    await ensure_programs(cluster.file.etcd)
+    await ensure_programs(cluster.file.etcd, cluster.controllers)
     await revision_of(path, cluster.file.etcd)
     make_folder(cluster.home(node))
     with hold_lock(cluster.lock(node), str(node)):

@@ -11,6 +11,7 @@ from msgspec import Struct
 from cotune.cluster.model import Cluster, Node
 from cotune.core.errors import CotuneError
 from cotune.core.messages import JOB, KEEPER
+from cotune.core.releases import BEFORE_0_5_1, RELEASE, UNNAMED, Release
 from cotune.core.tickets import Address
 from cotune.storage import rejoin
 from cotune.storage.checkpoints.nodes.directory import Member
@@ -99,13 +100,18 @@ class Unreachable(Struct, frozen=True):
     why: str
     # Its host says that nothing listens. A silent node may only be stalled.
     is_stopped: bool = False
+    is_too_old: bool = False
 
     @property
     def can_be_excused(self) -> bool:
-        return True
+        return not self.is_too_old
 
 
 class NotListening(CotuneError):
+    pass
+
+
+class TooOld(CotuneError):
     pass
 
 
@@ -114,6 +120,7 @@ class _Envelope(Struct):
     release: str
     body: msgspec.Raw = msgspec.Raw(msgspec.msgpack.encode(None))
     error: str | None = None
+    series: Release = UNNAMED
 
 
 Request = GetReport | Excuse | TellMembers | Revoke
@@ -137,7 +144,7 @@ async def answer_calls(
     async def answer(channel: Channel) -> None:
         message = await channel.receive()
         try:
-            reply = _seal(await handle(msgspec.msgpack.decode(_open(message), type=Request)))
+            reply = _seal(await handle(msgspec.msgpack.decode(_open(message).body, type=Request)))
         except CotuneError as error:
             reply = _seal(None, str(error))
         channel.send(reply)
@@ -157,7 +164,7 @@ async def call(
     try:
         async with asyncio.timeout(timeout):
             reply = await ask(address, identity, cluster.credentials(identity), _seal(request))
-        return msgspec.msgpack.decode(_open(reply), type=NodeReport)
+        return _report_in(_open(reply))
     except CotuneError:
         raise
     except ConnectionRefusedError:
@@ -176,7 +183,8 @@ async def gather_reports(
         try:
             return await call(cluster, node, request or GetReport(), timeout)
         except CotuneError as error:
-            return Unreachable(str(error), isinstance(error, NotListening))
+            is_stopped, is_too_old = isinstance(error, NotListening), isinstance(error, TooOld)
+            return Unreachable(str(error), is_stopped, is_too_old)
 
     return await asyncio.gather(*map(report_of, nodes))
 
@@ -198,10 +206,10 @@ _RELEASE = _release()
 
 def _seal(body: object, error: str | None = None) -> bytes:
     raw = msgspec.Raw(msgspec.msgpack.encode(body))
-    return msgspec.msgpack.encode(_Envelope(CALLS_FORMAT, _RELEASE, raw, error))
+    return msgspec.msgpack.encode(_Envelope(CALLS_FORMAT, _RELEASE, raw, error, RELEASE))
 
 
-def _open(message: bytes) -> msgspec.Raw:
+def _open(message: bytes) -> _Envelope:
     envelope = msgspec.msgpack.decode(message, type=_Envelope)
     if envelope.format != CALLS_FORMAT:
         raise CotuneError(
@@ -210,4 +218,10 @@ def _open(message: bytes) -> msgspec.Raw:
         )
     if envelope.error is not None:
         raise CotuneError(envelope.error)
-    return envelope.body
+    return envelope
+
+
+def _report_in(envelope: _Envelope) -> NodeReport:
+    if envelope.series == UNNAMED and "is_unmoved" not in msgspec.msgpack.decode(envelope.body):
+        raise TooOld(f"it runs {BEFORE_0_5_1}")
+    return msgspec.msgpack.decode(envelope.body, type=NodeReport)

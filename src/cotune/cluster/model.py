@@ -10,7 +10,7 @@ from typing import Literal, NamedTuple
 from cotune.cluster.certificates import issue_for_hosts
 from cotune.cluster.schema import ClusterFile, NodeTable, StoreTable
 from cotune.core.errors import InputError
-from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.core.jobs import CONTROL_PER_RANK, FleetSpec, LinkSpec
 from cotune.core.messages import JOB, KEEPER
 from cotune.core.text import read_text
 from cotune.core.tickets import (
@@ -152,6 +152,7 @@ class Cluster:
             store_node_pods=pods if len(set(pods)) > 1 else (),
             ended_jobs_kept=fleet.ended_jobs_kept,
             max_weight=fleet.max_weight,
+            control_rate=CONTROL_PER_RANK,
         )
 
     @property

@@ -44,7 +44,7 @@ def run_node(cluster: Cluster, node: Node) -> None:
 
 async def ensure_programs_for(cluster: Cluster, nodes: Sequence[Node]) -> None:
     if any(node.kind == "controller" for node in nodes):
-        await ensure_programs(cluster.file.etcd)
+        await ensure_programs(cluster.file.etcd, cluster.controllers)
 
 
 async def _run(cluster: Cluster, node: Node) -> None:
@@ -140,7 +140,6 @@ def _replica(
             cluster.lasting_key("records"),
             nodes.spare_store_bytes,
         ),
-        has_store_nodes=cluster.file.checkpoints.s3 is None,
         history=cluster.history,
         more_metrics=nodes,
     )

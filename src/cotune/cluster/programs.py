@@ -1,4 +1,4 @@
-"""Finds etcd on PATH, or else fetches it once from conda-forge.
+"""Finds etcd on PATH, or else, for a cluster on loopback, fetches it once from conda-forge.
 
 A member cannot join a ledger that a later series of etcd has started, so the cluster file names one
 series for every host, and an etcd of any other is passed over.
@@ -17,6 +17,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from cotune.core.errors import CotuneError
+from cotune.core.tickets import Address
+from cotune.transport.hosts import is_loopback
 
 # The earliest release of each series that etcd recommends for production. 3.7 lacks flags we pass.
 LOWEST_ETCD = {"3.4": 22, "3.5": 6, "3.6": 0}
@@ -25,6 +27,7 @@ FETCHED_ETCD = "3.4"
 # conda-forge has no later etcd. The fault that 3.4.22 mends came in with 3.4.20, and needs etcd's
 # own users and roles, which are off here.
 _PACKAGES = ("etcd=3.4.16",)
+_INSTALL = "Install etcd on each replica's host, and name its series in the cluster file"
 
 
 class EtcdPrograms(NamedTuple):
@@ -50,12 +53,20 @@ def clean_environment() -> dict[str, str]:
     return {name: os.environ[name] for name in ("PATH", "HOME", "TMPDIR") if name in os.environ}
 
 
-async def ensure_programs(series: str = FETCHED_ETCD) -> None:
+async def ensure_programs(series: str = FETCHED_ETCD, replicas: Sequence[Address] = ()) -> None:
     """Safe to call from several processes at once."""
     needed = etcd_programs(series)
     if shutil.which("etcd") and not _etcd_on_path(series):
         print(_passed_over(series), file=sys.stderr)
-    if _marker().exists() or not any(Path(path).is_relative_to(_prefix()) for path in needed):
+    if not Path(needed.server).is_relative_to(_prefix()):
+        return
+    if exposed := [each.host for each in replicas if not is_loopback(each.host)]:
+        why = f"{_lacking(series)}, and {_PACKAGES[0]} lacks security fixes for use at {exposed[0]}"
+        # To refuse one that is already here would stop a cluster in the middle of its upgrade.
+        if not _marker().exists():
+            raise CotuneError(f"{why}, so it is not fetched. {_INSTALL}")
+        print(f"{why}. {_INSTALL}", file=sys.stderr)
+    if _marker().exists():
         return
     _prefix().mkdir(parents=True, exist_ok=True)
     with _marker().with_suffix(".lock").open("w") as lock:

@@ -143,8 +143,6 @@ class Register(Revocations):
             await asyncio.sleep(_TRADE_S if self.current else _FIRST_TRADE_S)
 
     async def _trade_once(self, timeout: float, is_routine: bool) -> None:
-        if not is_routine:  # Nodes of 0.5.0 name no members in a trade.
-            self._membership.learn((await with_running_stores(self._known_cluster())).told)
         kind, began = self._node.kind, time.monotonic()
         answers = await _trade(self._known_cluster(), self.jobs, timeout, is_routine)
         self._membership.learn(each for report in answers.values() for each in report.stores)

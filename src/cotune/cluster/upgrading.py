@@ -31,10 +31,9 @@ class Upgrade:
         deadline = time.monotonic() + _STORES_AWAITED_S
         while self._mark.exists():
             reports = await gather_reports(self._cluster, self._cluster.nodes_of("store"))
-            heard = [each for each in reports if isinstance(each, NodeReport)]
-            # Nodes of 0.4.0 name no members.
-            has_moved = any(each.stores and not each.is_unmoved for each in heard)
-            deadline = inf if heard else deadline
+            has_moved = any(isinstance(it, NodeReport) and not it.is_unmoved for it in reports)
+            if any(isinstance(it, NodeReport) or it.is_too_old for it in reports):
+                deadline = inf
             if has_moved or time.monotonic() > deadline:
                 return self._mark.unlink()
             await asyncio.sleep(_POLL_S)

@@ -55,7 +55,6 @@ class ReplicaPlan:
     revocations: Revocations = field(default_factory=Revocations)
     stores: Stores | None = None
     # And not an S3 service.
-    has_store_nodes: bool = False
     history: Path | None = None
     more_metrics: Collector | None = None
 
@@ -78,9 +77,7 @@ class _Replica:
         if plan.more_metrics:
             self._metrics.registry.register(plan.more_metrics)
         on_bad_message = self._metrics.errors.labels("message").inc
-        self._switchboard = Switchboard(
-            plan.fleet, on_bad_message, plan.host_pods, plan.has_store_nodes
-        )
+        self._switchboard = Switchboard(plan.fleet, on_bad_message, plan.host_pods)
 
     async def run(self) -> None:
         plan = self._plan

@@ -33,6 +33,7 @@ from cotune.core.messages import (
     decode_known,
     encode,
 )
+from cotune.core.releases import BEFORE_0_5_1, UNNAMED
 from cotune.storage.checkpoints import StoreError
 from cotune.transport import Channel, ChannelClosed
 
@@ -52,10 +53,9 @@ _SWAMPED_WAIT_S, _SWAMPED_CALLS = 1.0, 20
 _STEPS_CAN_WAIT_S = 3.0
 # Steady clocks drift apart by less than this.
 _CLOCK_DRIFT = 1e-3
-_TOO_OLD = (
-    "its workers run cotune 0.4.0 or earlier, which cannot save on this cluster's store nodes;"
-    " upgrade them, and launch the job again on the same machines"
-)
+_TOO_OLD = f"its workers run {BEFORE_0_5_1}; upgrade them, and launch the job again"
+# Where a measurement has its signals, and how many 0.5.1 sends.
+_SIGNALS_AT, _SIGNALS_OF_0_5_1 = 9, 15
 
 _FROM_LEAD = msgspec.msgpack.Decoder(Presence | Report | Locate)
 _FROM_MONITOR = msgspec.msgpack.Decoder(Presence | Reading)
@@ -77,9 +77,12 @@ class _Outline(msgspec.Struct):
     ending: msgspec.Raw = msgspec.Raw()
 
 
-def _is_before_store_nodes(presence: bytes) -> bool:
-    """Those releases have this protocol version too. Later ones send this field in any case."""
-    return "is_answer" not in msgspec.msgpack.decode(presence)
+def _is_before_0_5_1(report: bytes) -> bool:
+    """A launch shows it by its first request, and a running job by its next step."""
+    fields = msgspec.msgpack.decode(report)
+    if request := fields.get("request"):
+        return "names_its_pod" not in request["spec"]
+    return any(len(it[_SIGNALS_AT]) < _SIGNALS_OF_0_5_1 for it in fields.get("measurements", ()))
 
 
 def _has_only_steps(data: bytes) -> bool:
@@ -145,9 +148,8 @@ class Switchboard:
         fleet: FleetSpec,
         on_bad_message: Callable[[], None],
         host_pods: Mapping[str, int] | None = None,
-        has_store_nodes: bool = False,
     ) -> None:
-        self._host_pods, self._has_store_nodes = host_pods or {}, has_store_nodes
+        self._host_pods = host_pods or {}
         self._interval = fleet.control_interval
         self._on_bad_message = on_bad_message
         self._bad_messages = 0
@@ -280,12 +282,12 @@ class Switchboard:
             return channel.close()
         caller.seat(channel)
         if isinstance(report, Presence):
-            if self._has_store_nodes and _is_before_store_nodes(data):
-                _refuse(channel, _TOO_OLD)
             if report.is_answer:
                 caller.answered_at[channel] = now()
             (caller.unled.add if report.is_unled else caller.unled.discard)(channel)
         elif report and self.leader:
+            if channel.release == UNNAMED and _is_before_0_5_1(data):
+                _refuse(channel, _TOO_OLD)
             if fault := report_fault(job, report):
                 _refuse(channel, fault)
             caller.reports[channel] = replace(report, measurements=(), checkpoint=None)

@@ -27,6 +27,9 @@ StartCause = Literal["first", "lost-worker", "rejoined", "pre-empted", "diverged
 DEFAULT_MAX_ACCUMULATION = 32
 # A job's weight is its priority on a link, so one without bounds could keep others off it.
 MAX_WEIGHT = 1000.0
+# Bytes a second, for a rank that has no pacer: a ping and a pong in each tick of its pulse, with
+# their acknowledgements, come to about two thirds of this.
+CONTROL_PER_RANK = 1000.0
 
 # Of a `Job`, by name.
 Options = dict[str, float]
@@ -102,8 +105,6 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     opens_as_written: bool = False
     # It cannot make up for harm, so it streams only once its lead says that a rehearsal has passed.
     rehearses: bool = False
-    # To store nodes, which can then cap an upload that has to leave it. Workers of 0.5.0 do not.
-    names_its_pod: bool = False
     # Each `Doubt` that it has raised; and all that its owner's options do not overrule.
     doubts: tuple[str, ...] = ()
     heeded: tuple[str, ...] = ()
@@ -263,13 +264,18 @@ class FleetSpec(Struct, frozen=True):
     max_weight: float = MAX_WEIGHT
     # Each store node's pod, if they are in several.
     store_node_pods: tuple[int, ...] = ()
+    # The bytes a second that a worker may send without waiting for its grant, as pings do.
+    control_rate: float = 0.0
 
-    def links_used(self, pods: Iterable[int], names_its_pod: bool = True) -> set[int]:
+    def least_ceiling(self, spec: JobSpec) -> float:
+        """Half of it holds that traffic, in which a gateway that was dropped counts as four."""
+        return 2 * self.control_rate * (max(spec.pod_sizes.values()) + 3)
+
+    def links_used(self, pods: Iterable[int]) -> set[int]:
         """The pods whose links carry the rounds or the checkpoints of workers in these."""
         ends = set(pods)
         if self.store_node_pods:
             ends.update(() if ends <= near_pods(self.store_node_pods) else self.store_node_pods)
         elif self.store_pod is not None:
             ends.add(self.store_pod)
-        may_stray = self.store_node_pods and not names_its_pod
-        return ends if len(ends) > 1 or may_stray else set()
+        return ends if len(ends) > 1 else set()

@@ -3,9 +3,9 @@
 Each message states where its sender stands, not what just happened. So losing, repeating or
 reordering messages costs only time, and a new leader needs nothing but the ledger and one report.
 
-Replicas are upgraded under running jobs, so either end may be of a later release. It may add fields
-that have defaults, and kinds of message, and the other end ignores those. Any other change needs a
-new `PROTOCOL_VERSION`.
+Replicas are upgraded under running jobs, so either end may be of the next release. It may add
+fields that have defaults, and kinds of message, and the other end ignores those. For any other
+change it must go by the other end's release, which `cotune.core.releases` describes.
 """
 
 from math import inf
@@ -146,7 +146,7 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     epoch: float = 0.0
     # The store is too full for its snapshot.
     needs_room: bool = False
-    # The snapshot that was refused. Workers of 0.5.0 do not say.
+    # The snapshot that was refused.
     room_for: Position | None = None
     standstill: Standstill | None = None
     # For how long its gateways may send on, once it has left a generation.

@@ -148,7 +148,6 @@ def make_spec(
         name=name,
         offered=offered,
         default=own,
-        names_its_pod=True,
         length=options.length(own.accumulation, global_micro_batch, learner.batches.per_epoch),
         gradient_bytes=gradients.local.nbytes * gradients.pod_shards,
         even_shares=bool(pod),

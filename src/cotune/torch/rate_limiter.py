@@ -12,8 +12,9 @@ from typing import ClassVar
 
 from cotune.core.configuration import Grant
 from cotune.core.errors import CotuneError
+from cotune.core.jobs import CONTROL_PER_RANK
 from cotune.transport.pacer import Pacer
-from cotune.worker.core.send_rate import CONTROL_PER_RANK, TRICKLE
+from cotune.worker.core.send_rate import TRICKLE
 
 # Beside each message: gloo's preamble and both ends' notices of 48 bytes, each in a packet of its
 # own, and an acknowledgement of each.

@@ -61,7 +61,7 @@ class Channel:
         writer: asyncio.StreamWriter,
         stream: _Stream,
     ) -> None:
-        self.identity = session.identity
+        self.identity, self.release = session.identity, session.release
         self._reader, self._writer, self._stream = reader, writer, stream
         self._socket = session.socket
         self._tls = session.tls

@@ -16,6 +16,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from cotune.core.errors import CotuneError
+from cotune.core.releases import PREVIOUS, RELEASE, UNNAMED, Release, name_of
 from cotune.transport.certificates import Key, context, identity_in
 
 # Raised only for a change that the release before could not ignore, as it stops every job.
@@ -68,6 +69,8 @@ class Session(NamedTuple):
     tls: Tls
     sending_key: bytes
     receiving_key: bytes
+    # The other end's.
+    release: Release
 
 
 class _Greeting(msgspec.Struct, array_like=True):
@@ -76,11 +79,16 @@ class _Greeting(msgspec.Struct, array_like=True):
     identity: str = ""
     refusal: str = ""
     revoked: bool = False
+    release: Release = UNNAMED
+
+
+def _greeting(identity: str = "") -> _Greeting:
+    return _Greeting(PROTOCOL_VERSION, os.urandom(_KEY_BYTES), identity, release=RELEASE)
 
 
 async def introduce(sock: socket.socket, identity: str, key: Key) -> Session:
     """The caller's half."""
-    tls, ours = Tls(key, False), _Greeting(PROTOCOL_VERSION, os.urandom(_KEY_BYTES), identity)
+    tls, ours = Tls(key, False), _greeting(identity)
     try:
         await _complete(sock, tls, tls.end.do_handshake)
         theirs = await _hear(sock, tls, ours)
@@ -93,12 +101,12 @@ async def introduce(sock: socket.socket, identity: str, key: Key) -> Session:
         raise ConnectionError(f"TLS failed: {error.reason}") from None
     if theirs.refusal:
         raise (Revoked if theirs.revoked else Refused)(theirs.refusal)
-    return Session(sock, identity, tls, ours.key, theirs.key)
+    return Session(sock, identity, tls, ours.key, theirs.key, theirs.release)
 
 
 async def receive_caller(sock: socket.socket, key: Key, admits: Admits) -> Session:
     """The listener's half."""
-    tls, ours = Tls(key, True), _Greeting(PROTOCOL_VERSION, os.urandom(_KEY_BYTES))
+    tls, ours = Tls(key, True), _greeting()
     try:
         await _complete(sock, tls, tls.end.do_handshake)
         theirs = await _hear(sock, tls)
@@ -114,7 +122,7 @@ async def receive_caller(sock: socket.socket, key: Key, admits: Admits) -> Sessi
             await _say(sock, tls, ours)
         raise
     await _say(sock, tls, ours)
-    return Session(sock, identity, tls, ours.key, theirs.key)
+    return Session(sock, identity, tls, ours.key, theirs.key, theirs.release)
 
 
 async def _say(sock: socket.socket, tls: Tls, greeting: _Greeting) -> None:
@@ -134,6 +142,9 @@ async def _hear(sock: socket.socket, tls: Tls, after: _Greeting | None = None) -
     if greeting.version != PROTOCOL_VERSION:
         versions = f"{PROTOCOL_VERSION} and {greeting.version}"
         raise Refused(f"the two ends speak protocol versions {versions}")
+    if greeting.release < PREVIOUS:
+        old, new = name_of(greeting.release), name_of(RELEASE)
+        raise Refused(f"{old} and {new} cannot work together; upgrade one release at a time")
     return greeting
 
 

@@ -24,18 +24,18 @@ class EqualGrants:
         # Jobs with workers in each pod; and those and all that reach the store over its link.
         self._jobs_on: Counter[int] = Counter()
         self._users: Counter[int] = Counter()
-        self._by_pods: dict[tuple[tuple[int, ...], bool], Grant] = {}
+        self._by_pods: dict[tuple[int, ...], Grant] = {}
         for spec in specs:
             self.add(spec)
 
     def add(self, spec: JobSpec) -> None:
         self._jobs_on.update(spec.pod_sizes.keys())
-        self._users.update(self._links_used(spec.pod_sizes, spec.names_its_pod))
+        self._users.update(self._links_used(spec.pod_sizes))
         self._by_pods.clear()
 
     def remove(self, spec: JobSpec) -> None:
         self._jobs_on.subtract(spec.pod_sizes.keys())
-        self._users.subtract(self._links_used(spec.pod_sizes, spec.names_its_pod))
+        self._users.subtract(self._links_used(spec.pod_sizes))
         self._by_pods.clear()
 
     def most_jobs(self, spec: JobSpec) -> int:
@@ -43,16 +43,16 @@ class EqualGrants:
         return max((self._jobs_on[pod] for pod in spec.pod_sizes), default=1)
 
     def of(self, spec: JobSpec) -> Grant:
-        place = tuple(spec.pod_sizes), spec.names_its_pod
+        place = tuple(spec.pod_sizes)
         if place not in self._by_pods:
-            self._by_pods[place] = self._grant(*place)
+            self._by_pods[place] = self._grant(place)
         return self._by_pods[place]
 
-    def _grant(self, pods: tuple[int, ...], names_its_pod: bool) -> Grant:
+    def _grant(self, pods: tuple[int, ...]) -> Grant:
         links = [self._links[pod] for pod in pods if pod in self._links] or [*self._links.values()]
         floors = [it.min_share * it.capacity / max(1, self._jobs_on[it.pod]) for it in links]
         ceilings = [link.capacity for link in links]
-        for pod in self._links_used((it.pod for it in links), names_its_pod) & self._links.keys():
+        for pod in self._links_used(it.pod for it in links) & self._links.keys():
             if (cap := self._links[pod].fleet_cap) is not None:
                 ceilings.append(cap / max(1, self._users[pod]))
         return Grant(ceiling=min(ceilings), floor=min(*floors, *ceilings))

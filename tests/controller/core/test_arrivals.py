@@ -3,11 +3,15 @@
 import pytest
 from msgspec.structs import replace
 
+from cotune.controller.core.job import Job
+from cotune.controller.core.links import Links
+from cotune.controller.core.records import JobRecord
+from cotune.core.configuration import Grant
 from cotune.core.jobs import FleetSpec
 from cotune.tuning.policies import make_policy
 from tests.controller.core.test_leases import run
 from tests.controller.core.test_links import ceilings
-from tests.controller.core.world import CAPACITY, SAFE, World, fleet_of
+from tests.controller.core.world import CAPACITY, SAFE, World, fleet_of, spec_of
 
 
 @pytest.mark.parametrize("mode", ["full", "observe"])
@@ -65,15 +69,32 @@ def test_a_job_that_waits_for_a_link_is_not_cut_while_it_sends_nothing_there():
         assert ceilings(job) == [CAPACITY]
 
 
-@pytest.mark.parametrize(("is_new", "due"), [(False, [50, 50]), (True, [100, CAPACITY])])
-def test_a_job_whose_uploads_no_store_node_could_cap_keeps_its_share(is_new, due):
+def test_a_job_whose_pod_has_store_nodes_takes_no_share():
     world = World(replace(fleet_of(cap=100), store_node_pods=(0, 0, 1, 1)))
-    told = {"names_its_pod": True} if is_new else {}
-    jobs = world.start("wide"), world.submit("narrow", pod_sizes={0: 2}, **told)
+    jobs = world.start("wide"), world.submit("narrow", pod_sizes={0: 2})
     run(world, 6)
-    assert ceilings(*jobs) == due
+    assert ceilings(*jobs) == [100, CAPACITY]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/older-jobs-and-tickets-passed-a-cap.md")
-def test_it_books_the_links_of_the_other_pods_store_nodes_too():
-    assert FleetSpec((), store_node_pods=(0, 0, 1, 1)).links_used([0], False) == {0, 1}
+def with_pings():
+    """A job with one worker in each pod needs 32, and one with four needs 56."""
+    fleet = replace(fleet_of(cap=100, policy="joint"), control_rate=4.0)
+    return World(fleet, make_policy=lambda: make_policy("joint", fleet))
+
+
+@pytest.mark.parametrize(("workers", "admitted"), [(1, 3), (4, 1), (10, 0)])
+def test_no_job_is_admitted_to_a_cap_whose_parts_some_jobs_pings_would_pass(workers, admitted):
+    world = with_pings()
+    jobs = [world.submit("first", pod_sizes={0: workers, 1: 1}, offered=(SAFE,))]
+    for number in range(admitted):
+        run(world, 10)
+        jobs.append(world.submit(f"job-{number}", offered=(SAFE,)))
+    run(world, 20)
+    assert [job.stopped for job in jobs] == [None] * admitted + ["refused"]
+    assert all(ceiling >= 32 for ceiling in ceilings(*jobs[:-1]))
+
+
+def test_no_policy_grants_less_than_a_jobs_pings():
+    fleet = replace(fleet_of(cap=100), control_rate=4.0)
+    job = Job("job", JobRecord(), 0.0, fleet)
+    assert Links(fleet).bounded(0.0, Grant(1.0, 1.0), job, spec_of("job")).ceiling == 32

@@ -13,6 +13,7 @@ from msgspec import Struct
 from cotune.cluster.store.disk import Disk
 from cotune.cluster.store.health import FULL_BYTES
 from cotune.cluster.store.membership import Membership
+from cotune.core.releases import BEFORE_0_5_1
 from cotune.storage.checkpoints.failures import Failure
 from cotune.storage.checkpoints.hedging import Progress
 from cotune.storage.checkpoints.nodes.calls import Caller, beside
@@ -48,16 +49,14 @@ class Standing(Struct, frozen=True):
     held_bytes: int = 0
     is_healed: bool = False
     in_touch: frozenset[int] = frozenset()
-    # For nodes of 0.5.0, whose lists of members do not say.
-    overridden: frozenset[int] = frozenset()
     covered: frozenset[int] = frozenset()
     review: Review = Review()
-    # It has lately failed to write an upload.
-    fails_writes: bool = False
+    # It has lately failed to write an upload. None from 0.5.0.
+    fails_writes: bool | None = None
 
     @property
     def is_unfit(self) -> bool:
-        return self.fails_writes or self.spare_bytes < FULL_BYTES
+        return bool(self.fails_writes) or self.spare_bytes < FULL_BYTES
 
 
 class GetNews(Request):
@@ -156,7 +155,6 @@ class Peers:
             held_bytes=self._disk.held_bytes,
             is_healed=self.is_healed,
             in_touch=frozenset(self.in_touch),
-            overridden=self.membership.overridden,
             covered=self._covered,
             review=self.review,
             fails_writes=bool(self._disk.health.trouble),
@@ -218,6 +216,8 @@ class Peers:
             try:
                 asking = self._caller.ask(member, request, News, progress := Progress())
                 news = await beside(asking, self._miss_if_silent(member, peer, progress))
+                if news.standing.fails_writes is None:
+                    raise Failure(f"it runs {BEFORE_0_5_1}")
             except Failure as failure:
                 _miss(member, peer, str(failure))
             else:
@@ -248,8 +248,6 @@ class Peers:
         others = [peer.standing for peer in self.in_touch.values()]
         heard = frozenset(self.in_touch).union(*(each.in_touch for each in others))
         if not self.is_healed and (healed := [each for each in others if each.is_healed]):
-            told = self.absent.intersection(*(each.overridden for each in healed))
-            self.membership.override([n for n in told if not self.membership[n].overrides])
             self._covered |= frozenset.intersection(*(each.covered for each in healed))
         if len(lost := self.awaited) == 1 and others:
             reviews = [(it.is_healed, it.review) for it in (self.standing, *others)]

@@ -434,6 +434,8 @@ class Controller:
         if repeated or self.is_emptying(job.name) or (absence and self._is_unsurveyed(job)):
             return None
         fault = spec_fault(job.name, request.spec, self.links.specs) or absence
+        if not (fault or request.holds or request.live):  # Those must be able to save.
+            fault = self.links.refusal(job, request.spec)
         if not job.live and len(self.jobs) > MAX_LIVE_JOBS + WHOLE_ENDED_JOBS:
             fault = f"the cluster already has {MAX_LIVE_JOBS} jobs"
         if fault:

@@ -85,12 +85,12 @@ class Links:
         return max(newest + stranded, job.granted * rations.share / rations.due)
 
     def pods_booked(self, job: Job) -> set[int]:
-        silent = (self._used(job.latest.spec, it.pods) for it in job.rations.silent)
+        silent = (self._used(it.pods) for it in job.rations.silent)
         return {pod for pod in self._held(job).union(*silent) if self.booked(job, pod)}
 
     def stranded(self, job: Job, pod: int) -> float:
-        silent, spec = job.rations.silent, job.latest.spec
-        return sum(it.ceiling * it.share for it in silent if pod in self._used(spec, it.pods))
+        silent = job.rations.silent
+        return sum(it.ceiling * it.share for it in silent if pod in self._used(it.pods))
 
     def capacity(self, spec: JobSpec) -> float:
         known = [self.specs[pod].capacity for pod in spec.pod_sizes if pod in self.specs]
@@ -100,6 +100,19 @@ class Links:
         """The ceiling at which only its links hold a job, so it need leave no half to others."""
         return inf if self._capped(spec) else self.capacity(spec)
 
+    def refusal(self, job: Job, spec: JobSpec) -> str | None:
+        """Why a job may not come to share a cap: some job's pings would pass its equal part."""
+        for pod in sorted(self._capped(spec) - self._held(job)):
+            others = (it for it in self._use[pod].sharing if it is not job)
+            specs = [spec, *(it.request.spec if it.request else it.latest.spec for it in others)]
+            least = max(self._fleet.least_ceiling(each) for each in specs if each)
+            if (share := self.caps[pod] / len(specs)) < least:
+                return (
+                    f"with this job, the fleet_cap of pod {pod} would leave each {share / 125:.0f}"
+                    f" kb/s, and pings need a grant of {least / 125:.0f} kb/s; raise that cap"
+                )
+        return None
+
     def is_stale(self, now: float, pod: int) -> bool:
         return now - self.sampled_at.get(pod, now) > self.stale_after_s
 
@@ -108,10 +121,11 @@ class Links:
         stranded = self._most_stranded(job, spec)
         limit = min([self.capacity(spec), *(self.caps[pod] for pod in self._capped(spec))])
         least = max(LOWEST_CEILING * limit, self._level_with_silent(job, spec))
+        least = max(least, min(self._fleet.least_ceiling(spec), limit))
         if isfinite(least) and not grant.ceiling >= least:
             grant = replace(grant, ceiling=least)
         held = job.newest.grant.ceiling if job.newest else 0.0
-        if job.newest and any(self.is_stale(now, pod) for pod in self._used(spec, spec.pod_sizes)):
+        if job.newest and any(self.is_stale(now, pod) for pod in self._used(spec.pod_sizes)):
             grant = grant.lowered(_covering(job.newest.grant, stranded))
         kept = held if self._stays(job, spec) or not job.request else 0.0
         room = self.room(job, spec)
@@ -170,7 +184,8 @@ class Links:
         if job.pending:  # It can be no higher than that.
             asked = min(asked, job.pending.grant.ceiling)
         stranded = self._most_stranded(job, spec)
-        enough = stranded + _STARTING_ROOM * min(self._fair(spec), asked)
+        fair, least = self._fair(spec), self._fleet.least_ceiling(spec)
+        enough = stranded + max(_STARTING_ROOM * min(fair, asked), min(fair, least))
         return grant.ceiling > stranded and self._fits(max(grant.ceiling, enough), job, spec)
 
     def room_for(self, job: Job) -> frozenset[int] | None:
@@ -219,19 +234,18 @@ class Links:
         return (used - self._held(job)) & self.caps.keys()
 
     def _links_used(self, spec: JobSpec) -> set[int]:
-        return self._fleet.links_used(spec.pod_sizes, spec.names_its_pod)
+        return self._fleet.links_used(spec.pod_sizes)
 
-    def _used(self, spec: JobSpec | None, pods: Collection[int]) -> set[int]:
+    def _used(self, pods: Collection[int]) -> set[int]:
         """A job's own links, and the store's if that is capped."""
-        used = self._fleet.links_used(pods, bool(spec and spec.names_its_pod))
-        return {pod for pod in used if pod in pods or pod in self.caps}
+        return {pod for pod in self._fleet.links_used(pods) if pod in pods or pod in self.caps}
 
     def _capped(self, spec: JobSpec) -> set[int]:
         return self._links_used(spec) & self.caps.keys()
 
     def _held(self, job: Job) -> set[int]:
         spec = job.latest.spec
-        return self._used(spec, spec.pod_sizes) if spec and job.holds_share else set()
+        return self._used(spec.pod_sizes) if spec and job.holds_share else set()
 
     def _stays(self, job: Job, spec: JobSpec) -> bool:
         """What is booked for it now covers a new generation."""
@@ -251,7 +265,7 @@ class Links:
         """On any link of a launch. Without a cap, its ceiling stays level with theirs."""
         if not (job.rations.silent and self._capped(spec)):
             return 0.0
-        return max(self.stranded(job, pod) for pod in self._used(spec, spec.pod_sizes))
+        return max(self.stranded(job, pod) for pod in self._used(spec.pod_sizes))
 
     def _leaves_too_much(self, job: Job) -> bool:
         spec, left = job.latest.spec, job.newest.grant.stranded if job.newest else 0.0

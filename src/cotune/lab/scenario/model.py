@@ -101,7 +101,6 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
             name=self.name,
             offered=offered,
             default=default,
-            names_its_pod=True,
             gradient_bytes=self.stand_in.gradient_bytes,
             unscaled_bytes=round(self.stand_in.gradient_bytes * self.stand_in.scale),
             costs=rung_costs(self.stand_in, rungs) if self.workers > 1 else (),

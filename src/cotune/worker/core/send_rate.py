@@ -2,12 +2,10 @@
 
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Grant
+from cotune.core.jobs import CONTROL_PER_RANK
 
 # Bytes a second, enough for heartbeats. A gateway that its group has dropped may still send this.
 TRICKLE = 4000.0
-# For a rank that has no pacer: a ping and a pong in each tick of its pulse, with their
-# acknowledgements, come to about two thirds of this.
-CONTROL_PER_RANK = 1000.0
 # Of a ceiling, or a job with a tiny one would never end a round.
 _MOST_RESERVED = 0.5
 
