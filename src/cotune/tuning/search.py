@@ -302,9 +302,11 @@ class SearchPolicy:
             return Reason("as-written", f"the exchange costs no time at {new}, the owner's setting")
         if board.seats[move.row].outlook.ruled_out[belief.grid.index[move.old]]:
             return Reason("harm", f"more of {move.old} could raise the final loss")
-        if move.old.kind.pods_differ and not new.kind.pods_differ:
-            return Reason("faster", f"one model should save {move.gain:.0%} over {move.old}")
-        return Reason("faster", f"{new} should save {move.gain:.0%} over {move.old}")
+        unites = move.old.kind.pods_differ and not new.kind.pods_differ
+        # The gain also counts risk and other jobs' time, which have no bound.
+        gain = f"{move.gain:.0%}" if move.gain < 0.95 else "much"
+        words = f"should save {gain} over {move.old}, counting other jobs' time"
+        return Reason("faster", f"{'one model' if unites else new} {words}")
 
 
 def _first_streamed(spec: JobSpec) -> Setting | None:

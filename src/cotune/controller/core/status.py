@@ -187,7 +187,7 @@ def job_status(job: Job, now: float) -> JobStatus:
     return JobStatus(
         name=job.name,
         state=(state := _state(job, now)),
-        failure=job.ending.why or None if job.ending and state == "failed" else None,
+        failure=job.ending.why or None if job.ending and state in get_args(JobOutcome) else None,
         workers=spec.workers if spec else 0,
         pods=tuple(sorted(spec.pod_sizes)) if spec else (),
         mode=spec.mode if spec else None,
