@@ -224,6 +224,18 @@ def test_a_pass_on_all_pods_holds_while_those_that_are_left_pass(passed_on):
     assert last.streams == (passed_on == (2, 1))
 
 
+@pytest.mark.parametrize("tolerance", [0.02, 0.05, 0.1])
+def test_a_pass_outlasts_no_relaunch_with_a_lower_tolerance(tolerance):
+    run = Run(replace(declared(epochs=50, tolerance=0.05), rehearses=True), 4.0)
+    run.seen = {"rehearsed_pods": 2}
+    assert run.train(20)[-1].streams
+    run.steps, run.seen = [], {}
+    run.job.spec = replace(declared(epochs=50, tolerance=tolerance), rehearses=True)
+    run.job.request("pre-empted", after=1)
+    run.world.settle()
+    assert {each.streams for each in run.train(20)} == {tolerance >= 0.05}
+
+
 @pytest.mark.parametrize("crossing_s", [CONGESTED_S, 100 * CONGESTED_S])
 def test_no_rehearsal_leads_a_job_to_where_a_relative_diverged(crossing_s):
     spec = replace(declared(epochs=50, tolerance=0.02, family="sweep"), rehearses=True)

@@ -109,7 +109,7 @@ class Belief:
         if (pods := step.signals.rehearsed_pods) is not None:
             pods = pods and max(pods, memory.rehearsed_pods)  # An absent pod cannot rehearse.
             self._unseen += pods != memory.rehearsed_pods
-            memory.rehearsed_pods = pods
+            memory.rehearsed_pods, memory.rehearsed_allowance = pods, self.spec.terms.allowance
         if index is None:
             # An operator's pin. It is not ours to choose or to time, but it may be to blame.
             self.family.news += self._observer.observe(step, step.setting.accumulation)
@@ -138,6 +138,8 @@ class Belief:
     def restart(self, cause: StartCause, step: int, given: Configuration | None) -> Failure | None:
         """The job goes back to `step`. Returns what that counts against, if anything."""
         failure = self.hazards.restarted(cause, given)
+        if self.spec.terms.allowance < self.memory.rehearsed_allowance:
+            self.memory.rehearsed_pods = 0
         self._observer.rewind(step)
         self._alarms = -1
         return failure

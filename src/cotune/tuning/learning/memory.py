@@ -48,6 +48,8 @@ class JobMemory(Struct, array_like=True):
     recipe: str = ""
     # The most that `Signals` has named since a rehearsal last failed.
     rehearsed_pods: int = 0
+    # The harm that those rehearsals were allowed to show. 0.5.1 did not note it.
+    rehearsed_allowance: float = math.inf
 
     def under(self, recipe: str) -> "JobMemory":
         """Another recipe or stage has another loss curve, and its steps take another time."""
