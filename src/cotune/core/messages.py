@@ -200,7 +200,7 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     launches: Launches | None = None
     # In place of `REPORT_GAP`, if the leader has too many jobs to hear each that often.
     report_gap: float = REPORT_GAP
-    # How often a fault has left the job to begin from a checkpoint, or from nothing.
+    # How often a fault has sent the job back to a checkpoint, or to its start.
     restores: int = 0
     # A report's `joining`, once the caps have room for those. None: there is no need to ask.
     room_for: frozenset[int] | None = None

@@ -258,3 +258,17 @@ def test_a_relaunch_that_fails_changes_the_outcome_only_if_it_trained(world, ste
         world.settle()
         assert world.controller.jobs["job"].outcome == outcome
     assert world.log()[-1].ending.outcome == outcome
+
+
+@pytest.mark.parametrize("lost_steps", [0, 3])
+def test_only_a_relaunch_that_has_lost_steps_brings_checkpoints_closer(world, lost_steps):
+    job = world.start()
+    job.lead.hurry()
+    job.upload()
+    job.step(lost_steps)
+    world.settle()
+    job.request("pre-empted", after=1)
+    world.settle()
+    assert job.step_number == 2
+    job.step(10)
+    assert job.lead.decide(world.now + 45, job.step_number, 600).snapshot == bool(lost_steps)

@@ -148,7 +148,7 @@ class Author:
         record = replace(record, entry=entry, first_version=configuration.version)
         if origin.goes_back:
             record = replace(record, went_back=generation)
-        elif generation > 1 and not origin.carried:
+        elif lost and not origin.carried:
             record = replace(record, restores=record.restores + 1)
         if origin.carried:
             carried = (*record.carried, (generation, origin.carried))[-KEPT_HANDOVERS:]

@@ -136,7 +136,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     weight: float | None = None
     # The generation and clock in the last report of a lead that has exited.
     last_words: tuple[int, float] = (0, 0.0)
-    # How often its workers have lost its state, so that a generation began without it.
+    # How often its workers have lost steps with its state, so that a generation began behind.
     restores: int = 0
     # How many of its generations only saved.
     saves: int = 0
