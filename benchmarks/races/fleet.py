@@ -186,7 +186,7 @@ def figures(runs):
 
 
 def conclude(result, jobs, as_json):
-    """Prints a fleet's figures, and exits with 1 if a run failed."""
+    """Prints a fleet's figures, and exits with 1 if a run failed, or a job of `joint` did."""
     if as_json:
         print(json.dumps(result))
     else:
@@ -197,4 +197,5 @@ def conclude(result, jobs, as_json):
         for name, value in result.items():
             if "_over_" in name and value:
                 print(f"{name} {value:.3f}")
-    sys.exit(any("error" in run for run in result["runs"]))
+    joint = result["contenders"].get("joint", {"finished": True})
+    sys.exit(not joint["finished"] or any("error" in run for run in result["runs"]))
