@@ -1,4 +1,4 @@
-"""Only the import differs from stock. Run with: torchrun --nproc-per-node 2 SCRIPT"""
+"""A loop for Accelerate that resumes. Run with: torchrun --nproc-per-node 2 SCRIPT"""
 
 import torch
 from tiny_text import ByteModel, text_dataset
@@ -14,8 +14,9 @@ optimizer = torch.optim.AdamW(model.parameters(), lr=2e-3)
 loader = DataLoader(dataset, batch_size=8, shuffle=True)
 model, optimizer, loader = accelerator.prepare(model, optimizer, loader)
 
-for _ in range(2):
-    for inputs, labels in loader:
+place = accelerator.resume()
+for epoch in range(place.epoch, 2):
+    for inputs, labels in accelerator.skip_first_batches(loader, place.first_batch(epoch)):
         with accelerator.accumulate(model):
             accelerator.backward(cross_entropy(model(inputs), labels))
             if accelerator.sync_gradients:

@@ -39,7 +39,7 @@ A cell that cannot be expressed or has no twin is printed as `left out`, with th
 
 - `Job` has no line between the exchange and the update, so it lacks three rows that edit gradients.
 - `Session` and `Job` may not change an object inside a step, so they lack the memory by rank.
-- Only Accelerate catches up, so only it has the script that does not skip its past.
+- Only a script for Accelerate can fail to resume, so only that interface has such a row.
 - Under stock Accelerate and Hugging Face the tied slice comes apart too.
 - Rows whose ranks differ are not resized, and those that act once for each step are not rebatched.
 

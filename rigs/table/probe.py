@@ -49,8 +49,8 @@ def work(row, interface, launch, folder, files):
 class Probe:
     def __init__(self, rank, launch, folder):
         self.rank, self._launch, self._folder = rank, launch, folder
-        # A driver replaces these.
-        self.find_job, self.is_past = lambda: None, bool
+        # A driver replaces this.
+        self.find_job = lambda: None
         self._visits, self._step, self._rows, self._rates = Counter(), None, [], []
         self._evaluates, self._due = False, dict(enumerate(launch.faults))
 
@@ -60,8 +60,6 @@ class Probe:
 
     def hear(self, rows, is_training):
         """Of a forward pass."""
-        if self.is_past():
-            return
         was_evaluating, self._evaluates = self._evaluates, not is_training
         if is_training:
             if (step := getattr(self.find_job(), "step", None)) is not self._step:
@@ -80,6 +78,10 @@ class Probe:
             self.at("evaluation")
 
     def note_step(self):
+        result = getattr(self._step, "result", None)
+        if self._rows and result and result.outcome == "aborted":  # Its gradient was sent again.
+            self.note(redone=result.outcome)
+            self._step = self.find_job().step
         if self._rows:  # Or else a relaunch is repeating the step's hook.
             self.note(step={"rows": self._rows, "rates": self._rates})
         self._rows = []

@@ -43,8 +43,8 @@ class Recipe:
     saves_every = 0
     # The trainers use their own early stopping in place of `stops`, as any other stop is a pause.
     patience = least_gain = 0
-    # Under Accelerate: the script says where it ends, and skips what is past.
-    has_budget = skips_past = True
+    # Under Accelerate: the script says where it ends, and resumes.
+    has_budget = resumes = True
     leaves_parameters_unused = draws = False
     # Whether the workers, all in one pod, must share the update. With None they may try.
     shares_update = False

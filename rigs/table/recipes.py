@@ -61,10 +61,10 @@ class EndsWithSoup(Row, family="endings"):
             self.write("soup.pt")
 
 
-class SavesUnguarded(EndsWithSoup):
-    skips_past, refusals = False, Frozen({"accelerate": "is_catching_up"})
+class DoesNotResume(EndsWithSoup):
+    resumes, refusals = False, Frozen({"accelerate": "does not resume"})
     inexpressible = Frozen(
-        dict.fromkeys(["session", "job", "transformers", "lightning"], "it never catches up")
+        dict.fromkeys(["session", "job", "transformers", "lightning"], "it always resumes")
     )
 
 

@@ -1,17 +1,14 @@
 """A script for Accelerate with many habits, each of which runs well on the stock library."""
 
 import os
-import pickle
 import signal
 import sys
 import time
 from copy import deepcopy
-from pathlib import Path
 
 import accelerate
 import torch
 from accelerate.utils import DataLoaderConfiguration, GradientAccumulationPlugin
-from safetensors.torch import save_file
 from torch.nn.functional import cross_entropy
 from torch.nn.utils import parametrizations, parametrize
 from torch.optim.lr_scheduler import ExponentialLR, LambdaLR
@@ -40,6 +37,18 @@ def make_accelerator(options, **arguments):
     if not getattr(made, "_loop", None):
         _kept_groups.append(torch.distributed.group.WORLD)
     return made
+
+
+def resume(accelerator, **arguments):
+    """A new job's place, under the stock accelerator."""
+    from cotune.accelerate import Place
+
+    return getattr(accelerator, "resume", lambda **_: Place())(**arguments)
+
+
+def rest(accelerator, loader, place, epoch=None):
+    first = place.first_batch(epoch)
+    return accelerator.skip_first_batches(loader, first) if first else loader
 
 
 class Counter:
@@ -75,13 +84,6 @@ def make_loader(habits):
     return DataLoader(data, 4, shuffle="stateful loader" not in habits)
 
 
-def dump(state, path):
-    Path(path).write_bytes(pickle.dumps(state))
-
-
-OWN_SAVES = {"torch.save": torch.save, "save_file": save_file, "pickle": dump}
-
-
 def preempt(waits=False):
     os.kill(os.getpid(), signal.SIGTERM)
     time.sleep(600 * waits)
@@ -104,21 +106,24 @@ def script(options, habits, folder, epochs=4, stop=None):
     NEVER_FREED.extend((wrapped, accelerator))
     rank = accelerator.process_index
     NEVER_FREED.insert(0, group := "has a group" in habits and torch.distributed.new_group())
-    found = {"first": weights(model), "rows": {}, "gathered": {}, "caught up": False}
+    found = {
+        "first": weights(model),
+        "rows": {},
+        "gathered": {},
+    }
     counter = Counter()
-    record = Counter() if "unsaved best" in habits else counter
-    if "unsaved scheduler" in habits:
+    if "by step" in habits:
         by_step, by_epoch = LambdaLR(optimizer, lambda step: 1 - step / 20), None
     else:
         by_step, by_epoch = None, ExponentialLR(optimizer, 0.7)
-    accelerator.register_for_checkpointing(counter, *filter(None, [by_epoch]))
-    if "names its best" in habits and options is not None:
-        accelerator.register_variables("record.best")
+    accelerator.register_for_checkpointing(counter, *filter(None, [by_epoch, by_step]))
     if "loads" in habits:
         accelerator.load_state(folder / "state")
-    for epoch in range(epochs):
+    place = resume(accelerator, **{"after_break": "next batch"} if "goes on" in habits else {})
+    found["resumed at"] = place.step
+    for epoch in range(place.epoch, epochs):
         wrapped.train()
-        for number, (inputs, labels, rows) in enumerate(loader, 1):
+        for number, (inputs, labels, rows) in enumerate(loader, place.first_batch(epoch) + 1):
             if f"leaves at {counter.steps}" in habits:
                 break
             if stop in (f"error {counter.steps}", f"error {counter.steps} on {rank}"):
@@ -147,16 +152,10 @@ def script(options, habits, folder, epochs=4, stop=None):
                     accelerator.save_state(folder / "state")
                 if counter.steps == stop:
                     preempt()
-            if "skips inside" in habits and getattr(accelerator, "is_catching_up", False):
-                continue
             if f"breaks at {number}" in habits or f"ends at {counter.steps}" in habits:
                 break
         if f"ends at {counter.steps}" in habits or f"leaves at {counter.steps}" in habits:
             break
-        is_past = getattr(accelerator, "is_catching_up", False)
-        found["caught up"] |= is_past
-        if "skips" in habits and is_past:
-            continue
         if by_epoch:
             by_epoch.step()
         if "resets" in habits:
@@ -172,11 +171,8 @@ def script(options, habits, folder, epochs=4, stop=None):
         if stop == f"evaluation {epoch}":
             preempt(waits=True)
         accelerator.save_model(wrapped, folder / f"epoch {epoch}")
-        if accelerator.is_main_process:
-            for name in OWN_SAVES.keys() & habits:
-                OWN_SAVES[name](model.state_dict(), folder / f"own {epoch}")
-        if loss < record.best:
-            record.best = loss
+        if loss < counter.best:
+            counter.best = loss
             accelerator.save(model.state_dict(), folder / "best.safetensors", True)
         elif "is impatient" in habits:
             break
@@ -215,8 +211,9 @@ def with_kept_iterator(folder, is_preempted):
     accelerator, model = make_accelerator({}, gradient_accumulation_steps=2), classifier()
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
     model, optimizer, loader = accelerator.prepare(model, optimizer, make_loader([]))
-    batches = (batch for _ in range(9) for batch in loader)
-    for _ in range(8):
+    place = accelerator.resume()
+    batches = (batch for _ in range(9) for batch in rest(accelerator, loader, place))
+    for _ in range(2 * place.step, 8):
         inputs, labels, _ = next(batches)
         with accelerator.accumulate(model):
             accelerator.backward(cross_entropy(model(inputs), labels))
@@ -226,7 +223,7 @@ def with_kept_iterator(folder, is_preempted):
         preempt(waits=True)
     accelerator.save_model(model, folder)
     accelerator.end_training()
-    return {name: it.numpy() for name, it in model.state_dict().items()}
+    return {name: it.numpy() for name, it in model.module.state_dict().items()}
 
 
 def without_accumulate(options, plugin):

@@ -79,13 +79,13 @@ def as_if_large(script, *arguments):
 
 
 def under_accelerate(stop):
-    from tests.pytorch.accelerate_scripts import Counter, make_accelerator
+    from tests.pytorch.accelerate_scripts import Counter, make_accelerator, rest, resume
 
     accelerator, model = make_accelerator({"epochs": 1, "pin": (32, 1)}), Pair()
     parts = model, torch.optim.SGD([model.query], 0.1), DataLoader(range(8))
     model, optimizer, loader = accelerator.prepare(*parts)
     accelerator.register_for_checkpointing(counter := Counter())
-    for _ in loader:
+    for _ in rest(accelerator, loader, resume(accelerator)):
         loss = model()
         if counter.steps == stop:
             preempt(accelerator.job.step)
@@ -121,14 +121,14 @@ def drawing_in_the_evaluation(stop):
 
 
 def drawing_under_accelerate(stop):
-    from tests.pytorch.accelerate_scripts import make_accelerator
+    from tests.pytorch.accelerate_scripts import make_accelerator, rest, resume
 
     accelerator = make_accelerator({"epochs": 1, "pin": (32, 1)})
     torch.manual_seed(0)
     model = nn.Linear(2, 1)
     parts = model, torch.optim.SGD(model.parameters(), 0.1), DataLoader(range(8))
     model, optimizer, loader = accelerator.prepare(*parts)
-    for number in loader:
+    for number in rest(accelerator, loader, resume(accelerator)):
         accelerator.backward(model(torch.rand(2)).square().sum())
         optimizer.step()
         optimizer.zero_grad()

@@ -16,6 +16,8 @@ from tests.pytorch.toys import classifier, points, weights
 
 accelerate = pytest.importorskip("accelerate")
 
+from tests.pytorch.accelerate_scripts import rest, resume  # noqa: E402
+
 EPOCHS, STEPS = 5, 25
 # Stock DDP can deadlock if it is freed after its process group.
 _NEVER_FREED = []
@@ -39,10 +41,11 @@ def script(options, after_step=int, steps_every=1):
         model, first, second, points(100), points(30), by_step
     )
     accelerator.register_for_checkpointing(by_epoch)
-    steps, batches, evaluated = 0, 0, []
-    for _ in range(EPOCHS):
+    place = resume(accelerator)
+    steps, batches, evaluated = place.step, 0, []
+    for epoch in range(place.epoch, EPOCHS):
         model.train()
-        for inputs, labels in loader:
+        for inputs, labels in rest(accelerator, loader, place, epoch):
             batches += 1
             with accelerator.accumulate(model):
                 accelerator.backward(cross_entropy(model(inputs), labels))
@@ -87,8 +90,7 @@ def test_it_equals_stock_through_a_kill(issue_ticket, tmp_path, stock, options):
     for found, outputs, batches, outcome in killed_and_relaunched(launcher, script, options):
         np.testing.assert_allclose(outputs, stock[1], atol=1e-5)
         np.testing.assert_allclose(found, stock[0], atol=2e-6)
-        # Only a loop whose end the job does not know is run again from its start.
-        assert (batches < stock[2]) == bool(options) and outcome == "finished"
+        assert batches < stock[2] and outcome == "finished"
 
 
 def test_it_streams(tmp_path, stock):

@@ -42,7 +42,8 @@ def launch(runs, *arguments):
 )
 def test_a_relaunch_ends_as_stock(runs, first, habits, stop, is_saved):
     launch(runs, first, BUDGET, habits, runs.files, 4, stop)
-    assert runs.ends_as_stock(BUDGET, [])["caught up"] or not is_saved
+    is_asked = "ends at 10" in habits  # It may have been that epoch's end.
+    assert runs.ends_as_stock(BUDGET, ["goes on"] * is_asked)["resumed at"] or not is_saved
 
 
 @pytest.mark.parametrize(
@@ -68,7 +69,7 @@ def test_a_script_that_keeps_its_iterator_writes_its_last_model(runs):
 def test_a_streaming_job_is_saved_if_a_rank_exits_alone(issue_ticket, tmp_path, runs, workers):
     runs.launcher, options = on_cluster(issue_ticket, tmp_path, workers), {"pin": (1, 2, "split")}
     launch(runs, script, options, ["is quiet"], runs.files, 4, "exit 7 on 1")
-    assert runs.run(options, ["is quiet"])[0]["caught up"]
+    assert runs.run(options, ["is quiet"])[0]["resumed at"]
 
 
 @pytest.mark.parametrize("habits", [[], ["is quiet", "has a group"]], ids=str)

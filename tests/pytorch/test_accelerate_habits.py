@@ -11,7 +11,7 @@ from tests.pytorch.launching import Launcher
 
 pytest.importorskip("accelerate")
 
-from tests.pytorch.accelerate_scripts import OWN_SAVES, script, without_accumulate
+from tests.pytorch.accelerate_scripts import script, without_accumulate
 
 BUDGET = {"epochs": 4}
 
@@ -63,20 +63,20 @@ def test_an_unbroken_job_has_stocks_rows_and_first_weights(runs, habits):
     ("options", "habits", "stop"),
     [
         ({}, ["ends at 11"], 7),
-        ({}, ["is impatient", "skips", "torch.save"], 8),
+        ({}, ["is impatient"], 8),
         (BUDGET, ["resets"], 7),
         ({}, ["resets"], "evaluation 1"),
         (BUDGET, [], "evaluation 3"),
-        (BUDGET, ["unsaved scheduler"], 6),
+        (BUDGET, ["by step"], 6),
         ({}, ["breaks at 4", "seeds by rank"], 4),
         (BUDGET, ["breaks at 4"], "evaluation 1"),
-        (BUDGET, ["breaks at 4", "skips inside"], "evaluation 1"),
+        (BUDGET, ["breaks at 4"], 2),
     ],
     ids=str,
 )
 def test_a_signal_changes_nothing(runs, options, habits, stop):
     runs.stop(options, habits, stop)
-    assert runs.ends_as_stock(options, habits)["caught up"]
+    assert runs.ends_as_stock(options, habits)["resumed at"]
 
 
 @pytest.mark.parametrize(
@@ -85,7 +85,7 @@ def test_a_signal_changes_nothing(runs, options, habits, stop):
         (["merges"], []),
         (["averages"], []),
         (["casts"], []),
-        (["ends at 5"], ["ends at 10"]),
+        (["ends at 5"], ["ends at 10", "goes on"]),
         (["breaks at 4"], ["breaks at 4"]),
     ],
     ids=str,
@@ -93,7 +93,7 @@ def test_a_signal_changes_nothing(runs, options, habits, stop):
 def test_a_finished_job_goes_on_from_its_trained_model(runs, first, then):
     [found, _] = runs.run({}, first, epochs=2)
     assert np.array_equal(found["weights"], found["delivered"]) == bool(then)
-    assert runs.ends_as_stock({}, then)["caught up"]
+    assert runs.ends_as_stock({}, then)["resumed at"]
 
 
 def test_a_larger_budget_keeps_what_closed_the_last_epoch(runs):
@@ -101,21 +101,10 @@ def test_a_larger_budget_keeps_what_closed_the_last_epoch(runs):
     runs.ends_as_stock(BUDGET, ["resets"])
 
 
-def test_the_past_can_neither_end_the_job_nor_replace_a_file(runs):
-    runs.stop({}, ["pickle"], 10)
-    saved = (runs.files / "own 0").read_bytes()
-    for habit in "is impatient", *OWN_SAVES:
-        with pytest.raises(RuntimeError, match=r"InputError.*if accelerator\.is_catching_up"):
-            runs.run({}, [habit])
-        assert (runs.files / "own 0").read_bytes() == saved
-    runs.ends_as_stock({}, ["pickle", "is impatient", "skips"])
-
-
-def test_a_best_loss_in_a_plain_variable_outlasts_a_relaunch(runs):
-    runs.stop(BUDGET, ["unsaved best"], "evaluation 3")
-    with pytest.raises(RuntimeError, match=r"register_variables\('record.best'\)"):
-        runs.run(BUDGET, ["unsaved best"])
-    runs.ends_as_stock(BUDGET, ["unsaved best", "names its best"])
+def test_a_launch_that_ended_by_a_break_is_asked_how_to_go_on(runs):
+    runs.run({}, ["ends at 5"])
+    with pytest.raises(RuntimeError, match=r"InputError.*after_break="):
+        runs.run({}, ["ends at 5"])
 
 
 def test_a_break_between_micro_batches_drops_their_step(runs, issue_ticket, tmp_path):

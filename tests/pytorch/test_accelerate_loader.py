@@ -1,13 +1,11 @@
 """The training loader gives stock's rows and draws, however the script uses it or is resized."""
 
 import signal
-from contextlib import suppress
 
 import pytest
 import torch
 from torch.utils.data import DataLoader, Dataset
 
-from cotune.core.errors import CotuneError
 from rigs.ports import free_port
 from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher
@@ -16,7 +14,7 @@ pytest.importorskip("accelerate")
 
 from accelerate import DataLoaderConfiguration, skip_first_batches
 
-from tests.pytorch.accelerate_scripts import NEVER_FREED, make_accelerator, preempt
+from tests.pytorch.accelerate_scripts import NEVER_FREED, make_accelerator, preempt, resume
 
 ROWS, BATCH = 23, 2
 
@@ -51,25 +49,25 @@ def read(habits, stop=None, is_stock=False):
     )
     model, optimizer, loader = accelerator.prepare(*parts)
     NEVER_FREED.append(model)
-    for epoch in range(3):
+    place = resume(accelerator)
+    for epoch in range(place.epoch, 3):
         skips = "skips" in habits and epoch < 2
         skip = skip_first_batches if "by function" in habits else accelerator.skip_first_batches
-        batches = skip(loader, 1 + epoch) if skips else loader
+        first = place.first_batch(epoch) or skips * (1 + epoch)
+        batches = skip(loader, first) if first else loader
         for number, (rows, inputs) in enumerate(batches, 1):
             accelerator.backward(model(inputs).sum())
             optimizer.step()
-            if not getattr(accelerator, "is_catching_up", False):
-                gathered = accelerator.gather_for_metrics(rows).tolist()
-                seen.setdefault(epoch, []).append((gathered, inputs.tolist(), torch.rand(1).item()))
-                if stop == (epoch, number):
-                    preempt()
+            gathered = accelerator.gather_for_metrics(rows).tolist()
+            seen.setdefault(epoch, []).append((gathered, inputs.tolist(), torch.rand(1).item()))
+            if stop == (epoch, number):
+                preempt()
             if number == 2 and "reads inside" in habits:
                 with torch.no_grad():
                     list(loader)
         with torch.no_grad():
             for rows, _ in loader if "reads" in habits else ():
-                if not getattr(accelerator, "is_catching_up", False):
-                    seen.setdefault(epoch, []).append(rows.tolist())
+                seen.setdefault(epoch, []).append(rows.tolist())
         if stop == (epoch, "end"):
             preempt(waits=True)
     accelerator.end_training()
@@ -153,49 +151,3 @@ def test_a_resized_epochs_end_can_be_resumed(issue_ticket, tmp_path):
 def test_an_epochs_rest_is_evened_for_another_batch_size(issue_ticket, tmp_path):
     stop_at(launcher := on_cluster(issue_ticket, tmp_path), ["budget"], (1, 1))
     assert len({*rows_of(launcher.run(read, ["budget", "doubled"])[0][1])}) == ROWS - 2 * BATCH
-
-
-def unfreeze(stop=False, is_stock=False):
-    """The first layer and a scale get an optimizer and a scheduler in the second epoch."""
-    accelerator = make_accelerator(None if is_stock else {"pin": (32, 1)})
-    torch.manual_seed(0)
-    model = torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.Linear(2, 1))
-    _, loader = accelerator.prepare(model, DataLoader(torch.randn(8, 2), 2))
-    scale = torch.ones(1, requires_grad=True)
-    stepped = [accelerator.prepare(torch.optim.Adam(model[1].parameters()))]
-    for epoch in range(9):  # After a spike, a signalled job trains on for some steps.
-        if epoch == 1:
-            assert stop or is_stock or accelerator.is_catching_up
-            late = torch.optim.Adam([*model[0].parameters(), scale])
-            stepped += accelerator.prepare(late, torch.optim.lr_scheduler.ExponentialLR(late, 0.8))
-        for rows in loader:
-            accelerator.backward(model(rows * scale).square().mean())
-            for each in stepped:
-                each.step()
-            scale.grad = None
-            model.zero_grad()
-            if stop and accelerator.job.global_step == 9:
-                preempt()
-    accelerator.prepare(torch.optim.SGD(model.parameters()))
-    accelerator.end_training()
-    return torch.nn.utils.parameters_to_vector(model.parameters()).tolist()
-
-
-def test_one_worker_may_add_an_optimizer(issue_ticket, tmp_path):
-    launcher = on_cluster(issue_ticket, tmp_path, 1)
-    (worker := launcher.start(0, unfreeze, True)).process.join()
-    assert worker.process.exitcode == -signal.SIGTERM, worker.result()
-    [stock] = Launcher(tmp_path, "ddp", 1).run(unfreeze, False, True)
-    assert launcher.run(unfreeze)[0] == pytest.approx(stock, abs=1e-6)
-
-
-def evaluate_on_the_rest():
-    accelerator, model = make_accelerator({"pin": (32, 1)}), torch.nn.Linear(1, 1)
-    parts = model, torch.optim.SGD(model.parameters()), DataLoader(torch.ones(3, 1))
-    with suppress(CotuneError):
-        return len([*skip_first_batches(accelerator.prepare(*parts)[2], 1)])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for training")
-def test_what_the_function_leaves_may_be_read_to_evaluate(tmp_path):
-    assert Launcher(tmp_path, "cotune", 1).run(evaluate_on_the_rest) == [2]

@@ -26,8 +26,9 @@ def script(kind, epochs, options, folder=None):
         accelerator.register_for_checkpointing(scheduler)
     else:
         scheduler = accelerator.prepare(scheduler)
-    for _ in range(epochs):
-        for rows in loader:
+    place = accelerator.resume()
+    for epoch in range(place.epoch, epochs):
+        for rows in accelerator.skip_first_batches(loader, place.first_batch(epoch)):
             with accelerator.accumulate(model):
                 accelerator.backward(model(rows).square().mean())
                 optimizer.step()

@@ -76,8 +76,10 @@ def accelerate(signal_after=None):
     loader = DataLoader(Rows(), BATCH, shuffle=True)
     model, optimizer, loader, scheduler = accelerator.prepare(bare, optimizer, loader, scheduler)
     accelerator.register_for_checkpointing(rows)
-    for _ in range(EPOCHS):
-        for batch in loader:
+    place = hasattr(accelerator, "resume") and accelerator.resume()  # The upgrade step of 0.6.0.
+    for epoch in range(place and place.epoch, EPOCHS):
+        first = place and place.first_batch(epoch)
+        for batch in accelerator.skip_first_batches(loader, first) if first else loader:
             accelerator.backward(model(**batch)["loss"])
             optimizer.step()
             scheduler.step()

@@ -59,6 +59,29 @@ def accelerate(signal_after=None):
     return bare.result(rows=rows.value, updates=updates, best=best)
 
 
+def upgraded_accelerate(_):
+    """By the upgrade step of 0.6.0."""
+    from cotune.accelerate import Accelerator
+
+    accelerator = Accelerator(cpu=True, cotune=EXACT | {"epochs": EPOCHS})
+    bare, rows, best = Model(), Sum(), Sum()
+    optimizer = torch.optim.AdamW(bare.parameters(), 0.01)
+    loader = DataLoader(Rows(), BATCH, shuffle=True)
+    model, optimizer, loader = accelerator.prepare(bare, optimizer, loader)
+    accelerator.register_for_checkpointing(rows, best)
+    place = accelerator.resume()
+    updates, best.value = place.variables["updates"], place.variables["best"]
+    for epoch in range(place.epoch, EPOCHS):
+        for batch in accelerator.skip_first_batches(loader, place.first_batch(epoch)):
+            accelerator.backward(loss := model(**batch)["loss"])
+            optimizer.step()
+            optimizer.zero_grad()
+            rows.value += len(batch["row"])
+            updates, best.value = updates + 1, min(best.value, loss.item() * (updates + 1))
+    accelerator.end_training()
+    return bare.result(rows=rows.value, updates=updates, best=best.value)
+
+
 def fail():
     raise RuntimeError("the script's own error")
 
@@ -104,6 +127,10 @@ OVER = "finished", "cancelled"
 
 def run(job, signal_after=None):
     return scripts_0_4.run(job, signal_after, JOBS)
+
+
+def run_upgraded(job):
+    return scripts_0_4.run(job, None, JOBS | {"accelerate": (upgraded_accelerate, {})})
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from tests.released.commands import cotune_here
-from tests.released.scripts_0_5_1 import JOBS, OVER, run
+from tests.released.scripts_0_5_1 import JOBS, OVER, run, run_upgraded
 from tests.released.test_release_0_4 import (  # noqa: F401
     assert_resumed_at_the_same_place,
     assert_same_end,
@@ -30,7 +30,7 @@ def test_a_job_resumes_in_mid_epoch(old, cluster, ends, tmp_path, job):  # noqa:
         shutil.copytree(old / "stash", tmp_path / "stash")
     if job in ("failed", "killed"):
         assert cluster.job(job)["state"] == "failed"
-    ranks = cluster.launcher(tmp_path, job).run(run, job)
+    ranks = cluster.launcher(tmp_path, job).run(run_upgraded, job)
     (assert_streams_on if job.startswith("streamed") else assert_same_end)(ranks, ends[job])
 
 

@@ -20,19 +20,19 @@ def train(recipe, launch):
         options = launch.options(recipe) | budget | {"shared": {}}
         accelerator = cotune.accelerate.Accelerator(**given, cotune=options)
         recipe.probe.find_job = lambda: accelerator.job
-        recipe.probe.is_past = lambda: accelerator.is_catching_up
     by_step, by_epoch = recipe.step_scheduler(recipe.steps * size.workers), recipe.epoch_scheduler()
     parts = recipe.model, recipe.optimizer, recipe.loader(), by_step
     model, optimizer, loader, by_step = accelerator.prepare(*parts)
     accelerator.register_for_checkpointing(*recipe.shared.values(), *filter(None, [by_epoch]))
-    step = 0
-    if recipe.has_budget and not launch.is_stock:
-        accelerator.register_variables("step")
-    for epoch in range(launch.epochs or recipe.epochs):
-        for batch in loader:
+    resumes = recipe.resumes and not launch.is_stock
+    place = accelerator.resume() if resumes else cotune.accelerate.Place()
+    step = place.step
+    for epoch in range(place.epoch, launch.epochs or recipe.epochs):
+        first = place.first_batch(epoch)
+        for batch in accelerator.skip_first_batches(loader, first) if first else loader:
             with accelerator.accumulate(model):
                 accelerator.backward(model(**batch)["loss"])
-                if accelerator.sync_gradients and not recipe.probe.is_past():
+                if accelerator.sync_gradients:
                     recipe.prepare_update()
                     if recipe.clip:
                         accelerator.clip_grad_norm_(model.parameters(), recipe.clip)
@@ -42,14 +42,11 @@ def train(recipe, launch):
                 optimizer.zero_grad()
             if accelerator.sync_gradients:
                 step += 1
-                if not recipe.probe.is_past():
-                    recipe.end_step(step)
+                recipe.end_step(step)
                 if folder := due_folder(recipe, step):
                     accelerator.save_model(model, folder)
         if by_epoch:
             by_epoch.step()
-        if recipe.skips_past and recipe.probe.is_past():
-            continue
         recipe.evaluate(model)
         recipe.end_epoch(epoch)
         if recipe.stops:

@@ -40,6 +40,10 @@ class Epochs:
         """As the script begins to read it, unless that was in an earlier launch."""
         self._epochs[epoch] = _Epoch(self._prepared.iteration, self._job.data.span(skipped_batches))
 
+    def skipped(self, epoch: int) -> int:
+        """The batches that the script left out as it first read it."""
+        return self._epochs[epoch].skipped // self._job.data.span(1)
+
     def begin(self, epoch: int) -> None:
         """`gather_for_metrics` drops the rows that fill the last round."""
         job, prepared = self._job, self._prepared

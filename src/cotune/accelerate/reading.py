@@ -1,33 +1,28 @@
-"""Makes the training loader, and those that skip its first batches, give a job's micro-batches."""
+"""Takes over the reading of a prepared loader, and of those that skip its first batches."""
 
 import sys
-from collections.abc import Iterator
-from contextlib import suppress
+from collections.abc import Callable, Iterator
 from functools import cache, partial, wraps
 from typing import Any
 
-import torch
 from accelerate.data_loader import DataLoaderDispatcher, DataLoaderShard, skip_first_batches
 
-from cotune.accelerate.loop import Loop
+from cotune.accelerate.other_loaders import Reading
 
 
-def read_by(loop: Loop, loader: Any, skipped: int = 0) -> Any:
+def read_by(read: Callable[[Reading, int], Iterator[Any]], loader: Any, skipped: int = 0) -> Any:
+    """`read` is given the stock way to read it, and how many batches that skips."""
     stock = type(loader)
 
-    def read(_: object) -> Iterator[Any]:
-        as_stock = partial(stock.__iter__, loader)
-        return loop.epoch(as_stock, skipped) if torch.is_grad_enabled() else as_stock()
+    def open_loader(_: object) -> Iterator[Any]:
+        return read(partial(stock.__iter__, loader), skipped)
 
     def adopt(_: object, rest: Any, batches: int) -> None:
-        with suppress(TypeError):  # It has no length.
-            if batches >= len(loader):  # A job has no empty epoch.
-                return
-        read_by(loop, rest, skipped + batches)
+        read_by(read, rest, skipped + batches)
 
     _follow_skipping()
     # It gives its own `__class__` as that of the loader which it wraps.
-    kind = type(stock.__name__, (stock,), {"__iter__": read, "_adopt_rest": adopt})
+    kind = type(stock.__name__, (stock,), {"__iter__": open_loader, "_adopt_rest": adopt})
     vars(object)["__class__"].__set__(loader, kind)
     return loader
 

@@ -196,6 +196,8 @@ class TrainingState:
         self.stashed_moment = 0
         self.revise_data: Callable[[Any], Any] = lambda own: own
         self.finish_data: Callable[[Any, Any], Any] = lambda own, _: own
+        # The shared parts that a checkpoint may lack, and those that one did.
+        self.optional, self.lacked = {f"shared {name}" for name in LATER_PARTS}, set[str]()
         # The loss at which this launch aims.
         self.target = math.inf
         self.origin: snapshots.Spilled | None = None
@@ -303,7 +305,7 @@ class TrainingState:
         if self._recipe.begins_stage(told["recipe"]):
             return
         self._require_parts(
-            [*told["names"], *(f"shared {name}" for name in (*told["names"], *LATER_PARTS))]
+            [*told["names"], *(f"shared {name}" for name in told["names"]), *self.optional]
         )
         if told["shapes"] != self._shapes:
             raise InputError("the checkpoint does not fit the model: its weights have other shapes")
@@ -387,8 +389,9 @@ class TrainingState:
         tree["parts"] = {f"shared {name}": its for name, its in tree["parts"].items()} | tree[
             "parts"
         ]
-        for name in self._parts.keys() & {f"shared {name}" for name in LATER_PARTS}:
-            tree["parts"].setdefault(name, self._parts[name].state_dict())
+        for name in (self._parts.keys() & self.optional) - tree["parts"].keys():
+            tree["parts"][name] = self._parts[name].state_dict()
+            self.lacked.add(name)
         recipe = recipe_in(own_parts, progress.step)
         if self._recipe.begins_stage(recipe):
             return self._begin_stage(tree, own_parts, recipe, unlanded)

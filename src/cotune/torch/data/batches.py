@@ -66,6 +66,7 @@ class Batches(Source[Batch]):
 
         parts = parts_of(loader, "loader")
         self._generators = Worker(rank, workers, seed, [*others]).generators(parts)
+        self.generators = self._generators
         self._origins = {name: mix(state) for name, state in self._generators.capture().items()}
 
         self.reader = reader = Reader(loader, self._generators, data_order, named)

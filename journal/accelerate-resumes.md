@@ -1,0 +1,71 @@
+# Accelerate resumes at its place
+
+## The problem
+
+No checkpoint holds a loop's own variables. Up to 0.5.1 a relaunch ran the loop again without training, and read the script's bytecode to guess what that had missed: a count that limits an epoch, a best loss, a late model.
+It also patched `open`, so that the past could not overwrite a file. The package grew from 491 to 2,091 lines, and testers still broke it at once. A second zipped loader began again, and paired 14 batches with other rows' targets, at a loss of 0.484 against 0.220.
+
+Now no past is run. The script says where it begins, and the job checks that.
+
+## How a script says so
+
+| option | verdict |
+| --- | --- |
+| `resume()` returns the place, and the script is believed | A loop that forgets `first_batch` counts its batches from 0, silently. |
+| The script must also ask for `first_batch(epoch)`, or skip just that many | Chosen. The call shows the epoch too, so `range(epochs)` is caught. It costs a plain loop one needless call. A script that asks and then ignores the answer is not caught. |
+
+The code that opens an epoch runs again in a relaunch. It may zero a registered sum, or shrink a weight. So the state is copied at `resume()` and put back at the first batch. That also takes back a change that was meant, such as a lower rate.
+Nothing tells the two apart, and an unbroken run has neither.
+
+## Scripts that resume by `load_state`
+
+Accelerate's `checkpointing.py` and the copies of `run_clm_no_trainer.py` take their epoch and step from a folder's name. The job's checkpoint may be later, and a job never goes back before it.
+
+| option | verdict |
+| --- | --- |
+| Load the folder, and train from there | It restarts from before an acknowledged step. |
+| Load the checkpoint, and give the rest of its epoch | The script's counts lag. It would write step 47 into `step_40`, and stop late. |
+| Acknowledge checkpoints only where the script calls `save_state` | Exact, and never refused. But a first launch cannot know that the script resumes, a signal would lose steps, and a script that saves once would have no checkpoint after that. Not built. |
+| Go on from the later of the two, and check the skip | Chosen. |
+
+`save_state` adds a small file for each rank, with the job's counts and the data's place. A folder that is later than the checkpoint, as after a kill, is thus a whole state. Stock lacks that place, so its resumed shuffle is another.
+
+If the folder is earlier, `load_state` loads the checkpoint, registered objects included. A script that then skips just the checkpoint's batches can only have learnt that from such an object, unless the count is 0 or the folder's own. All else is refused.
+The refusal first writes the checkpoint as a folder, so the next launch needs no edit. It does not at an epoch's end: the script would begin the next epoch, and omit the code that closes this one.
+
+## A `break`
+
+A generator cannot tell a `break` from an error, nor an epoch's limit from the end of training.
+
+| the loop was left | a relaunch |
+| --- | --- |
+| with a step open | begins that step again, so the script decides again. No guess is needed |
+| after a step, on some ranks only, or by a known error | goes on in that epoch |
+| after a step on all ranks, and a signal followed | gives no batch, and the closing code runs |
+| after a step on all ranks, and the training ended | asks for `after_break`, unless an earlier epoch was cut at the same batch |
+
+An error that is caught on all ranks, between an update and the next batch, still passes for a `break`.
+
+## Aborted steps
+
+Their batches used to come again. `enumerate`, `islice` and a zipped loader then ran ahead, with no error.
+
+| option | verdict |
+| --- | --- |
+| End the launch | Any short cut of the network, and any regrouping, would cost a relaunch. |
+| Send the job's own sum again | The exchange may overwrite it. |
+| Keep a copy of the worker's gradient, and send that again inside `backward` | Chosen. It costs a gradient's memory, and a hook and a copy for each parameter and pass. Its time is not measured yet. |
+
+One abort does need new passes: the job finds that ranks began a step with different buffers, and redoes it after a broadcast. Broadcasting always would add a round trip to each step of any model with a buffer. So that script is refused, and told to ask for it in Accelerate's own words.
+A job that goes back to a checkpoint cannot take the loop with it, so the launch ends.
+
+## Other loaders, and late parts
+
+A reading of another prepared loader that is open at an update is saved, as its generators at the opening and its count. A relaunch reads up to there again. `cycle` keeps its own copy of the batches, which no checkpoint holds. It is refused when training goes on after the loader has run out.
+
+Whether a model that is prepared in the loop teaches or only evaluates cannot be known. A relaunch would lack it either way, and could not be mended then. So the first launch is refused, at its next backward pass.
+
+## Wrong guesses
+
+- I expected the package to fall under 900 lines. The five files of guesses had 887, and their going would have left about 1,100. But folders, second loaders and aborts had been wrong or refused, and making them exact took most of that back.
+- A test of a repeated second loader differed from stock with no fault at all. Stock ends a step wherever the loader that was opened last ends, even in mid-accumulation. The job does not follow that.

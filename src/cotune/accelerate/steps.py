@@ -1,0 +1,242 @@
+"""A job's step, out of a script's calls to `backward` and to its optimizers and schedulers.
+
+The script sees each batch once. If a step is aborted, its gradient is sent again.
+"""
+
+import math
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from functools import partial, partialmethod
+from typing import Any
+from unittest.mock import patch
+
+import torch
+from torch import Tensor
+from torch.optim import Optimizer
+
+from cotune.accelerate.data import note_place
+from cotune.accelerate.job import AcceleratorJob
+from cotune.core.errors import CotuneError
+from cotune.torch import Step
+from cotune.torch.adapter import refuse
+
+NO_BACKWARD = (
+    "call accelerator.backward for each training batch, before you fetch one of the next step; "
+    "to read that loader for any other purpose, do so under torch.no_grad()"
+)
+
+
+class Steps:
+    def __init__(
+        self, accelerator: Any, job: AcceleratorJob, loader: Any, next_step: Callable[[], Any]
+    ) -> None:
+        self._accelerator, self._job, self._loader = accelerator, job, loader
+        self._next_step = next_step
+        # From its first batch, until the script has run all of its code for it.
+        self.step: Step[Any] | None = None
+        # The batches that the script holds, and has made no backward pass for.
+        self.ahead = 0
+        self.unstepped: list[Optimizer] = []
+        self._weight, self._update = 1, ExitStack()
+        # Of the step's passes so far.
+        self._losses: list[float] = []
+        self._gradient: dict[Tensor, Tensor] = {}
+        self._deferred: list[Callable[[], None]] = []
+        # Schedulers' steps that wait for the update to show how many are due.
+        self._early: list[Callable[[], None]] = []
+
+    @property
+    def open_step(self) -> Step[Any] | None:
+        return self.step if self.step and not self.step.committed else None
+
+    def batches(self, step: Step[Any], epoch: int) -> Iterator[Any]:
+        job, own = self._job, self._accelerator.gradient_accumulation_steps
+        skipped, self._losses = job.epochs.skipped(epoch), []
+        # As under the stock accelerator, an epoch's short last step has a smaller gradient.
+        left = (job.data.per_epoch or math.inf) - skipped - job.batches_done // own * own
+        self._weight = len(step.peek(own)) if step.is_own else int(min(own, left))
+        self._begin(step)
+        while (step := self.step or step).has_more or self.ahead:
+            if not self.ahead:
+                batch = step.next_batch()
+                self._accelerator.sync_gradients = not step.has_more
+            elif len(later := step.peek(self.ahead)) == self.ahead:
+                batch = later[-1]
+            else:
+                raise CotuneError(NO_BACKWARD)
+            self.ahead += 1
+            unseen = len(step.loaded) - self.ahead + 1
+            self._loader.end_of_dataloader = not (unseen or job.data.more)
+            note_place(self._loader, skipped + job.batches_done + step.taken - unseen)
+            yield batch
+            self.end_update()
+            job.refuse_changes()
+        if not step.committed and job.data.drops_short_round:  # None has a batch, after a resize.
+            step.commit()
+        elif not step.committed:
+            raise CotuneError("all workers must have as many batches: leave even_batches on")
+        self.step = None
+        job.note()
+
+    def _begin(self, step: Step[Any]) -> None:
+        self.step, job = step, self._job
+        job.holding.begin_step(step.setting.kind.pods_differ)
+        asks = getattr(self._accelerator.ddp_handler, "broadcast_buffers", False)
+        if asks and job.workers > 1 and not job.buffers.dynamic and job.buffers.broadcastable():
+            job.buffers.begin_broadcasts()
+
+    def say_if_last(self) -> None:
+        """For a batch that was fetched before the last one's backward pass."""
+        if self.step and self.ahead:
+            self._accelerator.sync_gradients = not self.step.has_more
+
+    def backward(self, loss: Tensor) -> None:
+        job, step = self._job, self.step
+        assert step
+        self.say_if_last()
+        self.ahead -= 1
+        job.modes.note()
+        self._losses.append(loss.item())
+        with self._keeping_gradient():
+            own = self._accelerator.gradient_accumulation_steps
+            job.backward(loss / own, self._weight, self._losses[-1], count=1)
+        if self.ahead:
+            step.next_batch()
+        elif not step.has_more:
+            self._commit(step)
+
+    @contextmanager
+    def _keeping_gradient(self) -> Iterator[None]:
+        """The exchange overwrites the job's own sum. Only a job with a ticket aborts a step."""
+
+        def keep(parameter: Tensor, gradient: Tensor | None) -> None:
+            if gradient is None:
+                return
+            if parameter in self._gradient:
+                self._gradient[parameter].add_(gradient)
+            else:
+                self._gradient[parameter] = gradient.to_dense().to(torch.float32, copy=True)
+
+        if len(self._losses) == 1:
+            self._gradient = {}
+        with ExitStack() as hooks:
+            for each in self._job.gradients.parameters if self._job.ticket else ():
+                hooks.enter_context(each.register_hook(partial(keep, each)))  # type: ignore[no-untyped-call]
+            yield
+
+    def _commit(self, step: Step[Any]) -> None:
+        job = self._job
+        job.others.before_update()
+        batches = job.epochs.skipped(job.progress.epoch) + job.batches_done + step.taken
+        while True:
+            job.holding.note_writes()
+            broadcasts = bool(job.buffers.dynamic)
+            if self._update.enter_context(step.update()):
+                self.unstepped, job.marker.batches = [*job.optimizers], batches
+                return
+            self._update.close()
+            if step.result.outcome != "aborted":
+                job.marker.batches = batches
+                return self.end_update()
+            refuse(
+                "a buffer that each worker writes otherwise between steps",
+                job.buffers.dynamic and not broadcasts,
+                "pass kwargs_handlers=[DistributedDataParallelKwargs(broadcast_buffers=True)]",
+            )
+            if not (again := self._send_again()) or again.has_more:
+                self._accelerator.sync_gradients = False
+                return
+            step = again
+
+    def _send_again(self) -> Step[Any] | None:
+        """The job may save meanwhile, so what the script has done in this step is set aside."""
+        job = self._job
+        draws, done = job.data.generators.capture(), job.copy_state()
+        job.holding.take_back_step()
+        done.drop_unchanged()
+        self.step = None
+        if not (step := self._next_step()):
+            return None
+        self._begin(step)
+        if len(step.peek(len(self._losses))) < len(self._losses):
+            raise CotuneError("a step was aborted as the accumulation fell: launch the job again")
+        loss = torch.zeros((), requires_grad=True)
+        for number, booked in enumerate(self._losses, 1):
+            step.next_batch()
+            if number == len(self._losses):  # Its gradient is the kept one.
+                loss = loss + sum((it * kept).sum() for it, kept in self._gradient.items())
+            job.backward(loss, self._weight, booked, count=1)
+        done.put_back()
+        job.data.generators.restore(draws)
+        return step  # type: ignore[no-any-return]
+
+    def drop(self, step: Step[Any]) -> None:
+        """Stock would carry its gradient into the next epoch, which no step of a job spans."""
+        if self.ahead and not self._job.progress.position:
+            raise CotuneError(NO_BACKWARD)
+        why = "its batches do not fill the accumulation, and no step spans two epochs"
+        refuse("a break before an epoch's first update", not self._job.progress.position, why)
+        self.ahead = step.micro_batches = 0
+        self._job.buffers.begin()  # The empty round must not undo the script's later writes.
+        step.forget()
+
+    def step_optimizer(self, optimizer: Optimizer, accumulates: bool) -> None:
+        if optimizer in self.unstepped:
+            optimizer.step()
+            self.unstepped.remove(optimizer)
+            if not self.unstepped:
+                self.end_update()
+        elif self.open_step and self._accelerator.gradient_accumulation_steps > 1:
+            why = "stock would step for each batch. Put the step in `accelerator.accumulate(model)`"
+            refuse("gradient_accumulation_steps with no accumulate", not accumulates, why)
+
+    def step_scheduler(self, prepared: Any, *args: Any, **kwargs: Any) -> None:
+        """After a larger batch it moves on by several steps."""
+        if self.unstepped:  # Another optimizer's rates are still scaled for this update.
+            return self._deferred.append(partial(self.step_scheduler, prepared, *args, **kwargs))
+        step = self.step if self._accelerator.step_scheduler_with_optimizer else None
+        # Stock makes a step for each worker, but the schedule may have been written for others.
+        workers, inner = self._job.progress.schedule_workers, prepared.scheduler
+        for _ in range(step.schedule_steps if step and step.committed else 1):
+            if not (workers and prepared.step_with_optimizer and self._accelerator.sync_gradients):
+                type(prepared).step(prepared, *args, **kwargs)
+                continue
+            for _ in range(workers):
+                if not hasattr(inner, "total_steps") or inner._step_count <= inner.total_steps:
+                    inner.step(*args, **kwargs)
+
+    @contextmanager
+    def pacing(self) -> Iterator[None]:
+        """In here, schedulers that were only registered keep their course through a resize."""
+        unpaced = self._job.unpaced_schedulers()
+        with ExitStack() as patches:
+            for kind in set[Any](map(type, unpaced)):  # Its own attributes are its state.
+                paced = partialmethod(partial(self._pace, unpaced, kind, kind.step))
+                patches.enter_context(patch.object(kind, "step", paced))
+            yield
+
+    def _pace(
+        self, among: list[Any], kind: Any, stock: Any, it: Any, *args: Any, **named: Any
+    ) -> None:
+        step, make_one = self.step, partial(stock, it, *args, **named)
+        if not (step and type(it) is kind and it in among):
+            make_one()
+        elif self.unstepped or not step.committed:
+            self._early.append(partial(self._pace, among, kind, stock, it, *args, **named))
+        else:
+            for _ in range(step.schedule_steps):
+                make_one()
+
+    def end_update(self) -> None:
+        if self.unstepped:
+            self.unstepped = []
+            with self._update:
+                raise CotuneError(
+                    "step every optimizer for every batch. To accumulate, pass "
+                    "gradient_accumulation_steps to the Accelerator"
+                )
+        self._update.close()
+        if not self.open_step:
+            self._deferred, self._early = self._deferred + self._early, []
+        while self._deferred:
+            self._deferred.pop(0)()
