@@ -1,6 +1,6 @@
 # A presumed end stopped a live job
 
-Ids: none. State: fixed, but for one case of the grant. A model found it, testing from outside.
+Ids: none. State: fixed. Since 0.6.0 [a closed connection is silence](../goodbyes.md), which replaces the fix below and ends the open case. A model found it, testing from outside.
 
 **How it showed.** A lead's connection to the leader was reset, and then cut for over ten minutes. The job read `failed` while it trained, and nothing was booked for it. When the cut healed,
 its workers exited with "the job has finished", at step 2,840 with a checkpoint of step 20.
@@ -21,4 +21,4 @@ In a live run with a cut of 620 s, `ended_jobs_kept = 1` and two other jobs that
 **Still open.** A device that ends a healthy connection and then refuses calls sends just what a dead lead's machine does. That job reads `failed`, and its grant is freed, until it is heard again.
 Taking every reset for silence was weighed. It would strand half the grant of any lead that is killed with a message unread, and a proxy closes in good order anyway.
 
-**Tests.** `tests/controller/test_presumed_ends.py`, and `test_a_reset_is_no_exit_if_its_machine_is_cut_off`.
+**Tests.** `tests/controller/core/test_hanging_up.py`.

@@ -13,7 +13,7 @@ from cotune.controller.core import commands, records, retention
 from cotune.controller.core.job import FORSAKEN_AFTER_S
 from cotune.controller.core.records import FleetRecord, JobRecord
 from cotune.controller.core.status import explain
-from cotune.controller.core.work import Adopt, Cancel, Delete, Reserve, Seed
+from cotune.controller.core.work import Adopt, Cancel, Delete, Release, Reserve, Seed
 from cotune.core.entries import Ending
 from cotune.core.errors import InputError
 from cotune.core.messages import Report
@@ -359,7 +359,7 @@ async def exit_early(world, name, is_saved):
         manifest = await world.upload(name, job.configuration.generation, job.step_number - 1)
         job.do(job.lead.uploaded(world.now, manifest))
         await world.rest()
-    world.kill(job)
+    world.exit(job)
     await wait(world, 5)
     assert world.status(name).state == ("stopped" if is_saved else "failed")
 
@@ -716,7 +716,7 @@ async def test_a_stopped_job_stays_so_through_a_launch_that_skips_every_step(mak
     job.lead.hurry()
     job.do(job.lead.uploaded(world.now, saved := await world.upload("run", 1, 10)))
     await world.rest()
-    world.kill(job)
+    world.exit(job)
     await wait(world, 20)
     await world.train("other")
     assert world.status("run").state == "stopped"
@@ -738,7 +738,8 @@ async def test_a_job_whose_end_was_lost_ends_when_an_operator_says_so(make, then
     backup = dict(world.ledger)
     world.kill(job)
     await world.restore(backup)
-    world.controller.hung_up(world.now, "run", job.last_report)
+    await wait(world, 20)
+    await world.order(Release("run"))
     for _ in range(2):
         await wait(world, FORSAKEN_AFTER_S + 600)
     await world.train("later")
@@ -778,6 +779,7 @@ async def test_a_job_whose_workers_wait_for_its_dead_lead_has_not_ended(make, is
     assert world.status("run").state == "restarting"
     world.controller.hung_up(world.now, "run", heirs)
     world.controller.disconnected("run")
+    await wait(world, 3)
     assert world.status("run").state == "failed"
     await wait(world, FORSAKEN_AFTER_S + 1)
     await world.fail_over()

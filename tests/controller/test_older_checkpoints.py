@@ -51,7 +51,7 @@ async def test_later_jobs_cost_a_failed_or_stopped_one_no_checkpoint(make, monke
         saved.append(await world.upload("bad", 1, runner.step_number - 1))
         runner.do(runner.lead.uploaded(world.now, saved[-1]))
     await world.rest()
-    world.kill(runner)
+    world.exit(runner)
     for seconds in 5, FORSAKEN_AFTER_S + 1:
         await wait(world, seconds)
     assert world.status("bad").state == state

@@ -108,28 +108,6 @@ async def test_a_complaint_counts_only_from_a_lead_that_answers_heartbeats():
         task.cancel()
 
 
-@pytest.mark.parametrize("was_repelled", [False, True])
-@synchronous
-async def test_a_reset_that_a_firewall_may_have_sent_is_no_exit(was_repelled):
-    board, channel = Switchboard(fleet_of(), int), calling(encode(Presence()), encode(Report()))
-    board.leader, channel.was_repelled = mock.Mock(term=mock.Mock(number=1)), was_repelled
-    with mock.patch.object(switchboard, "now", float):
-        await board.handle(channel)
-    assert board.leader.hung_up.called != was_repelled
-
-
-@pytest.mark.parametrize("answers", [False, True])
-@synchronous
-async def test_a_reset_is_no_exit_if_its_machine_is_cut_off(answers):
-    board, channel = Switchboard(fleet_of(), int), calling(encode(Presence()), encode(Report()))
-    board.leader = mock.Mock(term=mock.Mock(number=1))
-    channel.was_repelled = channel.was_closed_by_peer = False
-    channel.machine_answers = mock.AsyncMock(return_value=answers)
-    with mock.patch.object(switchboard, "now", float):
-        await board.handle(channel)
-    assert board.leader.hung_up.called == answers
-
-
 @pytest.mark.parametrize("sends", ["request", "measurements"])
 @pytest.mark.parametrize("release", ["0.5.0", "0.5.1", "this one"])
 @synchronous

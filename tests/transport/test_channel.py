@@ -10,9 +10,8 @@ import pytest
 from cotune.core import releases
 from cotune.core.errors import CotuneError
 from cotune.core.tickets import Address
-from cotune.transport import ChannelClosed, Refused, connect, serve, tcp, tls
+from cotune.transport import ChannelClosed, Refused, connect, serve, tls
 from cotune.transport.certificates import issue
-from cotune.transport.channel import MAX_MESSAGE_BYTES
 from cotune.transport.sockets import Listener, dial, probe
 
 ANY_PORT = Address("127.0.0.1", 0)
@@ -196,31 +195,6 @@ def test_a_forked_child_keeps_neither_the_port_nor_a_connection_open():
             os.waitpid(child, 0)
 
     asyncio.run(run())
-
-
-@pytest.mark.parametrize("is_answer", [False, True])
-def test_a_reset_in_answer_to_a_message_is_told_from_that_of_a_process_that_exits(is_answer):
-    async def run():
-        served = asyncio.Queue()
-
-        async def hold(channel):
-            served.put_nowait(channel)
-            await asyncio.Event().wait()
-
-        with contextlib.closing(await serve(ANY_PORT, NODE, hold)) as server:
-            caller = (await dial(server.address, "bob", KEYS["bob"], 30)).socket
-            channel = await served.get()
-            while tcp.unacknowledged(channel._socket):
-                await asyncio.sleep(0.01)
-            if is_answer:  # More than it can take, so that some is never acknowledged.
-                channel.send(bytes(MAX_MESSAGE_BYTES // 2))
-            tcp.reset(caller)
-            with pytest.raises(ChannelClosed):
-                await channel.receive()
-            assert await channel.machine_answers()
-            return channel.was_repelled
-
-    assert asyncio.run(run()) == is_answer
 
 
 @pytest.mark.parametrize("end", ["close", "abort", "exit", "reset"])

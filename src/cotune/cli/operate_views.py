@@ -23,7 +23,7 @@ _UNBOUNDED_WIDTH = 400
 _DEFERRED = "the change above reached the job after its step had begun, so it starts here instead"
 _KINDS = {"generation": "start", "deferral": "put off"}
 _ADVICE = {
-    "out-of-reach": "its lead or another rank is away; if it died, launch it again or cancel it",
+    "out-of-reach": "its lead or another rank is away; if it died, launch it again or release it",
     "stalled": "it cannot do without the ranks in its notes; mend, replace or end them",
     "waiting-for-copy": "it starts once an earlier launch has stopped, or has long been silent",
     "waiting-for-cap": "it starts once other jobs have made room under a link's fleet_cap",
@@ -162,6 +162,7 @@ def _notes(job: JobStatus) -> str:
         pending and f"{pending.setting} from step {pending.effective_step}",
         (lost := job.dropped_distances) and f"lost a pod's progress {count(lost, 'time')}",
         job.state == "out-of-reach" and f"silent for {job.silent_s:.0f} s",
+        job.state == "out-of-reach" and job.has_hung_up and "its connection closed, as at a kill",
     )
     return "; ".join(note for note in notes if note and isinstance(note, str))
 

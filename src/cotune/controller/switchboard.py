@@ -216,7 +216,7 @@ class Switchboard:
         try:
             await self._listen(channel, caller)
         except ChannelClosed:
-            await self._note_hang_up(channel, caller)
+            self._note_hang_up(channel, caller)
         except (BadMessage, msgspec.DecodeError) as error:
             self._note_bad_message(identity, error)
         finally:
@@ -224,25 +224,16 @@ class Switchboard:
             if self.leader and identity.startswith(JOB) and not caller.channels:
                 self.leader.disconnected(identity.removeprefix(JOB))
 
-    async def _note_hang_up(self, channel: Channel, caller: _Caller) -> None:
-        """A lead that had stopped hearing us, or is behind a firewall, may be training still."""
-        last = caller.reports.pop(channel, None)
-        heard_us = now() - caller.answered_at.get(channel, -inf) < 2 * messages.HEARTBEAT_S
-        has_exited = bool(last and heard_us and not channel.was_repelled)
-        if has_exited and not channel.was_closed_by_peer:  # A cut may begin with a reset too.
-            has_exited = await channel.machine_answers()
-        if self.leader and last and has_exited:
-            called_again = (
-                other.generation == last.generation for other in caller.reports.values()
-            )
-            if not any(called_again):
-                self.leader.hung_up(channel.identity.removeprefix(JOB), last)
-        elif (
-            self.leader
-            and last
-            and all(it.request != last.request for it in caller.reports.values())
-        ):
-            self.leader.controller.withdraw(channel.identity.removeprefix(JOB), last)
+    def _note_hang_up(self, channel: Channel, caller: _Caller) -> None:
+        if not ((last := caller.reports.pop(channel, None)) and self.leader):
+            return
+        job, others = channel.identity.removeprefix(JOB), caller.reports.values()
+        # Otherwise it was this end that gave up.
+        if now() - caller.answered_at.get(channel, -inf) < 2 * messages.HEARTBEAT_S:
+            if all(other.generation != last.generation for other in others):
+                self.leader.hung_up(job, last)
+        elif all(other.request != last.request for other in others):
+            self.leader.controller.withdraw(job, last)
 
     async def _listen(self, channel: Channel, caller: _Caller) -> None:
         identity = channel.identity

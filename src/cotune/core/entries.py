@@ -60,7 +60,7 @@ class Ending(Struct, frozen=True, omit_defaults=True):
 
     @property
     def is_presumed(self) -> bool:
-        """The controller took its lead's absence for a failure. Other workers may yet go on."""
+        """The controller wrote it, as its lead had left. Other workers may yet go on."""
         return self == EXITED
 
 
@@ -107,7 +107,7 @@ class Entry(Struct, frozen=True):
         It may keep the last version under a lower ceiling, if others have taken the room.
     change: a new version.
     deferral: the same version, at a later step.
-    unacknowledged: lists `unacknowledged`, if any. After a presumed end, it takes that back.
+    unacknowledged: lists `unacknowledged`. In 0.5.1, one with none took back an end.
     checkpoint: acknowledges `checkpoint`.
     finish: the job has ended, as `ending` says. Unless cancelled, it may be started again.
         It is repeated to acknowledge a checkpoint that has crossed the spine since.

@@ -160,7 +160,7 @@ class Launches(Struct, frozen=True):
 
     # The newest generation that has taken a step.
     stepped_in: int
-    # The newest generation has ended the job, or its lead has exited.
+    # The newest generation has ended the job, or its lead has hung up.
     has_ended: bool
     # Some lead waits for a generation.
     is_asking: bool

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import socket
 import struct
 from collections.abc import Awaitable, Callable
 from typing import Self
@@ -24,8 +23,6 @@ _HEADER = struct.Struct("!I")
 _READ_BYTES = 1 << 12
 # The kernel ends a connection whose other machine has answered nothing for about a minute.
 _PATIENCE_S = 60
-# For a call whose first packet is lost to be answered.
-_KNOCK_S = 2.0
 
 _log = logging.getLogger(__name__)
 
@@ -35,20 +32,11 @@ class ChannelClosed(ConnectionError):
 
 
 class _Stream(asyncio.StreamReaderProtocol):
-    def __init__(self, reader: asyncio.StreamReader, sock: socket.socket) -> None:
-        super().__init__(reader)
-        self._socket = sock
-        self.was_repelled = self.was_closed_by_peer = False
+    was_closed_by_peer = False
 
     def eof_received(self) -> bool | None:
         self.was_closed_by_peer = True
         return super().eof_received()
-
-    def connection_lost(self, error: Exception | None) -> None:
-        # The socket is closed just after this.
-        if isinstance(error, ConnectionResetError):
-            self.was_repelled = tcp.unacknowledged(self._socket) > 0
-        super().connection_lost(error)
 
 
 class Channel:
@@ -77,17 +65,9 @@ class Channel:
         tcp.tune(session.socket, _PATIENCE_S)
         tcp.keep_alive(session.socket, idle_s=30, every_s=10, probes=3)
         loop, reader = asyncio.get_running_loop(), asyncio.StreamReader()
-        stream = _Stream(reader, session.socket)
+        stream = _Stream(reader)
         transport, _ = await loop.create_connection(lambda: stream, sock=session.socket)
         return cls(session, reader, asyncio.StreamWriter(transport, stream, reader, loop), stream)
-
-    @property
-    def was_repelled(self) -> bool:
-        """It ended with a reset in answer to what we sent, which a firewall may have given.
-
-        The host of a process that exits has acknowledged all, and closes of its own accord.
-        """
-        return self._stream.was_repelled
 
     @property
     def was_closed_by_peer(self) -> bool:
@@ -97,19 +77,6 @@ class Channel:
     @property
     def closed(self) -> bool:
         return self._writer.is_closing()
-
-    async def machine_answers(self) -> bool:
-        """Whether a call to the port that this channel had is refused or taken, and not lost."""
-        peer, own = map(self._writer.get_extra_info, ("peername", "sockname"))
-        if not peer:  # It was reset as it opened.
-            return False
-        try:
-            async with asyncio.timeout(_KNOCK_S):
-                _, writer = await asyncio.open_connection(*peer[:2], local_addr=(own[0], 0))
-        except OSError as error:
-            return isinstance(error, ConnectionRefusedError)
-        writer.close()
-        return True
 
     def is_unanswered(self, seconds: float) -> bool:
         """Whether the other machine owes an acknowledgement, and has sent nothing for so long."""
@@ -123,9 +90,6 @@ class Channel:
             self.abort()
         if not self.closed:
             self._writer.write(self._tls.encrypt(_HEADER.pack(len(message)) + message))
-            # Sending has the kernel delay its acknowledgements, on which `was_repelled` rests.
-            with contextlib.suppress(OSError):
-                tcp.acknowledge_now(self._socket)
             self._count_sent()
 
     def _count_sent(self) -> None:

@@ -251,7 +251,7 @@ def test_a_relaunch_that_fails_changes_the_outcome_only_if_it_trained(world, ste
     world.elect()
     again.step(steps)
     world.settle()
-    world.kill(again) if exits else again.finish("failed", "another seed")
+    world.exit(again) if exits else again.finish("failed", "another seed")
     for seconds in (5, 1000):
         world.now += seconds
         world.tick()

@@ -63,12 +63,13 @@ def test_a_status_looks_only_at_the_links_that_each_job_uses(monkeypatch):
 def test_a_late_report_of_a_lead_that_has_exited_takes_back_no_share(fails_over):
     world = World(fleet_of(cap=100))
     job = world.start()
-    world.kill(job)
+    late = job.last_report
+    world.exit(job)
     world.now += 2 * EXIT_GRACE_S
     world.tick()
     world.settle()
     world.start("other")
     if fails_over:
         world.elect()
-    world.deliver_report("job", job.last_report)
+    world.deliver_report("job", late)
     assert status.fleet_status(world.controller, world.now).links[0].granted == 100

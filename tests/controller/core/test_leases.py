@@ -75,14 +75,14 @@ def test_a_job_whose_lead_has_exited_has_failed_only_if_a_step_is_lost(world, un
     job.upload()
     world.settle()
     run(world, unsaved)
-    world.kill(job)
+    world.exit(job)
     for seconds in EXIT_GRACE_S + 1, 600:
         run(world, seconds)
         assert status(world).state == state
 
 
-def test_a_killed_job_holds_no_share_even_after_a_failover_and_ends_as_failed(world):
-    world.kill(world.start())
+def test_a_job_that_has_said_goodbye_holds_no_share_even_after_a_failover_and_ends(world):
+    world.exit(world.start())
     following = world.submit("next")
     run(world, EXIT_GRACE_S + 1)
     assert following.configuration.grant.ceiling == CAP
@@ -158,7 +158,7 @@ def test_a_job_that_has_lost_a_rank_does_not_renew_its_lease(world):
 def test_a_job_that_died_before_its_first_round_runs_again_beside_the_one_that_took_its_room(world):
     job = world.submit()
     world.settle()
-    world.kill(job)
+    world.exit(job)
     following = world.submit("next")
     run(world, 5)
     again = world.submit()
@@ -280,7 +280,13 @@ def test_a_replaced_launch_holds_its_half_past_the_jobs_end_until_it_exits(world
     run(world, 2 * LEASE_S)
     assert sending(following) == CAP / 2
     world.controller.hung_up(world.now, "job", first.last_report)
-    run(world, 3)
+    run(world, 30)
+    assert stranded(world)
+    world.runners.append(first)
+    first.do(first.lead.connected(world.now))
+    world.settle()
+    assert first.stopped
+    world.exit(first)
     assert not stranded(world)
 
 

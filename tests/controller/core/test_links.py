@@ -53,7 +53,7 @@ def test_jobs_in_other_pods_share_the_cap_on_the_stores_link():
 def test_a_stale_monitor_lets_a_relaunch_start_at_the_ceiling_that_it_had():
     world = World(fleet_of(cap=100, monitored=True))
     world.wish(spec_of("job"), SAFE, Grant(10, 1))
-    world.kill(world.start())
+    world.exit(world.start())
     world.wishes.clear()
     run(world, 4)
     again = world.submit()
@@ -152,4 +152,4 @@ def test_that_share_goes_to_no_launch_until_they_must_have_held_back(name, worke
     run(world, LOST_LEAD_S - 1, stepping=False)
     assert not following.configuration
     run(world, 2, stepping=False)
-    assert following.configuration.grant.ceiling == 100
+    assert following.configuration.grant.ceiling == (100 if name == "job" else 50)

@@ -14,7 +14,7 @@ from tests.controller.core.world import World, fleet_of
 
 LENGTH = 4
 OF_OTHERS = "other_finishes", "other_fails", "other_is_cancelled", "fork", "failover", "restore"
-OF_A_LAUNCH = "train", "finish", "fail", "kill", "cancel"
+OF_A_LAUNCH = "train", "finish", "fail", "die", "stop", "cancel"
 OF_A_JOB_AT_REST = "relaunch", "cancel"
 
 
@@ -39,7 +39,7 @@ class Story(World):
     def end(self, job, outcome):
         job.finish(outcome)
         self.settle()
-        super().kill(job)
+        self.kill(job)
 
     def close(self, name, is_well):
         self.closed[name] = next(self.moments)
@@ -56,7 +56,7 @@ class Story(World):
         job = self.trained(next(self.others))
         self.command(Cancel(job.name))
         self.settle()
-        super().kill(job)
+        self.kill(job)
         self.close(job.name, False)
 
     def fork(self):
@@ -100,8 +100,11 @@ class Story(World):
         self.job = self.end(self.job, "failed")
         self.closed.pop("a", None)
 
-    def kill(self):
-        self.job = super().kill(self.job)
+    def die(self):
+        self.job = self.kill(self.job)
+
+    def stop(self):
+        self.job = self.exit(self.job)
         self.closed.pop("a", None)
 
     def cancel(self):
@@ -113,7 +116,7 @@ class Story(World):
             self.ended_well.discard("a")
             if self.job and self.has_trained:
                 self.close("a", False)
-            self.is_over, self.job = True, self.job and super().kill(self.job)
+            self.is_over, self.job = True, self.job and self.kill(self.job)
 
     @property
     def events(self):

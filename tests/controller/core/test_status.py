@@ -118,7 +118,7 @@ def test_a_job_that_resumes_from_an_export_goes_on_counting():
 def test_what_is_granted_stays_within_the_cap_while_a_job_is_launched_again():
     world = World(fleet_of(cap=100))
     job = world.start()
-    world.kill(job)
+    world.exit(job)
     run(world, EXIT_GRACE_S + 2)
     other = world.start("other")
     world.change(other, SAFE, Grant(60, 1))

@@ -229,6 +229,12 @@ class World:
         self.controller.hung_up(self.now, runner.name, runner.last_report)
         self.controller.disconnected(runner.name)
 
+    def exit(self, runner):
+        """Its lead says goodbye, as after a signal."""
+        runner.do(runner.lead.goodbye(self.now))
+        self.settle()
+        self.kill(runner)
+
     def wish(self, job, setting, grant=OPEN, risky=False):
         self.wishes[job.name] = Decision(job.name, setting, grant, WHY, risky)
 

@@ -53,8 +53,6 @@ class Author:
         if job.behind:
             return None
         newest = job.newest
-        if newest and job.take_return():
-            return _appended(job, "unacknowledged", newest)
         if newest and (manifest := job.take_manifest() or job.crossed):
             return _saving(job, newest, manifest)
         if newest and job.live and (ending := job.take_ending()):

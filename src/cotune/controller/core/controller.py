@@ -170,7 +170,7 @@ class Controller:
         has_news = report.joining or (saved.entry and report.witnessed < saved.entry.number)
         # A launch that is back from silence must hear at once that its other half is gone.
         is_due = saved.cancelled or evicted or has_news or saved.rations.share < saved.rations.due
-        if is_due and not job.is_resuming:
+        if is_due:
             work.append(self._send(job))
         if owes or job.request:
             self._owing[job] = None
@@ -178,7 +178,7 @@ class Controller:
         return work
 
     def hung_up(self, now: float, name: str, last: Report) -> None:
-        """The host of the lead that sent `last` has closed its connection, as when it exits."""
+        """The connection of the lead that sent `last` was closed by it, or by a firewall."""
         if job := self.jobs.get(name):
             job.hung_up(now, last, self.links.unnoticed_exit_s(job))
 
@@ -511,8 +511,7 @@ class Controller:
             is_news = job.written(position) or job.saved.life != before.life
             if is_news or job.saved.cancelled != before.cancelled:
                 work.append(Collect(job.name, job.with_account(job.saved)))
-            if not job.is_resuming:
-                work.append(self._send(job))
+            work.append(self._send(job))
             if job.request or job.decision or _is_ending(job) or job.is_catching_up:
                 self._owing[job] = None
         work += batch.collections.values()

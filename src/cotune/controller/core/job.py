@@ -35,7 +35,7 @@ from cotune.core.messages import (
 )
 from cotune.tuning.policy import Decision, JobView
 
-# An end is then written for a lead that seems to have exited. It is taken back if that returns.
+# An end is then written for a job whose lead has said goodbye, and that nobody has launched again.
 FORSAKEN_AFTER_S = 600.0
 # For so long, refusals may be of uploads that began before a checkpoint's room was free.
 _FREEING_S = 2.0
@@ -102,8 +102,6 @@ class Job:
         self.winds_down_until, self._has_rounds = -inf, True
         # Until when the newest generation's gateways may not know that its lead has exited.
         self.leaderless_until = -inf
-        # By generation, when each silent launch whose lead has exited will have stopped sending.
-        self._stops_at: dict[int, float] = {}
         # Its last loss was not finite; that, or its last step was skipped.
         self._diverged = self.unhealthy = False
 
@@ -117,8 +115,6 @@ class Job:
         # Of the newest generation or carried into it, and later than every kept checkpoint.
         self.manifest: Manifest | None = None
         self.finishing: Ending | None = None
-        # Its end was presumed, and its newest generation has reported since.
-        self._is_back = False
         self._missed_entry = 0
         self._commands: list[int] = []
         # A record is due even if no entry is.
@@ -169,14 +165,9 @@ class Job:
 
     @property
     def only_seems_ended(self) -> bool:
-        """Its lead has died, but others wait for a replacement."""
-        return self.has_waiters and self.ending == EXITED and not self.cancelled
-
-    @property
-    def is_resuming(self) -> bool:
-        """Its saved end is about to be taken back. A lead of 0.5.0 would stop if it saw that."""
-        is_written = self.live and not self.saved.is_live
-        return self._is_back or (is_written and self.generation == self.saved.generation)
+        """Its lead is gone, but others wait for a replacement."""
+        is_over = self.live and self.lapsed and self.ended_generation >= self.generation
+        return self.has_waiters and bool(self.ending == EXITED or is_over) and not self.cancelled
 
     @property
     def holds_share(self) -> bool:
@@ -332,7 +323,8 @@ class Job:
         )
 
     def answer_inquiry(self) -> Update:
-        launches = Launches(self.trace.position[0], bool(self.ending), bool(self.request))
+        is_gone = bool(self.ending or (self.lapsed and self.lease.has_hung_up))
+        launches = Launches(self.trace.position[0], is_gone, bool(self.request))
         return replace(self.update(), doors=self.saved.doors, launches=launches)
 
     # What its leads do.
@@ -381,15 +373,14 @@ class Job:
             if report.generation == report.left > self.ended_generation and self._has_rounds:
                 self.winds_down_until = now + min(LONGEST_WINDING_DOWN_S, report.winding_down_s)
             self.ended_generation = newest.generation
-            self._unbook(newest.generation)
+        if report.left in (newest.generation, report.generation):
+            self._unbook(report.left)
         if report.generation != newest.generation:
             return self.must_save
         # Others may have its share by now, which a report that was held up must not take back.
         if self.lapsed == "exited" and (report.generation, report.clock) <= self._last_words:
             return self.must_save
-        if self.lapsed == "exited" and report.phase != "between":
-            self._take_back_end()
-        if not (self.live or self._is_back) or report.is_stuck:
+        if not self.live or report.is_stuck:
             return self.must_save
         self.in_touch = self.surveyed = True
         self.joining = report.joining
@@ -465,25 +456,21 @@ class Job:
             self._ask(None)
 
     def hung_up(self, now: float, last: Report, unnoticed_s: float) -> None:
-        """The process that sent `last` has exited. Its gateways may send on for `unnoticed_s`."""
-        held_s = unnoticed_s if last.phase == "running" else 0.0
+        """Its connection has closed. Were it dead, its gateways might send on for `unnoticed_s`."""
         self.holders.hung_up(now, last)
-        token = last.request.token if last.request else None
         self.withdraw(last)
-        asked_for_it = last.request and token == self.latest.token
-        if asked_for_it or self.generation in (last.generation, last.left):
+        asked_for_it = last.request and last.request.token == self.latest.token
+        if last.phase != "running" and self.generation in (last.generation, last.left):
             self.in_touch = False
-            self.lease.hung_up(now, held_s)
+            self.lease.said_goodbye(now)
             self._last_words = max(self._last_words, (last.generation, last.clock))
-            self.leaderless_until = now + held_s
-        for silent in self.rations.silent:
-            if silent.generation == last.generation:
-                self._stops_at[silent.generation] = now + max(ANSWER_S, held_s)
+        elif asked_for_it or last.generation == self.generation:
+            held_s = unnoticed_s if last.phase == "running" else 0.0
+            self.lease.hung_up(now, held_s)
+            self.in_touch, self.leaderless_until = False, now + held_s
 
     def tick(self, now: float, may_be_sending: bool) -> None:
         self.store_search.tick(now)
-        for generation in [each for each, at in self._stops_at.items() if at <= now]:
-            self._unbook(generation)
         if not self.live:
             return
         if self.lapsed != "exited" and (lapse := self.lease.lapse(now)) not in (None, self.lapsed):
@@ -533,8 +520,9 @@ class Job:
     def write_off(self, now: float) -> None:
         """Those of its launches that are silent are dead."""
         self.rations = Rations(self.rations.share)
-        if self.holds_share and self.lease.silence(now) > self.lease.silent_after_s:
-            self.lapsed = "silent"
+        is_silent = self.lease.silence(now) > self.lease.silent_after_s
+        if self.live and (is_silent or self.lapsed or self.lease.has_hung_up):
+            self.lapsed = self.lapsed or "silent" if self.has_waiters else "exited"
 
     # What the policy does.
 
@@ -561,10 +549,6 @@ class Job:
 
     # What is written. Each of these settles the debt that it returns.
 
-    def take_return(self) -> bool:
-        is_back, self._is_back = self._is_back, False
-        return is_back
-
     def take_manifest(self) -> Manifest | None:
         manifest, self.manifest = self.manifest, None
         return manifest
@@ -572,7 +556,7 @@ class Job:
     def take_ending(self) -> Ending | None:
         ending = Ending("cancelled") if self.cancelled else self.finishing
         if self.lapsed == "exited" and ending and not (self.cancelled or ending.is_presumed):
-            self.lapsed = None  # Its lead has stated this end, so nothing takes it back.
+            self.lapsed = None  # Its lead has stated this end.
         if ending and ending.outcome == "failed":
             ending = success_in(self.concluded) or ending
         elif ending and not (self.cancelled or success_in(self.concluded)):
@@ -603,7 +587,7 @@ class Job:
             self.adopted = self.finishing = self.manifest = None
             self.lease.renew(now)
             self._ask(None)  # Its lead asks again, once it has seen this entry.
-        self.progress.announced, self._is_back = 0, False
+        self.progress.announced = 0
         return self.testimony.adopt(record) if self.testimony.accepted else record
 
     def generation_opened(self, now: float, configuration: Configuration) -> None:
@@ -666,16 +650,8 @@ class Job:
             self.store_search.restart()
             self.holders.forget_request()
 
-    def _take_back_end(self) -> None:
-        if self.finishing == EXITED:
-            self.finishing = None
-        # After a restore, one more entry could hide from its lead that others have been lost.
-        if not (self.live or self.cancelled or self.latest.end_is_unknown):
-            self._is_back = self.must_save = True
-
     def _unbook(self, generation: int) -> None:
         """The launch of this generation is no longer silent: it has stopped, or is back."""
-        self._stops_at.pop(generation, None)
         if any(silent.generation == generation for silent in self.rations.silent):
             self.rations, self.must_save = self.rations.without(generation), True
 

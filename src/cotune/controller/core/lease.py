@@ -1,7 +1,8 @@
 """What each launch of a job holds of its links, and when it counts as gone or as silent.
 
 A launch that is cut off trains on at half its rate, and looks just like a dead one. So silence
-frees only the other half. The rest takes evidence that it has stopped, or an operator's word.
+frees only the other half, and a closed connection is silence. The rest takes its lead's goodbye,
+evidence that a worker is gone, or an operator's word.
 """
 
 from math import inf
@@ -15,7 +16,7 @@ from cotune.core.messages import CUT_OFF_S, HEARTBEAT_S, KEEPALIVE_S
 Lapse = Literal["exited", "silent"]
 
 LEASE_S = 120.0
-# A live lead whose connection was reset calls again well within this.
+# A lead that is between generations, and whose connection was reset, calls again within this.
 EXIT_GRACE_S = 2.0
 # While a second launch waits, the first one's silence is saved this often.
 SILENCE_SAVED_EVERY_S = 2.0
@@ -68,7 +69,14 @@ class Rations(Struct, frozen=True, omit_defaults=True):
 class Lease:
     """A new leader cannot know when it was last renewed, so counts only the saved silence."""
 
-    __slots__ = ("_freed_at", "_renewed_at", "awaited_s", "halved_after_s", "silent_after_s")
+    __slots__ = (
+        "_freed_at",
+        "_halved_at",
+        "_renewed_at",
+        "awaited_s",
+        "halved_after_s",
+        "silent_after_s",
+    )
 
     def __init__(self, now: float, control_interval: float, silent_s: float) -> None:
         self.silent_after_s = _MISSED_KEEPALIVES * max(KEEPALIVE_S, control_interval)
@@ -80,14 +88,18 @@ class Lease:
         self.renew(now - silent_s)
 
     def renew(self, now: float) -> None:
-        self._renewed_at, self._freed_at = now, inf
+        self._renewed_at, self._freed_at, self._halved_at = now, inf, inf
+
+    def said_goodbye(self, now: float) -> None:
+        self._freed_at = min(now + EXIT_GRACE_S, self._freed_at)
 
     def hung_up(self, now: float, held_s: float) -> None:
-        self._freed_at = min(now + max(EXIT_GRACE_S, held_s), self._freed_at)
+        """If it lives, it has heard no leader since. Its gateways may take `held_s` to notice."""
+        self._halved_at = min(now + max(CUT_OFF_S + _TELLING_S, held_s), self._halved_at)
 
     @property
     def has_hung_up(self) -> bool:
-        return self._freed_at < inf
+        return min(self._freed_at, self._halved_at) < inf
 
     def silence(self, now: float) -> float:
         return now - self._renewed_at
@@ -95,4 +107,5 @@ class Lease:
     def lapse(self, now: float) -> Lapse | None:
         if now >= self._freed_at:
             return "exited"
-        return "silent" if self.silence(now) > max(LEASE_S, self.silent_after_s) else None
+        is_long = self.silence(now) > max(LEASE_S, self.silent_after_s)
+        return "silent" if is_long or now >= self._halved_at else None

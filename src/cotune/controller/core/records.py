@@ -153,7 +153,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
 
     @property
     def has_exited(self) -> bool:
-        """Its lead is gone, and said nothing of an end."""
+        """Its lead has said goodbye, or an operator that it is dead, but not how the job ended."""
         ending = self.entry.ending if self.entry else None
         if self.is_live:
             return self.lapsed == "exited" and not success_in(self.concluded)

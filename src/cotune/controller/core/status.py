@@ -76,6 +76,8 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     standstill: Standstill | None = None
     # As the tuner counts it.
     weight: float = 1.0
+    # Its lead's connection has closed with no goodbye, as at a kill.
+    has_hung_up: bool = False
     # If so, `loss` is of other data than its target.
     target_is_held_out: bool = False
 
@@ -210,6 +212,7 @@ def job_status(job: Job, now: float) -> JobStatus:
         dropped_distances=job.books.account.dropped_distances,
         standstill=job.standstill(now) or _held_start(job, now),
         weight=job.weight_for(spec),
+        has_hung_up=job.live and job.lapsed == "silent" and job.lease.has_hung_up,
         target_is_held_out=bool(spec and spec.target_is_held_out),
     )
 
@@ -349,7 +352,7 @@ def _state(job: Job, now: float) -> JobState:
     if is_stalled:
         return "stalled"
     silent = now - job.progress.heard_at > job.lease.silent_after_s
-    if job.lease.has_hung_up and not (job.in_touch or silent):
+    if job.lease.has_hung_up and not (job.in_touch or silent or job.lapsed):
         return "restarting"
     return "running" if job.running and not silent else "out-of-reach"
 

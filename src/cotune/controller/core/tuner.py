@@ -74,8 +74,7 @@ class Tuner:
             self._admit(now, job, spec)
 
     def observe(self, now: float, job: Job, report: Report, prices: bool = True) -> None:
-        may_train = job.live or (job.lapsed == "exited" and report.measurements)
-        if not job.admitted and may_train and job.latest.spec:
+        if not job.admitted and job.live and job.latest.spec:
             self._admit(now, job, job.latest.spec)
         ends, counted = job.books.ends(now, report), job.books.account.position
         for measurement, ended_at in zip(report.measurements, ends, strict=True):

@@ -280,6 +280,14 @@ class Lead:
         self._leave_generation()
         return self._report(now)
 
+    def goodbye(self, now: float) -> list[Work]:
+        """It is about to hang up. Without this, half of its grant would stay booked."""
+        if self._phase != "running":
+            return []
+        self._holds, self._standstill, self._stopped = None, None, False
+        work, self._stopped = self.end_generation(now), True
+        return work
+
     def committed_empty_round(self) -> Regroup:
         """The generation's version has run, so the next may be given another."""
         assert self._in_force and self._in_force.why_empty
@@ -532,7 +540,7 @@ class Lead:
             if self._launch and not reason:
                 return [*work, *self.end_generation(now), Regroup("lost-worker", text)]
             return work + self._stop(reason or Reason("fenced", text))
-        if entry.ending and entry.ending.is_presumed:  # It was only cut off.
+        if entry.ending and entry.ending.is_presumed:  # It was taken for dead.
             if self._phase == "finished":
                 return work + self._report(now)
             text = "the controller took its lead to have exited"

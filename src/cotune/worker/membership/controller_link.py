@@ -128,6 +128,7 @@ class ControllerLink:
         self._calls.start(self._knock(at))
 
     async def close(self) -> None:
+        self._perform(self._lead.goodbye(self._clock()))
         self._send_due(self._clock(), at_once=True)
         if self._proxy:
             self._proxy.close()

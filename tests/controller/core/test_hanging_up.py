@@ -1,0 +1,124 @@
+"""A closed connection is silence: its lead may be dead, or training behind a firewall."""
+
+import pytest
+
+from cotune.controller.core.job import FORSAKEN_AFTER_S
+from cotune.controller.core.work import Cancel, Release
+from cotune.core.tickets import Address
+from cotune.worker.core.lead_work import Knock, Regroup
+from tests.controller.core.test_leases import CAP, run, sending, status, stranded
+from tests.controller.core.world import FAST, World, fleet_of
+
+DOORS = Address("192.0.2.1", 1), Address("192.0.2.1", 2)
+
+
+def wait(world, seconds):
+    world.now += seconds
+    world.tick()
+    world.settle()
+
+
+def hung_up(seconds):
+    """It trains on meanwhile."""
+    job = (world := World(fleet_of(cap=CAP))).start(doors=DOORS)
+    world.kill(job)
+    wait(world, min(seconds, 6))
+    job.step(10 * (seconds > 6))
+    world.reports.clear()
+    wait(world, max(seconds - 6, 0))
+    return world, job
+
+
+def heal(world, job):
+    world.reports.clear()
+    world.runners.append(job)
+    job.do(job.lead.connected(world.now))
+    world.settle()
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_it_keeps_half_of_its_grant_and_trains_on_and_saves(fails_over):
+    world, job = hung_up(10 * FORSAKEN_AFTER_S)
+    if fails_over:
+        world.elect()
+    assert (status(world).state, stranded(world)) == ("out-of-reach", {"job": CAP / 2})
+    heal(world, job)
+    assert (job.stopped, job.heard_of(Regroup), status(world).state) == (None, [], "running")
+    assert job.checkpoint() == world.log()[-1].checkpoint
+    world.change(job, FAST)
+    assert job.configuration.setting == FAST and not stranded(world)
+
+
+def test_the_other_half_is_given_away_only_once_it_must_have_halved():
+    world, job = hung_up(0)
+    following = world.submit("next")
+    run(world, 5)
+    assert not following.configuration and status(world).state == "restarting"
+    run(world, 3)
+    assert sending(following) == sending(job, is_cut_off=True) == CAP / 2
+    assert status(world).state == "out-of-reach" and status(world).has_hung_up
+
+
+def test_a_job_that_finished_meanwhile_keeps_its_last_step():
+    world, job = hung_up(10 * FORSAKEN_AFTER_S)
+    last = job.upload()
+    job.finish()
+    heal(world, job)
+    assert (job.stopped, status(world).state) == ("finished", "finished")
+    assert world.log()[-1].checkpoint == last
+
+
+@pytest.mark.parametrize("after_s", [0, 60])
+@pytest.mark.parametrize("is_on_its_machine", [True, False])
+def test_a_killed_jobs_relaunch_soon_starts(is_on_its_machine, after_s):
+    world, _ = hung_up(after_s)
+    again = world.submit()
+    world.settle()
+    found = again.lead.vacated if is_on_its_machine else again.lead.unanswered
+    again.do(found(world.now, 1))
+    for door in DOORS:
+        again.do(again.lead.found(world.now, Knock(1, door), None))
+    world.settle()
+    if not (is_on_its_machine or after_s):
+        assert not again.configuration
+        run(world, 6)
+    assert again.configuration
+    run(world, 3)
+    assert sending(again) == (CAP if is_on_its_machine else CAP / 2)
+
+
+def test_an_operators_word_frees_all_and_ends_it():
+    world, _ = hung_up(6)
+    world.command(Release("job"))
+    world.settle()
+    assert (status(world).state, stranded(world)) == ("failed", {})
+    wait(world, FORSAKEN_AFTER_S + 1)
+    assert world.kinds()[-1] == "finish"
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_launch_that_was_wrongly_said_to_be_dead_regroups_with_its_steps(is_cancelled):
+    world, job = hung_up(FORSAKEN_AFTER_S + 1)
+    world.command(Release("job"))
+    wait(world, 1)
+    if is_cancelled:
+        world.command(Cancel("job"))
+        world.settle()
+    heal(world, job)
+    assert job.stopped == "cancelled" if is_cancelled else job.heard_of(Regroup) and not job.stopped
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/a-lone-sleeper-waits.md"
+)
+def test_half_of_a_job_that_missed_a_generation_trains_once_the_other_half_has_exited():
+    sleeper = (world := World()).start()
+    world.runners.remove(sleeper)
+    world.kill(world.start(after=1))
+    world.runners.append(sleeper)
+    asking = world.now, sleeper.spec, "lost-worker", next(world.tokens), 1
+    sleeper.do(sleeper.lead.request_generation(*asking, unopposed=False, whole=False))
+    for _ in range(30):
+        sleeper.do(sleeper.lead.tick(world.now, whole=False))
+        wait(world, 5)
+    assert sleeper.configuration.generation == 3
