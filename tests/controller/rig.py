@@ -121,6 +121,10 @@ class LiveJob:
         finally:
             calling.cancel()
 
+    def leave(self):
+        self.do(self.lead.goodbye(time.monotonic()))
+        self.task.cancel()
+
     def commit(self):
         ran, step = self.configuration, self.step
         stamp = (self.name, ran.generation, step, ran.version, ran.setting)

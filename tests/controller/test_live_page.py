@@ -67,7 +67,7 @@ async def test_a_tab_says_its_age_follows_the_leader_and_keeps_its_place():
 async def test_a_replica_that_stands_by_shows_the_leaders_page():
     async with Rig() as rig, viewer_of(rig, 1) as page:
         job = await rig.start()
-        job.task.cancel()
+        job.leave()
         assert (await page.goto(web.origin(rig.web[1]))).status == 503
         await expect(page.locator("#timeline .outcome")).to_have_text("failed")
         await expect(page.locator("#losses")).to_contain_text("its lead exited")
@@ -88,7 +88,7 @@ async def test_with_no_leader_a_link_to_a_job_does_not_deny_it():
 @synchronous
 async def test_a_failed_job_is_among_the_top_figures():
     async with Rig() as rig, viewer_of(rig, 0) as page:
-        (await rig.start("lm")).task.cancel()
+        (await rig.start("lm")).leave()
         await page.goto(web.origin(rig.web[0]))
         await expect(page.locator("#timeline .outcome")).to_have_text("failed")
         assert "Failed1lm" in await page.locator(".figures .bad").all_text_contents()

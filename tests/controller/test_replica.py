@@ -294,9 +294,9 @@ async def has_current(rig):
 
 
 @synchronous
-async def test_a_lead_that_hangs_up_frees_its_share_and_reads_as_failed():
+async def test_a_lead_that_says_goodbye_frees_its_share_and_reads_as_failed():
     async with Rig(cap=1e8) as rig:
-        (await rig.start("first")).task.cancel()
+        (await rig.start("first")).leave()
         following = await rig.start("next")
         await until(lambda: following.configuration.grant.ceiling == 1e8)
         assert [job.state for job in (await rig.status()).jobs] == ["failed", "running"]
