@@ -13,6 +13,7 @@ from cotune.cluster.model import S3Key
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.storage.checkpoints import Store
+from cotune.transport.certificates import context, issue
 
 EXAMPLE = (Path(__file__).parents[2] / "deploy" / "cluster.toml").read_text()
 STORES = re.compile(r"\[\[stores]]\n.*\n")
@@ -53,6 +54,7 @@ def test_a_generated_file_gives_back_its_fleet(tmp_path):
         ("ops-b.example.org", "0.0.0.0", "not 0.0.0.0"),
         ("ops-b.example.org", "localhost", "some nodes are on loopback"),
         ("train-10", "TRAIN-00", "train-00 is in more than one"),
+        ('["train-00", "train-01"]', '"train-00"', "hosts: must be a list in square brackets"),
         ("pod = 0", "pod = 2", "pods are 0 to 1"),
         ("pod = 0", S3, "keep one"),
         (', interface = "bond0"', "", "either `interface` or `prometheus`"),
@@ -103,3 +105,11 @@ def test_with_another_s3_service_a_ticket_never_holds_the_operators_key(tmp_path
 def test_a_bad_job_name_is_refused(tmp_path, job):
     with pytest.raises(InputError, match="a job's name is"):
         asyncio.run(issue_ticket(cluster_of(EXAMPLE, tmp_path), job))
+
+
+@pytest.mark.parametrize("part", ["authority", "certificate", "private_key"])
+@pytest.mark.parametrize("space", ["\N{NO-BREAK SPACE}", "_"])
+def test_damaged_credentials_are_named(part, space):
+    sound = issue(b"secret", "job:job")
+    with pytest.raises(InputError, match="credentials are damaged"):
+        context(sound._replace(**{part: getattr(sound, part).replace(" ", space)}), False)

@@ -123,7 +123,7 @@ def test_slurm_gives_rank_and_lead_and_the_ticket_gives_the_pod(tmp_path, monkey
             "COTUNE_HOST": "127.0.0.1",
         }
     )
-    monkeypatch.setattr("socket.gethostname", lambda: "rack3-cpu01.example")
+    monkeypatch.setattr("socket.gethostname", lambda: "Rack3-CPU01.example")
     placement = launch.placement(600)
     assert (placement.rank, placement.workers, placement.pod) == (5, 8, 1)
     assert placement.lead.host == "rack2-cpu07"

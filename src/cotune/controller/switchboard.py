@@ -268,7 +268,8 @@ class Switchboard:
         except msgspec.DecodeError as error:
             _refuse(channel, f"it cannot be read: {error}")
         if isinstance(report, Locate):
-            pods = (self._host_pods[name] for name in report.names if name in self._host_pods)
+            names = (name.lower() for name in report.names)  # Workers of 0.5.1 keep capitals.
+            pods = (self._host_pods[name] for name in names if name in self._host_pods)
             channel.send(encode(Location(next(pods, None))))
             return channel.close()
         caller.seat(channel)

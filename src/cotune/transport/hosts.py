@@ -73,7 +73,8 @@ def is_local(host: str) -> bool:
 
 
 def own_names() -> tuple[str, str]:
-    return (host := socket.gethostname()), host.partition(".")[0]
+    """In lower case, as the cluster file's are."""
+    return (host := socket.gethostname().lower()), host.partition(".")[0]
 
 
 def is_own_name(host: str) -> bool:

@@ -4,6 +4,7 @@ import asyncio
 import base64
 import contextlib
 import os
+import ssl
 from collections import Counter
 
 import aiohttp
@@ -19,7 +20,7 @@ from cotune.storage.checkpoints.backend import Upload
 from cotune.storage.checkpoints.failures import Failure, Final
 from cotune.storage.checkpoints.hedging import Progress
 from cotune.storage.checkpoints.nodes.messages import List, Object, Priority, Put
-from cotune.transport.certificates import context
+from cotune.transport.certificates import context, showing
 from rigs.cluster import Rig
 from tests.cluster.store.helping import (
     MB,
@@ -53,7 +54,18 @@ async def half_a_put(cluster, job, key):
         writer.transport.abort()
 
 
-@pytest.mark.filterwarnings("ignore:Unverified HTTPS request")
+@pytest.mark.parametrize("host", [None, "elsewhere.example"])
+@synchronous
+async def test_its_certificate_passes_the_strictest_check_at_its_own_host_alone(cluster, host):
+    credentials, address = cluster.ticket("job").credentials, cluster.file.stores[0].address
+    tls = showing(credentials, listening=False)
+    tls.load_verify_locations(cadata=credentials.authority)
+    tls.verify_flags |= ssl.VERIFY_X509_STRICT  # The default from Python 3.13 on.
+    with pytest.raises(ssl.SSLCertVerificationError) if host else contextlib.nullcontext():
+        _, writer = await asyncio.open_connection(*address, ssl=tls, server_hostname=host)
+        writer.transport.abort()
+
+
 def test_boto3_can_list_get_put_and_delete_and_is_refused_all_else(cluster, tmp_path):
     boto3 = pytest.importorskip("boto3")
     from botocore.config import Config
@@ -61,9 +73,10 @@ def test_boto3_can_list_get_put_and_delete_and_is_refused_all_else(cluster, tmp_
 
     access, data = cluster.ticket("boto").store, os.urandom(3 * MB)
     (pem := tmp_path / "pem").write_text("\n".join(access.credentials[1:]))
+    (authority := tmp_path / "authority").write_text(access.credentials.authority)
     config = Config(client_cert=str(pem), s3={"addressing_style": "path"}, proxies={})
     client = boto3.Session("id", "secret", region_name="cotune").client(
-        "s3", endpoint_url=access.endpoints[0], verify=False, config=config
+        "s3", endpoint_url=access.endpoints[0], verify=str(authority), config=config
     )
     with contextlib.closing(client):
         bucket, keys = {"Bucket": access.bucket}, ["a/1", "a/2", "b"]

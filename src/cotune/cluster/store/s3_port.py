@@ -28,7 +28,7 @@ from cotune.storage.checkpoints.failures import Failure, Full
 from cotune.storage.checkpoints.nodes.client import Nodes
 from cotune.storage.checkpoints.nodes.messages import Key, Object
 from cotune.transport import Revoked
-from cotune.transport.certificates import context, identity_in
+from cotune.transport.certificates import context, identity_in, issue
 from cotune.transport.hosts import listening_address
 from cotune.transport.revocations import Revocations
 
@@ -52,7 +52,7 @@ class S3Port:
         runner = web.ServerRunner(web.Server(self._serve, access_log=None), shutdown_timeout=0.1)
         await runner.setup()
         try:
-            tls = context(self._cluster.credentials(None), True)
+            tls = context(issue(self._cluster.secret, None, (address.host,)), True)
             try:
                 host = listening_address(address.host)
                 await web.TCPSite(runner, host, address.port, ssl_context=tls).start()

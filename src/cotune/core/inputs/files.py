@@ -109,6 +109,10 @@ def _describe(error: ErrorDetails, schema: type[Table]) -> str:
         cause = str(error["ctx"]["error"])
     elif error["type"] in ("tuple_type", "list_type") and isinstance(error["input"], dict):
         cause = f"must be a list of tables; write [[{place[-1]}]]"
+    elif error["type"] in ("tuple_type", "list_type"):
+        cause = f"must be a list in square brackets, not {error['input']!r:.60}"
+    elif error["type"] in ("model_type", "dict_type"):
+        cause = f"must be a table, not {error['input']!r:.60}"
     else:
         cause = f"{error['msg'].replace('Input should', 'must')}, not {error['input']!r:.60}"
     key = "".join(f"[{part}]" if isinstance(part, int) else f".{_shown(part)}" for part in place)
