@@ -1,0 +1,21 @@
+# Only a goodbye frees a whole grant
+
+**The problem.** The leader took a closed connection for its lead's exit. It freed the whole grant, showed `failed`, and wrote an end after ten minutes.
+A firewall or proxy closes a healthy connection in just the same way. Three guesses had been added to tell the two apart: whether the kernel had bytes unacknowledged, whether the close
+was orderly, and whether the machine answered a call. A fourth mechanism took a written end back. [A firewall that refuses calls](bugs/a-presumed-end-stopped-a-live-job.md) still passed for an exit, and broke the fifth promise.
+
+**The choice.** All four are gone.
+
+- A goodbye is a lead's report that it has left its generation, followed by the end of its connection. It cannot send under the grant again without asking. This needs no new message, and leads of 0.5.1 send it after a signal's save.
+  A lead that closes while it still runs a generation, as a replaced one does, now sends it too.
+- Any other close is silence. The lead has heard no leader since, so within 5.5 s it has halved its rate, and that half is freed then. Where gateways can send without their lead, this takes 10 s.
+- The other half stays booked until some worker reports that the generation is over, a relaunch finds a door vacant on its own machine, or an operator runs `cotune release`.
+- An end is still written ten minutes after a goodbye or a release, so that the job can be archived. A launch that was wrongly released sees that end and regroups with its steps.
+
+**Costs.** When all of a job's workers are killed at once, it reads `out-of-reach`, and strands half of its grant. A relaunch on other machines runs at the other half until a release.
+That holds for any ceiling below the link's capacity, with or without a cap. [Leases](leases.md) rejected this for its cost, but the grant is a promise and the speed is not.
+Such a job also counts among the 4,096 until it is launched, released or cancelled. A replaced launch of 0.5.1 says no goodbye, so its half needs a release too.
+
+**Also weighed.** A new `goodbye` field would be more explicit, but every signal to a job of 0.5.1 would then strand half a grant. Waiting the full lease of 120 s after a close would hold up a killed job's neighbours for nothing.
+
+Tests: `tests/controller/core/test_hanging_up.py`.
