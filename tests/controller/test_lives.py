@@ -613,13 +613,14 @@ async def test_an_error_in_one_jobs_survey_holds_up_no_other(make, monkeypatch):
 
 
 @pytest.mark.parametrize("generation", [0, 1, 7])
+@pytest.mark.parametrize("life", [0, None])
 @with_store
-async def test_a_deleted_jobs_snapshot_that_comes_back_is_not_its_successors(make, generation):
+async def test_a_deleted_jobs_snapshot_that_comes_back_is_not_a_forks(make, generation, life):
     world = make()
     await world.train("try")
     await world.delete("try")
     await world.fork("try")
-    await world.upload("try", generation, 90, life=0)
+    await world.upload("try", generation, 90, life=life)
     await world.restore(dict(world.ledger))
     found, record = await world.survey("try"), world.controller.record(world.now, "try")
     assert found.locate("try", record, None, adopts=True).step == 5
@@ -628,13 +629,12 @@ async def test_a_deleted_jobs_snapshot_that_comes_back_is_not_its_successors(mak
     assert (await world.resumes_from("try")).step == 5
 
 
-@pytest.mark.parametrize("says_whose", [True, False])
 @with_store
-async def test_a_forks_own_snapshot_can_be_adopted(make, says_whose):
+async def test_a_forks_own_snapshot_can_be_adopted(make):
     world = make()
     await world.fork("try")
     record = world.controller.record(world.now, "try")
-    own = await world.upload("try", 1, 90, life=record.life if says_whose else None)
+    own = await world.upload("try", 1, 90, life=record.life)
     assert (await world.survey("try")).locate("try", record, None, adopts=True).shards == own.shards
 
 

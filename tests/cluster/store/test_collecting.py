@@ -107,21 +107,3 @@ async def test_an_override_frees_it(tmp_path):
         await saved(cluster, 1)
         await collector_of(cluster, emptied=emptied.append)._collect(Collect("job", None))
     assert emptied == ["job"]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/a-deleted-jobs-snapshot-comes-back.md"
-)
-@synchronous
-async def test_overridden_nodes_bring_no_deleted_jobs_snapshot_back(tmp_path):
-    cluster, emptied = Rig(tmp_path, "store", 4).cluster, []
-    async with in_process(cluster, [2, 3]):
-        await saved(cluster, 1)
-    async with in_process(cluster, [0, 1]) as staying:
-        for node in staying.values():
-            await node.answer(Excuse((2, 3)))
-        await all_healed(staying)
-        await collector_of(cluster, emptied=emptied.append)._collect(Collect("job", None))
-        async with in_process(cluster, [2, 3]) as back:
-            await all_healed(staying, back)
-            assert not (emptied and (await store_of(cluster).contents()).keys)

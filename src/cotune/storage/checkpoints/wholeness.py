@@ -79,7 +79,7 @@ def with_life(last_shard: bytes, life: int) -> bytes:
 async def whole_shards(
     digests: Mapping[str, str], read: Reader, life: int = 0
 ) -> tuple[Shard, ...] | None:
-    """None if some are missing, do not fit, are of an earlier life, or not from `cotune.torch`."""
+    """None if some are missing, do not fit, are not from `cotune.torch`, or may predate `life`."""
 
     async def read_layout(key: str) -> _Layout:
         async with turn:
@@ -106,7 +106,7 @@ async def whole_shards(
     # In format 1 no rank had a part of its own.
     is_whole = (1 + len(shared), len(own)) == (header.shards, int(header.format != 1))
     is_whole &= len(of_pods) == pods
-    is_whole &= all(each.life is None or each.life >= life for each in layouts.values())
+    is_whole &= min((it.life for it in layouts.values() if it.life is not None), default=0) >= life
     shared += (shards[0] for _, shards in sorted(of_pods.items()))
     fits = {layout.fit for layout in layouts.values()} - {None}
     return (headed, *shared, *own) if is_whole and len(fits) < 2 else None
