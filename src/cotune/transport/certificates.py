@@ -1,6 +1,7 @@
 """Certificates for TLS. Their keys are derived, so whoever has the seed issues the same ones."""
 
 import contextlib
+import errno
 import ipaddress
 import os
 import ssl
@@ -66,7 +67,10 @@ def context(key: Key, listening: bool) -> ssl.SSLContext:
     try:
         made = showing(credentials, listening)
         made.load_verify_locations(cadata=credentials.authority)
-    except (ValueError, TypeError, ssl.SSLError):
+    except (ValueError, TypeError, OSError) as error:
+        # OpenSSL rewinds a key that it cannot read, which a pipe refuses.
+        if type(error) is OSError and error.errno != errno.ESPIPE:
+            raise
         raise InputError(
             "the ticket's credentials are damaged, perhaps by a non-breaking space from an editor"
             " or a chat; copy the file again as it is, or run `cotune ticket`"
