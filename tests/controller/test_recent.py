@@ -71,7 +71,7 @@ def stopped():
     held = world.controller.jobs["job"]
     held.saved = held.latest = replace(held.saved, checkpoints=(Manifest(2, held.observed[1], ()),))
     world.settle()
-    world.kill(job)
+    world.exit(job)
     for _ in range(20):
         world.now += 1
         world.tick()

@@ -461,7 +461,7 @@ class Job:
         self.withdraw(last)
         asked_for_it = last.request and last.request.token == self.latest.token
         if last.phase != "running" and self.generation in (last.generation, last.left):
-            self.in_touch = False
+            self.in_touch, self.leaderless_until = False, now
             self.lease.said_goodbye(now)
             self._last_words = max(self._last_words, (last.generation, last.clock))
         elif asked_for_it or last.generation == self.generation:
