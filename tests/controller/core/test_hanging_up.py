@@ -7,7 +7,7 @@ from cotune.controller.core.work import Cancel, Release
 from cotune.core.tickets import Address
 from cotune.worker.core.lead_work import Knock, Regroup
 from tests.controller.core.test_leases import CAP, run, sending, status, stranded
-from tests.controller.core.world import FAST, World, fleet_of
+from tests.controller.core.world import FAST, Runner, World, fleet_of, spec_of
 
 DOORS = Address("192.0.2.1", 1), Address("192.0.2.1", 2)
 
@@ -85,6 +85,15 @@ def test_a_killed_jobs_relaunch_soon_starts(is_on_its_machine, after_s):
     assert again.configuration
     run(world, 3)
     assert sending(again) == (CAP if is_on_its_machine else CAP / 2)
+
+
+def test_so_does_a_group_with_one_of_its_workers_and_it_strands_nothing():
+    world, _ = hung_up(6)
+    world.runners.append(heirs := Runner(world, spec_of("job")))
+    asking = world.now, heirs.spec, "lost-worker", next(world.tokens), 0, ((1, 1), None)
+    heirs.do(heirs.lead.request_generation(*asking, doors=DOORS[1:]))
+    run(world, 4)
+    assert sending(heirs) == CAP
 
 
 def test_an_operators_word_frees_all_and_ends_it():

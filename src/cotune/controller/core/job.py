@@ -426,6 +426,8 @@ class Job:
 
     def requested(self, request: GenerationRequest) -> None:
         self._ask(request)
+        if set(request.doors) & set(self.latest.doors):  # It has a worker of the last launch.
+            self._unbook(self.generation)
 
     def waits_for_copy(
         self, now: float, sending: bool, unanswered: int, awaited: Position | None
