@@ -29,4 +29,5 @@ it trained. The record notes that as the ledger's era and the serial of the writ
 
 **The test.** `tests/controller/core/test_retention.py` runs sequences of up to four events against the real controller and lead, and compares the ledger with the rule as
 a separate model states it. The events are ends, failures, kills, stops, cancels, relaunches, forks, failovers and restores, and other jobs' ends. Its first version failed in all ten of its cases on 0.5.1.
-It found one fault in the new code: with no store, a deletion that fell due during a write waited for the next job's end.
+It found two faults in the new code. With no store, a deletion that fell due during a write waited for the next job's end.
+And once a kill was [only silence](goodbyes.md), a killed job was closed by a cancel of its relaunch, though that had taken no step.

@@ -34,7 +34,8 @@ def closing(
     """`JobRecord.closed` for the job's next record. `stated` is the end that its lead has sent."""
     before = job.latest
     if record.cancelled and not before.cancelled:
-        return write if job.running and not job.concluded else None
+        has_trained = job.trace.position[0] == job.generation and not job.concluded
+        return write if job.running and has_trained else None
     if record.cancelled or not (before.is_live and record.has_ended):
         return before.closed
     if not success_in(stated):
