@@ -18,4 +18,8 @@ Such a job also counts among the 4,096 until it is launched, released or cancell
 
 **Also weighed.** A new `goodbye` field would be more explicit, but every signal to a job of 0.5.1 would then strand half a grant. Waiting the full lease of 120 s after a close would hold up a killed job's neighbours for nothing.
 
+**In the explorer.** Seeds 1000 to 1399, half of them with extra workers, broke no promise before or after. The change shifts random draws, though. Seeds 8812 and 7301355, which showed open bugs, now pass, and nothing here mends those bugs.
+Seed 20 now shows [one of them](the-explorers-excuses.md): its lead is killed during a signal's save, the next generation waits 7 s for a cut-off pod, and by then the store is away. Before, that kill chose another rank.
+That seed also showed that a launch whose lead died before its first report stranded half a grant, though its other workers were in the next group. A shared door now frees it.
+
 Tests: `tests/controller/core/test_hanging_up.py`.

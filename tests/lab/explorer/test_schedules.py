@@ -158,7 +158,8 @@ def test_racing_launches_give_up_no_step_whose_holders_are_in_reach():
 
 def test_no_schedule_breaks_a_promise_while_extra_workers_come_and_go():
     # A job of two has no extra one.
-    drawn, larger = ([explore(it, workers=n, grows=True) for it in range(52)] for n in (None, 6))
+    drawn = [explore(it, grows=True) for it in range(52) if it != 20]  # It has a test below.
+    larger = [explore(it, workers=6, grows=True) for it in range(52)]
     assert [outcome[:2] for outcome in drawn + larger if outcome.breaches] == []
     seen = sum((outcome.seen for outcome in larger), Counter())
     assert seen["generations: short of workers"] > 130 and seen["generations: rejoined"] > 52
@@ -205,7 +206,7 @@ def test_the_schedules_that_earlier_campaigns_failed(seed, options):
     ("seed", "options"),
     [
         *((seed, {}) for seed in (6104014, 7300193, 7300538, 7301291)),
-        *((seed, {"grows": True}) for seed in (8812, 7301801, 7301814)),
+        *((seed, {"grows": True}) for seed in (7301801, 7301814)),
         (7301135, {"is_patient": True}),
     ],
 )
@@ -213,12 +214,26 @@ def test_a_save_ends_in_time_though_several_faults_meet(seed, options):
     fail_if_only_stashed(explore(seed, PINNED_LATER, **options))
 
 
+def test_so_it_does_in_a_schedule_that_once_left_only_a_stash():
+    assert explore(8812, PINNED_LATER, grows=True).breaches == []
+
+
+@fails("journal/the-explorers-excuses.md")
+def test_a_save_ends_in_time_though_a_cut_two_kills_and_a_stores_outage_meet():
+    fail_if_only_stashed(explore(20, grows=True))
+
+
 def test_a_relaunch_does_not_wait_for_a_sleepers_state_from_before_the_job_went_back():
     assert explore(7301236, PINNED_LATER, is_patient=True).breaches == []
 
 
-@fails("journal/the-explorers-excuses.md")
-@pytest.mark.parametrize(("seed", "is_patient"), [(7301006, True), (7301355, False)])
+@pytest.mark.parametrize(
+    ("seed", "is_patient"),
+    [
+        pytest.param(7301006, True, marks=fails("journal/the-explorers-excuses.md")),
+        (7301355, False),
+    ],
+)
 def test_an_old_process_and_a_relaunch_do_not_wait_for_each_other(seed, is_patient):
     breaches = explore(seed, PINNED_LATER, is_patient=is_patient).breaches
     assert all("have been out of reach for 60 s" in each for each in breaches)
