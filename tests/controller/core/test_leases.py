@@ -49,7 +49,7 @@ def test_an_outcome_outlasts_a_failover_frees_the_share_and_allows_another_launc
     world.kill(job)
     world.elect()
     assert status(world).state == outcome
-    assert (status(world).failure or "").startswith("why") == (outcome == "failed")
+    assert status(world).failure.startswith("why")
     assert world.start("next").configuration.grant.ceiling == CAP
     world.submit()
     run(world, 5)
