@@ -11,7 +11,7 @@ from cotune.cluster.files import write_private
 from cotune.cluster.folder import check_file, new_secret
 from cotune.cluster.model import S3Key
 from cotune.core.errors import InputError
-from cotune.core.jobs import FleetSpec, LinkSpec
+from cotune.core.jobs import CONTROL_PER_RANK, FleetSpec, LinkSpec
 from cotune.storage.checkpoints import Store
 from cotune.transport.certificates import context, issue
 
@@ -30,7 +30,7 @@ def cluster_of(text, folder):
 def test_the_example_describes_a_fleet(tmp_path):
     cluster = cluster_of(EXAMPLE, tmp_path)
     links = (LinkSpec(0, 12.5e9), LinkSpec(1, 12.5e9, fleet_cap=7.5e9))
-    assert cluster.fleet == FleetSpec(links, store_pod=0)
+    assert cluster.fleet == FleetSpec(links, store_pod=0, control_rate=CONTROL_PER_RANK)
     ticket = cluster.ticket("lm")
     assert (ticket.host_pods["train-11"], ticket.dscp, ticket.ports) == (1, 8, (20000, 20999))
     assert cluster.host(cluster.node("Monitor-0")) == "gateway-0.example.org"
@@ -38,7 +38,9 @@ def test_the_example_describes_a_fleet(tmp_path):
 
 def test_a_generated_file_gives_back_its_fleet(tmp_path):
     links = (LinkSpec(0, 1.25e6, 0.1, 5e5, monitored=False), LinkSpec(1, 1.25e6))
-    fleet = FleetSpec(links, 0.5, "fixed:2:4", 7, store_pod=1, ended_jobs_kept=20)
+    fleet = FleetSpec(
+        links, 0.5, "fixed:2:4", 7, store_pod=1, ended_jobs_kept=20, control_rate=CONTROL_PER_RANK
+    )
     assert create_cluster(tmp_path, fleet).fleet == fleet
 
 

@@ -1,5 +1,6 @@
 """The leader deletes and confirms only on proof, with real store nodes."""
 
+import contextlib
 import os
 
 import pytest
@@ -9,7 +10,11 @@ from cotune.cluster.calls import Excuse
 from cotune.controller.collector import Collector, Listeners, Stores
 from cotune.controller.core.work import Collect
 from cotune.core.entries import Ending, Manifest
-from cotune.storage.checkpoints import StoreError
+from cotune.core.releases import UNNAMED
+from cotune.storage.checkpoints import Store, StoreError
+from cotune.storage.checkpoints.nodes import messages
+from cotune.storage.checkpoints.nodes.messages import List
+from cotune.transport import tls
 from rigs.cluster import Rig
 from tests.cluster.store.helping import (
     files_of,
@@ -107,3 +112,21 @@ async def test_an_override_frees_it(tmp_path):
         await saved(cluster, 1)
         await collector_of(cluster, emptied=emptied.append)._collect(Collect("job", None))
     assert emptied == ["job"]
+
+
+@pytest.mark.parametrize("release", ["0.5.0", "0.5.1"])
+@synchronous
+async def test_a_node_deletes_for_the_previous_release_and_refuses_an_older_one(
+    tmp_path, monkeypatch, release
+):
+    # Neither names its release, and their deletions are alike to the byte.
+    monkeypatch.setattr(tls, "RELEASE", UNNAMED)
+    async with healed(tmp_path) as (cluster, _):
+        [checkpoint] = await saved(cluster, 1)
+        if release == "0.5.0":
+            monkeypatch.setattr(messages, "List", lambda *fields: List(*fields[:4]))
+        leader, keys = Store(cluster.store_access("job"), patience=0), [checkpoint.shards[0].key]
+        refusal = pytest.raises(StoreError, match=r"runs cotune 0\.5\.0")
+        with refusal if release == "0.5.0" else contextlib.nullcontext():
+            await leader.delete(keys)
+        assert list((await leader.contents()).keys) == keys * (release == "0.5.0")

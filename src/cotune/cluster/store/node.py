@@ -6,6 +6,7 @@ import resource
 import time
 
 import structlog
+from msgspec import UNSET
 
 from cotune.cluster.calls import Excuse, NodeReport, NodeState, Request, TellMembers
 from cotune.cluster.model import Cluster, Node
@@ -20,6 +21,7 @@ from cotune.cluster.store.s3_port import S3Port
 from cotune.cluster.store.transfers import Activity, Transfers
 from cotune.cluster.tasks import race
 from cotune.core.messages import JOB, KEEPER
+from cotune.core.releases import BEFORE_0_5_1, UNNAMED
 from cotune.storage.checkpoints.contents import RECORDS, why_no_job_may_put
 from cotune.storage.checkpoints.failures import Failure, Final, Missing
 from cotune.storage.checkpoints.hedging import finish
@@ -79,6 +81,8 @@ class StoreNode:
         self._migration = Migration(disk, self._peers, self._transfers.turns, copier)
         self._callers: dict[asyncio.Task[None], str] = {}
         self._has_served = False
+        # The buckets whose last listing for the cluster itself was asked for as 0.5.1 does.
+        self._of_0_5_1: set[str] = set()
         revocations.watchers.append(self._hang_up)
 
     async def run(self) -> None:
@@ -134,6 +138,8 @@ class StoreNode:
                 while True:
                     wire.silence_s = 2 * IDLE_S
                     request = await wire.receive(GetDirectory | _OfJobs | _OfPeers)
+                    if session.identity == KEEPER and session.release == UNNAMED:
+                        self._check_release(request)
                     wire.silence_s, activity = _UPLOAD_SILENCE_S, Activity()
                     work = self._serve(wire, session.identity, request, activity)
                     beating = beat(activity, isinstance(request, _OfTheDisk))
@@ -170,7 +176,7 @@ class StoreNode:
                 listed = self._disk.listed(bucket, prefix)
                 doubts = self._peers.is_healed, migration.is_under_way
                 deleted = frozenset(its for its in request.suspects if its in self._disk.deleted)
-                is_asked = request.with_lately_deleted
+                is_asked = request.with_lately_deleted is True
                 lately = self._disk.lately_deleted(bucket, prefix) if is_asked else []
                 return Listing(self._peers.directory, listed, *doubts, deleted, lately)
             case Put(object=described):
@@ -187,6 +193,15 @@ class StoreNode:
                 except Missing as failure:
                     raise Failure(migration.detail) if migration.is_under_way else failure from None
         return Done()
+
+    def _check_release(self, request: object) -> None:
+        """A leader of 0.5.0 deletes for room that is not lacking. Each deletion follows a list."""
+        if isinstance(request, List):
+            is_older = request.with_lately_deleted is UNSET
+            (self._of_0_5_1.discard if is_older else self._of_0_5_1.add)(request.bucket)
+        elif isinstance(request, Delete) and _buckets_in(request) - self._of_0_5_1:
+            _log.warning("deletion_refused", why=f"the leader runs {BEFORE_0_5_1}")
+            raise Final(f"it deletes nothing for a leader that runs {BEFORE_0_5_1}")
 
     def _check(self, caller: str, request: GetDirectory | _OfJobs | _OfPeers) -> None:
         if caller != KEEPER:

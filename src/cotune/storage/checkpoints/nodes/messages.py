@@ -5,7 +5,7 @@ from enum import IntEnum
 from math import inf
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct, field
+from msgspec import UNSET, Meta, Struct, UnsetType, field
 
 from cotune.core.tickets import ELSEWHERE
 from cotune.storage.checkpoints.failures import Failure, Final, Full, Missing
@@ -109,7 +109,8 @@ class List(Request):
     only_held: bool = False
     # The IDs of objects that others have listed, and that it may know to be deleted.
     suspects: list[bytes] = []
-    with_lately_deleted: bool = False
+    # Callers of 0.5.1 always say, and those of 0.5.0 never.
+    with_lately_deleted: bool | UnsetType = UNSET
 
 
 class Delete(Request):
