@@ -42,3 +42,9 @@ The manual of 0.4.0 promised that a step is only stashed if the store is at faul
 away and its pod's other worker there, a step was acknowledged within 4.4 s of the signal after a pause or cut, and within 22 s after a hang.
 
 Tests: `tests/pytorch/test_lagging_stashes.py` and `test_a_signal_in_a_one_way_cut_costs_no_step`. For `state`, `tests/lab/explorer/test_lone_steps.py`, whose last is expected to fail.
+
+## A missed verdict on going back
+
+A model found it with the explorer's `--rank-state` seed 9200079. A job with `state` went back to its copy, and a signal came before one rank had heard that opening commit.
+The others had dropped their copies, and that rank offered only its own, so the job went back to its checkpoint. Streaming pods already counted such an opening, and now a rank with `state` does.
+Test: `test_a_rank_with_state_that_missed_the_verdict_on_going_back_still_holds_the_copy`.

@@ -432,7 +432,8 @@ class Generation:
             since=since,
             stashed=False,
         )
-        self._holdings.opening = live if live.pods else None
+        holds_part = live.pods or (carried and start.has_rank_state)
+        self._holdings.opening = live if holds_part else None
         if live.apart and live.may_differ and not start.saving:
             digest = NO_DIGEST
         with self._haste.calling(start.saving and not shards.is_unfinished):

@@ -5,7 +5,8 @@ from itertools import product
 
 import pytest
 
-from cotune.history.events import EntrySaved, RoundApplied
+from cotune.history.events import EntrySaved, GenerationEntered, RoundApplied
+from cotune.worker.core import rollback_schedule
 from cotune.worker.steps import Generation
 from rigs.explorer.schedule import judge
 from tests.lab.explorer.test_losses import pre_empt_all
@@ -109,3 +110,24 @@ def test_every_worker_has_begun_a_step_under_a_version_before_the_next_is_saved(
         assert max(begun[0, 2], begun[1, 2]) < saved_at
         alone += {it.rank for it in world.of(RoundApplied) if it.stamp.version == 2} == {0}
     assert alone
+
+
+def test_a_rank_with_state_that_missed_the_verdict_on_going_back_still_holds_the_copy(monkeypatch):
+    """The others have dropped theirs by then, so the job would go back to its checkpoint."""
+
+    def part():
+        world.network.cut(blocks := lambda *ends: {*ends} == {0, 1})
+        world.at(3, world.network.heal, blocks)
+        world.ranks[0].pre_empt(stays=True)
+
+    def has_lead_gone_back():
+        return any(it.generation == 2 and it.rank == 0 for it in world.of(GenerationEntered))
+
+    monkeypatch.setattr(rollback_schedule, "COPY_EVERY_S", 3)
+    for seed in range(4):
+        world = unsaved(steps=30, seed=seed)
+        world.pods, world.network.latency, world.has_rank_state = [0, 1], 0.05, True
+        world.poison[1, 20] = 0
+        when(world, has_lead_gone_back, part)
+        finish(world)
+        assert min(entered(world)[1:]) == entered(world)[1] > 0

@@ -43,7 +43,7 @@ class Holdings:
         self.sent: tuple[Position, Sequence[Piece]] | None = None
         # What the trainer holds. None while it may be loading another state.
         self.live: Held | None = None
-        # What a streaming pod holds if the last opening, whose verdict it missed, has committed.
+        # What a streaming pod, or a rank with `state`, holds if an opening has committed unheard.
         self.opening: Held | None = None
         self.copy: Held | None = None
         # The trainer can go back to the weights with which the job began.
