@@ -26,3 +26,22 @@ It stopped none of the late steps, as the pod that was cut off had the lead, and
 Jobs with `state`, to which such a step can cost far more, [now wait for each other](pods-can-stash-different-steps.md). For the rest, a round trip in every step would cost more than the one step that it saves.
 
 The audit's seed 6202 met it twice under resets of 1.3 and 4.3 s, as a reset dropped a worker sooner than silence does. [It no longer does.](a-lead-gives-up-on-absent-holders-early.md)
+
+## The side with the step goes on
+
+The audit's seed 8402 met it at 0.5.1, and this time the record was kept. A cut between two pods began 10 ms before the lead applied step 97. Both sides had a quorum and reached the controller, and the leader had heard of that step.
+But the other side asked first, and did it again. Nothing forced that: the ledger simply took the first request that was within a step.
+
+Now a request that lacks the last step waits up to 3 s for another, and does not displace one that has it. A new leader waits as long if it has not heard the generation's lead.
+
+| simulated: 40 cuts at a commit, half of them with a failover | one side alone had the step | it was done again |
+| --- | --- | --- |
+| two pods of one | 22 | 5, now 0 |
+| two pods of two | 10 | 5, now 0 |
+| a lead alone, and a pod of two | 6 | 4, as before |
+| a lead's pod of two, and a worker alone | 12 | 6, as before |
+
+The mean standstill grew by 0.02 to 0.16 s in the first two rows, and by 0.3 to 0.5 s in the others. In those, the side with the step is too small to train. It could save that step for the others to download,
+which was not built, as it costs far more than a step. So is a step done again if the leader cannot know of it, or if its side cannot reach the controller. The audit excuses these only if the holder's own host was cut off, so it can still fail on one.
+
+Test: `test_of_two_sides_that_could_go_on_the_one_with_the_last_step_does`.

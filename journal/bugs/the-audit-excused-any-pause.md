@@ -1,6 +1,6 @@
 # The audit excused any pause
 
-Ids: K15, K16. State: the judge is mended. Seeds 6102 and 6202 passed their last runs. The new seeds 8401 and 8402 failed, and were not run after the last fixes.
+Ids: K15, K16. State: the judge is mended, and [the last failures are traced](../tracing-the-audit.md), which also has the later runs.
 
 A model found it by reading. Any pause or cut, however short, counted as a lost holder, and so excused a job for going back. So did a cut from the controllers alone, a signal beside a full disk, and a pod or rank that had merely missed a commit.
 
@@ -43,7 +43,7 @@ All are live training for 300 s, on 4 or 5 cores of a machine that other tests w
 | 8401, on later builds | | passed at its fourth run in all |
 | 8402, on a later build | | **failed:** (6) |
 | 8402, with no `etcdctl`, so that the ledger was not judged | | **failed:** `hasty` did 20 steps again. Not traced |
-| 8402, at 05f7716e | 4,149 | **failed:** `no_version_skipped`. A version was replaced after its first step had been aborted. Not traced |
+| 8402, at 05f7716e | 4,149 | **failed:** `no_version_skipped`. A version was replaced after its first step had been aborted. [The judge was wrong](../tracing-the-audit.md) |
 
 1. [A reset transfer waited two minutes.](a-reset-transfer-waited-two-minutes.md) Fixed.
 2. `three` stood for 190 s as `waiting-for-copy`, with all ranks alive. The cause was not found, and it has not recurred. [Two standstills like it](a-relaunch-waited-for-ranks-that-were-there.md) are fixed.
@@ -53,9 +53,9 @@ All are live training for 300 s, on 4 or 5 cores of a machine that other tests w
 6. [One pod applied a step alone.](one-pod-can-apply-a-last-step-alone.md) Resets no longer drop its workers too soon.
 7. [A new bold sender sent all or nothing.](a-new-bold-sender-sent-all-or-nothing.md) Fixed.
 8. [A first step's model was not kept.](a-first-steps-model-was-not-kept.md) Fixed.
-9. After a kill of its lead and 4 s of resets, `three` went back nine steps without a pod whose cut had healed 12 s before. Not traced.
+9. After a kill of its lead and 4 s of resets, `three` went back nine steps without a pod whose cut had healed 12 s before. [Probably (3)](../tracing-the-audit.md).
 10. A trial's NaN met the end of `fragile`, which failed. Six relaunches opened at 8 bits or 1, and failed alike. Each ended after two steps, too few to count as a divergence. [Fixed](a-nan-at-the-end-blamed-no-setting.md).
-11. Fourteen of the last exports failed. Those that were read had found no leading controller in 10 s. Not traced.
+11. Fourteen of the last exports failed. Those that were read had found no leading controller in 10 s. [The audit had probably stopped its nodes](../tracing-the-audit.md).
 12. A spare displaced a rank with `state` in 2 s of resets. [Fixed,](waits-were-shorter-than-promised.md) as far as simulation shows.
 
 Cost: none to the product. Tests: tests/test_audit.py.
