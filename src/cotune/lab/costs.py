@@ -25,6 +25,7 @@ from cotune.collective.core.plan import (
 from cotune.core.configuration import FULL_BITS, HALF_BITS, IN_POD_BITS, Setting, in_pod_bits
 from cotune.core.gradients import Shapes
 from cotune.core.jobs import RungCost
+from cotune.core.kinds import STREAMED, SUMMED
 from cotune.lab.hardware import VALUE_BYTES, Hardware, chunk_values, passes, transformer
 from cotune.worker.core.handover import shard_count, uploaders
 
@@ -231,10 +232,10 @@ def step_cost(stand_in: StandIn, setting: Setting, pod_sizes: Collection[int]) -
     sharers, shared = _sharers(stand_in, pod_sizes), UPDATE_PASSES + looks_ahead * LOOKAHEAD_PASSES
     shared += SPARE_PASSES * (sharers == 1 and setting.kind.pods_differ)
     update_s = stand_in.passes_s(GATHER_PASSES + shared / sharers)
-    if not setting.kind.sums_in_pod:
-        return StepCost(round_cost(stand_in, setting.bits, pod_sizes), update_s)
-    in_pod = round_cost(stand_in, IN_POD_BITS, [max(pod_sizes)])
-    return StepCost(in_pod, update_s, stream_cost(stand_in, *setting.parts(), pod_sizes))
+    kind, in_pod = setting.kind, (IN_POD_BITS, [max(pod_sizes)])
+    exchange = round_cost(stand_in, *{SUMMED: (setting.bits, pod_sizes), STREAMED: in_pod}[kind])
+    stream = stream_cost(stand_in, *setting.parts(), pod_sizes) if kind.sends_weights else None
+    return StepCost(exchange, update_s, stream)
 
 
 def _sharers(stand_in: StandIn, pod_sizes: Collection[int]) -> int:
