@@ -12,7 +12,7 @@ from cotune.core.configuration import LANDINGS, Configuration, Setting
 from cotune.core.gradients import Floats, Shapes
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Signals
-from cotune.worker.trainer import Applied, Assignment, Commit, Contribution, Fetch
+from cotune.worker.trainer import Applied, Assignment, Commit, Contribution, Fetch, Hooks
 
 JOB = "toy"
 # A shard begins with its number, and that of a streaming pod with this.
@@ -56,7 +56,7 @@ def unpacked(shard: bytes) -> State:
     return msgspec.msgpack.decode(shard[1:], type=State)
 
 
-class Toy:
+class Toy(Hooks):
     """`wrong` lists the steps whose result was not the plain sum, within `tolerance`."""
 
     shards = 2

@@ -12,7 +12,7 @@ from cotune.worker.placement import Placement
 from cotune.worker.recorder import Recorder
 from cotune.worker.recovery.holdings import Holdings
 from cotune.worker.tasks import Tasks
-from cotune.worker.trainer import HasRankState, Trainer
+from cotune.worker.trainer import Trainer
 
 
 class Context(NamedTuple):
@@ -30,8 +30,7 @@ class Context(NamedTuple):
 
     @property
     def has_rank_state(self) -> bool:
-        has_own = isinstance(self.trainer, HasRankState) and self.trainer.has_rank_state
-        return has_own or self.holdings.job_has_rank_state
+        return self.trainer.has_rank_state or self.holdings.job_has_rank_state
 
     @property
     def winding_down_s(self) -> float:

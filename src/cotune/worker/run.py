@@ -26,7 +26,7 @@ from cotune.worker.recovery.holdings import Holdings
 from cotune.worker.recovery.room import Room
 from cotune.worker.recovery.stash import Stash
 from cotune.worker.tasks import Tasks
-from cotune.worker.trainer import ChecksState, HasSettings, Trainer
+from cotune.worker.trainer import ChecksState, Trainer
 
 # Beyond so many workers or shards, a worker might run out of files.
 _WIDE = 128
@@ -57,8 +57,7 @@ async def run_worker(
     CONTROL_TRAFFIC.set(ControlTraffic())
     randomness, tasks = random.SystemRandom(), Tasks()
     agreed = (spec.name, spec.gradient_bytes, trainer.shapes, trainer.shards, trainer.elastic)
-    settings = trainer.settings() if isinstance(trainer, HasSettings) else ""
-    launch = _version("cotune"), placement.extras, settings
+    launch = _version("cotune"), placement.extras, trainer.settings()
     fingerprint = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((*launch, *agreed)))
     process = randomness.getrandbits(63)
     hello = Hello(placement.rank, process, placement.workers, fingerprint, pod=placement.pod)

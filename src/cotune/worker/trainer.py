@@ -174,7 +174,42 @@ class Arrivals(Struct, frozen=True):
     batch_shares: Mapping[int, float] = {}
 
 
-class Trainer(Buffers, Protocol):
+class Hooks(Protocol):
+    """What a trainer may override. One that inherits from this has none of these needs."""
+
+    # Where a worker has company in its pod, a `PodRound` uses these for `gradient` and `result`.
+    paired: Arrays | None = None
+    # Set before each summed step. If so, `gradient` may be in bfloat16.
+    sums_in_bf16: bool = False
+    # Nothing can stand in for a rank's own part. So the job needs every rank, and goes back if
+    # one's part lacks a step.
+    has_rank_state: bool = False
+    # It calls this in the step loop, if it has a `backup` that should not wait for its vote.
+    on_backup: Callable[[], object] = bool
+
+    @property
+    def noise_share(self) -> float:
+        """What the next step can bear, of the noise that the safe bound allows."""
+        return 1.0
+
+    @property
+    def resizable(self) -> int:
+        """The samples in a micro-batch, while a `Assignment` may have other `sizes`; else 0."""
+        return 0
+
+    def backup(self) -> bytes | None:
+        """A part with which a replacement could go on with this rank's data and sums.
+
+        It is asked for before each vote, and is None if the last one given would still do.
+        """
+        return None
+
+    def settings(self) -> str:
+        """What all workers of one launch must have alike, though another launch need not."""
+        return ""
+
+
+class Trainer(Buffers, Hooks, Protocol):
     """Called on the worker's event loop, one method at a time.
 
     `gradient` is this worker's sum over its micro-batches. The exchange only reads it, so an
@@ -283,28 +318,6 @@ class HasPodShard(Protocol):
 
 
 @runtime_checkable
-class HasBf16Gradient(Protocol):
-    # Where a worker has company in its pod, a streamed step uses these for `gradient` and `result`.
-    paired: Arrays
-    # Set before each summed step. If so, `gradient` may be in bfloat16.
-    sums_in_bf16: bool
-
-
-@runtime_checkable
-class LimitsNoise(Protocol):
-    @property
-    def noise_share(self) -> float:
-        """What the next step can bear, of the noise that the safe bound allows."""
-
-
-@runtime_checkable
-class Resizes(Protocol):
-    @property
-    def resizable(self) -> int:
-        """The samples in a micro-batch, while a `Assignment` may have other `sizes`; else 0."""
-
-
-@runtime_checkable
 class TakesRoom(Protocol):
     # About how much `restore` will fetch.
     state_bytes: int
@@ -360,12 +373,6 @@ class HasOwnPart(Protocol):
     async def own_part(self) -> bytes:
         """This rank's, after the last applied step. It must fit in one message."""
 
-    def backup(self) -> bytes | None:
-        """A part with which a replacement could go on with this rank's data and sums.
-
-        It is asked for before each vote, and is None if the last one given would still do.
-        """
-
     def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:
         """The last shard, from parts by rank. `restore` must do without any that are left out."""
 
@@ -377,19 +384,6 @@ class HasOwnPart(Protocol):
 
 
 @runtime_checkable
-class TellsOfBackups(Protocol):
-    # It calls this in the step loop, if it has a `backup` that should not wait for its vote.
-    on_backup: Callable[[], object]
-
-
-@runtime_checkable
-class HasRankState(Protocol):
-    # Nothing can stand in for a rank's own part. So the job needs every rank, and goes back if
-    # one's part lacks a step.
-    has_rank_state: bool
-
-
-@runtime_checkable
 class HasSlices(Protocol):
     """A trainer whose workers each hold a slice of the state, as in `worker.core.slices`."""
 
@@ -397,12 +391,6 @@ class HasSlices(Protocol):
 
     def leave(self, generation: int) -> None:
         """This worker does no more of that generation's steps."""
-
-
-@runtime_checkable
-class HasSettings(Protocol):
-    def settings(self) -> str:
-        """What all workers of one launch must have alike, though another launch need not."""
 
 
 @runtime_checkable

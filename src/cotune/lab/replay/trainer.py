@@ -31,6 +31,7 @@ from cotune.worker.trainer import (
     Commit,
     Contribution,
     Fetch,
+    Hooks,
     Sending,
 )
 
@@ -50,7 +51,7 @@ class _Shard(msgspec.Struct, frozen=True):
     credit: float = 0.0
 
 
-class ReplayTrainer:
+class ReplayTrainer(Hooks):
     shapes = SHAPES
     elastic = True
 

@@ -40,6 +40,7 @@ from cotune.worker.trainer import (
     Commit,
     Contribution,
     Fetch,
+    Hooks,
     Sending,
     Unsavable,
     Want,
@@ -100,7 +101,7 @@ class Returned:
 Request = Compute | Apply | Call | Ended
 
 
-class PostingTrainer:
+class PostingTrainer(Hooks):
     """The step loop's `Trainer`. It only posts requests: no other thread touches the model."""
 
     holding: Holding
@@ -109,7 +110,7 @@ class PostingTrainer:
         self.requests: SimpleQueue[Request | Released | Returned] = SimpleQueue()
         self._learner, self._pod = learner, pod
         self.shapes = learner.gradients.shapes
-        self.sums_in_bf16 = self._is_matched = False
+        self._is_matched = False
         self.join_machine = learner.updater.sharding.join
         self.paired = learner.gradients.bf16.paired
         self.streamed, self.measured = Streamed(learner, pod), learner.gauges.add
@@ -131,7 +132,6 @@ class PostingTrainer:
         self.has_rank_state = bool(learner.state.extra.objects) or learner.batches.is_irreplaceable
         self._backed_up: dict[str, object] = {}
         self._backup = self._given_backup = b""
-        self.on_backup: Callable[[], object] = bool
         self.soundness = Soundness(learner.gradients.parameters)
         # The step after which the generation began.
         self.opened_at = 0

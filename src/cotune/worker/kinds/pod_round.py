@@ -28,7 +28,6 @@ from cotune.worker.trainer import (
     Assignment,
     Commit,
     Contribution,
-    HasBf16Gradient,
 )
 
 
@@ -41,7 +40,7 @@ class PodRound:
     def __init__(self, context: Context, rounds: Rounds) -> None:
         self._context, self._rounds, self._rank = context, rounds, context.placement.rank
         unrecorded = Recorder(replace(context.placement, history=None))
-        paired = context.trainer.paired if isinstance(context.trainer, HasBf16Gradient) else None
+        paired = context.trainer.paired
         self.in_pod = Rounds(context._replace(recorder=unrecorded), rounds.worry, buffers=paired)
         self._connected = False
         # Of the last step. Only the pod's head has it.

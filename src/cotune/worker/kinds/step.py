@@ -1,7 +1,6 @@
 """What every kind of step begins with, and what it ends in."""
 
-from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NamedTuple, Protocol
 
@@ -9,7 +8,6 @@ from msgspec.structs import replace
 
 from cotune.core.configuration import Stamp
 from cotune.core.measurements import Transfer
-from cotune.worker.abilities import follows
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Committed, Orders, OwnPart, Ready
 from cotune.worker.rounds import Rounds
@@ -17,8 +15,6 @@ from cotune.worker.trainer import (
     Applied,
     Assignment,
     Contribution,
-    HasOwnPart,
-    TellsOfBackups,
 )
 
 
@@ -57,28 +53,19 @@ async def contribute(
     if orders.accumulation:
         setting = replace(configuration.setting, accumulation=orders.accumulation)
         configuration = replace(configuration, setting=setting)
-    with _handing_up_backups(context, rounds):
+    trainer.on_backup = partial(hand_up_backup, context, rounds)
+    try:
+        trainer.on_backup()
         own = await trainer.accumulate(rounds.stamp.step, configuration, ready)
+    finally:
+        trainer.on_backup = bool
     quota = assignment.quota(rank, configuration.setting.accumulation)
     hand_up_backup(context, rounds)
     pace = own.compute_s / quota / own.load if orders.timed and quota else 0.0
     return replace(own, pace=pace, transfer=transfer())
 
 
-@contextmanager
-def _handing_up_backups(context: Context, rounds: Rounds) -> Iterator[None]:
-    if not follows(trainer := context.trainer, TellsOfBackups):
-        yield
-        return
-    trainer.on_backup = partial(hand_up_backup, context, rounds)
-    try:
-        trainer.on_backup()
-        yield
-    finally:
-        trainer.on_backup = bool
-
-
 def hand_up_backup(context: Context, rounds: Rounds) -> None:
-    if follows(context.trainer, HasOwnPart) and (content := context.trainer.backup()):
+    if content := context.trainer.backup():
         stamp, rank = rounds.stamp, context.placement.rank
         rounds.hand_up(OwnPart(stamp.generation, stamp.step, rank, content, True), rank)

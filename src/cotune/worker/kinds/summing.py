@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 from cotune.codecs.ladder import spec_of
 from cotune.codecs.spec import FP32
-from cotune.worker.abilities import follows
 from cotune.worker.broadcast import broadcast_buffers
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Orders
@@ -13,8 +12,6 @@ from cotune.worker.kinds.step import Decided, contribute
 from cotune.worker.rounds import Rounds, as_commit
 from cotune.worker.trainer import (
     Assignment,
-    HasBf16Gradient,
-    LimitsNoise,
 )
 
 
@@ -27,16 +24,14 @@ class Summing(NamedTuple):
     ) -> Decided:
         context, rounds = self
         await broadcast_buffers(context, rounds)
-        setting, noise_share = rounds.configuration.setting, 1.0
-        if setting.form and follows(context.trainer, LimitsNoise):
-            noise_share = context.spec.noise_share(setting, context.trainer.noise_share)
-        spec = spec_of(setting, context.spec.whitens, noise_share, orders.packing)
-        if follows(context.trainer, HasBf16Gradient):
-            context.trainer.sums_in_bf16 = spec != FP32
+        setting, trainer = rounds.configuration.setting, context.trainer
+        share = context.spec.noise_share(setting, trainer.noise_share) if setting.form else 1.0
+        spec = spec_of(setting, context.spec.whitens, share, orders.packing)
+        trainer.sums_in_bf16 = spec != FP32
         rounds.begin(spec, in_one_trip=True)
         own = await contribute(context, rounds, assignment, orders, rounds.ready)
         contributed = rounds.clock()
         verdict, foreign_stamps, vote = await rounds.settle(own, digest)
         commit, busy_s = as_commit(verdict, sorted(rounds.plan.ranks)), rounds.clock() - contributed
-        apply = partial(context.trainer.apply, commit)
+        apply = partial(trainer.apply, commit)
         return Decided(verdict, foreign_stamps, apply, own.compute_s + busy_s, vote)

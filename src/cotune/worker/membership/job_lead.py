@@ -52,7 +52,7 @@ from cotune.worker.membership.gathering import Gathering
 from cotune.worker.membership.shutdown import Shutdown
 from cotune.worker.membership.timekeeper import Timekeeper
 from cotune.worker.membership.watchdog import Watchdog
-from cotune.worker.trainer import Applied, Resizes, ShowsSteps
+from cotune.worker.trainer import Applied, ShowsSteps
 
 # Before a save, streaming pods get this long to end at a commit, where none is a step ahead.
 LAST_STEPS_S = 2.0
@@ -73,7 +73,6 @@ class JobLead:
         place, self._trainer, self._recorder, self._tasks, self._randomness, *_ = context
         self._placement = place
         self._steering = Steering(context.spec, place.workers, self._trainer.elastic)
-        self._resizes = self._trainer if isinstance(self._trainer, Resizes) else None
         self._clock, self._senses = asyncio.get_running_loop().time, senses
         ticket, workers, live = place.ticket, place.workers, context.holdings.live
         kind = Lead if ticket.controllers else SoloLead
@@ -257,7 +256,7 @@ class JobLead:
             course.regroup("rejoined", "the pods go back to one model")
         if course.allows("stop") and (unites or not opening) and not stays:
             course.on("stop")
-        resizable = self._resizes.resizable if self._resizes else 0
+        resizable = self._trainer.resizable
         return self._steering.order(now, sequel, opening, course.is_stopping, resizable)
 
     def applied(
