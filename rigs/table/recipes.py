@@ -202,7 +202,7 @@ def _falling(step, steps, power):
 
 
 class FallsByGroup(Row, family="rates"):
-    has_budget = False
+    has_budget, options = False, Frozen({"fitted_schedule": True})
 
     def make_optimizer(self):
         body, head = ({"params": [*self.net[at].parameters()]} for at in (0, 3))

@@ -48,7 +48,8 @@ def script(kind, epochs, options, folder=None):
 
 def resized(tmp_path, kind, first, second):
     Launcher(tmp_path, "cotune", first).run(script, kind, 2, {}, folder := tmp_path / "export")
-    return Launcher(tmp_path, "cotune", second).run(script, kind, EPOCHS, {"resume": folder})[0]
+    options = {"resume": folder, "fitted_schedule": "fitted" in kind}
+    return Launcher(tmp_path, "cotune", second).run(script, kind, EPOCHS, options)[0]
 
 
 @pytest.mark.parametrize("kind", ["prepared", "registered and fitted"])

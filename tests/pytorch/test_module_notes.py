@@ -3,7 +3,6 @@
 import math
 import os
 import signal
-from contextlib import nullcontext
 
 import pytest
 import torch
@@ -111,34 +110,40 @@ def frequencies(theta):
 
 BUFFERS = {
     "frequencies": frequencies,
-    "few": lambda theta: frequencies(theta)[::2],
-    "scaled": lambda theta: frequencies(1e4) / theta,
     "cosines": lambda theta: torch.outer(torch.arange(9.0), frequencies(theta)).cos(),
-    "random": lambda _: torch.randn(8, 8),
-    "random signs": lambda _: torch.cat([torch.ones(1), torch.randn(63).sign()]),
-    "random and sorted": lambda _: torch.rand(64).sort().values,
-    "random cosines": lambda _: torch.outer(torch.arange(9.0), torch.randn(16)).cos(),
-    "random powers": lambda _: torch.rand(8) ** torch.arange(9.0)[:, None],
-    "random order": lambda _: torch.randperm(64),
-    "random constant": lambda _: torch.rand(1).repeat(8),
     "scalar": torch.tensor,
+    "mask": lambda theta: torch.arange(8) * 1e4 < theta,
+    "random": lambda _: torch.randn(8, 8),
+    "random order": lambda _: torch.randperm(64),
 }
-SCALAR = pytest.param("scalar", marks=pytest.mark.xfail(strict=True, reason="it may be random"))
-LEVEL = pytest.param("random constant", marks=pytest.mark.xfail(strict=True, raises=InputError))
 
 
-@pytest.mark.parametrize("kind", [*[*BUFFERS][:-2], SCALAR, LEVEL])
-def test_only_a_buffer_that_was_drawn_at_random_comes_back(tmp_path, kind):
+@pytest.mark.parametrize("stage", [None, "next"])
+@pytest.mark.parametrize("kind", BUFFERS)
+def test_a_buffer_that_is_built_otherwise_comes_back_only_if_the_script_asks(tmp_path, kind, stage):
     def launch(theta, **options):
         (model := Table()).register_buffer("made", BUFFERS[kind](theta), persistent=False)
         return session_of(model, 2, **options)
 
     run(first := launch(1e4), 2)
     first.export(tmp_path / "first")
-    launch(1e4, resume=tmp_path / "first").export(tmp_path / "again")
-    is_random = kind.startswith("random")
-    with nullcontext() if is_random else pytest.raises(InputError, match="the buffer made"):
-        assert torch.equal(launch(5e5, resume=tmp_path / "again").model.made, first.model.made)
+    kept = launch(5e5, resume=tmp_path / "first", keep=["buffers"], stage=stage)
+    assert torch.equal(kept.model.made, first.model.made)
+    launch(1e4, resume=tmp_path / "first", keep=["buffers"]).export(tmp_path / "again")
+    with pytest.raises(InputError, match=r'the buffer made.*keep=\["buffers"\]'):
+        launch(5e5, resume=tmp_path / "again")
+
+
+def test_a_change_to_one_of_several_equal_buffers_is_refused(tmp_path):
+    def launch(*thetas, **options):
+        model = Table()
+        for name, theta in zip("ab", thetas, strict=True):
+            model.register_buffer(name, frequencies(theta), persistent=False)
+        return session_of(model, 2, **options)
+
+    launch(1e4, 1e4).export(tmp_path)
+    with pytest.raises(InputError, match="the buffer a"):
+        launch(5e5, 1e4, resume=tmp_path)
 
 
 @pytest.mark.parametrize("in_place", [False, True])

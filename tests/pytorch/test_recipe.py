@@ -1,9 +1,7 @@
-import logging
 import os
 import socket
 import sqlite3
 from contextlib import closing, nullcontext
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -38,7 +36,6 @@ def test_the_seed_and_the_tuners_limits_are_no_part_of_a_recipe():
         {"model": nn.Linear(8, 3)},
         {"optimizer": torch.optim.Adam},
         {"rate": 0.2},
-        {"decay": 0.8},
         {"count": 200},
         {"accumulation": 2},
         {"max_grad_norm": 1.0},
@@ -49,42 +46,15 @@ def test_another_recipe_has_another_digest(change):
     assert digest(**change) != digest()
 
 
-def test_a_function_for_the_rate_is_known_by_its_numbers():
-    slow, fast = (digest(decay=None, lr=lambda seen, rate=rate: rate) for rate in (0.1, 0.2))
+def test_a_function_for_the_rate_leaves_the_optimizers_in_the_digest():
+    slow, fast = (digest(decay=None, rate=rate, lr=lambda _: 1) for rate in (0.1, 0.2))
     assert slow != fast
 
 
-def recipe(rank, warm_up=100, level=logging.INFO):
-    log = logging.Logger("script", level)
-
-    def share(step):
-        if rank == 0 and step == warm_up:
-            log.info("warmed up")
-        return min(1, step / warm_up)
-
-    optimizer = torch.optim.SGD(classifier().parameters())
-    schedule = Schedule(optimizer, "none", 8, True, scheduler=LambdaLR(optimizer, share))
-    return Recipe(schedule, DataIdentity(points(100), (rank, 2), None, None), rank, 2)
-
-
-def test_a_replacement_with_anothers_part_goes_on_though_its_schedule_names_its_rank():
-    replacement = recipe(1)
-    assert not replacement.admit(recipe(0).state_dict(), other_batch=False)
-    assert not recipe(1).admit(replacement.state_dict(), other_batch=False)
-    with pytest.raises(InputError, match="function 0's numbers"):
-        recipe(1, warm_up=50).admit(replacement.state_dict(), other_batch=False)
-
-
-def test_a_schedule_that_logs_resumes_at_another_level():
-    assert not recipe(0, level=logging.DEBUG).admit(recipe(0).state_dict(), other_batch=False)
-
-
 def admit(first, second):
-    def build(data=range(8), lr=None, share=None, data_id=None):
+    def build(data=range(8), data_id=None):
         optimizer = torch.optim.SGD(classifier().parameters())
-        schedule = Schedule(
-            optimizer, "none", 8, True, lr=lr, scheduler=share and LambdaLR(optimizer, share)
-        )
+        schedule = Schedule(optimizer, "none", 8, True)
         return Recipe(schedule, DataIdentity(DataLoader(data), (0, 1), None, data_id), 0, 1)
 
     saved = build(**first).state_dict()
@@ -182,20 +152,6 @@ def test_a_dataset_that_names_a_file_is_known_by_its_bytes(tmp_path, name, text,
 
     with nullcontext() if same else pytest.raises(InputError, match="reads other bytes"):
         assert not admit(written("data", "one"), lambda: written(name, text))
-
-
-@pytest.mark.parametrize(
-    ("first", "second"),
-    [
-        ({"lr": lambda seen: 0.1}, {"lr": lambda seen: 0.01}),
-        ({"share": lambda step: 1 - step / 9}, {"share": lambda step: 1 + step / 9}),
-    ],
-    ids=["rate", "same numbers"],
-)
-def test_another_function_for_the_rate_is_refused(first, second):
-    assert not admit(first, lambda: first)
-    with pytest.raises(InputError, match="another recipe"):
-        admit(first, lambda: second)
 
 
 class Lazy(Holds):
@@ -342,15 +298,6 @@ def test_a_file_that_the_launch_has_written_is_no_part_of_the_dataset(tmp_path):
         return {"data": Holds(str(tmp_path / "log"))}
 
     assert not admit(written("one"), lambda: written("two"))
-
-
-def test_a_global_that_is_named_as_an_attribute_is_no_number_of_the_rate(monkeypatch):
-    def launch(at):
-        monkeypatch.setitem(globals(), "start", at)
-        warm = SimpleNamespace(start=0.1)
-        return {"lr": lambda seen: warm.start}
-
-    assert not admit(launch(1), lambda: launch(2))
 
 
 @pytest.mark.parametrize(

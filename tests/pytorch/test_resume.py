@@ -240,7 +240,7 @@ def recipe(kind=optim.AdamW, lr=0.01, decay=0.1, period=9, floor=0, samples=40, 
         ({}, {"decay": 0}, "weight_decay was 0.1"),
         ({}, {"period": 20}, "T_max was 9"),
         ({}, {"floor": 0.1}, "scheduler was CosineAnnealingLR"),
-        ({"floor": 0.1}, {"floor": 0.2}, "function 0's numbers was .*0.1"),
+        ({"floor": 0.1}, {"floor": 0.2}, "function 0 gave 0.1 for 10"),
         ({}, {"samples": 44}, "dataset was 40 items"),
         ({}, {"shift": 1}, "dataset was 40 items"),
     ],
@@ -303,6 +303,7 @@ def rates(folder, batch, epochs, resumed):
         options = {
             "scheduler": schedule(optimizer, steps),
             "resume": folder / name if resumed else None,
+            "fitted_schedule": name == "function" or None,
         }
         job = Job(model, optimizer, loader, epochs=epochs, max_grad_norm=0.1, **options)
         results = train(job, model)
@@ -463,7 +464,8 @@ def test_a_cut_lasts_at_another_size_as_in_the_scripts_own_sequence(tmp_path, ki
         model, loader = classifier(), DataLoader(points(96).dataset, size)
         optimizer = optim.SGD(model.parameters(), 0.1)
         scheduler = sequence(kind, optimizer, len(loader) // 4)
-        job = Job(model, optimizer, loader, scheduler=scheduler, epochs=1, resume=resume)
+        options = {"resume": resume, "fitted_schedule": kind == "multiplied" or None}
+        job = Job(model, optimizer, loader, scheduler=scheduler, epochs=1, **options)
         train(job, model, cut)
         rates.append(optimizer.param_groups[0]["lr"])
     assert rates[1] == pytest.approx(rates[0], rel=0.02)  # A replay may be one step ahead.

@@ -1,22 +1,17 @@
 """A job learns of its owner's schedule only what it sees happen."""
 
-import math
-from functools import partial
-from time import time
 from types import SimpleNamespace
 
 import pytest
 import torch
 from torch.optim.lr_scheduler import LambdaLR, StepLR
-from torch.utils.data import DataLoader
 
 from cotune.torch import Job
-from cotune.torch.checkpoint.functions import ignores_argument, numbers_in
 from tests.pytorch.toys import classifier, points, train
 
 
 @pytest.mark.parametrize("through", ["scheduler", "lr"])
-def test_a_function_is_called_just_as_a_plain_loop_calls_it(through, tmp_path):
+def test_a_function_is_asked_only_for_what_a_plain_loop_asks(through, tmp_path):
     def calls(steps, **options):
         model, asked = classifier(), []
         groups = [{"params": [each]} for each in model.parameters()]
@@ -32,7 +27,7 @@ def test_a_function_is_called_just_as_a_plain_loop_calls_it(through, tmp_path):
         return asked
 
     assert calls(3) == {"scheduler": [0, 1, 2, 3], "lr": [0, 4, 8]}[through]
-    assert calls(5, resume=tmp_path) == {"scheduler": [0, 4, 5], "lr": [12, 16]}[through]
+    assert calls(5, resume=tmp_path) == {"scheduler": [0, 3, 4, 5], "lr": [8, 12, 16]}[through]
 
 
 def stable_then_decay(step):
@@ -48,7 +43,7 @@ def seen(way, shape, **options):
     options |= {
         "scheduler": {"scheduler": own},
         "lr by samples": {"lr": lambda samples: shape(samples // 4)},
-        "lr by steps": {"lr": lambda _: shape(done.steps)},
+        "lr by steps": {"lr": lambda _: shape(done.steps), "stateful_schedule": True},
     }.get(way, {})
     job = Job(model, optimizer, points(24), **options)
 
@@ -104,46 +99,3 @@ def test_a_restore_is_neither_a_fall_nor_a_rate_set_by_hand():
     train(job, model, go_back_once)
     assert len(results) == 9
     assert not (job.progress.rate_has_fallen or job.progress.counts_steps)
-
-
-class Shape:
-    def __init__(self, steps):
-        self.steps, self.unrelated = steps, id(self)
-
-    def __call__(self, step):
-        return self.share(step)
-
-    def share(self, step):
-        return math.cos(step / self.steps)
-
-    def level(self, step):
-        return self.steps
-
-
-def falling(step, total):
-    return 1 - step / total
-
-
-@pytest.mark.parametrize(
-    "written",
-    [
-        lambda steps: eval(f"lambda step: 1 - step / {steps}"),
-        lambda steps: eval("lambda step: 1 - step / STEPS", {"STEPS": steps}),
-        lambda steps: lambda step: falling(step, steps),
-        lambda steps: partial(falling, total=steps),
-        lambda steps: lambda step, table=[1.0] * steps: table[step],
-        lambda steps: partial(lambda it, step: step / it["steps"], {"steps": steps, "t": time()}),
-        lambda steps: partial(lambda loader, step: step / len(loader), DataLoader(range(steps))),
-        lambda steps: Shape(steps).share,
-        Shape,
-    ],
-)
-def test_a_function_is_known_by_its_numbers(written):
-    first, again, other = map(written, (50, 50, 700))
-    assert numbers_in(first) == numbers_in(again) != numbers_in(other)
-
-
-def test_a_function_that_ignores_the_samples_is_told_from_one_that_reads_them():
-    assert all(map(ignores_argument, [lambda _: 1, lambda *_: 1, Shape(1).level]))
-    readers = [lambda seen: min(seen / n for n in (1, 2)), Shape(1), partial(falling, total=1), abs]
-    assert not any(map(ignores_argument, readers))

@@ -88,7 +88,8 @@ def test_a_resized_session_has_a_jobs_rates(kind, first, second, tmp_path):
     def resized(client, where="shared"):
         folder = tmp_path / f"{client.__name__} {where}"
         launch(kind, first, client, 25, folder, where)
-        return launch(kind, second, client, where=where, resume=folder)
+        said = {"fitted_schedule": True} if kind in ("function", "method") else {}
+        return launch(kind, second, client, where=where, resume=folder, **said)
 
     assert resized(Session) == resized(Session, "state") == pytest.approx(resized(Job))
 
@@ -137,22 +138,7 @@ def test_own_steps_counts_the_batches_that_max_steps_does(steps, tmp_path):
 
     rates(4, 80, stop=20)
     course = {samples: 1 - samples / 320 for samples in range(80, 320, 8)}
-    assert rates(8, steps, resume=tmp_path) == pytest.approx(course)
-
-
-def test_a_rate_by_hand_over_the_loaders_length_keeps_its_course(tmp_path):
-    def rates(batch, stop=None, **options):
-        model, loader = Line(), DataLoader(torch.ones(ROWS), batch)
-        optimizer = torch.optim.SGD(model.parameters(), 1)
-        job = Session(model, optimizer, Resumable(loader), epochs=1, **options)
-
-        def before():
-            optimizer.param_groups[0]["lr"] = max(0, 1 - job.own_steps / len(loader))
-
-        return run(job, optimizer, bool, stop, tmp_path, before)
-
-    rates(4, stop=10)
-    assert rates(8, resume=tmp_path)[40] == pytest.approx(2 / 3)
+    assert rates(8, steps, resume=tmp_path, fitted_schedule=steps == 40) == pytest.approx(course)
 
 
 @pytest.mark.parametrize("follower", ["cut", "by epoch", "by step"])
@@ -193,90 +179,120 @@ def test_a_decay_that_has_yet_to_begin_may_be_fitted_to_another_batch(tmp_path):
         assert run(job, optimizer, bool, 4, tmp_path)
 
 
-def test_a_function_is_fitted_though_the_checkpoint_does_not_know_it(tmp_path, monkeypatch):
-    with monkeypatch.context() as released:
-        released.setattr("cotune.torch.update.rates.Rates.find_schedulers", lambda *_: None)
-        launch("function", 4, stop=25, folder=tmp_path)
-    assert all(launch("function", 8, resume=tmp_path).values())
-
-
 SHAPES = {
     "line": lambda share: 1 - share,
-    "cosine": lambda share: 0.5 + 0.5 * math.cos(math.pi * min(share, 1)),
-    "root": lambda share: math.sqrt(1 - share),
-    "restarts": lambda share: 0.5 + 0.5 * math.cos(math.pi * (round(5 * share, 6) % 1)),
+    "cosine": lambda share: 0.5 + 0.5 * math.cos(math.pi * share),
     "late decay": lambda share: min(1, 4 - 4 * share),
-    "long warm-up": lambda share: min(2 * share, 2 - 2 * share),
 }
 
 
-def by_hand(shape, batch, length, budget, folder, writes_last=False, stop=None, **options):
+def by_hand(shape, batch, length, folder, way="own_steps", stop=None, **options):
     """A rate over two epochs, whose `length` in steps is fixed, or else follows the batch."""
     model, loader = Line(), DataLoader(torch.ones(4 * ROWS), batch)
-    optimizer, steps = torch.optim.SGD(model.parameters(), 1), 2 * len(loader)
-    options |= {"epochs": 2} if budget == "epochs" else {"max_steps": steps}
-    options["shared"] = {"it": options.pop("beside")(optimizer)} if "beside" in options else {}
-    job = Session(model, optimizer, Resumable(loader), resume=None if stop else folder, **options)
+    optimizer, steps = torch.optim.SGD(model.parameters(), 1), length or 2 * len(loader)
+    options |= {"epochs": 2, "resume": None if stop else folder}
+    if way != "own_steps":
+        scheduler = stock.LambdaLR(optimizer, lambda step: SHAPES[shape](step / steps))
+    if way == "Job":
+        return run(
+            Job(model, optimizer, loader, scheduler=scheduler, **options),
+            optimizer,
+            bool,
+            stop,
+            folder,
+        )
+    shared = {"it": scheduler} if way == "shared" else {}
+    job = Session(model, optimizer, Resumable(loader), shared=shared, **options)
 
-    def write(*_):
-        optimizer.param_groups[0]["lr"] = SHAPES[shape](job.own_steps / (length or steps))
+    def after(step):
+        for _ in range(step.schedule_steps * (way == "shared")):
+            scheduler.step()
 
-    after, before = (write, bool) if writes_last else (bool, write)
-    return run(job, optimizer, after, stop, folder, before)
+    def write():
+        if way == "own_steps":
+            optimizer.param_groups[0]["lr"] = SHAPES[shape](job.own_steps / steps)
+
+    return run(job, optimizer, after, stop, folder, write)
 
 
-def course_of(shape, batch):
-    course = {samples: SHAPES[shape](samples / 960) for samples in range(320, 960, batch)}
-    return pytest.approx(course, abs=0.01)
-
-
-@pytest.mark.parametrize("budget", ["epochs", "max_steps"])
+@pytest.mark.parametrize("way", ["own_steps", "shared", "Job"])
 @pytest.mark.parametrize("length", [240, None])
-@pytest.mark.parametrize(
-    ("shape", "batch", "writes_last"),
-    [("line", 8, False), ("cosine", 2, False), ("cosine", 8, True)],
-)
-def test_a_falling_rate_shows_which_batches_it_counts(
-    shape, batch, writes_last, length, budget, tmp_path
+@pytest.mark.parametrize(("shape", "batch"), [("line", 8), ("cosine", 2), ("late decay", 8)])
+def test_after_a_resize_the_script_says_which_batches_it_counts(
+    shape, batch, length, way, tmp_path
 ):
-    by_hand(shape, 4, length, budget, tmp_path, writes_last, stop=80)
-    assert by_hand(shape, batch, length, budget, tmp_path, writes_last) == course_of(shape, batch)
+    by_hand(shape, 4, length, tmp_path, way, stop=80)
+    with pytest.raises(InputError, match="Pass fitted_schedule=True"):
+        by_hand(shape, batch, length, tmp_path, way)
+    course = {samples: SHAPES[shape](samples / 960) for samples in range(320, 960, batch)}
+    told = by_hand(shape, batch, length, tmp_path, way, fitted_schedule=not length)
+    assert told == pytest.approx(course, abs=0.01)
 
 
-@pytest.mark.parametrize("length", [240, None])
-@pytest.mark.parametrize(
-    ("shape", "budget"), [("late decay", "epochs"), ("long warm-up", "max_steps")]
-)
-def test_the_script_must_say_if_its_rate_does_not(shape, budget, length, tmp_path):
-    by_hand(shape, 4, length, budget, tmp_path, stop=80)
-    with pytest.raises(InputError, match="fitted_schedule=True"):
-        by_hand(shape, 8, length, budget, tmp_path)
-    told = by_hand(shape, 8, length, budget, tmp_path, fitted_schedule=not length)
-    assert told == course_of(shape, 8)
+def test_a_function_that_belies_the_scripts_word_is_refused(tmp_path):
+    by_hand("line", 4, None, tmp_path, "Job", stop=80)
+    with pytest.raises(InputError, match=r"gave 0\.666667 for 80, and now gives 0\.333333"):
+        by_hand("line", 8, None, tmp_path, "Job", fitted_schedule=False)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a fitted one would look the same")
-def test_a_level_rate_of_fixed_lengths_needs_no_option(tmp_path):
-    by_hand("late decay", 4, 240, "epochs", tmp_path, stop=80)
-    assert by_hand("late decay", 8, 240, "epochs", tmp_path) == course_of("late decay", 8)
+def test_a_script_that_first_reads_its_count_after_a_resize_is_asked_then(tmp_path):
+    launch("cosine", 4, stop=25, folder=tmp_path)
+    model, loader = Line(), Resumable(DataLoader(torch.ones(ROWS), 8))
+    optimizer = torch.optim.SGD(model.parameters(), 1)
+    shared = {"it": KINDS["cosine"](optimizer, 45)}
+    job = Session(model, optimizer, loader, epochs=EPOCHS, shared=shared, resume=tmp_path)
+    with pytest.raises(InputError, match="which steps own_steps counts"):
+        job.own_steps  # noqa: B018
 
 
-def test_a_rate_that_neither_count_keeps_on_its_course_is_refused(tmp_path):
-    by_hand("line", 4, 240, "epochs", tmp_path, stop=80)
-    with pytest.raises(InputError, match="leaves its course"):
-        by_hand("line", 8, 999, "epochs", tmp_path)
+def test_hugging_faces_schedules_need_no_word(tmp_path, monkeypatch):
+    from transformers import get_linear_schedule_with_warmup as linear
+
+    monkeypatch.setitem(KINDS, "linear", lambda it, steps: linear(it, 0, steps))
+    launch("linear", 4, stop=26, folder=tmp_path)
+    course = {at: 1 - at / 360 for at in range(104, 360, 8)}
+    assert launch("linear", 8, resume=tmp_path) == pytest.approx(course)
 
 
-def test_the_script_must_say_if_an_unknown_function_is_level(tmp_path, monkeypatch):
-    late = SHAPES["late decay"]
-    monkeypatch.setitem(KINDS, "late", lambda it, n: stock.LambdaLR(it, lambda at: late(at / n)))
-    with monkeypatch.context() as released:
-        released.setattr("cotune.torch.update.rates.Rates.find_schedulers", lambda *_: None)
-        launch("late", 4, stop=26, folder=tmp_path)
-    with pytest.raises(InputError, match="fitted_schedule=True"):
-        launch("late", 8, resume=tmp_path)
-    rates = launch("late", 8, resume=tmp_path, fitted_schedule=True)
-    assert rates == pytest.approx({at: late(at / 360) for at in range(104, 360, 8)})
+def with_function(folder, through, make, steps, **options):
+    """The rates of a job's further steps. `make` is given a function for its count of those."""
+    model, loader = Line(), DataLoader(torch.ones(ROWS), 1)
+    optimizer, jobs = torch.optim.SGD(model.parameters(), 1), []
+    function = make(lambda: jobs[0].progress.step if jobs else 0)
+    options[through] = function if through == "lr" else stock.LambdaLR(optimizer, function)
+    options["resume"] = folder if any(folder.iterdir()) else None
+    jobs.append(Job(model, optimizer, loader, max_steps=30, **options))
+    return [*run(jobs[0], optimizer, bool, steps, folder).values()]
+
+
+def level_until(end):
+    return lambda _: lambda step: min(1, 1 - (step - end) / 100)
+
+
+@pytest.mark.parametrize("through", ["lr", "scheduler"])
+@pytest.mark.parametrize("end", [2, 20])
+def test_a_function_that_would_have_given_another_past_is_refused(tmp_path, through, end):
+    with_function(tmp_path, through, level_until(5), 10)
+    with pytest.raises(InputError, match=r"another recipe.*stateful_schedule=True"):
+        with_function(tmp_path, through, level_until(end), None)
+
+
+@pytest.mark.parametrize("through", ["lr", "scheduler"])
+def test_one_that_differs_only_later_gives_the_new_scripts_rates(tmp_path, through):
+    with_function(tmp_path, through, level_until(15), 10)
+    rates = with_function(tmp_path, through, level_until(20), None)
+    assert rates == pytest.approx([level_until(20)(0)(step) for step in range(10, 30)])
+
+
+def test_one_that_reads_the_scripts_state_resumes_on_its_word(tmp_path):
+    def make(count):
+        return lambda _: 1 - count() / 100
+
+    with_function(tmp_path, "lr", make, 10)
+    with pytest.raises(InputError, match="stateful_schedule=True"):
+        with_function(tmp_path, "lr", make, None)
+    rates = with_function(tmp_path, "lr", make, None, stateful_schedule=True)
+    assert rates == pytest.approx([1 - step / 100 for step in range(10, 30)])
 
 
 def test_a_decay_that_had_yet_to_begin_runs_at_its_samples(tmp_path):
@@ -297,12 +313,11 @@ def test_a_decay_that_had_yet_to_begin_runs_at_its_samples(tmp_path):
 
     rates(4, stop=40)
     unbroken = rates(4)
-    assert rates(8, resume=tmp_path) == pytest.approx(
+    assert rates(8, resume=tmp_path, fitted_schedule=True) == pytest.approx(
         {at: unbroken[at] for at in range(160, 360, 8)}
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a count for logs")
 def test_a_single_cut_by_hand_comes_at_its_sample(tmp_path):
     def rates(batch, stop=None, **options):
         model, loader = Line(), DataLoader(torch.ones(ROWS), batch)
@@ -316,69 +331,7 @@ def test_a_single_cut_by_hand_comes_at_its_sample(tmp_path):
         return run(job, optimizer, bool, stop, tmp_path, before)
 
     rates(4, stop=10)
-    assert rates(8, resume=tmp_path)[ROWS - 8] == rates(2, resume=tmp_path)[ROWS] * 10 == 1
-
-
-@pytest.mark.parametrize("client", [Session, Job])
-@pytest.mark.parametrize("was_known", [True, False])
-def test_a_method_is_refitted_as_a_function_is(client, was_known, tmp_path, monkeypatch):
-    with monkeypatch.context() as released:
-        if not was_known:
-            released.setattr("cotune.torch.checkpoint.recipe._functions", lambda *_: ())
-        launch("method", 4, client, 10, tmp_path)
-    course = {at: 1 - at / 360 for at in range(40, 360, 8)}
-    assert launch("method", 8, client, resume=tmp_path) == pytest.approx(course | {120: 1 / 3})
-
-
-def test_a_fitted_rate_is_not_asked_for_a_step_past_its_end(tmp_path):
-    by_hand("root", 4, None, "max_steps", tmp_path, stop=160)
-    assert by_hand("root", 8, None, "max_steps", tmp_path)[720] == pytest.approx(0.5)
-
-
-def test_a_warm_restart_is_not_taken_for_a_fitted_length(tmp_path):
-    by_hand("restarts", 4, 240, "epochs", tmp_path, stop=144)
-    with pytest.raises(InputError, match="fitted_schedule=False"):
-        by_hand("restarts", 8, 240, "epochs", tmp_path)
-
-
-def resized_by_rows(rate, stop, folder, fits_budget=False):
-    """No loader's `len` shows that its length follows the batch."""
-    for batch, options in (4, {}), (8, {"resume": folder}):
-        model, steps = Line(), 3 * ROWS // batch
-        optimizer, data = torch.optim.SGD(model.parameters()), DataLoader(torch.ones(ROWS), batch)
-        options |= {"max_steps": steps} if fits_budget else {"epochs": 3}
-        job = Session(model, optimizer, Resumable(data), **options)
-
-        def before(job=job, steps=steps, group=optimizer.param_groups[0]):
-            group["lr"] = rate(job.own_steps, steps)
-
-        rates = run(job, optimizer, bool, stop, folder, before)
-    return rates
-
-
-def test_a_cosine_that_rises_past_its_end_is_not_taken_for_the_course(tmp_path):
-    rates = resized_by_rows(lambda at, steps: 1 + math.cos(math.pi * at / steps), 60, tmp_path)
-    course = {at: 1 + math.cos(math.pi * at / 360) for at in range(240, 360, 8)}
-    assert rates == pytest.approx(course, abs=0.01)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no one count suits both lengths")
-def test_a_rate_may_have_a_fixed_length_and_a_fitted_one(tmp_path):
-    def rate(at, steps):
-        return (at + 1) ** -0.5 * min(1, max(0, 5 - 5 * at / steps))
-
-    assert all(resized_by_rows(rate, 20, tmp_path, fits_budget=True).values())
-
-
-class Holder(torch.nn.Module):
-    def __init__(self, optimizer):
-        super().__init__()
-        self.optimizer = optimizer
-
-
-@pytest.mark.parametrize("said", [None, True])
-@pytest.mark.parametrize("beside", [Holder, stock.ReduceLROnPlateau])
-def test_a_shared_object_does_not_hide_a_rate_by_hand(beside, said, tmp_path):
-    by_hand("line", 4, None, "max_steps", tmp_path, stop=80, beside=beside)
-    rates = by_hand("line", 8, None, "max_steps", tmp_path, beside=beside, fitted_schedule=said)
-    assert rates == course_of("line", 8)
+    with pytest.raises(InputError, match="fitted_schedule"):
+        rates(2, resume=tmp_path)
+    told = {"resume": tmp_path, "fitted_schedule": True}
+    assert rates(8, **told)[ROWS - 8] == rates(2, **told)[ROWS] * 10 == 1

@@ -84,7 +84,10 @@ def looked_up(module, optimizer):
 @pytest.mark.parametrize("schedule", [fitted, looked_up])
 def test_lightning_counts_on_in_the_first_launchs_batches(twice, schedule, batch):
     stock = fit(Scheduled(schedule), DataLoader(ROWS, 4), kind=pl.Trainer).ends
-    ours = twice(lambda it: fit(Scheduled(schedule), DataLoader(ROWS, 4 if it else batch), it)).ends
+    said = {"cotune": {"fitted_schedule": schedule is looked_up or None}}
+    ours = twice(
+        lambda it: fit(Scheduled(schedule), DataLoader(ROWS, 4 if it else batch), it, **said)
+    ).ends
     assert [ours[epoch].expected for epoch in (1, 2)] == [stock[1], stock[2]]
 
 
@@ -540,3 +543,12 @@ def test_an_epoch_that_is_limited_to_a_share_can_be_resized(twice):
         return fit(Module(), loader, leaves, limit_train_batches=0.75).global_step
 
     assert twice(launch) == 18
+
+
+def test_a_function_that_reads_global_step_resumes_with_no_word(twice):
+    def counted(module, optimizer):
+        return LambdaLR(optimizer, lambda _: 1 / (1 + module.global_step))
+
+    stock = fit(Scheduled(counted), DataLoader(ROWS, 4), kind=pl.Trainer).ends
+    ours = twice(lambda it: fit(Scheduled(counted), DataLoader(ROWS, 4), it)).ends
+    assert ours[2].expected == stock[2]

@@ -13,10 +13,6 @@ class StepBudget:
         # The batch that `steps` counts. 0: the schedule's, in a checkpoint that does not say.
         self._unit = own_batch
 
-    @property
-    def counts_own_batches(self) -> bool:
-        return bool(self._steps) and self._unit == self._own_batch
-
     def in_batches_of(self, schedule_batch: int) -> int | None:
         """Those in which the job counts its steps. 0 stands for the present one."""
         batch = schedule_batch or self._own_batch

@@ -18,7 +18,6 @@ from cotune.core.errors import InputError
 from cotune.core.gradients import Floats
 from cotune.core.harm import Doubt, Terms
 from cotune.core.measurements import Signals
-from cotune.torch import script_code
 from cotune.torch.budget import StepBudget
 from cotune.torch.checkpoint.optimizer_part import OptimizerPart
 from cotune.torch.checkpoint.replicas import OWN_NAME, OptimizerReplica
@@ -39,7 +38,6 @@ from cotune.torch.update.caution import (
     runs_short,
 )
 from cotune.torch.update.churn import Churn
-from cotune.torch.update.hand_rate import HandRate, refuse_doubt
 from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.rehearsal import Rehearsal
 from cotune.torch.update.second_pass import BEGINS
@@ -133,7 +131,6 @@ class Learner(Generic[Batch]):
     _large_state: dict[str, int] = field(default_factory=dict)
     _budget: StepBudget = field(init=False)
     pass_writes: PassWrites = field(default_factory=PassWrites)
-    hand_rate: HandRate = field(init=False)
     replica: OptimizerReplica = field(init=False)
     # The step after which the generation began.
     _opened_at: int = 0
@@ -150,7 +147,6 @@ class Learner(Generic[Batch]):
         self.state.own[OWN_NAME] = self.replica
         self._order = SharedOrder(self.batches.order, lambda: self.assignment.is_latecomer)
         self.state.own["order"] = self._order
-        self.state.own["rate by hand"] = self.hand_rate = HandRate(self.updater.schedule)
         weights = *self.gradients.parameters, *self.gradients.frozen
         self.loss_scale.has_fp16 = any(each.dtype == torch.float16 for each in weights)
         self._churn = Churn(self.gradients.parameters)
@@ -212,8 +208,7 @@ class Learner(Generic[Batch]):
             stays_reached = progress.target_claimed and progress.claimed_loss <= self._target
             progress.target_claimed = stays_reached
         progress.finished = stays_reached or self.goal.met(progress)
-        if self.hand_rate.is_new_batch and not progress.finished:
-            self._require_known_count()
+        self.state.require_known_count()
         if not (progress.finished or stream):
             self.state.average.show("latest")
         if self.leads and progress.step:
@@ -234,22 +229,6 @@ class Learner(Generic[Batch]):
     def _count_budget(self) -> None:
         max_steps = self._budget.in_batches_of(self.state.progress.schedule_batch)
         self.goal = replace(self.goal, max_steps=max_steps)
-
-    def _require_known_count(self) -> None:
-        """After a resize, `own_steps` counts the old batches unless something shows otherwise."""
-        progress, rates, by_hand = self.state.progress, self.updater.schedule, self.hand_rate
-        if rates.is_fitted is None and progress.schedule_batch not in (0, rates.own_batch):
-            has_fitted = self._budget.counts_own_batches
-            is_unseen = by_hand.is_written or self.state.doubts_function
-            may_be_fitted = is_unseen and (has_fitted or script_code.measures_a_loader())
-            if by_hand.can_tell(progress):
-                if may_be_fitted:
-                    by_hand.expect_fitted(progress)
-                return
-            may_count = has_fitted and not rates.counts_steps(progress)
-            if may_be_fitted or (may_count and script_code.has_threshold("own_steps")):
-                raise refuse_doubt()
-        by_hand.settle()
 
     def _drop_judgement(self) -> None:
         """The script has not judged the weights that the model holds now."""
@@ -325,7 +304,7 @@ class Learner(Generic[Batch]):
         setting: Setting,
     ) -> Contribution:
         tally, offer = self.account(count, loss, micro_batches, samples)
-        self.hand_rate.before_update(self.state.progress)
+        self.state.confirm_recipe()
         if setting.form and micro_batches:
             self._runs_short = runs_short(self.batches.next_samples, samples, micro_batches)
         compute_s = self.resizer.compute_s = time.perf_counter() - started
@@ -485,8 +464,6 @@ class Learner(Generic[Batch]):
             self.loss_scale.update(overflowed=bool(result.non_finite_ranks))
         accumulation = setting.accumulation * self.updater.share
         if result.applied or (self.counts_skipped and tally.micro_batches):
-            if self.hand_rate.conclude(progress):
-                self._count_budget()
             self.updater.count(progress, tally, accumulation)
         if result.applied:
             progress.rate_batch = float(self.updater.ramped(progress, setting))

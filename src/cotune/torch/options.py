@@ -73,6 +73,7 @@ class Options:
     stage: str | None = None
     keep: Collection[str] = ()
     fitted_schedule: bool | None = None
+    stateful_schedule: bool = False
 
     @classmethod
     def of(cls, given: Mapping[str, Any]) -> "Options":
@@ -99,14 +100,14 @@ class Options:
         if not isinstance(self.family, str | None):
             raise InputError(f"family must be a string, not {self.family!r}")
         said = [it for it in ("fitted_schedule", "steady_rate") if getattr(self, it) is not None]
-        for name in "iid_data", "average_weights", *said:
+        for name in "iid_data", "average_weights", "stateful_schedule", *said:
             if not isinstance(value := getattr(self, name), bool):
                 raise InputError(f"{name} is True or False, not {value!r}")
         if not (self.stage is None or (self.stage and isinstance(self.stage, str))):
             raise InputError(f"stage is a name for this part of the training, not {self.stage!r}")
-        if self.keep and not self.stage:
-            raise InputError("keep says what a new stage takes from the last, so it needs `stage`")
         self.keep = [self.keep] if isinstance(self.keep, str) else self.keep
+        if {*self.keep} - {"buffers"} and not self.stage:
+            raise InputError("keep says what a new stage takes from the last, so it needs `stage`")
         if self.quorum > 1:
             raise InputError(f"quorum is a share of the workers, at most 1, not {self.quorum!r}")
         if (target := self.held_out_target) is not None:

@@ -117,6 +117,7 @@ class Session(Generic[Batch]):
         )
         self.rates.find_schedulers({**script.objects, **(options.shared or {})})
         self.rates.is_fitted = options.fitted_schedule
+        self.rates.is_stateful = options.stateful_schedule
         recipe = Recipe(self.rates, opened.identity, self.rank, self.workers, options.stage)
         self._learner = learner = make_learner(script, opened, recipe)
         self.data, self.gradients, self.buffers = opened.source, learner.gradients, learner.buffers
@@ -202,7 +203,8 @@ class Session(Generic[Batch]):
     def own_steps(self) -> int:
         """The updates that your own batch would have made so far. Set your rate by this."""
         self.rates.is_followed = self.rates.count_was_read = True
-        return self._learner.hand_rate.own_steps(self.progress)
+        self._learner.state.require_known_count()
+        return self.progress.own_steps
 
     @contextmanager
     def running(self) -> Iterator[None]:

@@ -1,9 +1,9 @@
 """What a script asks for that a checkpoint would overrule, so that no change to it goes unheard."""
 
+import math
 import zlib
-from collections.abc import Iterable, Iterator, Mapping
-from functools import partial
-from types import FunctionType, MethodType
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -11,15 +11,15 @@ import xxhash
 from torch import nn
 
 from cotune.core.errors import InputError
-from cotune.torch.checkpoint.functions import as_text, numbers_in, operations_in
+from cotune.torch.checkpoint.functions import Function, Point, as_text, functions_of, is_close
 from cotune.torch.source import Identity
 from cotune.torch.update.rates import Rates
 from cotune.torch.update.several import members
 
 # These say which parameters, and by what code; not what becomes of them.
 _NOT_RECIPE = {"params", "param_names", "foreach", "fused", "capturable", "differentiable"}
-_RATE = "lr's numbers"
-_SCRIPTS = "the scheduler named "
+_JOBS, _SCRIPTS = "the scheduler", "the scheduler named "
+_STATEFUL = ". If the function is the same, but reads your state, pass stateful_schedule=True"
 
 Facts = dict[str, str]
 
@@ -30,22 +30,17 @@ class Recipe:
     ) -> None:
         self.schedule, self._data, self._place = schedule, data, (rank, workers)
         self._schedulers = {_label(name): it for name, it in schedule.scripts.named.items()}
-        every = {"the scheduler": schedule.scheduler, **self._schedulers}.items()
-        self._functions = dict(pair for name, it in every for pair in _functions(name, it))
+        every = {_JOBS: schedule.scheduler, **self._schedulers}.items()
+        self._functions = [function for each in every for function in functions_of(*each)]
         self.workers = workers
         # The job's stages so far, of which the last is this launch's. The first needs no name.
         self.stages = [stage] if stage else []
-        # No state dict holds a function.
-        self._numbers = {
-            f"{name}'s numbers": as_text(numbers_in(each)) for name, each in self._functions.items()
-        }
         self._opening = self._facts()
         self._latest = dict(self._opening)
-        # Kept apart from those, by which the tuner has always known a recipe.
-        functions = self._functions | {"lr": schedule.lr}
-        self._forms = {_RATE: as_text(numbers_in(schedule.lr, exact=True))} | {
-            f"{name}'s arithmetic": as_text(operations_in(each)) for name, each in functions.items()
-        }
+        # Until this process has loaded or made a step, its functions are as the script built them.
+        self._is_new = True
+        # Those that gave their first value again, and so may read what the load has yet to restore.
+        self._doubted: list[tuple[str, Callable[[int], Any], Point]] = []
 
     def state_dict(self) -> dict[str, Any]:
         self._latest = self._facts()
@@ -59,14 +54,16 @@ class Recipe:
         return {
             "place": self._place,
             "facts": facts,
-            "forms": self._forms,
+            "lr": self.schedule.last_call and [*self.schedule.last_call],
+            "lr batch": self.schedule.own_batch,
+            "reads steps": self.schedule.count_was_read,
             "stages": self.stages,
         } | self._data.state_dict()
 
     def digest(self, model: nn.Module, max_grad_norm: float | None) -> str:
         """Equal for jobs that differ only in their seed, which may also draw or split the data."""
         shapes = [(tuple(p.shape), p.requires_grad) for p in model.parameters()]
-        rates = numbers_in(self.schedule.lr)
+        rates = self.schedule.given_rates if self.schedule.lr else []
         size = self._data.size if self._data.is_whole else ""  # A part's size differs by rank.
         # Without the script's own schedulers, so that the evidence in a ledger stays valid.
         known = sorted(each for each in self._opening.items() if not each[0].startswith(_SCRIPTS))
@@ -75,13 +72,20 @@ class Recipe:
 
     def is_saved_whole(self, scheduler: str) -> bool:
         """Of the script's, by name. No state dict holds a function."""
-        return not any(_functions(scheduler, self._schedulers[_label(scheduler)]))
+        return not any(functions_of(scheduler, self._schedulers[_label(scheduler)]))
 
-    def lacks_functions(self, saved: Mapping[str, Any], scheduler: str | None = None) -> bool:
-        """Up to 0.5.0 a recipe said nothing of methods, nor of the script's own schedulers."""
-        owner = "the scheduler" if scheduler is None else _label(scheduler)
-        unknown = self._numbers.keys() - _facts_in(saved)[0].keys()
-        return "facts" in saved and any(name.startswith(f"{owner}'s") for name in unknown)
+    def has_unknown_function(self, saved: Mapping[str, Any], scheduler: str | None = None) -> bool:
+        """The job's scheduler, or the script's of that name: could its lengths change unseen?"""
+        owner, known = _JOBS if scheduler is None else _label(scheduler), _facts_in(saved)[0]
+        own = (it for it in self._functions if f"{it.path}'s".startswith(f"{owner}'s"))
+        return any(_arguments_of(it) not in known or it.arguments is None for it in own)
+
+    def confirm(self) -> None:
+        """Before an update. All state is back by now, a trainer's counters too."""
+        doubted, self._doubted, self._is_new = self._doubted, [], False
+        for name, call, point in doubted:
+            if not is_close(value := _value_of(call, point), point.value):
+                raise _other_recipe(_other_value(name, point, value), _STATEFUL)
 
     def begins_stage(self, saved: Mapping[str, Any]) -> bool:
         """Whether the checkpoint is from before this launch's stage."""
@@ -108,7 +112,10 @@ class Recipe:
     ) -> bool:
         """Refuses another recipe. True if the script has fitted its schedule to another batch."""
         opening = self.vet(saved, other_batch, refittable, restored)
-        self.stages = saved.get("stages", [])
+        self.stages, self._is_new = saved.get("stages", []), False
+        self.schedule.count_was_read |= saved.get("reads steps", False)
+        if saved.get("lr") and not other_batch:
+            self.schedule.last_call = Point(*saved["lr"])
         if opening is not None:
             self._opening = {name: opening.get(name, own) for name, own in self._opening.items()}
         return opening is None
@@ -126,8 +133,6 @@ class Recipe:
         So may those that are `restored` with their saved lengths.
         """
         opening, latest = _facts_in(saved)
-        if saved["place"][0] != self._place[0] and not other_batch:  # A function may name its rank.
-            opening = {name: was for name, was in opening.items() if name not in self._numbers}
         # A script that makes a second Job from the same optimizer brings the latest values.
         changes = {
             name: f"{name} was {opening[name]}, and is now {value}"
@@ -137,36 +142,39 @@ class Recipe:
         if other_batch:
             kept = tuple(f"{_label(name)}'s" for name in restored)
             changes = {name: it for name, it in changes.items() if not name.startswith(kept)}
-            changes |= self._changed_values(opening, latest)
         free = "the scheduler's", *(f"{_label(name)}'s" for name in refittable)
         refitted = [name for name in changes if other_batch and name.startswith(free)]
         refused = [change for name, change in changes.items() if name not in refitted]
-        refused += self._changed_forms(saved, other_batch)
         refused += self._data.differences(saved)
         if refused:
-            raise InputError(
-                f"the checkpoint is of another recipe: {refused[0]}. Undo that to resume; or, "
-                'to go on from its weights with this recipe, pass stage="NAME"'
-            )
+            raise _other_recipe(refused[0])
         self._data.refuse_doubt(saved)
+        if self._is_new and not self.schedule.is_stateful:
+            may_differ = other_batch and self.schedule.is_fitted is not False
+            self._check_functions(self._last_calls(saved, latest, free if may_differ else ()))
         return None if refitted else opening
 
-    def _changed_forms(self, saved: Mapping[str, Any], other_batch: bool) -> Iterator[str]:
-        # The numbers of `lr` may hold the batch, or the rank.
-        excused = _RATE if other_batch or saved["place"] != self._place else None
-        for name, was in saved.get("forms", {}).items():
-            if name != excused and (now := self._forms.get(name, was)) != was:
-                yield f"{name} was {was}, and is now {now}"
+    def _last_calls(
+        self, saved: Mapping[str, Any], latest: Facts, excused: tuple[str, ...]
+    ) -> Iterator[tuple[str, Callable[[int], Any], Point]]:
+        # With another batch, `lr` may be scaled to suit it.
+        if self.schedule.lr and saved.get("lr") and saved["lr batch"] == self.schedule.own_batch:
+            yield "lr", self.schedule.lr, Point(*saved["lr"])
+        for each in self._functions:
+            if not f"{each.path}'s".startswith(excused) and (point := each.last_call(latest)):
+                yield f"{each.path}'s function {each.number}", each.call, point
 
-    def _changed_values(self, opening: Facts, latest: Facts) -> Facts:
-        """0.2.0 knew a function by its values. Only steps that are past may be asked for again."""
-        reached, changes = float(latest.get("the scheduler's last_epoch", 0)), {}
-        for name, was in opening.items():
-            function, is_value, step = name.partition(" at step ")
-            is_past = is_value and function in self._functions and int(step) <= reached
-            if is_past and (value := as_text(self._functions[function](int(step)))) != was:
-                changes[name] = f"{name} was {was}, and is now {value}"
-        return changes
+    def _check_functions(self, calls: Iterable[tuple[str, Callable[[int], Any], Point]]) -> None:
+        """Only a step that is past is asked for, as a function may keep state, or end.
+
+        One that differs only later is followed, as in an unbroken run of the new script.
+        """
+        self._doubted = []
+        for name, call, point in calls:
+            if not is_close(value := _value_of(call, point), point.value):
+                if not (math.isnan(value) or is_close(value, point.first)):
+                    raise _other_recipe(_other_value(name, point, value), _STATEFUL)
+                self._doubted.append((name, call, point))
 
     def _facts(self) -> Facts:
         optimizer, scheduler = self.schedule.optimizer, self.schedule.scheduler
@@ -183,19 +191,33 @@ class Recipe:
             facts |= _leaves("the scheduler", scheduler.state_dict())
         for name, each in self._schedulers.items():
             facts |= {name: type(each).__name__, **dict(_leaves(name, each.state_dict()))}
-        return facts | self._numbers
+        stock = ((_arguments_of(it), it.arguments) for it in self._functions)
+        return facts | {name: its for name, its in stock if its is not None}
 
 
 def _label(name: str) -> str:
     return f'{_SCRIPTS}"{name}"'
 
 
-def _functions(name: str, scheduler: object) -> Iterator[tuple[str, Any]]:
-    for number, inner in enumerate(getattr(scheduler, "_schedulers", ())):
-        yield from _functions(f"{name}'s part {number}", inner)
-    for number, function in enumerate(getattr(scheduler, "lr_lambdas", ())):
-        if isinstance(function, FunctionType | MethodType | partial):
-            yield f"{name}'s function {number}", function
+def _arguments_of(function: Function) -> str:
+    return f"{function.path}'s function {function.number}'s arguments"
+
+
+def _value_of(call: Callable[[int], Any], point: Point) -> float:
+    with suppress(Exception):  # It may end sooner now, or need what a later hook gives it.
+        return float(call(point.argument))
+    return math.nan
+
+
+def _other_value(name: str, point: Point, value: float) -> str:
+    return f"{name} gave {point.value:.6g} for {point.argument}, and now gives {value:.6g}"
+
+
+def _other_recipe(change: str, advice: str = "") -> InputError:
+    return InputError(
+        f"the checkpoint is of another recipe: {change}. Undo that to resume; or, to go on from "
+        f'its weights with this recipe, pass stage="NAME"{advice}'
+    )
 
 
 def _facts_in(saved: Mapping[str, Any]) -> tuple[Facts, Facts]:

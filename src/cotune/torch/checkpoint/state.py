@@ -36,7 +36,6 @@ from cotune.torch.checkpoint.spikes import SpikeDetector
 from cotune.torch.checkpoint.stale_copies import refusing_stale_copies
 from cotune.torch.checkpoint.trees import with_factories
 from cotune.torch.tensors.hashes import Hashed, Spread
-from cotune.torch.update.scripts_schedulers import was_refitted
 from cotune.torch.update.second_pass import SecondPass
 from cotune.torch.update.several import members
 from cotune.worker.core.outliers import Baseline
@@ -181,13 +180,15 @@ class TrainingState:
         self.refusal: InputError | None = None
         # A fault cut a settling short here, so the script saw other weights than some ranks' did.
         self.saw_unsettled = False
-        # The last load could not tell whether a scheduler's function was fitted to another batch.
-        self.doubts_function = False
+        # This launch has loaded a checkpoint of another batch; and a function may count either's.
+        self._is_resized = self._has_unknown_function = False
         names = {name.removeprefix("shared "): name for name in (*parts, *extra)}
+        self._keeps_buffers = "buffers" in keep and "buffers" not in names
+        keep = [name for name in keep if not (name == "buffers" and self._keeps_buffers)]
         if unknown := set(keep) - {name for name, it in names.items() if it != "scheduler"}:
             raise InputError(
-                f"keep names {min(unknown)!r}, but takes only 'optimizer', 'scaler' and the "
-                "names in `state` and `shared`"
+                f"keep names {min(unknown)!r}, but takes only 'optimizer', 'scaler', 'buffers' "
+                "and the names in `state` and `shared`"
             )
         # What a new stage takes from the last one's checkpoint. All else goes back to `origin`.
         self._kept = [names[name] for name in ("model", *keep)]
@@ -205,7 +206,7 @@ class TrainingState:
         self.slices = slices or Slices(())
         self._buffers: Stateful = buffers
         self._recipe, self._parameters = recipe, weights
-        self._admit_buffers = buffers.admit
+        self._admit_buffers, self.confirm_recipe = buffers.admit, recipe.confirm
         self._shapes = sorted(tuple(each.shape) for each in weights)
         snapshots.check_storable(self._tree())
 
@@ -327,35 +328,50 @@ class TrainingState:
         self, recipe: Any, other_batch: bool, progress: Progress, saved: Mapping[str, Any]
     ) -> bool:
         """True if the schedulers must run again, as the script has fitted them to another batch."""
-        schedule, self.doubts_function = self._recipe.schedule, False
-        scripts = schedule.scripts
-        whole = filter(self._recipe.is_saved_whole, scripts.named)
-        if schedule.steps_as_at_first:
-            return self._recipe.admit(recipe, other_batch, restored=whole)
-        if schedule.scheduler is not None:
-            if self._recipe.admit(recipe, other_batch):
-                return True
-            is_unknown = other_batch and self._recipe.lacks_functions(recipe)
-            return is_unknown and self._show_a_refit([(schedule.scheduler, saved["scheduler"])])
+        own, schedule = self._recipe, self._recipe.schedule
+        scripts, has_own = schedule.scripts, schedule.scheduler is not None
         states = {name: saved[f"shared {name}"] for name in scripts.named}
-        if not scripts.take_turns(progress, states):
-            moving = scripts.counts(progress, states)
-            if self._recipe.admit(recipe, other_batch, [*moving, *scripts.unstarted(states)]):
-                return True
-            unknown = (name for name in moving if self._recipe.lacks_functions(recipe, name))
-            pairs = ((scripts.named[name], states[name]) for name in unknown)
-            return other_batch and self._show_a_refit(() if scripts.has_unknown else pairs)
-        # They get their saved lengths back, and go on counting the old batches.
-        self._recipe.admit(recipe, other_batch, whole)
-        return False
+        moving = scripts.counts(progress, states)
+        by_turns = not (has_own or schedule.steps_as_at_first) and scripts.take_turns(
+            progress, states
+        )
+        # Otherwise the script's get their saved lengths back, and go on counting the old batches.
+        if refits_scripts := not (has_own or schedule.steps_as_at_first or by_turns):
+            counting = [*moving, *scripts.unstarted(states)]
+            is_changed = own.admit(recipe, other_batch, counting)
+        else:
+            counting = [*states] if by_turns else [name for name in moving if moving[name]]
+            whole = filter(
+                own.is_saved_whole, states if schedule.steps_as_at_first or by_turns else ()
+            )
+            is_changed = own.admit(recipe, other_batch, (), whole)
+        if not other_batch:
+            return False
+        in_scripts = any(own.has_unknown_function(recipe, name) for name in counting)
+        self._is_resized = True
+        self._has_unknown_function = in_scripts or own.has_unknown_function(recipe)
+        is_asked = self._has_unknown_function or schedule.count_was_read
+        can_refit = refits_scripts or (has_own and not in_scripts)
+        if is_asked and schedule.is_fitted and not can_refit:
+            raise InputError(
+                "these schedulers must go on counting the old batches, so fitted_schedule=True "
+                "cannot hold: give them the lengths that they had, and pass False"
+            )
+        if is_asked and is_changed and schedule.is_fitted is False:
+            raise InputError("fitted_schedule is False, but a scheduler has other lengths now")
+        return is_changed or (can_refit and bool(schedule.is_fitted))
 
-    def _show_a_refit(self, unknown: Iterable[tuple[object, Any]]) -> bool:
-        """Of schedulers whose functions the checkpoint does not know, with their saved states."""
-        if (word := self._recipe.schedule.is_fitted) is not None:
-            return word
-        found = [was_refitted(*each) for each in unknown]
-        self.doubts_function = None in found
-        return any(found)
+    def require_known_count(self) -> None:
+        """A length of 30 steps and one of `len(loader)` look alike, until the batch changes."""
+        schedule = self._recipe.schedule
+        is_unsaid = self._is_resized and schedule.is_fitted is None and not self.progress.finished
+        if is_unsaid and (self._has_unknown_function or schedule.count_was_read):
+            who = "a scheduler's function" if self._has_unknown_function else "own_steps"
+            raise InputError(
+                f"the batch has changed, so the job must know which steps {who} counts. Pass "
+                "fitted_schedule=True if your lengths in steps follow the batch, as "
+                "`len(loader)` does, or fitted_schedule=False if they are the same numbers"
+            )
 
     def _refit(self, progress: Progress) -> None:
         schedule, workers = self._recipe.schedule, self._recipe.workers
@@ -419,7 +435,8 @@ class TrainingState:
                 *(progress.own_steps, self._rank),
             )
         parts = {**self._parts, **{name: self.extra.objects[name] for name in extra}}
-        if {"built", "recipe"} <= own.keys() and own["recipe"]["place"][0] == self._rank:
+        is_own = {"built", "recipe"} <= own.keys() and own["recipe"]["place"][0] == self._rank
+        if is_own and not self._keeps_buffers:
             self._admit_buffers(own["built"], tree["buffers"])
         # A rank that takes another's state of the same step, as when pods unite, keeps its notes.
         notes = own.get("notes"), progress.step and self._own_notes()
@@ -470,6 +487,8 @@ class TrainingState:
         with refusing_stale_copies(self._parameters, self._not_kept):
             for name in self._kept:
                 self._load(name, parts[name], saved)
+        if self._keeps_buffers:
+            self._buffers.load_state_dict(tree.get("buffers", {}))
         self.pod_shards.land(unlanded, tree.get("latest"))
         self.average.load({})
         self._recipe.stages = [*recipe.get("stages", ()), self._recipe.stages[-1]]

@@ -12,6 +12,7 @@ from torch.optim.lr_scheduler import ConstantLR, LambdaLR, LinearLR, Multiplicat
 
 from cotune.core.errors import InputError
 from cotune.core.terms import Trend
+from cotune.torch.checkpoint.functions import Point
 from cotune.torch.checkpoint.own_state import Stateful
 from cotune.torch.update.course import Course, Cuts, rated_groups
 from cotune.torch.update.optimizers import matched
@@ -48,6 +49,10 @@ class Rates:
     steps_as_at_first = False
     # The script's word on whether its lengths in steps follow the batch.
     is_fitted: bool | None = None
+    # Its word that its functions read more than their argument.
+    is_stateful = False
+    # Of `lr`.
+    last_call: Point | None = None
 
     def __init__(
         self, optimizer: Optimizer, scaling: Scaling, own_batch: int, batch_is_in_samples: bool
@@ -70,6 +75,7 @@ class Rates:
         self._left: tuple[tuple[Any, float], ...] = ()
         self._peaks: tuple[float, ...] = ()
         self.scripts, self.course = ScriptsSchedulers({}), Course(optimizer)
+        self.given_rates = self.present
 
     def find_schedulers(self, objects: Mapping[str, object]) -> None:
         """Among those that the script has registered."""
@@ -103,15 +109,6 @@ class Rates:
         """Before an update: its rate may come from a count that the job does not keep."""
         return not self.is_followed and self._used not in ((), self.present)
 
-    def counts_steps(self, passed: Passed) -> bool:
-        """Some schedule that the job knows of does."""
-        return bool(
-            self.scheduler
-            or self.lr
-            or self.scripts.counts(passed)
-            or self.scripts.take_turns(passed)
-        )
-
     @property
     def is_rewritten(self) -> bool:
         return any(
@@ -127,11 +124,6 @@ class Rates:
     def used(self) -> tuple[float, ...]:
         """In the last update, but for the batch's factor."""
         return self._used
-
-    def overrule(self, rates: tuple[float, ...]) -> None:
-        for group, rate in zip(self._groups, rates, strict=True):
-            group["lr"] = group["lr"] * 0 + rate  # It may be a tensor.
-        self._leave_rates()
 
     def set_rates(self, samples_seen: int) -> None:
         """Before an update."""

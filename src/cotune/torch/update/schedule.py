@@ -7,7 +7,7 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import ChainedScheduler, LRScheduler, OneCycleLR
 
 from cotune.core.errors import CotuneError, InputError
-from cotune.torch.checkpoint.functions import ignores_argument
+from cotune.torch.checkpoint.functions import Point
 from cotune.torch.support import refuse_kinds
 from cotune.torch.update.course import Course, Cuts
 from cotune.torch.update.rates import Rates
@@ -43,7 +43,6 @@ class Schedule(Rates):
             )
         if self.scheduler is not None:
             self.course = Course(self.optimizer, [self.scheduler])
-        self._lr_ignores_samples = self.lr is not None and ignores_argument(self.lr)
 
     @property
     def is_set_by_script(self) -> bool:
@@ -51,7 +50,7 @@ class Schedule(Rates):
 
         A script that gives the job no schedule may yet write its first rate at any step.
         """
-        is_given = self.scheduler is not None or not (self.lr is None or self._lr_ignores_samples)
+        is_given = self.scheduler is not None or not (self.lr is None or self.is_stateful)
         return not is_given or self.is_rewritten
 
     def set_rates(self, samples_seen: int) -> None:
@@ -59,6 +58,8 @@ class Schedule(Rates):
             raise CotuneError("remove scheduler.step(), as the job steps the scheduler itself")
         if self.lr is not None:
             rate = self.lr(samples_seen)
+            first = self.last_call.first if self.last_call else float(rate)
+            self.last_call = Point(samples_seen, float(rate), first)
             for group in self._groups:
                 group["lr"] = rate
 

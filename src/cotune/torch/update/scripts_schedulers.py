@@ -1,11 +1,9 @@
 """The schedulers among the objects in `shared` and `state`, which the script steps by itself."""
 
-import math
 from collections.abc import Collection, Mapping
 from typing import Any, Protocol
 
-from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LambdaLR, LRScheduler, ReduceLROnPlateau
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from cotune.torch.update.course import steps_left
 
@@ -27,13 +25,6 @@ class ScriptsSchedulers:
         inner = {part for each in names for part in getattr(each, "_schedulers", ())}
         self.named = {name: it for it, name in names.items() if it not in inner}
         self._first = {name: _count(vars(it)) for name, it in self.named.items()}
-        others = (it for it in objects.values() if not isinstance(it, LRScheduler))
-        # Whatever else holds an optimizer may be a scheduler, with a count that nobody can convert.
-        self.has_unknown = any(
-            isinstance(held, Optimizer)
-            for each in others
-            for held in getattr(each, "__dict__", {}).values()
-        )
 
     def counts(self, passed: Passed, saved: Mapping[str, Any] | None = None) -> dict[str, int]:
         """The steps made by those that have moved with every batch.
@@ -69,18 +60,6 @@ class ScriptsSchedulers:
 
     def _calls(self, name: str, count: int, passed: Passed) -> float:
         return count / ((self.named[name] in self._by_worker and passed.schedule_workers) or 1)
-
-
-def was_refitted(scheduler: object, saved: Mapping[str, Any]) -> bool | None:
-    """By its functions' values at the saved step. None if only later steps could tell."""
-    parts = zip(getattr(scheduler, "_schedulers", ()), saved.get("_schedulers", ()), strict=False)
-    found = {was_refitted(*each) for each in parts}
-    if isinstance(scheduler, LambdaLR):
-        step, rates = saved["last_epoch"], (saved["base_lrs"], saved["_last_lr"])
-        for function, base, rate in zip(scheduler.lr_lambdas, *rates, strict=False):
-            before, now = function(max(step - 1, 0)), function(step)
-            found.add(not math.isclose(base * now, rate) or (False if now < before else None))
-    return any(found) or (None if None in found else False)
 
 
 def _count(state: Mapping[str, Any]) -> int:
