@@ -7,8 +7,9 @@ SOURCE = Path(__file__).parents[1] / "src" / "cotune"
 CODE = r"\b(import|from) (dis|ast|linecache|opcode)\b|__(code|closure|globals)__"
 CODE += r"|\bco_[a-z]+\b|\bf_code\b|\bget(source|closurevars)"
 VARIABLES = r"\bf_(locals|globals)\b"
-# These look for PyTorch's own frames, or for an object that the job holds already.
+# These look for a library's own frames, or for an object that the job holds already.
 FRAME_READERS = {
+    "accelerate/reading.py",
     "torch/groups.py",
     "torch/loader_processes.py",
     "torch/data/lasting.py",
@@ -18,15 +19,13 @@ FRAME_READERS = {
 
 
 def files_with(pattern):
-    paths = (
-        it for top in ("torch", "lightning", "transformers") for it in (SOURCE / top).rglob("*.py")
-    )
-    found = {str(it.relative_to(SOURCE)) for it in paths if re.search(pattern, it.read_text())}
-    return found - {"torch/script_code.py"}
+    tops = "torch", "lightning", "transformers", "accelerate"
+    paths = (it for top in tops for it in (SOURCE / top).rglob("*.py"))
+    return {str(it.relative_to(SOURCE)) for it in paths if re.search(pattern, it.read_text())}
 
 
 def test_no_module_reads_a_scripts_code():
-    assert files_with(CODE) == set()
+    assert files_with(CODE) <= {"accelerate/reading.py"}  # It asks if Accelerate is its caller.
 
 
 def test_no_further_module_reads_a_frames_variables():

@@ -1,6 +1,6 @@
 # After a resize, a rate that the script computed left its course
 
-Ids: library2/9, 10 and 11; the rest of session/3. State: fixed, but for what the end says.
+Ids: library2/9, 10 and 11; the rest of session/3. State: fixed by [asking](../asking-the-script.md). The fixes below, and their tests, were guesses, and are gone.
 
 A model found these, testing from outside.
 
