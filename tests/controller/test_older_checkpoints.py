@@ -6,6 +6,7 @@ import pytest
 
 from cotune.controller.core import retention
 from cotune.controller.core.work import Adopt, Cancel
+from cotune.core.messages import GenerationRequest, Report
 from tests.controller.stored_world import with_store
 from tests.controller.test_lives import FORSAKEN_AFTER_S, wait
 
@@ -160,3 +161,15 @@ async def test_to_cancel_a_job_that_failed_long_ago_costs_it_no_checkpoint(make,
     await world.train("b")
     await world.fail_over()
     assert await forkable(world, "bad", saved) == before
+
+
+@with_store
+async def test_a_job_that_must_save_for_another_launch_is_given_room(make):
+    runner, saved = await trained(world := make(), "job")
+    before, job = await forkable(world, "job", saved), world.controller.jobs["job"]
+    job.requested(GenerationRequest(1, 0, runner.spec, "first"))
+    job.holders.hear(world.now, Report(holds=(1, runner.step_number)), 1)
+    runner.do(runner.lead.ask_for_room(world.now))
+    world.deliver_reports()
+    world.save()
+    assert len(job.saved.checkpoints) == len(before) - 1

@@ -96,6 +96,13 @@ def test_so_does_a_group_with_one_of_its_workers_and_it_strands_nothing():
     assert sending(heirs) == CAP
 
 
+def test_a_day_before_a_killed_jobs_relaunch_is_no_part_of_its_time():
+    (world := World()).kill(world.start())
+    wait(world, 86_400)
+    world.start()
+    assert status(world).totals.seconds < FORSAKEN_AFTER_S
+
+
 def test_an_operators_word_frees_all_and_ends_it():
     world, _ = hung_up(6)
     world.command(Release("job"))

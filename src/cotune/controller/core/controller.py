@@ -239,7 +239,8 @@ class Controller:
     def _may_thin(self, job: Job) -> bool:
         """Any other may have failed or stopped, and its newest checkpoint may be a ruined one."""
         is_closed = job.latest.has_ended and (job.latest.closed or success_in(job.ending))
-        return bool(job.running or is_closed) and not job.behind
+        trains = job.in_touch and job.ended_generation < job.generation
+        return bool(trains or is_closed) and not job.behind
 
     def record(self, now: float, name: str) -> JobRecord:
         """As saved. Blank for a job that the ledger does not hold."""

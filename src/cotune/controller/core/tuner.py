@@ -7,7 +7,7 @@ from math import inf
 from msgspec.structs import replace
 
 from cotune.controller.core.author import keeping, switches
-from cotune.controller.core.job import Job
+from cotune.controller.core.job import FORSAKEN_AFTER_S, Job
 from cotune.controller.core.links import Links
 from cotune.controller.core.origins import origin_of
 from cotune.controller.core.records import FleetRecord, Memory
@@ -93,7 +93,8 @@ class Tuner:
         if cause == "diverged" and job.confirmed and job.confirmed.setting == job.pinned:
             job.pin(None)  # Or the job would diverge again and again.
         self.has_lesson |= newest is not None
-        job.books.restarts(now, cause, had_ended=not job.live)
+        was_left = job.lease.silence(now) > FORSAKEN_AFTER_S and not request.holds
+        job.books.restarts(now, cause, had_ended=was_left or not job.live)
         decision = self.policy.start(now, job.name, cause, step, _Views(self._jobs, self.frozen))
         is_kept = self.frozen and cause != "diverged"
         if is_kept and newest and newest.setting not in decision.failed:
