@@ -4,6 +4,7 @@ import logging
 import os
 import signal
 import time
+from contextlib import nullcontext
 from copy import deepcopy
 from itertools import cycle, islice
 
@@ -23,7 +24,14 @@ pytest.importorskip("accelerate")
 from accelerate import DistributedDataParallelKwargs
 
 from cotune.accelerate import Place
-from tests.pytorch.accelerate_scripts import NEVER_FREED, Counter, make_accelerator, preempt, resume
+from tests.pytorch.accelerate_scripts import (
+    NEVER_FREED,
+    Counter,
+    make_accelerator,
+    preempt,
+    rest,
+    resume,
+)
 
 EPOCHS, BATCHES = 3, 8
 
@@ -244,29 +252,46 @@ def test_buffers_are_broadcast_if_the_script_asks(runs):
     runs.end_as_stock(["scales by rank", "broadcasts"])
 
 
-def weigh_by_labels(is_stock):
-    """It fetches a step's batches first, and reaches its model through the wrapper."""
-    accelerator = make_accelerator(None if is_stock else {}, gradient_accumulation_steps=2)
+def weigh_by_labels(accumulates, stop=None, is_stock=False, epochs=3):
+    """It fetches a step's batches first. Under `accumulate`, stock steps for each of the last."""
+    options = None if is_stock else {"pin": (32, 3)}
+    accelerator = make_accelerator(options, gradient_accumulation_steps=3)
     optimizer = torch.optim.SGD((model := classifier()).parameters(), 0.1)
-    model, optimizer, loader = accelerator.prepare(model, optimizer, points(64))
+    parts = model, optimizer, points(72 if accumulates else 64), ExponentialLR(optimizer, 0.9)
+    model, optimizer, loader, scheduler = accelerator.prepare(*parts)
     NEVER_FREED.append(model)
-    batches = iter(loader)
-    for _ in range(len(loader) // 2):
-        first, last = next(batches), next(batches)
-        count = accelerator.gather((first[1] + last[1] + 1).sum()).sum()
-        with model.no_sync():
-            accelerator.backward(cross_entropy(model(first[0]), first[1]) * 20 / count)
-        accelerator.backward(cross_entropy(model(last[0]), last[1]) * 20 / count)
-        optimizer.step()
-        optimizer.zero_grad()
+    place = resume(accelerator)
+    for epoch in range(place.epoch, epochs):
+        model.module[0].bias.data.add_(0.1)
+        batches = iter(rest(accelerator, loader, place, epoch))
+        for _ in range(place.first_batch(epoch), len(loader), 3):
+            group = [*islice(batches, 3)]
+            count = accelerator.gather(sum((labels + 1).sum() for _, labels in group)).sum()
+            for number, (inputs, labels) in enumerate(group, 1):
+                by_hand = model.no_sync() if number < len(group) else nullcontext()
+                with accelerator.accumulate(model) if accumulates else by_hand:
+                    loss = cross_entropy(model(inputs), labels)
+                    if epoch == stop:
+                        preempt()
+                    accelerator.backward(loss * 20 / count)
+                    if accumulates or number == len(group):
+                        optimizer.step()
+                        scheduler.step()
+                        optimizer.zero_grad()
+        model.module[0].bias.data.mul_(0.5)
     accelerator.end_training()
     assert accelerator.unwrap_model(model) is model.module
     return weights(model.module), [*model.state_dict()]
 
 
-def test_a_steps_batches_may_be_fetched_first_and_the_model_is_wrapped(tmp_path):
-    ours = Launcher(tmp_path, "cotune").run(weigh_by_labels, False)[0]
-    stocks = Launcher(tmp_path, "ddp").run(weigh_by_labels, True)[0]
+@pytest.mark.parametrize("accumulates", [False, True])
+def test_a_steps_batches_may_be_fetched_first_and_the_model_is_wrapped(runs, accumulates):
+    runs.launcher.run(weigh_by_labels, accumulates, None, False, 1)
+    for worker in [runs.launcher.start(rank, weigh_by_labels, accumulates, 2) for rank in (0, 1)]:
+        worker.process.join()
+        assert worker.process.exitcode == -signal.SIGTERM, worker.result()
+    ours = runs.launcher.run(weigh_by_labels, accumulates)[0]
+    stocks = Launcher(runs.folder, "ddp").run(weigh_by_labels, accumulates, None, True)[0]
     np.testing.assert_allclose(ours[0], stocks[0], atol=1e-6)
     assert ours[1] == stocks[1]
 

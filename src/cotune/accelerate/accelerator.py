@@ -164,6 +164,6 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
         if self._loop:  # The job says where a step ends.
             self._accumulates = True
             if self._loop.job:
-                self._loop.steps.say_if_last()
+                self._loop.steps.accumulate()
         else:
             super()._do_sync()

@@ -48,8 +48,8 @@ class Loop:
         self.job: AcceleratorJob | None = None
         self.shuffling, self.others = Shuffling(), OtherLoaders()
         self._running = ExitStack()
-        # The epochs that the script has begun, in all launches.
-        self._passes = 0
+        # The epochs that the script has begun, in all launches; and its calls of `iter`.
+        self._passes = self._reading = 0
         # It has begun to read the loader; has said that it resumes; and began after a step.
         self.has_begun = self._resumes = self.has_resumed = False
         self._resume: Resume | None = None
@@ -109,7 +109,7 @@ class Loop:
     def read(self, as_stock: Reading, skipped: int) -> Iterator[Any]:
         if not torch.is_grad_enabled():
             return as_stock()
-        batches = self._epoch(as_stock, skipped)
+        batches, self._reading = self._epoch(as_stock, skipped), self._reading + 1
         # An `islice` with no batch left asks for none.
         return iter([*batches]) if self._resume and self._resume.is_empty(skipped) else batches
 
@@ -120,11 +120,12 @@ class Loop:
             return
         with self._ending_at_errors():
             is_over = self._open(job, skipped)
-            epoch, self._passes = self._passes, self._passes + 1
+            epoch, self._passes, reading = self._passes, self._passes + 1, self._reading
             try:
                 yield from self._pass(job, epoch, is_over)
             except GeneratorExit:
-                if self._passes == epoch + 1 and job.is_running and not self.steps.unstepped:
+                # One that is dropped only for the next has been kept over the closing code.
+                if self._reading == reading and job.is_running and not self.steps.unstepped:
                     self._leave_early(job, epoch)
                 raise
             finally:
@@ -197,7 +198,9 @@ class Loop:
         while job.is_running and job.progress.epoch <= epoch and not is_over:
             if step := self._next_step(job):
                 self._done = None
-                yield from self.steps.batches(step, epoch)
+                yield from self.steps.batches(step)
+                if self.steps.ahead:
+                    return
         if job.progress.finished:
             self._give_loader_back(job, epoch)
             self.finish()
@@ -257,6 +260,9 @@ class Loop:
         epoch = self._passes
         job.refuse_changes()
         self.steps.end_update()
+        if not self._is_away:  # The script has kept its iterator.
+            self._give_loader_back(job, epoch - 1)
+            self._close(job)
         share_generators(self.loader)
         self._away.close()
         job.epochs.open(epoch, skipped)
@@ -273,8 +279,6 @@ class Loop:
             step.commit()
         if job.progress.epoch < epoch and not job.progress.finished:  # It was left by a `break`.
             job.marker.cut_at = job.marker.batches
-            if not job.marker.word and not self._is_away:  # The script has kept its iterator.
-                self._close(job)
             job.end_epoch()
         if job.progress.finished:
             self.finish()
@@ -321,6 +325,8 @@ class Loop:
             self.steps.end_update()
             if job.marker.word == "left":
                 job.marker.say("ended")
+            elif not (self._is_away or self.steps.open_step or job.progress.position):
+                job.marker.say("past")  # The script has kept its iterator.
             if self.steps.open_step:  # Apart from the save, so that the copy follows a settling.
                 with job.holding.to_the_end():
                     job.buffers.begin()  # As in `Steps.drop`.

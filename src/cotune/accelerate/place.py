@@ -7,7 +7,7 @@ from typing import Any, Literal
 from cotune.core.errors import InputError
 from cotune.torch.adapter import TrainerAdapter
 
-Word = Literal["", "left", "ended", "closed"]
+Word = Literal["", "left", "ended", "past", "closed"]
 
 
 @dataclass
@@ -42,7 +42,8 @@ class Place:
 class Marker:
     """What a checkpoint says of its place, beyond its progress.
 
-    One at an epoch's end is from before the code that closes the epoch, unless it is "closed".
+    One at an epoch's end is from before the code that closes the epoch, unless it is "past"
+    that, or is "closed": past the code that opens the next one too.
     One in mid-epoch is from inside the loop over batches, unless the script has "left" that just
     after a step, or has left it and then "ended".
     """
@@ -67,7 +68,7 @@ class Marker:
     def epoch(self) -> int:
         """The first whose closing code the job's state has not seen."""
         progress = self.job.progress
-        is_owed = progress.epoch and not progress.position and self.word != "closed"
+        is_owed = progress.epoch and not progress.position and self.word not in ("past", "closed")
         return progress.epoch - bool(is_owed)
 
     def state_dict(self) -> dict[str, Any]:

@@ -100,7 +100,10 @@ class Resume:
         )
 
     def put_back(self) -> None:
-        self._copy.put_back()
+        if self._job.marker.word == "past":
+            self._job.marker.say("closed")
+        else:
+            self._copy.put_back()
         self._job.data.load_state_dict(self._data)
         self._job.modes.take_up()
         self._job.others.take_up()

@@ -36,6 +36,9 @@ class Steps:
         self.step: Step[Any] | None = None
         # The batches that the script holds, and has made no backward pass for.
         self.ahead = 0
+        # Of those, the ones that the step leaves to the next.
+        self._left_over = 0
+        self.is_past_end = False
         self.unstepped: list[Optimizer] = []
         self._weight, self._update = 1, ExitStack()
         # Of the step's passes so far.
@@ -49,19 +52,18 @@ class Steps:
     def open_step(self) -> Step[Any] | None:
         return self.step if self.step and not self.step.committed else None
 
-    def batches(self, step: Step[Any], epoch: int) -> Iterator[Any]:
-        job, own = self._job, self._accelerator.gradient_accumulation_steps
-        skipped, self._losses = job.epochs.skipped(epoch), []
-        # As under the stock accelerator, an epoch's short last step has a smaller gradient.
-        left = (job.data.per_epoch or math.inf) - skipped - job.batches_done // own * own
-        self._weight = len(step.peek(own)) if step.is_own else int(min(own, left))
-        self._begin(step)
+    def batches(self, step: Step[Any]) -> Iterator[Any]:
+        job, skipped = self._job, self._job.epochs.skipped(self._job.progress.epoch)
+        self._open(step)
         while (step := self.step or step).has_more or self.ahead:
             if not self.ahead:
                 batch = step.next_batch()
                 self._accelerator.sync_gradients = not step.has_more
             elif len(later := step.peek(self.ahead)) == self.ahead:
                 batch = later[-1]
+            elif self._loader.end_of_dataloader and not self._losses:
+                self.is_past_end = True  # The script has looked for more, and must train on these.
+                return
             else:
                 raise CotuneError(NO_BACKWARD)
             self.ahead += 1
@@ -78,6 +80,15 @@ class Steps:
         self.step = None
         job.note()
 
+    def _open(self, step: Step[Any]) -> None:
+        job, own = self._job, self._accelerator.gradient_accumulation_steps
+        # As under the stock accelerator, an epoch's short last step has a smaller gradient.
+        whole = (job.data.per_epoch or math.inf) - job.epochs.skipped(job.progress.epoch)
+        left = whole - job.batches_done // own * own
+        self._weight = len(step.peek(own)) if step.is_own else int(min(own, left))
+        self._losses, self.is_past_end = [], False
+        self._begin(step)
+
     def _begin(self, step: Step[Any]) -> None:
         self.step, job = step, self._job
         job.holding.begin_step(step.setting.kind.pods_differ)
@@ -85,25 +96,44 @@ class Steps:
         if asks and job.workers > 1 and not job.buffers.dynamic and job.buffers.broadcastable():
             job.buffers.begin_broadcasts()
 
-    def say_if_last(self) -> None:
-        """For a batch that was fetched before the last one's backward pass."""
+    def accumulate(self) -> None:
+        """Once a script has fetched an epoch's last batch, stock updates for each it holds."""
+        if self.ahead and not self.open_step:
+            self.end_update()
+            self._job.note()
+            self.step = None
+            if not (step := self._next_step()):
+                raise CotuneError("the job has ended, but the script still holds a batch")
+            self._open(step)
+            step.next_batch()
         if self.step and self.ahead:
-            self._accelerator.sync_gradients = not self.step.has_more
+            state = self._accelerator.gradient_state
+            is_read = self._loader in state.dataloader_references
+            syncs = is_read and self._loader.end_of_dataloader and state.sync_with_dataloader
+            is_short = not is_read and self.step.taken < state.num_steps
+            why = "stock would carry its gradient into the next epoch. Fetch only what is left"
+            refuse("accumulating a short step after reading past the loader's end", is_short, why)
+            self._left_over = (self.ahead - 1) * syncs
+            self._accelerator.sync_gradients = syncs or not self.step.has_more
 
     def backward(self, loss: Tensor) -> None:
         job, step = self._job, self.step
         assert step
-        self.say_if_last()
+        self._accelerator.sync_gradients = bool(self._left_over) or not step.has_more
         self.ahead -= 1
         job.modes.note()
         self._losses.append(loss.item())
         with self._keeping_gradient():
             own = self._accelerator.gradient_accumulation_steps
             job.backward(loss / own, self._weight, self._losses[-1], count=1)
-        if self.ahead:
+        for _ in range(self._left_over):  # They add nothing to this step.
             step.next_batch()
-        elif not step.has_more:
+            self._losses.append(self._losses[-1])
+            job.backward(torch.zeros((), requires_grad=True), 1, self._losses[-1], count=1)
+        if not step.has_more:
             self._commit(step)
+        elif self.ahead:
+            step.next_batch()
 
     @contextmanager
     def _keeping_gradient(self) -> Iterator[None]:
@@ -128,7 +158,11 @@ class Steps:
         job = self._job
         job.others.before_update()
         batches = job.epochs.skipped(job.progress.epoch) + job.batches_done + step.taken
+        batches -= self._left_over
         while True:
+            if self._left_over:
+                step.micro_batches = step.taken
+                job.data.give_again(job.progress.position + job.data.span(step.taken - self.ahead))
             job.holding.note_writes()
             broadcasts = bool(job.buffers.dynamic)
             if self._update.enter_context(step.update()):
@@ -154,9 +188,10 @@ class Steps:
         draws, done = job.data.generators.capture(), job.copy_state()
         job.holding.take_back_step()
         done.drop_unchanged()
-        self.step = None
+        self.step, left_over, self._left_over = None, self._left_over, 0
         if not (step := self._next_step()):
             return None
+        self._left_over = left_over
         self._begin(step)
         if len(step.peek(len(self._losses))) < len(self._losses):
             raise CotuneError("a step was aborted as the accumulation fell: launch the job again")
@@ -172,7 +207,7 @@ class Steps:
 
     def drop(self, step: Step[Any]) -> None:
         """Stock would carry its gradient into the next epoch, which no step of a job spans."""
-        if self.ahead and not self._job.progress.position:
+        if self.ahead and (self.is_past_end or not self._job.progress.position):
             raise CotuneError(NO_BACKWARD)
         why = "its batches do not fill the accumulation, and no step spans two epochs"
         refuse("a break before an epoch's first update", not self._job.progress.position, why)
@@ -237,6 +272,8 @@ class Steps:
                 )
         self._update.close()
         if not self.open_step:
+            self._job.progress.position -= self._job.data.span(self._left_over)
+            self._left_over = 0
             self._deferred, self._early = self._deferred + self._early, []
         while self._deferred:
             self._deferred.pop(0)()

@@ -239,6 +239,11 @@ class Batches(Source[Batch]):
         if self._loaded is None:
             self._loaded, self._loaded_is_own = self.state_dict(), True
 
+    def give_again(self, position: int) -> None:
+        """From that position, which is inside the step under way."""
+        self._deal_is_stale = True
+        self._deal_from(position)
+
     def step_done(self) -> None:
         self._mark = self._opening = self._resized = None
         self._earliest, self._has_stepped = self._earliest + 1, True
