@@ -62,3 +62,8 @@ and grows with the root of the steps since the last settling, up to the sixteent
 ## The finer grid again
 
 The coarser grid had needed a test's limit raised from 0.1 of a step to 0.25. The limit is back, and so is the grid of a quarter of a step. That costs the 1.3 to 2.5 bits a value that were measured above. The fleets' figures were taken with the coarser grid, and were not measured again.
+
+## The estimate's own error
+
+The audit's seed 8402 found a value that had lost 0.127 of a step, where the manual says an eighth. The grid was a quarter of the *estimated* step, and 256 values of a few steps give that to about 2%.
+The grid is now seven eighths of that, which by arithmetic costs 0.19 bits a value in each settling. To allow the judge the sample's error would have cost nothing, but would have made the bound one that nobody can check.

@@ -79,3 +79,12 @@ def test_a_malformed_payload_is_refused(low):
     chunks = [(first[0], low, *first[2:]), *rest] if low else [first]
     with pytest.raises(ValueError):
         settling.land([(msgspec.msgpack.encode(chunks), 1)], agreed, own, STARTS, 0, 1)
+
+
+def test_half_a_grid_is_within_an_eighth_of_the_true_step_though_that_is_estimated():
+    size, draw = 1 << 14, np.random.default_rng(0)
+    for _ in range(50):
+        sizes, zeros = settling.StepSizes(np.array([0]), np.array([size])), np.zeros(size, "f")
+        for _ in range(7):
+            sizes.observe(zeros, draw.choice(np.float32([-1, 0, 0, 1]), size))
+        assert 0.5**0.5 / 10 < sizes.grids(4)[0] / 2 <= 0.5**0.5 / 8

@@ -22,6 +22,8 @@ Ints: TypeAlias = NDArray[np.int64]
 _EVERY, _FEWEST, _MOST, _IN_ALL = 8, 4, 256, 1 << 16
 # At so many bits the grid is one step. Each further bit halves it.
 _BITS_OF_A_STEP = 2
+# Of the estimated step. A sample errs by a few percent, and the bound is to hold of the true one.
+_TRUSTED = 7 / 8
 # So many values stay in the cache over a few passes.
 _CHUNK = 1 << 15
 # The level of a value that is off the grid or not finite, and so goes as it is.
@@ -63,7 +65,7 @@ class StepSizes:
 
     def grids(self, bits: float) -> Floats:
         """By tensor. It is 0 if no update was seen, and any distance then goes exact."""
-        steps = np.sqrt(self._squares / max(self._measured, 1))
+        steps = _TRUSTED * np.sqrt(self._squares / max(self._measured, 1))
         return np.asarray(steps * 2.0 ** (_BITS_OF_A_STEP - bits), np.float32)
 
     def state(self) -> tuple[bytes, int, int]:
