@@ -26,6 +26,7 @@ Accelerate's `checkpointing.py` and the copies of `run_clm_no_trainer.py` take t
 | Load the folder, and train from there | It restarts from before an acknowledged step. |
 | Load the checkpoint, and give the rest of its epoch | The script's counts lag. It would write step 47 into `step_40`, and stop late. |
 | Acknowledge checkpoints only where the script calls `save_state` | Exact, and never refused. But a first launch cannot know that the script resumes, a signal would lose steps, and a script that saves once would have no checkpoint after that. Not built. |
+| Write a folder as a signal is served | It would spare the refusal below. But it guesses a name unasked, spends the grace, and a kill could leave half a folder as the newest. Not built. |
 | Go on from the later of the two, and check the skip | Chosen. |
 
 `save_state` adds a small file for each rank, with the job's counts and the data's place. A folder that is later than the checkpoint, as after a kill, is thus a whole state. Stock lacks that place, so its resumed shuffle is another.

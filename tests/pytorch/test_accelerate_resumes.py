@@ -24,6 +24,7 @@ pytest.importorskip("accelerate")
 from accelerate import DistributedDataParallelKwargs
 
 from cotune.accelerate import Place
+from cotune.accelerate.wrapper import Wrapper
 from tests.pytorch.accelerate_scripts import (
     NEVER_FREED,
     Counter,
@@ -82,6 +83,7 @@ def train(habits, folder, fault=(None, None), is_stock=False):
     accelerator.register_for_checkpointing(counter, *[scheduler] * ("unsaved" not in habits))
     if "loads" in habits:
         place = Place(*own_place(accelerator, habits, folder, counter))
+        place = resume(accelerator) if "also resumes" in habits else place
     else:
         place = Place() if "does not resume" in habits else resume(accelerator)
     kept, trained = (cycle if "cycles" in habits else for_ever)(second), 0
@@ -231,6 +233,7 @@ def test_a_script_that_loads_its_own_state_needs_only_the_import(runs, habits, f
 def test_a_folder_from_before_the_checkpoint_is_refused_and_a_later_one_written(runs):
     runs.stop(["loads"], ("signal", 10))
     runs.refuse(["loads"], "step_03.*step 5, after 2 batches of epoch 1.*step_05")
+    runs.refuse(["loads", "also resumes"], "Leave out load_state")
     assert runs.end_as_stock(["loads"]) == 14
 
 
@@ -307,3 +310,9 @@ def fit_twice():
 def test_a_second_training_is_refused_by_name(tmp_path):
     with pytest.raises(RuntimeError, match="another optimizer"):
         Launcher(tmp_path, "cotune", 1).run(fit_twice)
+
+
+def test_the_wrapper_can_be_copied_and_has_its_models_attributes():
+    copy = deepcopy(Wrapper(torch.nn.Linear(2, 3)).eval())
+    assert copy.out_features == 3 and not copy.module.training
+    assert copy(torch.ones(2)).equal(copy.module(torch.ones(2)))

@@ -63,7 +63,7 @@ class Folder:
             return self.path.with_name(
                 f"{self.path.name[: number.start()]}{step:0{len(number[0])}}"
             )
-        return self.path / f"step_{step}"
+        return self.path / f"later_{step}"
 
 
 def _file(folder: Path, rank: int) -> Path:

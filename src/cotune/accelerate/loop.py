@@ -19,7 +19,7 @@ from cotune.accelerate.folders import Folder
 from cotune.accelerate.job import AcceleratorJob
 from cotune.accelerate.other_loaders import OtherLoaders, Reading
 from cotune.accelerate.place import Place
-from cotune.accelerate.resuming import HOW, AfterBreak, Resume
+from cotune.accelerate.resuming import BOTH, HOW, AfterBreak, Resume
 from cotune.accelerate.shuffling import Shuffling
 from cotune.accelerate.steps import Steps
 from cotune.core.errors import CotuneError, InputError
@@ -78,6 +78,7 @@ class Loop:
         job, self._resumes = self.job or self._start(), True
         folder = Folder.read(path, job.rank)
         if all(gather_object([folder.can_replace(job)])):
+            refuse("load_state after resume()", self._resume and self._resume.is_told, BOTH)
             self._stay(job)
             self._load(job, load)
             folder.move(job)
@@ -160,7 +161,8 @@ class Loop:
     def _require_place(self, job: AcceleratorJob, resume: Resume, skipped: int) -> None:
         why = resume.refusal(skipped, self.loader.use_stateful_dataloader)
         if why and resume.stale and not resume.is_told and not resume.is_owed_an_end:
-            why += f". Or else resume from {self._save_for_script(job, resume, resume.stale)}"
+            path = self._save_for_script(job, resume, resume.stale)
+            why += f". Or else resume from {path}, under the name that the script would give it"
         if why:
             raise InputError(why)
 

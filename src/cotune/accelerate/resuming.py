@@ -21,6 +21,7 @@ HOW = (
     "Before the loop, add `place = accelerator.resume()`; loop over `range(place.epoch, epochs)`; "
     "and read `accelerator.skip_first_batches(loader, place.first_batch(epoch))`"
 )
+BOTH = "each would give the loop a place. Leave out load_state, as the job has its own checkpoint"
 
 _log = logging.getLogger(__name__)
 
@@ -54,6 +55,7 @@ class Resume:
     def tell(self, after_break: AfterBreak | None) -> Place:
         if after_break not in (None, *get_args(AfterBreak)):
             raise InputError(f"after_break must be one of {get_args(AfterBreak)}")
+        refuse("resume() after load_state", self._folder, BOTH)
         self.is_told, self.after_break = True, after_break
         return self.place
 
@@ -64,7 +66,7 @@ class Resume:
 
     def goes_on_to_next_epoch(self, skipped: int) -> bool:
         """As a script may from a folder that it has saved at an epoch's end."""
-        if not self._folder or self.is_told or skipped:
+        if not self._folder or skipped:
             return False
         is_cut = self._folder.note["is away"] or self.place.batch == self._job.marker.cut_at
         if goes_on := self._is_at_end or is_cut:
