@@ -23,7 +23,7 @@ from cotune.worker.trainer import (
     Contribution,
     Fetch,
     Sending,
-    Want,
+    Snapshot,
 )
 from rigs.explorer.loop import CURRENT
 from rigs.toy import POD_SHARD, State, Toy, unpacked
@@ -31,7 +31,6 @@ from rigs.toy import POD_SHARD, State, Toy, unpacked
 if TYPE_CHECKING:
     from rigs.explorer.world import World
 
-INTERRUPTED_S = 3.0
 BUG, MISSING_FILE = "a bug in the script", "a file is missing on this machine"
 
 
@@ -54,9 +53,10 @@ class Model(Toy):
         self._began, self.has_joined = 0.0, False
         self.cannot_load = self._crashes = self.has_stepped = False
         self.hung_at = self.hangs_until = self.evaluates_until = 0.0
-        # A signal interrupts an evaluation from then on.
-        self.interrupted_at, self._want = math.inf, Want.NONE
-        self.has_copy: Callable[[], bool] = bool
+        # Of the last step, if it has evaluated since.
+        self._snapshot: Snapshot | None = None
+        self._loaded_digest = 0
+        self.has_left, self.can_be_left_out = False, not world.has_rank_state
 
     @property
     def is_in_step(self) -> bool:
@@ -70,16 +70,43 @@ class Model(Toy):
     async def _evaluate(self) -> None:
         """A script answers no request from within an evaluation."""
         clock = self._world.loop.time
-        while clock() < min(self.evaluates_until, self.interrupted_at) and not self._want:
+        while clock() < self.evaluates_until:
             await asyncio.sleep(0.25)
 
-    def borrow(self, want: Want) -> None:
-        """Its evaluation goes on afterwards."""
-        self._want = want if self._world.lends_scripts else Want.NONE
+    @property
+    def is_serving(self) -> bool:
+        return self._world.loop.time() >= max(self.evaluates_until, self.hangs_until)
+
+    def claim_snapshot(self) -> Snapshot | None:
+        return self._snapshot
+
+    async def take_snapshot(self) -> Snapshot:
+        await self._evaluate()
+        return self._copy()
+
+    def _copy(self) -> Snapshot:
+        shards = [[_packed(shard, self.state)] for shard in range(Toy.shards)]
+        weights = self.state.weights
+        return Snapshot(1, self._world.repeats_evaluations, weights, {weights}, "", shards)
+
+    def take_loaded_digest(self) -> int:
+        digest, self._loaded_digest = self._loaded_digest, 0
+        return digest
+
+    def drop_snapshot(self) -> None:
+        self._snapshot = None
+
+    def part_without_script(self, snapshot: Snapshot | None) -> bytes:
+        return snapshot.own_part if snapshot else b""
 
     async def resume(self) -> int:
         await self._evaluate()
+        await self._hang()
         return await super().resume()
+
+    async def adopt_start(self, offer: bytes) -> int:
+        self.drop_snapshot()
+        return await super().adopt_start(offer)
 
     def crash(self) -> None:
         """The script raises in its next step."""
@@ -104,6 +131,7 @@ class Model(Toy):
             self.trials_kept.append((configuration.version, self.state.tried))
         if self.has_stepped and self.rank in self._world.evaluations:
             self.evaluates_until = clock() + self._world.evaluations.pop(self.rank)
+            self._snapshot = self._copy()
         await self._evaluate()
         began = self._began = clock()
         contribution = await super().accumulate(step, configuration, ready)
@@ -115,6 +143,8 @@ class Model(Toy):
             raise ScriptError(BUG)
         world.front = max(world.front, (self.configuration.generation, step))
         if self.rank in world.hangs:
+            # Its script calls `step_done()` at every step, which only shows in a long one.
+            self._snapshot = self._snapshot or replace(self._copy(), is_repeated=False)
             self.hung_at = world.loop.time()
             self.hangs_until = self.hung_at + world.hangs.pop(self.rank)
         await self._hang()
@@ -130,6 +160,7 @@ class Model(Toy):
         return await super().apply(commit)
 
     def advance(self, non_finite_ranks: Collection[int]) -> Applied:
+        self.drop_snapshot()
         self._world.was_skipped[self.state.step + 1] = bool(non_finite_ranks)
         return super().advance(non_finite_ranks)
 
@@ -145,7 +176,9 @@ class Model(Toy):
         if self.cannot_load:
             raise ScriptError(MISSING_FILE)
         await self._evaluate()
-        return await super().restore(fetch, shards)
+        digest = await super().restore(fetch, shards)
+        self.drop_snapshot()
+        return digest
 
     def is_finite(self, step: int) -> bool:
         return (self.rank, step) not in self._world.bad_batches
@@ -234,6 +267,7 @@ class StreamingModel(Model):
         return self._pieces(sending, False, f"the rest of step {self.state.step}")
 
     async def settle(self, arrivals: Arrivals) -> int:
+        self.drop_snapshot()
         await asyncio.sleep(self._world.network.delay())
         self._take(arrivals, f"the rest of step {self.state.step}")
         self._check_participants()
@@ -300,6 +334,20 @@ class StreamingModel(Model):
         state = replace(await self._settled(), pod=self._pod, pods=pods)
         return _packed(shard if shard < self.shards else POD_SHARD, state)
 
+    def _copy(self) -> Snapshot:
+        """With no settling, so each pod's shard has its own weights too."""
+        state, shared = self._committed, range(Toy.shards)
+        pods = self._active_pods
+        plain, apart = replace(state, own=None, pods=()), replace(state, pod=self._pod, pods=pods)
+        return replace(
+            super()._copy(),
+            shards=[[_packed(shard, plain)] for shard in shared],
+            pods=pods,
+            shards_apart=[[_packed(n, replace(apart, own=None))] for n in shared]
+            + [[_packed(POD_SHARD, apart)]],
+            lent=[[_packed(shard, state)] for shard in shared],
+        )
+
     async def _settled(self) -> State:
         await asyncio.sleep(self._world.network.delay())
         if self.state.unsettled:
@@ -320,6 +368,9 @@ class StreamingModel(Model):
 
         digest, state = await super().restore(fetch and fetch_shared, len(shared)), self.state
         self._flying, self._updated_for, self._may_land, self._aborted_batch = "", 0, False, 0
+        self._loaded_digest = 0
+        if state.unsettled and state.own is None:
+            self._loaded_digest, digest = digest, self._land_rests(of_pods)
         if of_pods:
             self._take_own_moments({each.pod: each.moments for each in (state, *of_pods)})
         if state.own is not None and before.own is not None and state.pod != before.pod:
@@ -338,6 +389,14 @@ class StreamingModel(Model):
             elif self._keeps_optimizer:  # So it can stand for its pod to a newcomer.
                 state.pod = self._pod
         return digest
+
+    def _land_rests(self, of_pods: Sequence[State]) -> int:
+        """Of a checkpoint that was made from snapshots."""
+        state, rests = self.state, sorted((each.pod, each.own) for each in of_pods)
+        if not rests or tuple(pod for pod, _ in rests) != state.pods:
+            self.dropped.append(f"a distance, in the checkpoint of step {state.step}")
+        state.weights, state.unsettled = _mixed(state.weights, rests), False
+        return state.weights
 
     def _take_own_moments(self, by_pod: dict[int, int]) -> None:
         state = self.state

@@ -7,8 +7,9 @@ from typing import TYPE_CHECKING
 
 import msgspec
 import xxhash
+from msgspec.structs import replace
 
-from cotune.worker.trainer import Applied, Blob, Fetch
+from cotune.worker.trainer import Applied, Blob, Fetch, Snapshot
 from rigs.explorer.model import StreamingModel
 from rigs.toy import POD_SHARD
 
@@ -46,6 +47,9 @@ class StatefulModel(StreamingModel):
 
     async def own_part(self) -> bytes:
         return msgspec.msgpack.encode(self._own)
+
+    def _copy(self) -> Snapshot:
+        return replace(super()._copy(), own_part=msgspec.msgpack.encode(self._own))
 
     def backup(self) -> bytes | None:
         return None if self.elastic else b"kept"

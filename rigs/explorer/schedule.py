@@ -277,7 +277,7 @@ def explore(
     shares_memory: bool = False,
     grows: bool = False,
     is_patient: bool = False,
-    lends_scripts: bool | None = None,
+    repeats_evaluations: bool | None = None,
 ) -> Outcome:
     draw = random.Random(f"the job of schedule {seed}")
     workers = workers or draw.choice([2, 2, 3, 3, 4, 5, draw.randint(6, 16)])
@@ -294,8 +294,8 @@ def explore(
     sizes = [8, 5_000_000, 50_000_000] if world.streams else [8, 12_000_000, 24_000_000]
     world.values = sizes[seed // 2 % 3]
     # Drawn apart, so that a seed has the same faults with either kind of evaluation.
-    lends = random.Random(f"the scripts of schedule {seed}").random() < 0.5
-    world.lends_scripts = lends if lends_scripts is None else lends_scripts
+    repeats = random.Random(f"the scripts of schedule {seed}").random() < 0.5
+    world.repeats_evaluations = repeats if repeats_evaluations is None else repeats_evaluations
     injector = PatientFaults(world)
     # A few kinds at a time reach corners that a mix of all would keep leaving.
     kinds = draw.sample(faults, draw.randint(1, len(faults)))

@@ -1,9 +1,10 @@
-"""Seeded faults for a script's thread, which runs the tables `Script` and `Custody`.
+"""Seeded faults for a script's thread, which runs the table `Custody`.
 
 The other schedules have a toy in that thread's place. These run a real `Session` of one worker, in
 real time, on the job that COTUNE_TICKET names. Call `explore` in a process of its own.
 """
 
+import math
 import random
 import signal
 import sys
@@ -19,6 +20,7 @@ import torch
 from cotune.torch import Session
 from cotune.torch.engines import preemption, shared_loop, tuned
 from cotune.worker.core.life import Machine
+from cotune.worker.recovery import busy_script
 
 STEPS, LAUNCHES, MOST_LINES = 30, 4, 400
 PLACES = "top", "pass", "update", "unscheduled", "done"
@@ -131,7 +133,8 @@ def _noting_moves() -> Iterator[set[tuple[str, str, str]]]:
 def explore(seed: int) -> set[tuple[str, str, str]]:
     """Returns each table, state and event that it met. The job must end as an unbroken one does."""
     draw = random.Random(seed)
-    with _noting_moves() as moves, patch.multiple(preemption, _PATIENCE_S=0.1, _REMIND_S=0.02):
+    impatience = patch.multiple(busy_script, _PATIENT_SHARE=0.004, _SAVING_S=math.inf)
+    with _noting_moves() as moves, patch.multiple(preemption, _REMIND_S=0.02), impatience:
         for _ in range(LAUNCHES):
             with suppress(Left, SystemExit):
                 launch(Faults(draw))

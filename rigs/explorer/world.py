@@ -42,7 +42,7 @@ from rigs.explorer.exchange import Exchange
 from rigs.explorer.hindrances import CALM_S, LOOK_EVERY_S, Absences, Looks
 from rigs.explorer.loop import Process, VirtualLoop
 from rigs.explorer.machines import Memory, NamedMachine, SharingExchange
-from rigs.explorer.model import INTERRUPTED_S, StreamingModel
+from rigs.explorer.model import StreamingModel
 from rigs.explorer.network import CONTROLLER, SPARE_PORTS_APART, Blocks, Network
 from rigs.explorer.network import STORE as STORE_NODE
 from rigs.explorer.rank_state import StatefulModel
@@ -116,7 +116,6 @@ class Worker:
         self._stays = stays
         if not self._notice.given:
             self._signalled_at = self._world.loop.time()
-            self.model.interrupted_at = self._signalled_at + INTERRUPTED_S
         self.process.after(0, self._notice.give)
         if not stays:
             self._world.at(GRACE_S, self._run_out_of_grace, self._world.loop.time())
@@ -258,7 +257,8 @@ class World:
         # By rank, how long its script stays away before its next step.
         self.evaluations: dict[int, float] = {}
         # If not, only a rank's own signal interrupts that, as where a script handles SIGURG.
-        self.lends_scripts = True
+        # The script passes `evaluate`. If not, it calls `step_done()` before it evaluates.
+        self.repeats_evaluations = True
         # By step, whether some loss was not finite when it was last taken.
         self.was_skipped: dict[int, bool] = {}
         # By pod, those of all its workers: without hangs, and with them.

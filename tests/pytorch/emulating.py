@@ -8,6 +8,7 @@ import torch
 from cotune.core.configuration import Setting
 from cotune.lab.workloads import emulation
 from cotune.torch import Job
+from cotune.torch.boundary import StepBoundary
 from cotune.torch.engines.posting import PostingTrainer
 
 STREAMED, SUMMED = Setting(4, 1, landing="split"), Setting(32, 1)
@@ -34,7 +35,7 @@ class InlineTrainer(PostingTrainer):
 
     def __init__(self, pod):
         with patch("cotune.torch.engines.posting.Streamed", lambda *_: pod.streamed):
-            super().__init__(pod.learner, pod.learner.rank)
+            super().__init__(pod.learner, pod.learner.rank, StepBoundary(pod.learner))
         self.is_set_up, self._turn = True, pod.turn
 
     async def _call(self, work, *_, **__):

@@ -1,5 +1,6 @@
 """Kills a whole launch on a real cluster some steps after a checkpoint, and launches it again."""
 
+import math
 import os
 import signal
 import time
@@ -9,6 +10,8 @@ from uuid import uuid4
 from cotune.core.tickets import read_ticket
 from cotune.history.events import CheckpointAcknowledged
 from cotune.history.files import read_history
+from cotune.torch.engines import preemption
+from cotune.worker.recovery import busy_script
 from tests.pytorch.launching import Launcher
 
 KILLED_AT = 12
@@ -18,6 +21,12 @@ def on_cluster(issue_ticket, folder, workers=2):
     (folder := folder / f"job-{uuid4().hex[:8]}").mkdir()
     issue_ticket(folder.name, folder / "issued")
     return Launcher(folder, "cotune", workers, read_ticket(folder / "issued"))
+
+
+def be_impatient():
+    """In a worker: a signal's save soon does without a busy script."""
+    busy_script._REPEATED_SHARE = busy_script._PATIENT_SHARE = 0.02
+    busy_script._SAVING_S, preemption._REMIND_S = math.inf, 0.1
 
 
 def wait_until_saved():

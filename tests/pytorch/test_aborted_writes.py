@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -11,9 +12,10 @@ from torch import nn
 from torch.utils.data import DataLoader
 
 from cotune.torch import Resumable, Session
-from cotune.torch.engines import preemption, tuned
-from tests.pytorch.killing import on_cluster
+from cotune.torch.engines import tuned
+from tests.pytorch.killing import be_impatient, on_cluster
 from tests.pytorch.launching import Launcher
+from tests.pytorch.test_ways_out import saved_steps
 from tests.pytorch.toys import weights
 
 
@@ -97,32 +99,40 @@ def under_accelerate(stop):
     return [*weights(model), counter.steps]
 
 
-def evaluating(stop, isolates=True, later=0):
+def evaluating(stop, is_passed=False):
+    be_impatient()
     torch.manual_seed(0)
     model = nn.Linear(2, 1)
     session = Session(model, torch.optim.SGD(model.parameters(), 0.1), max_steps=8)
-    for step in session.steps():
+
+    def evaluate():
+        for _ in DataLoader(range(2)):  # Opening it draws a seed.
+            if session.own_steps == stop == 5:
+                os.kill(os.getpid(), signal.SIGTERM)
+                time.sleep(600)
+        torch.rand(1)
+
+    for step in session.steps(evaluate, every=1) if is_passed else session.steps():
         for _ in step:
             (loss := model(torch.rand(2)).square().sum()).backward()
             step.record(loss)
         step.commit()
-        session.step_done()
-        with torch.random.fork_rng(enabled=isolates):
-            for _ in DataLoader(range(2)):  # Opening it draws a seed.
-                if session.own_steps == stop:
-                    os.kill(os.getpid(), signal.SIGTERM)
-                    time.sleep(600)
-            torch.rand(later)
+        if not is_passed:
+            session.step_done()
+            with torch.random.fork_rng():
+                evaluate()
+    assert stop != 4 or saved_steps(Path(os.environ["COTUNE_HISTORY"]).parent)[0] == 5
     return weights(model)
 
 
-def drawing_in_the_evaluation(stop):
-    return evaluating(stop, isolates=False)
+def drawing_before_and_after_the_signal(stop):
+    return evaluating(stop, is_passed=True)
 
 
 def drawing_under_accelerate(stop):
     from tests.pytorch.accelerate_scripts import make_accelerator, rest, resume
 
+    be_impatient()
     accelerator = make_accelerator({"epochs": 1, "pin": (32, 1)})
     torch.manual_seed(0)
     model = nn.Linear(2, 1)
@@ -134,19 +144,13 @@ def drawing_under_accelerate(stop):
         optimizer.zero_grad()
         if job := getattr(accelerator, "job", None):
             job.step_done()
-        for _ in DataLoader(range(1)):
-            if number.item() == stop == 5:
-                os.kill(os.getpid(), signal.SIGTERM)
-                time.sleep(600)
+        with torch.random.fork_rng():
+            for _ in DataLoader(range(1)):
+                if number.item() == stop == 5:
+                    os.kill(os.getpid(), signal.SIGTERM)
+                    time.sleep(600)
     accelerator.end_training()
     return weights(model)
-
-
-def drawing_after_the_signal(stop):
-    return evaluating(stop, isolates=False, later=1)
-
-
-_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume omits those draws")
 
 
 @pytest.mark.parametrize(
@@ -158,9 +162,8 @@ _OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume o
         pytest.param(to_a_large_model, marks=pytest.mark.xfail(strict=True, reason="it goes back")),
         under_accelerate,
         evaluating,
-        drawing_in_the_evaluation,
+        drawing_before_and_after_the_signal,
         drawing_under_accelerate,
-        pytest.param(drawing_after_the_signal, marks=_OPEN),
     ],
 )
 def test_a_relaunch_ends_as_an_unbroken_run(issue_ticket, tmp_path, script):
@@ -260,8 +263,9 @@ def test_a_job_goes_on_after_a_signal_with_one_write_a_step(issue_ticket, tmp_pa
 
 
 def writing_after_a_save():
-    """The save interrupts rank 1 in its step, before its write."""
-    preemption._PATIENCE_S, handled = 0.1, []
+    """The save finds rank 1 in its step, before its write."""
+    be_impatient()
+    handled = []
     signal.signal(signal.SIGTERM, lambda *_: handled.append(True))
     model = nn.Linear(64, 64, False)
     nn.init.ones_(model.weight)
@@ -276,6 +280,7 @@ def writing_after_a_save():
             (loss := model.weight.mean()).backward()
             step.record(loss)
         step.commit()
+        session.step_done()
     return model.weight.mean().item()
 
 

@@ -4,20 +4,19 @@ from unittest.mock import patch
 
 import pytest
 
-from cotune.torch.checkpoint.boundary import StepBoundary
-from cotune.worker.core.life import Custody, Script
+from cotune.torch.boundary import StepBoundary
+from cotune.worker.core.life import Custody
 from rigs.explorer.scripts import explore
 from tests.pytorch.killing import on_cluster
 
 
-def test_seeded_faults_reach_every_state_of_the_scripts_tables(issue_ticket, tmp_path):
+def test_seeded_faults_reach_every_state_of_the_scripts_table(issue_ticket, tmp_path):
     moves = set()
     for seed in 0, 4, 5, 17:
         moves |= on_cluster(issue_ticket, tmp_path, workers=1).run(explore, seed)[0]
-    for kind in Script, Custody:
-        table = kind().table
-        met = {table[state][event] for name, state, event in moves if name == kind.__name__}
-        assert met == table.keys()
+    table = Custody().table
+    met = {table[state][event] for name, state, event in moves if name == "Custody"}
+    assert met == table.keys()
 
 
 def saving_anywhere(seed):
@@ -27,4 +26,4 @@ def saving_anywhere(seed):
 
 def test_they_catch_a_build_that_saves_before_the_scheduler_has_stepped(issue_ticket, tmp_path):
     with pytest.raises(RuntimeError, match="not equal"):
-        on_cluster(issue_ticket, tmp_path, workers=1).run(saving_anywhere, 0)
+        on_cluster(issue_ticket, tmp_path, workers=1).run(saving_anywhere, 83)

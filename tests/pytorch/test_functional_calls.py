@@ -1,4 +1,4 @@
-"""A save that interrupts `torch.func` holds the model's own tensors."""
+"""A save that finds the script in `torch.func` holds the model's own tensors."""
 
 import os
 import signal
@@ -11,8 +11,7 @@ import torch
 from torch import func, nn
 
 from cotune.torch import Session
-from cotune.torch.engines import preemption
-from tests.pytorch.killing import on_cluster
+from tests.pytorch.killing import be_impatient, on_cluster
 from tests.pytorch.launching import Launcher
 
 
@@ -28,27 +27,14 @@ def with_other_weights(model):
     call(model, others(model.state_dict().items()))
 
 
-def with_other_buffers(model):
-    call(model, others(model.named_buffers()))
-
-
-def by_hand(model):
-    own, model[0].weight = model[0].weight, nn.Parameter(torch.ones(2, 2))
-    model(torch.eye(2))
-    model[0].weight = own
-
-
-def of_inputs(model):
-    func.hessian(lambda inputs: model(inputs).sum())(torch.eye(2))
-
-
 def of_an_ensemble(model):
     stacked = {name: torch.stack([it, it]) for name, it in others(model.named_parameters()).items()}
     func.vmap(func.grad(lambda its: call(model, its)))(stacked)
 
 
 def script(evaluate, place, stop, goes_on=False):
-    preemption._PATIENCE_S, handled = 0.1, []
+    be_impatient()
+    handled = []
     if goes_on:
         signal.signal(signal.SIGTERM, lambda *_: handled.append(True))
     torch.manual_seed(0)
@@ -71,7 +57,6 @@ def script(evaluate, place, stop, goes_on=False):
 
     steps = []
     for step in session.steps():
-        reach("top")
         reach("teacher", teacher)
         for _ in step:
             (loss := (model(torch.eye(2)) - 1).square().mean()).backward()
@@ -88,11 +73,8 @@ def script(evaluate, place, stop, goes_on=False):
 @pytest.mark.parametrize(
     ("evaluate", "place"),
     [
-        (with_other_weights, "top"),
         (with_other_weights, "teacher"),
-        (with_other_buffers, "teacher"),
-        (by_hand, "top"),
-        (of_inputs, "done"),
+        (with_other_weights, "done"),
         (of_an_ensemble, "pass"),
     ],
 )

@@ -8,6 +8,7 @@ import time
 import pytest
 import torch
 
+from tests.pytorch.killing import be_impatient
 from tests.pytorch.test_ways_out import launch, meet, run_out, saved_steps  # noqa: F401
 from tests.pytorch.toys import line_job
 
@@ -33,9 +34,11 @@ def test_an_export_keeps_the_copy_of_a_step_that_is_done(launch, tmp_path):  # n
 
 def skip_and_signal(spoiled, ranks):
     """Only a bad loss calls for a further step, so after a bad gradient none ends in time."""
+    be_impatient()
     model, job = line_job([[1]] * 40)
     for number, step in enumerate(job.steps(), 1):
         if number == 6:
+            job.step_done()
             meet(job)
             signal.raise_signal(signal.SIGTERM)
             time.sleep(4 if spoiled == "loss" else 50)
@@ -83,6 +86,7 @@ def test_a_kill_just_after_all_have_written_alike_costs_no_step(launch, pin, cou
 
 
 def evaluate_while_rank_1_is_ended(pin, folder):
+    be_impatient()
     model, job = line_job([[1]] * 40, pin=pin)
     for step in job.steps():
         for batch in step:
@@ -115,19 +119,20 @@ def test_one_ranks_signal_is_saved_for_while_the_others_evaluate(launch, tmp_pat
 
 
 def take_a_long_step_while_rank_1_is_ended():
+    be_impatient()
     model, job = line_job([[1]] * 40)
     for number, step in enumerate(job.steps(), 1):
         if number == 6:
             meet(job)
             if job.rank:
                 signal.raise_signal(signal.SIGTERM)
-            time.sleep(50)
+            time.sleep(50 * (not job.rank))
         for batch in step:
             step.backward(model(batch), count=1)
         step.commit()
 
 
-def test_so_it_is_while_they_are_in_a_long_step(launch, tmp_path):  # noqa: F811
+def test_so_it_is_while_another_is_in_a_long_step(launch, tmp_path):  # noqa: F811
     workers = [launch.start(rank, take_a_long_step_while_rank_1_is_ended) for rank in (0, 1)]
     workers[1].process.join(60)
     for worker in workers:

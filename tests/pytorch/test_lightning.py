@@ -17,9 +17,8 @@ from torch.nn.functional import cross_entropy
 from torch.optim import lr_scheduler
 
 from cotune.core.errors import InputError
-from cotune.lightning import Trainer
+from cotune.lightning import Trainer, meeting
 from cotune.lightning.trainer_state import SavedTrainerState
-from cotune.torch import meeting
 from tests.pytorch import hosting
 from tests.pytorch.hosting import on_cluster
 from tests.pytorch.toys import classifier, points, weights

@@ -14,9 +14,9 @@ import transformers
 from cotune.history.events import GenerationEntered
 from cotune.history.files import read_history
 from cotune.lightning import Trainer
-from cotune.torch.engines import preemption
 from cotune.worker.core.lead import Lead
 from tests.pytorch.hosting import as_torchrun
+from tests.pytorch.killing import be_impatient
 from tests.pytorch.test_holding import Averaged
 from tests.pytorch.test_lightning_like_stock import QUIET
 from tests.pytorch.test_trainer_exits import ended, launcher  # noqa: F401
@@ -35,7 +35,7 @@ class Writer:
     def write(self, step):
         drawn = torch.rand(()).item()
         if self.is_signalled and step == STEP and os.environ["RANK"] == "0":
-            preemption._PATIENT_SHARE = 0.1
+            be_impatient()
             time.sleep(0.5)
             os.kill(os.getpid(), signal.SIGTERM)
             while True:

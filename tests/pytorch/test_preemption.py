@@ -1,14 +1,15 @@
 """What happens while a signal is held back."""
 
+import ctypes
+import os
 import signal
+import threading
 import time
-from unittest import mock
 
 import pytest
 
 from cotune.torch.engines import preemption
-from cotune.torch.engines.tuned import Tuned
-from cotune.worker.core.life import Custody, Script
+from tests.pytorch.launching import Launcher
 
 
 @pytest.mark.parametrize(
@@ -38,25 +39,29 @@ def test_only_a_second_ctrl_c_cuts_the_wait_short(first, second, is_delivered, m
             signal.signal(number, handler)
 
 
-@pytest.mark.parametrize(
-    ("signalled_s", "away_s", "may_lag", "is_overdue"),
-    [(10, 0, False, False), (10, 60, False, True), (10, 60, True, False), (13, 60, True, True)],
-)
-def test_a_script_that_has_just_left_a_commit_is_not_saved_before_it_counts_the_step(
-    signalled_s, away_s, may_lag, is_overdue
-):
-    held = preemption.Preemption(25, int, int, int)
-    held._since = time.monotonic() - signalled_s
-    assert held.is_overdue(time.monotonic() - away_s, may_lag) == is_overdue
-    engine = mock.MagicMock(_script=Script(), _custody=Custody(), _preemption=held)
-    engine._left_at, engine._may_lag = time.monotonic() - away_s, may_lag
-    engine._with_copied_weights = lambda: Tuned._with_copied_weights(engine)
-    engine._notice.needs_step = lambda: True
-    Tuned._interrupt(engine)
-    assert not engine._save.called
-    engine._notice.needs_step = lambda: False
-    Tuned._interrupt(engine)
-    assert engine._save.called == is_overdue
+def in_native_code(folder):
+    def save():
+        (folder / "saved").touch()
+        held.due.set()
+
+    (held := preemption.Preemption(25, save, int, int)).arm()
+    if not (child := os.fork()):  # Its signal is not this process's.
+        signal.signal(signal.SIGTERM, lambda *_: os._exit(0))
+        signal.raise_signal(signal.SIGTERM)
+    os.waitpid(child, 0)
+    time.sleep(0.3)
+    assert not held.pending
+    lock, libc = ctypes.create_string_buffer(64), ctypes.CDLL(None)
+    libc.pthread_mutex_lock(lock)
+    threading.Timer(0.2, os.kill, (os.getpid(), signal.SIGTERM)).start()
+    libc.pthread_mutex_lock(lock)
+
+
+def test_a_signal_is_heard_and_takes_its_course_where_no_handler_can_run(tmp_path):
+    (worker := Launcher(tmp_path, "ddp", 1).start(0, in_native_code, tmp_path)).process.join(30)
+    code = worker.process.exitcode
+    worker.kill()
+    assert code == -signal.SIGTERM and (tmp_path / "saved").exists()
 
 
 def test_a_loaders_death_does_not_throw_the_script_out_while_a_signal_is_held_back(monkeypatch):

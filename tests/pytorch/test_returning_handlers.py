@@ -1,4 +1,4 @@
-"""The script's own handler returns, and its evaluation goes on from where a save interrupted it."""
+"""The script's own handler returns, and its evaluation goes on from where the signal found it."""
 
 import signal
 import time
@@ -6,15 +6,15 @@ import time
 import pytest
 import torch
 
-from cotune.torch.engines import preemption
 from tests.pytorch.hosting import as_torchrun
+from tests.pytorch.killing import be_impatient
 from tests.pytorch.test_ways_out import launch, meet, run_out, saved_steps  # noqa: F401
 from tests.pytorch.toys import classifier, line_job, points
 
 
 def evaluate_other_weights(signals):
     """With no `signals` it gets one all the same, but leaves its weights alone."""
-    preemption._PATIENCE_S = 0.1
+    be_impatient()
     model, job = line_job([[n] for n in range(16)], size=20_000, pin=(1, 1, "split"))
     saved, seen = [], []
     signal.signal(signal.SIGTERM, lambda *_: saved.append(model.weight.detach().clone()))
@@ -34,14 +34,13 @@ def evaluate_other_weights(signals):
             seen = model.weight.unique().tolist()
             if signals:
                 model.weight.data.copy_(trained)
-    assert not saved[0].equal(trained) and saved[0].equal(saved[-1])
+    assert saved[0].unique().tolist() == [100] if signals else saved[0].equal(trained)
     return seen, job.progress.dropped_distances, model.weight.mean().item()
 
 
-@pytest.mark.parametrize("signals", [1, 2])
-def test_copying_the_weights_back_undoes_no_settling(launch, issue_ticket, signals):  # noqa: F811
-    swapped = launch.run(evaluate_other_weights, signals)
-    issue_ticket(f"unswapped{signals}", launch.environment["COTUNE_TICKET"])
+def test_copying_the_weights_back_loses_no_pods_progress(launch, issue_ticket):  # noqa: F811
+    swapped = launch.run(evaluate_other_weights, 2)
+    issue_ticket("unswapped", launch.environment["COTUNE_TICKET"])
     *_, mean = launch.run(evaluate_other_weights, 0)[0]
     assert swapped == [([100], 0, pytest.approx(mean, abs=1e-3))] * 2
 
@@ -76,7 +75,7 @@ def test_a_rank_that_outlives_another_of_its_process_group_fails(launch, tmp_pat
 
 
 def stop_at_ctrl_c():
-    preemption._PATIENCE_S = 0.1
+    be_impatient()
     model, job = line_job([[1]] * 40)
     for step in job.steps():
         for batch in step:

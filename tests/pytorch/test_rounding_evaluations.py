@@ -13,8 +13,8 @@ from cotune.history.events import GenerationEntered
 from cotune.history.files import read_history
 from cotune.lightning import Trainer
 from cotune.torch import Session
-from cotune.torch.engines import preemption
 from tests.pytorch.hosting import as_torchrun
+from tests.pytorch.killing import be_impatient
 from tests.pytorch.test_lightning_like_stock import QUIET
 from tests.pytorch.test_one_ranks_hooks import without_a_leader
 from tests.pytorch.test_trainer_exits import ended, launcher  # noqa: F401
@@ -26,7 +26,6 @@ STEP = 6
 def evaluate(model, stops):
     model.bfloat16()
     if stops and os.environ["RANK"] == "1":
-        preemption._PATIENCE_S, preemption._PATIENT_SHARE = 0.5, 0.02
         time.sleep(0.5)
         os.kill(os.getpid(), signal.SIGTERM)
         while True:
@@ -36,6 +35,8 @@ def evaluate(model, stops):
 
 def session(stops, _, rounds_on=(0, 1), pin=(32, 1)):
     """Only a launch that `stops` evaluates, as a resume does not repeat that."""
+    if len(rounds_on) > 1:
+        be_impatient()
     torch.manual_seed(0)
     model = torch.nn.Linear(4, 1)
     job = Session(model, torch.optim.SGD(model.parameters(), 0.01), max_steps=9, pin=pin)
@@ -99,7 +100,6 @@ def test_weights_that_one_rank_alone_has_rounded_are_not_saved(launcher, tmp_pat
     assert resumed_from(first) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pods settle in their own weights")
 def test_a_streaming_job_keeps_its_step(launcher, tmp_path):  # noqa: F811
     script, first = partial(session, pin=(4, 1, "split")), launcher("rounds-streams")
     first.environment["COTUNE_GRACE"] = 8

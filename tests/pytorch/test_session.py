@@ -20,7 +20,13 @@ from torch.optim.lr_scheduler import CosineAnnealingLR
 from cotune.core.errors import CotuneError, InputError
 from cotune.torch import Job, Resumable, Session, SessionStep, adapter, paced_group
 from cotune.torch.rate_limiter import RateLimiter
-from tests.pytorch.killing import killed_and_relaunched, on_cluster, wait_for_all, wait_until_saved
+from tests.pytorch.killing import (
+    be_impatient,
+    killed_and_relaunched,
+    on_cluster,
+    wait_for_all,
+    wait_until_saved,
+)
 from tests.pytorch.launching import Launcher
 from tests.pytorch.toys import classifier, points, train, weights
 
@@ -126,7 +132,7 @@ def signal_inside_a_step(done):
     if done == 9:
         wait_for_all()  # Or one's signal may end the step before the other has begun it.
         os.kill(os.getpid(), signal.SIGTERM)
-        time.sleep(60)
+        time.sleep(1)
 
 
 def signal_in_a_race(done):
@@ -140,6 +146,7 @@ def signal_in_a_race(done):
 
 
 def signal_only_rank_0(done):
+    be_impatient()
     if done == 9 and os.environ["RANK"] == "0":
         os.kill(os.getpid(), signal.SIGTERM)
         time.sleep(60)

@@ -21,10 +21,9 @@ from torch.utils.checkpoint import checkpoint
 from cotune.torch import Job, Resumable, Session
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.slices import Slices
-from cotune.torch.engines import preemption
 from cotune.torch.hybrid.trainer import SlicedTrainer
 from tests.pytorch import sharded
-from tests.pytorch.killing import kill, on_cluster
+from tests.pytorch.killing import be_impatient, kill, on_cluster
 from tests.pytorch.launching import Launcher
 from tests.pytorch.sharded import STEPS, run, stock
 from tests.pytorch.toys import points, train, weights
@@ -111,8 +110,8 @@ def test_if_one_worker_is_ended_all_save_the_last_step_and_exit(
 
 
 def stalling(where):
-    """Rank 1 is interrupted between two of FSDP2's collectives, and rank 0 waits in the second."""
-    preemption._PATIENCE_S = 1.0
+    """Rank 1 stalls between two of FSDP2's collectives, and rank 0 waits in the second."""
+    be_impatient()
     model = sharded.shard(sharded.network(), sharded.mesh_of_pods())
     job = Job(model, torch.optim.SGD(model.parameters(), 0.1), points(96), max_steps=6)
 
@@ -136,14 +135,13 @@ def stalling(where):
 
 @pytest.mark.parametrize("where", ["evaluation", "backward"])
 def test_so_they_do_from_inside_fsdp2s_collectives(issue_ticket, tmp_path, where):
-    if not hasattr(torch.distributed.fsdp.FSDPModule, "set_custom_all_gather"):
-        pytest.skip("this PyTorch's collectives cannot be replaced")
     launcher = in_pods(on_cluster(issue_ticket, tmp_path), 2, 2)
     assert all(map(has_been_ended, [launcher.start(each, stalling, where) for each in range(2)]))
     assert launcher.run(stalling, None) == [[5, 6]] * 2
 
 
 def leaving(ranks, where):
+    be_impatient()
     model = sharded.shard(sharded.network(), sharded.mesh_of_pods())
     job = Job(model, torch.optim.SGD(model.parameters(), 0.1), points(96), max_steps=12)
     steps = []

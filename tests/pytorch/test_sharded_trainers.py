@@ -10,6 +10,7 @@ from torch.utils.data import DataLoader
 
 import cotune.lightning
 import cotune.transformers
+from cotune.torch.checkpoint import snapshots
 from cotune.torch.sharding import update
 from cotune.torch.sharding.optimizer import ShardedOptimizer
 from rigs.ports import free_port
@@ -39,11 +40,11 @@ def under_hugging_face(folder):
             before_update(model, kept)
 
         def on_step_end(self, *_, model, **__):
-            """A save from in here would use what is held, whatever the hook goes on to do."""
-            held = trainer.job.holding._held.weights[model[0]]
+            """A save from in here would use the snapshot, whatever the hook goes on to do."""
             before = model[0].detach().clone()
             model[0].data.mul_(0.5)
-            assert torch.equal(held, before)
+            shards = [*map(b"".join, trainer.job.boundary.snapshot.shards)]
+            assert torch.equal(snapshots.unpack(shards)[0]["parts"]["model"]["0"], before)
 
         def on_optimizer_step(self, *_, model, **__):
             after_update(model)

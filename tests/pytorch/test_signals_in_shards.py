@@ -8,32 +8,18 @@ from functools import partial
 import pytest
 import torch
 import torch.distributed as dist
-from torch import nn
 from torch.distributed.optim import ZeroRedundancyOptimizer
 
 from cotune.torch import Session
-from cotune.torch.tensors.stand_ins import StandIns
 from tests.pytorch import sharded
-from tests.pytorch.launching import Launcher
+from tests.pytorch.killing import be_impatient
 from tests.pytorch.test_rounding_evaluations import STEP, evaluate
 from tests.pytorch.test_trainer_exits import ended, launcher  # noqa: F401
 from tests.pytorch.test_ways_out import saved_steps
 
 
-def replacing_a_shard():
-    """As FSDP2 does after an evaluation, if `reshard_after_forward` is a number."""
-    os.environ["POD_SIZE"] = "1"
-    stand_ins = StandIns([model := sharded.shard(sharded.network(), sharded.mesh_of_pods())])
-    model[0].weight = present = nn.Parameter(model[0].weight + 1)
-    with stand_ins.removed():
-        return model[0].weight is present
-
-
-def test_a_save_brings_no_stale_shard_back(tmp_path):
-    assert Launcher(tmp_path, "cotune", 1).run(replacing_a_shard) == [True]
-
-
 def stopped_in(way, _):
+    be_impatient()
     dist.init_process_group("gloo")
     model, average = sharded.network(), sharded.network()
     for each in (model, average) * (way == "average"):
@@ -60,7 +46,6 @@ def stopped_in(way, _):
             os.kill(os.getpid(), signal.SIGTERM)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the README's known issues")
 @pytest.mark.parametrize("way", ["average", "zero", "twice"])
 def test_the_step_is_saved(way, launcher, tmp_path):  # noqa: F811
     (first := launcher(f"stopped-in-{way}")).environment |= {"COTUNE_GRACE": 6, "POD_SIZE": 2}

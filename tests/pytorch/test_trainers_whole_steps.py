@@ -10,8 +10,8 @@ import pytest
 import transformers
 
 from cotune.lightning import Trainer
-from cotune.torch.engines import preemption
 from tests.pytorch.hosting import as_torchrun
+from tests.pytorch.killing import be_impatient
 from tests.pytorch.test_holding import Average, Averaged
 from tests.pytorch.test_lightning_like_stock import QUIET
 from tests.pytorch.test_trainer_exits import ended, launcher  # noqa: F401
@@ -28,7 +28,7 @@ def mask(model):
 def stall(is_signalled, step):
     """All ranks do, but only one gets the signal."""
     if is_signalled and step == STEP:
-        preemption._PATIENT_SHARE = 0.1
+        be_impatient()
         if os.environ["RANK"] == "1":
             os.kill(os.getpid(), signal.SIGTERM)
         while True:

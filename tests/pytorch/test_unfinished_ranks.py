@@ -13,8 +13,8 @@ from cotune.history.check import check
 from cotune.history.files import read_history
 from cotune.storage.checkpoints import Store
 from cotune.torch import Job
-from cotune.torch.engines import preemption
 from cotune.worker.core import handover
+from tests.pytorch.killing import be_impatient
 from tests.pytorch.test_ways_out import STEPS, launch, meet, run_out, saved_steps  # noqa: F401
 from tests.pytorch.toys import classifier, points, train, weights
 
@@ -48,7 +48,7 @@ def script(has_sampler, evaluator=None):
             return
         meet(job)
         if job.rank == evaluator:
-            preemption._PATIENCE_S, preemption._PATIENT_SHARE = 0.1, 0.02
+            be_impatient()
             signal.raise_signal(signal.SIGTERM)
             time.sleep(600)
         for state in optimizer.state.values():

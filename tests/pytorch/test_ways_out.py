@@ -21,6 +21,7 @@ from cotune.torch import Job
 from cotune.torch.checkpoint.own_state import OWN_EXTRA_BYTES
 from cotune.torch.streaming.streamed import Streamed
 from rigs.ports import free_port
+from tests.pytorch.killing import be_impatient
 from tests.pytorch.launching import Launcher
 from tests.pytorch.test_losses import once
 from tests.pytorch.test_resume import Holder
@@ -108,7 +109,7 @@ def fail_in_the_leads_save(job, model, step):
 
     if step == 5 and job.rank == 0:
         job._learner.state.own_part = run_out_of_memory
-        fail(job, model, step)
+        fail_in_the_next_step(job, model, step)
 
 
 def test_the_others_save_the_step_of_a_lead_that_fails_in_saving_it(launch, tmp_path):
@@ -332,8 +333,7 @@ def evaluate_at_the_top(pin, after_steps):
         for value in step:
             if number == after_steps:
                 model.weight.data += 100
-                engine = job._running
-                saves = engine._save()
+                saves = not job._running._other_state()
                 model.weight.data -= 100
                 return saves
             step.backward(model(value), count=1)
@@ -573,6 +573,7 @@ def test_a_rank_trains_on_if_its_lead_leaves_a_job_that_has_just_diverged(launch
 
 
 def leap_and_evaluate():
+    be_impatient()
     model, job = line_job([[1]] * 5 + [[1000]] * 2, max_grad_norm=1e-6)
     for step in job.steps():
         for batch in step:

@@ -11,7 +11,7 @@ from torch.nn.functional import cross_entropy
 
 from cotune.core.errors import CotuneError
 from cotune.torch import Job
-from cotune.torch.engines import preemption
+from tests.pytorch.killing import be_impatient
 from tests.pytorch.test_resume import Holder
 from tests.pytorch.test_ways_out import STEPS, launch, meet, run_out, saved_steps  # noqa: F401
 from tests.pytorch.toys import classifier, line_job, points, train, weights
@@ -91,7 +91,7 @@ def script(case, is_signalled):
                 counter.values += 100
             if job.workers > 1:
                 meet(job)
-            preemption._PATIENCE_S, preemption._PATIENT_SHARE = 0.1, 0.1
+            be_impatient()
             signal.raise_signal(signal.SIGTERM)
             time.sleep(600)
         do("after")

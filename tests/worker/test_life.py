@@ -6,7 +6,6 @@ from cotune.worker.core.life import (
     Exit,
     IllegalTransition,
     Launch,
-    Script,
     Signal,
     Standing,
 )
@@ -20,7 +19,7 @@ def reachable(table, state):
     return {*found}
 
 
-@pytest.mark.parametrize("kind", [Standing, Signal, Exit, Script, Custody, Course, Launch])
+@pytest.mark.parametrize("kind", [Standing, Signal, Exit, Custody, Course, Launch])
 def test_every_state_can_be_reached(kind):
     machine = kind()
     assert reachable(machine.table, machine.state) == machine.table.keys()
@@ -28,7 +27,7 @@ def test_every_state_can_be_reached(kind):
 
 @pytest.mark.parametrize(
     ("kind", "end"),
-    [(Exit, "unsound"), (Course, "gathering"), (Script, "away"), (Custody, "closed")],
+    [(Exit, "unsound"), (Course, "gathering"), (Custody, "closed")],
 )
 def test_no_state_is_a_trap(kind, end):
     table = kind().table

@@ -25,6 +25,7 @@ from cotune.accelerate.steps import Steps
 from cotune.core.errors import CotuneError, InputError
 from cotune.torch import Step
 from cotune.torch.adapter import rank_0s, refuse
+from cotune.torch.boundary import Snapshot
 from cotune.torch.holding import Copies
 from cotune.torch.tools import at_exit, swapped
 
@@ -59,8 +60,8 @@ class Loop:
         self._is_away = True
         # The last epoch whose closing code changed the job's state.
         self._changed_in = -1
-        # The copy of `step_done`, if the loop was left after that.
-        self._done: Copies | None = None
+        # The snapshot of `step_done`, if the loop was left after that.
+        self._done: Snapshot | None = None
         self._parts: set[int] = set()
 
     def resume(self, after_break: AfterBreak | None) -> Place:
@@ -233,7 +234,10 @@ class Loop:
         self._give_loader_back(job, epoch)
         job.drop_copy()
         job.buffers.catch_up()
-        job.accept_weights()
+        # A streaming pod holds its own weights inside a step.
+        step = self.steps.open_step
+        if not (self._resume or (step and step.setting.kind.pods_differ)):
+            job.take_snapshot()
         self._hold(job)
         self._away.enter_context(job.drawing_on())
 
@@ -255,7 +259,7 @@ class Loop:
             job.note()
             if job.progress.position and not job.progress.finished:
                 job.marker.say("left")
-        self._done = job.holding.held if job.boundary.is_done else None
+        self._done = job.boundary.claim() if job.boundary.is_done else None
         self._leave(job, epoch)
 
     def _come_back(self, job: AcceleratorJob, skipped: int) -> None:
@@ -304,7 +308,7 @@ class Loop:
         if job and job.is_running and has_failed:
             if self._may_be_torn and job.objects:
                 self._after_error(job)
-                if not job.boundary.is_done:
+                if not job.boundary.snapshot:
                     self._running.__exit__(*sys.exc_info())
             elif job.marker.word == "left":
                 job.marker.say("")
@@ -334,7 +338,7 @@ class Loop:
                     job.buffers.begin()  # As in `Steps.drop`.
                     job.end_now()
             with job.holding.to_the_end():
-                job.boundary.is_done = False  # The copy that `step_done` has made stays.
+                job.holds_last_step = False  # The copy that `step_done` has made stays.
                 job.next_step(ends=lambda: True)
         self._running.close()
         self._away = ExitStack()
@@ -385,11 +389,9 @@ class Loop:
         """The job then saves only what it can trust."""
         if job.marker.word == "left":
             job.marker.say("")
-        if self._may_be_torn and not job.boundary.is_done:
+        if self._may_be_torn and self._is_away:
             job.holding.release()
-            if self._done:
-                job.holding.hold(self._done)
-                job.boundary.is_done = True
+            job.boundary.snapshot = self._done
 
     def _finish_at_exit(self) -> None:
         if self.job and (hasattr(sys, "last_value") or self.steps.unstepped):

@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Callable
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack, suppress
 from functools import partial
 from typing import Any
 
@@ -14,6 +14,7 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from cotune.core.errors import InputError
 from cotune.lightning.loaders import LoaderStates, Unopened, as_one, in_whole_steps
+from cotune.lightning.meeting import Meeting
 from cotune.lightning.set_epoch import LoggedCalls, leave_to_hooks
 from cotune.lightning.signals import terminated
 from cotune.lightning.steps import StepLoop
@@ -194,16 +195,18 @@ class FitLoop(_FitLoop):
             reset()
 
         def validate_and_report() -> None:
-            job.accept_weights()
-            held = job.holding.over_evaluation(steps.is_in_step, steps.averages)
-            # If a signal interrupts it, the next launch begins it again.
+            trainer_state.outdate()
+            if steps.is_in_step and not trainer_state.is_frozen:  # It comes again if the step does.
+                with suppress(Exception):  # The script's hook may need what this will give.
+                    trainer_state.freeze()
+            # If a signal cuts it short, the next launch begins it again.
             with (
-                trainer_state.frozen(until_commit=steps.is_in_step),
-                held if trainer_state.is_frozen else nullcontext(),
+                job.repeatable(),
                 self.tallies.over_validation(),
                 self._evaluations.evaluating(),
             ):
                 validate()
+            trainer_state.outdate()
             job.overhear(trainer.callback_metrics.get("val_loss"))
 
         self._for_validation_loaders(self._evaluations.has_read)
@@ -212,6 +215,7 @@ class FitLoop(_FitLoop):
         )
         self.held.enter_context(self.tallies.running())
         self.held.enter_context(job.around_updates(steps.before_update, bool))
+        steps.meeting = Meeting(job.workers if job.has_group else 1)
         sharing = job.begin_training(lambda: not (trainer_state.is_frozen or steps.is_resumable))
         with sharing, signals.ending_all(job), self.held:
             steps.finish_validation(job)
@@ -283,9 +287,9 @@ class FitLoop(_FitLoop):
         if self.open_epoch < self.job.progress.epoch:
             self.epoch_loop.end_epoch()
         self.trainer_state.outdate()
-        self.job.accept_weights()
-        with self.job.drawing_on(), self.job.repeatable("on_train_epoch_end"):
+        with self.job.drawing_on(), self.job.repeatable():
             self.on_advance_end()
+        self.trainer_state.outdate()
         self.open_epoch, self.epoch_loop.has_ended_epoch = None, False
 
     def _count_epochs(self, done: int, is_open: bool = True) -> None:

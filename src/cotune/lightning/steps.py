@@ -14,6 +14,7 @@ from lightning.pytorch.trainer import call
 from torch import Tensor
 
 from cotune.core.errors import InputError
+from cotune.lightning.meeting import Meeting
 from cotune.torch import Step, StepResult
 from cotune.torch.adapter import TrainerAdapter, has_own_hook, refuse
 from cotune.torch.tools import swapped
@@ -33,6 +34,7 @@ class StepLoop(_TrainingEpochLoop):
 
     step: Step[Any]
     take_batch: Callable[[], None]
+    meeting: Meeting
 
     def __init__(self, trainer: Any, min_steps: int | None, max_steps: int) -> None:
         super().__init__(trainer, min_steps, max_steps)
@@ -120,6 +122,8 @@ class StepLoop(_TrainingEpochLoop):
         trainer = self.trainer
         # A streaming pod holds its own weights until the commit.
         is_in_step = step.is_own and not step.setting.kind.pods_differ
+        if is_in_step and self._validates_within(step):  # No snapshot can be taken there.
+            job.take_snapshot()
         job.holding.begin_step(step.setting.kind.pods_differ)
         trainer.fit_loop.trainer_state.begin_step()
         collective = [each for each in trainer.callbacks if isinstance(each, _HEAR_EVERY_STEP)]
@@ -134,7 +138,7 @@ class StepLoop(_TrainingEpochLoop):
                 except StopIteration:
                     raise InputError("on_train_batch_start cannot end an epoch of a job") from None
                 if is_in_step and step.has_more and self._should_check_val_fx(fetcher):
-                    is_in_step = job.meeting.all_come((job.progress.step, self.batch_idx))
+                    is_in_step = self.meeting.all_come((job.progress.step, self.batch_idx))
                 if is_in_step and step.has_more:  # All ranks are at the same batch.
                     self._validate_if_due(fetcher)
                     if trainer.should_stop and trainer.fit_loop._can_stop_early:
@@ -159,6 +163,12 @@ class StepLoop(_TrainingEpochLoop):
             self._validate_if_due(fetcher)
         self._batches_that_stepped = job.global_step
         return self._result
+
+    def _validates_within(self, step: Step[Any]) -> bool:
+        every, first = self.trainer.val_check_batch, self._first_batch
+        within = range(first + 1, first + step.micro_batches)
+        is_due = _due(within, every) if isinstance(every, int) else within and every is None
+        return bool(is_due) and self._should_check_val_epoch()
 
     def _log_job(self) -> None:
         """Straight to the loggers, so that no hook or progress bar sees other metrics."""

@@ -74,18 +74,6 @@ class SavedTrainerState:
                         continue
                 owner.load_state_dict(copied(state))
 
-    @contextmanager
-    def frozen(self, until_commit: bool) -> Iterator[None]:
-        """Over a validation. One inside a step comes again if that step does."""
-        if self.is_frozen:
-            yield
-            return
-        with suppress(Exception):  # The script's hook may need what this validation will give.
-            self.freeze()
-        yield
-        if not until_commit:
-            self.is_frozen, self._latest = False, None
-
     def callbacks_states(self) -> dict[str, object]:
         """Of the script's own. Lightning's averages overwrite their first copy of the weights."""
         own = (

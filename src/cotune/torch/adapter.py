@@ -6,12 +6,16 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from importlib import metadata
 from itertools import chain, islice
+from pathlib import Path
 from typing import Any, TypeVar, cast
+from uuid import uuid4
 
 import torch
 import torch.distributed as dist
 from packaging.requirements import Requirement
 from torch import Tensor
+from torch._C._distributed_c10d import PrefixStore, Store
+from torch.distributed.distributed_c10d import _get_default_store
 from torch.random import fork_rng
 
 from cotune.core.environment import is_disabled, ticket_path
@@ -19,12 +23,9 @@ from cotune.core.errors import InputError
 from cotune.torch.checkpoint.own_state import Stateful
 from cotune.torch.contents import digest
 from cotune.torch.data.batches import Batches
-from cotune.torch.generators import Generator
 from cotune.torch.groups import seal_own_groups as seal_own_groups
-from cotune.torch.holding import Copies
 from cotune.torch.job import Job, Step
 from cotune.torch.launch import Launch
-from cotune.torch.meeting import Meeting
 from cotune.torch.peers import interruptible_collectives
 from cotune.torch.step import StepResult
 from cotune.torch.tools import swapped
@@ -35,6 +36,9 @@ T = TypeVar("T")
 WHOLE_MODEL = "every worker must hold the whole model, unless the script calls `fully_shard` on it"
 # The trainer's own process group cannot go on without a member.
 DEFAULTS = {"quorum": 1.0}
+
+# Between two looks at the process group's store, at least.
+LOOK_S = 0.002
 
 _UNSHARED = "_ddp_params_and_buffers_to_ignore"
 # Makes the trainer's batches of the loader's.
@@ -51,19 +55,14 @@ class TrainerAdapter(Job[Any]):
     def __init__(self, *parts: Any, own: Mapping[str, Stateful], **options: Any) -> None:
         """Unlike a shared part, one in `own` is asked for its state on all ranks."""
         self.hosts_state = own
-        self.meeting = Meeting(1)
-        # The trainer's hooks for which it has a copy; and whether all ranks were stopped in those.
-        self._hooks = ""
-        self._agreed: dict[object, bool] = {}
+        # The trainer is in hooks that a relaunch would call again.
+        self._is_in_hooks = False
         # The option by which the script has asked that each worker keep its own buffers.
         self.own_buffers_by = ""
         super().__init__(*parts, **options)
         unshared = self.workers > 1 and getattr(self.model, _UNSHARED, None)
         refuse(_UNSHARED, unshared, "all workers hold the same model")
         self.data.compares_streams, self.reader = True, self.data.reader
-        self._has_state = any(
-            not isinstance(it, Generator) for it in (options.get("state") or {}).values()
-        )
         self._fixed: dict[str, tuple[Callable[[], object], object]] = {}
 
     def make_rates(self, *parts: Any) -> Rates:
@@ -95,29 +94,30 @@ class TrainerAdapter(Job[Any]):
                 stack.enter_context(self.drawing_on())
             yield
 
+    def take_snapshot(self) -> None:
+        """On all ranks, before what a relaunch would do again. The first after a step stands."""
+        with suppress(Exception):  # The script's state may need what its next hooks will give.
+            if self.is_running:
+                with self.holding.earlier_weights():
+                    self.boundary.take(is_repeated=True)
+
     @contextmanager
-    def repeatable(self, hooks: str) -> Iterator[Copies]:
+    def repeatable(self) -> Iterator[None]:
         """Around hooks that a relaunch can call again. A save from in here is from before them."""
-        copies = Copies()
-        with suppress(Exception):  # The script's state may need what these hooks will give.
-            copies = self.holding.copy_all() if self.is_running else copies
-        outer, self._hooks = self._hooks, hooks
-        with self.holding.over(copies):
-            yield copies
-        self._hooks = outer
+        if not (self.step and self.step.is_under_way):
+            self.take_snapshot()
+        outer, self._is_in_hooks = self._is_in_hooks, True
+        yield
+        self._is_in_hooks = outer
 
     def step_done(self) -> None:
-        if self.boundary.is_open and not self.holding.has_copy:  # Elsewhere the trainer has one.
+        if self.boundary.is_open and not self._is_in_hooks:
             super().step_done()
 
-    def _copies_agree(self) -> bool:
-        """Each rank saves its own `state`, so all must be stopped in the same hooks."""
-        place = self.progress.step, self._hooks
-        if place not in self._agreed:
-            self._agreed[place] = not self._has_state
-            with suppress(dist.DistError):
-                self._agreed[place] = not self._has_state or self.meeting.all_come(place)
-        return self._agreed[place]
+    def export(self, folder: str | Path) -> None:
+        if self._is_in_hooks and self.boundary.snapshot:
+            return self.boundary.export(self.boundary.snapshot, Path(folder))
+        return super().export(folder)
 
     def cut_epochs(self, reads_on: bool, recast: Recast = iter, most: float = math.inf) -> None:
         """At the loader's length, as stock does, and at `most` batches if that has grown."""
@@ -245,10 +245,6 @@ class TrainerAdapter(Job[Any]):
         own = self.rates.own_batch
         return own / (self.progress.schedule_batch or own)
 
-    def drawing_on(self) -> AbstractContextManager[None]:
-        """For what was still to do after the checkpoint's step. Other draws are taken back."""
-        return self.data.drawing_on(self.progress.epoch, self.progress.position)
-
     def overhear(self, held_out_loss: Any) -> None:
         """What the trainer's own evaluation gave, if it gave that."""
         if self.held_out_target is not None and held_out_loss is not None:
@@ -260,12 +256,10 @@ class TrainerAdapter(Job[Any]):
             parameter.grad = torch.full_like(parameter, math.nan if skipped.non_finite_ranks else 0)
 
     def begin_training(self, hooks_lag: Callable[[], bool]) -> AbstractContextManager[None]:
-        """Call it on all ranks together. In what it gives, a signal interrupts their collectives.
+        """Call it on all ranks together. In what it gives, no collective waits in vain.
 
-        `hooks_lag` while some have yet to hear of the last step. Only a copy is then saved.
+        `hooks_lag` while some have yet to hear of the last step. Only a snapshot is then saved.
         """
-        self.meeting = Meeting(self.workers if self.has_group else 1)
-        self.boundary.ranks_agree = self._copies_agree
         self.boundary.pending = lambda: "end the step in a hook" * hooks_lag()
         return interruptible_collectives(self.peers) if self.has_group else nullcontext()
 
@@ -287,6 +281,11 @@ def differing_by_rank(model: torch.nn.Module) -> dict[str, Tensor]:
     dist.all_gather_object(digests, digests[0])
     by_tensor = zip(tensors.items(), zip(*digests, strict=True), strict=True)
     return dict(named for named, by_rank in by_tensor if len(set(by_rank)) > 1)
+
+
+def new_store() -> Store:
+    """Call it on all ranks together. The process group's own may outlive a launch."""
+    return PrefixStore(rank_0s(f"cotune-{uuid4()}"), _get_default_store())
 
 
 def rank_0s(own: T) -> T:

@@ -4,7 +4,6 @@ import ctypes
 import random
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from copy import deepcopy
 from operator import methodcaller
 from types import ModuleType
 from typing import Any, TypeAlias
@@ -93,22 +92,6 @@ class Generators:
     def from_seed(self, seed: int) -> States:
         with self.seeded(seed):
             return self.capture()
-
-    def numbers_after(self, name: str, state: bytes, size: int) -> bytes:
-        """What it would give from there. It stays as it is. Empty for another kind's state."""
-        own = self._all[name]
-        stand_ins: dict[int, Any] = {
-            id(random): random.Random(),
-            id(np.random): np.random.RandomState(),
-        }
-        copy = torch.Generator() if isinstance(own, torch.Generator) else stand_ins.get(id(own))
-        try:
-            _set_state(it := copy or deepcopy(own), state)
-        except (TypeError, ValueError, KeyError, RuntimeError, msgspec.DecodeError):
-            return b""
-        if isinstance(it, torch.Generator):
-            return to_bytes(torch.empty(size // 4, dtype=torch.int32).random_(generator=it))
-        return it.randbytes(size) if isinstance(it, random.Random) else bytes(it.bytes(size))
 
     def branches(self, states: States, label: int) -> States:
         """For each state another, whose numbers have nothing to do with its own."""

@@ -91,7 +91,7 @@ def seal_own_groups() -> None:
 
 
 def interruptible_while(is_so: Callable[[], bool]) -> contextlib.AbstractContextManager[None]:
-    """A save may need a rank that is waiting for another, which has stopped to save."""
+    """A rank may wait inside a step that a signal has kept another from beginning."""
     return swapped(_waits, are_interruptible=is_so)
 
 

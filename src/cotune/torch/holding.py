@@ -1,7 +1,6 @@
-"""Copies of a whole step, which a save uses while the script's own objects have moved on.
+"""Copies from before a step or an epoch began, which an abort puts back and a save uses.
 
-An evaluation may have swapped an average in, or a trainer's hooks may have begun the next epoch or
-step, which a relaunch does again.
+A trainer's hooks or a forward pass may have changed what a relaunch would change again.
 """
 
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
@@ -22,13 +21,11 @@ from cotune.torch.checkpoint.state import Stateful
 from cotune.torch.checkpoint.trees import fingerprint
 from cotune.torch.learner import Learner
 from cotune.torch.pass_writes import put_back
-from cotune.torch.streaming.unseen import UnseenMove
 from cotune.torch.tensors import memory
 from cotune.torch.tensors.hashes import Hashed
 from cotune.torch.tensors.memory import address, are_equal
-from cotune.torch.tensors.stand_ins import StandIns
 from cotune.torch.tools import swapped
-from cotune.torch.update.optimizers import is_stock, tensors_in
+from cotune.torch.update.optimizers import tensors_in
 from cotune.torch.update.several import Options, swap_options
 
 _TRAINERS = "shared trainer"
@@ -49,10 +46,6 @@ class Copies:
         states, weights = later.states | self.states, later.weights | self.weights
         return Copies(states, weights, self.options or later.options)
 
-    @property
-    def has_other_weights(self) -> bool:
-        return not all(map(are_equal, self.weights, self.weights.values()))
-
 
 class Holding:
     """What it holds lapses when the job takes a step, or loads a checkpoint."""
@@ -70,19 +63,12 @@ class Holding:
         self._trained = _InStepWrites(self._mark_weights)
         self._optimizer_state = _InStepWrites(partial(_mark, self._count_writes))
         self._hashed, self._jobs_digest = Hashed(learner.gradients.parameters), 0
-        self.unseen = UnseenMove(learner.gradients.parameters)
         # What has changed since the last commit, though there is no copy of it.
         self._lost = ""
         # The hash of the weights before the passes under way, unless they were copied.
         self._uncopied: int | None = None
-        # A trainer's, since the last commit; and which of them is under way, counted from 1.
-        self._before_hooks: list[Copies] = []
-        self.moment = 0
-        # The epoch and position at which those last got weights; and the ones that `back_at` shows.
-        self._kept_at, self._earlier = (0, 0), dict[Tensor, Tensor]()
         # The parts that hold themselves back.
         self.frozen: list[str] = []
-        self.stand_ins = StandIns([model, *learner.state.scripts_objects().values()])
         learner.state.wrap_parts(self._wrap)
         learner.state.own["untrained"] = self.untrained
 
@@ -114,69 +100,6 @@ class Holding:
         self._held = before.before(replace(changed, options=now.options))
 
     @contextmanager
-    def over_evaluation(self, in_step: bool, averages: bool = False) -> Iterator[None]:
-        """A trainer that `averages` rounds its untrained weights, too."""
-        buffers = ["model", "buffers"] * in_step  # The job takes back a dropped step's.
-        without = *self.frozen, *buffers, *self._moments
-        with self.over(self._copy(without, averages or self._learner.state.has_scripts_objects)):
-            yield
-
-    @contextmanager
-    def over(self, copies: Copies) -> Iterator[None]:
-        """If the script raises in here, all stays held for the save that follows."""
-        before, outer = self._holds(), self.moment
-        self.hold(copies)
-        if not outer:
-            self._note_moment()
-        yield
-        if not outer:
-            self._keep_written_weights()
-        self._held, self.moment = before, outer
-
-    def _note_moment(self) -> None:
-        """Without the weights, which few hooks change."""
-        held = self._held
-        names = (name for name in self.frozen if held.weights and name not in held.states)
-        states = held.states | {name: copied(self._now(name)) for name in names}
-        self._before_hooks.append(Copies(states, {}, held.options))
-        self.moment = len(self._before_hooks)
-
-    def _keep_written_weights(self) -> None:
-        """Another rank may yet be stopped before it has written them, as by rounding.
-
-        Streaming pods settle in the weights that they hold, and slices have no common hash.
-        """
-        setting, held = self._learner.gauges.setting, self._holds()
-        if not setting or setting.kind.pods_differ or self._learner.state.slices.count:
-            return
-        if written := {it: old for it, old in held.weights.items() if not are_equal(it, old)}:
-            moments = self._before_hooks or [replace(held, weights={})]
-            self._before_hooks = [each.before(Copies(weights=written)) for each in moments]
-            self._kept_at = self._progress.epoch, self._progress.position
-
-    def earlier_digests(self) -> list[int]:
-        """The job's hash at each moment, up to the last one that had other weights."""
-        self._holds()
-        written = [each for each in self._before_hooks if each.weights]
-        has_moved = self._kept_at != (self._progress.epoch, self._progress.position)
-        if has_moved or not all("model" in each.states for each in written):
-            return []
-        return [self._learner.state.digest_with(each.weights) for each in written]
-
-    @property
-    def moments(self) -> int:
-        self._holds()
-        return len(self._before_hooks)
-
-    @contextmanager
-    def back_at(self, moment: int) -> Iterator[None]:
-        """A save in here is from before the hook in which another rank was stopped."""
-        before = self._holds()
-        earlier = self._before_hooks[moment - 1] if moment <= len(self._before_hooks) else Copies()
-        with swapped(self, _held=earlier.before(before), _earlier=earlier.weights):
-            yield
-
-    @contextmanager
     def set_aside(self) -> Iterator[None]:
         """In here, the script's objects give their present state."""
         before, self._held = self._holds(), Copies()
@@ -188,18 +111,8 @@ class Holding:
     def hold(self, copies: Copies) -> None:
         self._held = self._holds().before(copies)
 
-    def copy_all(self) -> Copies:
-        """Before hooks that a relaunch could call again. It is not held yet."""
-        data = {} if "data" in self._holds().states else {"data": self._learner.batches.freeze()}
-        return Copies(data).before(self._copy(without=["data"]))
-
     def hold_everything(self) -> None:
         self.hold(self._copy(without=(), untrained=True))
-
-    def drop_everything(self) -> None:
-        """The script has come back from what followed `hold_everything`."""
-        self._keep_written_weights()
-        self.release()
 
     def put_back(self, only: Collection[str] | None = None) -> None:
         """The weights, and all parts or `only` some. The data goes back as it is next read."""
@@ -329,7 +242,7 @@ class Holding:
         return hash((*map(id, held), *map(attrgetter("_version"), held)))
 
     @contextmanager
-    def earlier_weights(self, may_settle: bool = False) -> Iterator[None]:
+    def earlier_weights(self) -> Iterator[None]:
         """A script that leaves from in here keeps them."""
         self._holds()
         if self._has_begun:
@@ -341,8 +254,7 @@ class Holding:
         later = _copies(it for it, old in held.items() if not are_equal(it, old))
         for weight in later:
             weight.data.copy_(held[weight])
-        with self.unseen.shown(may_settle):
-            yield
+        yield
         for weight, old in self._holds().weights.items():
             new = later.get(weight)
             if not are_equal(weight, old):  # A streaming job may have moved them meanwhile.
@@ -359,7 +271,7 @@ class Holding:
         if name == "model" and held:
             state: Any = copy(held["rest"])
             weights = ((key, self._weights[at]) for key, at in held["weights"].items())
-            state.update({key: self._earlier.get(it, it).detach() for key, it in weights})
+            state.update({key: it.detach() for key, it in weights})
             return state  # type: ignore[no-any-return]
         if name == "optimizer" and held is None and self._held.options:
             present = swap_options(self._optimizer, self._held.options)
@@ -386,15 +298,9 @@ class Holding:
             first = Copies(weights=moved)
             self._held, self._undo = self._held.before(first), self._undo.before(first)
 
-    @property
-    def _moments(self) -> list[str]:
-        """Only an optimizer of another make changes its state to evaluate."""
-        return ["optimizer"] * is_stock(self._optimizer)
-
     def _copy(self, without: Collection[str], untrained: bool = False) -> Copies:
         """Of what is not held yet."""
         self._look()
-        self.stand_ins.note()
         held, weights = self._held, self._learner.gradients.parameters
         if untrained or self.untrained.moves:
             weights = weights + self.untrained.weights
@@ -441,7 +347,6 @@ class Holding:
         progress = self._learner.state.progress
         if progress is not self._progress or (progress.step != self._step and not self._is_final):
             self._progress, self._step = progress, progress.step
-            self._before_hooks, self.moment = [], 0
             self.release()
         return self._held
 

@@ -110,5 +110,7 @@ class Job(Session[Batch]):
     def make_rates(self, *parts: Any) -> Rates:
         return Schedule(*parts, lr=self._lr, scheduler=self._scheduler)
 
-    def steps(self) -> Iterator[Step[Batch]]:
-        return cast("Iterator[Step[Batch]]", super().steps())
+    def steps(
+        self, evaluate: Callable[[], object] | None = None, every: int | None = None
+    ) -> Iterator[Step[Batch]]:
+        return cast("Iterator[Step[Batch]]", super().steps(evaluate, every))

@@ -1,8 +1,7 @@
 """Lets a signal to one rank reach all of them, in a job that lives in a process group.
 
-A save needs every rank's thread. One that has had no signal would stay in its evaluation or its
-hook, and there wait in the process group for the rank that has stopped to save. A rank's death is
-passed on as a signal too: the group cannot take it back, so the launcher must start all again.
+One that had no signal would go on to wait in that group for the rank that has gone. A rank's death
+is passed on as a signal too: the group cannot take it back, so the launcher must start all again.
 So is its leaving the loop, but only once another rank has gone further, as all may leave there.
 """
 
@@ -12,7 +11,7 @@ import selectors
 import signal
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from enum import IntEnum
 from math import inf
@@ -50,6 +49,11 @@ class Phase(IntEnum):
     """How far a script has come since its last step."""
 
     STEPPED, ASKED, COMPUTING, COMMITTING = range(4)
+
+
+class Waits:
+    # The running job is told how long its script has waited in a collective, and may raise.
+    on_long: Callable[[float], object] = bool
 
 
 class Peers:
@@ -234,7 +238,7 @@ def _collectives() -> int:
 
 @contextmanager
 def interruptible_collectives(peers: Peers | None = None) -> Iterator[None]:
-    """Python runs no handler while its main thread waits in gloo, so in here that waits outside."""
+    """Nothing can end a wait in gloo, so in here the main thread waits outside."""
     stock = vars(dist.Work)["wait"]
 
     def wait(work: Any, *timeout: Any, **options: Any) -> Any:
@@ -250,7 +254,7 @@ def interruptible_collectives(peers: Peers | None = None) -> Iterator[None]:
 
 
 def watch(work: Any, peers: Peers | None = None) -> None:
-    """Waits where a signal's handler can run."""
+    """Waits where it can see that the wait is in vain."""
     if current_thread() is not main_thread():
         return
     try:
@@ -259,6 +263,8 @@ def watch(work: Any, peers: Peers | None = None) -> None:
         return
     began, (least, most) = time.monotonic(), _LOOK_S
     while not future.done():
-        if peers and time.monotonic() - began > _ENDED_PATIENCE_S:
-            peers.refuse_vain_wait()
+        if (waited_s := time.monotonic() - began) > _ENDED_PATIENCE_S:
+            Waits.on_long(waited_s)
+            if peers:
+                peers.refuse_vain_wait()
         time.sleep(min(most, max(least, _LOOK_SHARE * (time.monotonic() - began))))

@@ -11,6 +11,7 @@ import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
 from dataclasses import replace
+from numbers import Integral
 from pathlib import Path
 from typing import Any, ClassVar, Generic
 
@@ -28,15 +29,16 @@ from cotune.core.terms import decide_terms
 from cotune.history.events import TargetReached
 from cotune.history.files import HistoryWriter
 from cotune.torch.assembly import Script, make_learner, make_spec, open_data
+from cotune.torch.boundary import StepBoundary
 from cotune.torch.checkpoint import snapshots
-from cotune.torch.checkpoint.boundary import StepBoundary
 from cotune.torch.checkpoint.recipe import Recipe
 from cotune.torch.checkpoint.state import Progress, Stateful
 from cotune.torch.checkpoint.trees import fingerprint
-from cotune.torch.engines.engine import Engine
+from cotune.torch.engines.engine import Engine, OwesEvaluation
 from cotune.torch.engines.plain import Alone, OnDDP
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.gauges import ScalarWriter
+from cotune.torch.generators import States
 from cotune.torch.groups import interruptible_while, seal_groups
 from cotune.torch.holding import Holding
 from cotune.torch.hybrid.pod import ShardedPod
@@ -56,6 +58,12 @@ from cotune.torch.update.optimizers import may_magnify_rounding, may_stream, saf
 from cotune.torch.update.rates import Rates
 from cotune.torch.update.several import as_one
 from cotune.torch.update.updater import Goal, StepResult
+
+_LATE_DRAWS = (
+    "rank %d has drawn random numbers after `step_done()`, as opening a DataLoader does. A "
+    "relaunch from that snapshot would train with other ones. Pass your evaluation to "
+    "`job.steps(evaluate=...)`, or make it inside `torch.random.fork_rng()`"
+)
 
 _log = logging.getLogger(__name__)
 
@@ -141,7 +149,14 @@ class Session(Generic[Batch]):
         # None until the job has ended.
         self.outcome: JobOutcome | None = None
         self.holding = Holding(learner, model)
-        self.boundary = StepBoundary()
+        self.boundary = StepBoundary(learner)
+        # Own steps between two evaluations, or 0; and those that were done as this step began.
+        self._evaluates_every = self._steps_before = 0
+        # It holds copies of a last step, in case the script goes on to change its model's form.
+        self.holds_last_step = False
+        # The generators at `step_done`, until the script asks for a step.
+        self._drawn: States | None = None
+        self._has_warned = False
         if self.is_hosted:
             self._defer_to_host()
         if export := options.resume or launch.path("COTUNE_RESUME"):
@@ -159,7 +174,7 @@ class Session(Generic[Batch]):
     def _defer_to_host(self) -> None:
         learner = self._learner
         learner.counts_skipped = learner.hooks_open_epochs = learner.is_hosted = True
-        learner.loss_scale.is_given_sums, self.boundary = False, StepBoundary(str)
+        learner.loss_scale.is_given_sums, self.boundary.pending = False, str
         self._spec = msgspec.structs.replace(self._spec, even_shares=True)
         self.holding.add_trainer(self.hosts_state)
 
@@ -167,10 +182,50 @@ class Session(Generic[Batch]):
         """What is built on a session may keep the schedule too."""
         return Rates(*parts)
 
-    def steps(self) -> Iterator[SessionStep[Batch]]:
-        """Each step until the job ends. After a restart they go on from the last checkpoint."""
+    def steps(
+        self, evaluate: Callable[[], object] | None = None, every: int | None = None
+    ) -> Iterator[SessionStep[Batch]]:
+        """Each step until the job ends. After a restart they go on from the last checkpoint.
+
+        `evaluate` is called on every rank, after each `every` of your own steps. If a signal cuts
+        it short, the job saves the state from before it, and the relaunch calls it again.
+        """
+        if (evaluate, every) != (None, None):
+            is_count = isinstance(every, Integral) and not isinstance(every, bool) and every > 0
+            if not (callable(evaluate) and every and is_count):
+                raise InputError(
+                    "pass both a function with no arguments and a positive whole number of steps, "
+                    f"as in steps(evaluate=fn, every=100), not {evaluate!r} and {every!r}"
+                )
+            self._evaluates_every = int(every)
+        return self._steps(evaluate)
+
+    def _steps(self, evaluate: Callable[[], object] | None) -> Iterator[SessionStep[Batch]]:
         with self.running():
-            yield from iter(self.next_step, None)
+            assert self._running
+            self._running.evaluates = evaluate is not None
+            if evaluate and self.progress.owes_evaluation:
+                self.join()  # A checkpoint outranks the export that the script has named.
+            while True:
+                if evaluate and self.progress.owes_evaluation:
+                    self._evaluate(evaluate)
+                try:
+                    step = self.next_step()
+                except OwesEvaluation:
+                    continue
+                if not step:
+                    return
+                yield step
+
+    def _evaluate(self, evaluate: Callable[[], object]) -> None:
+        self._take_snapshot(is_repeated=True)
+        self.progress.owes_evaluation = False  # First, as an export in there is not to repeat it.
+        with self.drawing_on():
+            evaluate()
+
+    def drawing_on(self) -> AbstractContextManager[None]:
+        """For what was still to do after the checkpoint's step. Other draws are taken back."""
+        return self.data.drawing_on(self.progress.epoch, self.progress.position)
 
     @property
     def progress(self) -> Progress:
@@ -219,8 +274,6 @@ class Session(Generic[Batch]):
                 self.data.start(self.goal.epochs, evenly=self.is_sharded)
                 if self._pod:
                     stack.enter_context(self._pod.unreplicated())
-                if self._pod and self.ticket:
-                    stack.enter_context(self._pod.interruptible())
                 stack.callback(self._learner.buffers.catch_up)
                 if self.workers > 1:
                     stack.enter_context(refusing_other_optimizers(self._learner.gradients.frozen))
@@ -228,7 +281,7 @@ class Session(Generic[Batch]):
                     peers = Peers(self.launch.master.host, self.ticket.key if self.ticket else b"")
                     self.peers = stack.enter_context(closing(peers))
                 if self.ticket and not self.is_hosted:
-                    stack.enter_context(interruptible_while(lambda: not self.boundary.doubt()))
+                    stack.enter_context(interruptible_while(lambda: not self.boundary.is_open))
                 self._running = stack.enter_context(closing(self._engine(stack)))
                 yield
         except BaseException:
@@ -258,16 +311,18 @@ class Session(Generic[Batch]):
         if self.step and not self.step.committed:
             end = "update" if self.script_steps else "commit"
             raise CotuneError(f"the last step was left without step.{end}()")
-        if self.boundary.is_done and self.progress.finished and self.holding.has_other_model:
-            self.boundary.is_done = False
+        if self.holds_last_step and self.holding.has_other_model:
+            self.holds_last_step = False
             with self.holding.to_the_end():  # No launch could load the model as it is now.
                 return self.next_step(ends)
         self.drop_copy()
+        self._warn_of_draws()
         learner = self._learner
         learner.buffers.catch_up()
         while (setting := self._running.next_step()) is not None and not learner.state.refusal:
             if ends():
                 self.end_now()
+            self._steps_before, self.progress.owes_evaluation = self.progress.own_steps, False
             setting = learner.updater.within(learner.goal, self.progress, setting)
             self.step = self.step_type(learner, self._running, setting, self.on_commit)
             if not self.progress.finished:
@@ -306,27 +361,39 @@ class Session(Generic[Batch]):
     def step_done(self) -> None:
         """Say that all your work for the last step is done, before you evaluate or leave the loop.
 
-        The job copies its state. Until the next step, a signal or an exit saves that copy.
+        Call it on every rank. The job takes a snapshot, which a signal or an exit saves if it
+        cannot wait for the next step. What you do after this call is not in that.
         """
         if self.step and self.step.is_under_way:
             raise CotuneError("call job.step_done() between steps, not inside one")
+        result = getattr(self.step, "result", None)
+        if result and result.outcome == "aborted":
+            if self.boundary.snapshot:
+                return
+            self._learner.take_buffers_back()
+        self._take_snapshot(is_repeated=False)
+        self._drawn = self.data.drawn() if self.boundary.is_done else None
+
+    def _warn_of_draws(self) -> None:
+        drawn, self._drawn = self._drawn, None
+        if drawn and not self._has_warned and drawn != self.data.drawn():
+            self._has_warned = True
+            _log.warning(_LATE_DRAWS, self.rank)
+
+    def _take_snapshot(self, is_repeated: bool) -> None:
         self._learner.buffers.catch_up()
         if self._running and self._placement and self._placement.keeps_checkpoints:
             self.drop_copy()
-            self.accept_weights()
-            self._running.note_generators()
-            self.holding.hold_everything()
-            self.boundary.is_done = True
-
-    def accept_weights(self) -> None:
-        """What the script has written to them since the commit belongs to the step."""
-        if self._running and self.boundary.is_open and not self.holding.has_copy:
-            self._running.note_weights()
+            with self.holding.earlier_weights():
+                self.boundary.take(is_repeated)
+            if self.progress.finished:
+                self.holding.hold_everything()
+                self.holds_last_step = True
 
     def drop_copy(self) -> None:
-        if self.boundary.is_done:
-            self.boundary.is_done = False
-            self.holding.drop_everything()
+        if self.holds_last_step:
+            self.holds_last_step = False
+            self.holding.release()
 
     def _scripts_state(self) -> object:
         objects = self._learner.state.scripts_objects().items()
@@ -359,7 +426,7 @@ class Session(Generic[Batch]):
 
     def export(self, folder: str | Path) -> None:
         """Write all training state, for `resume`. Call it between steps, on every rank."""
-        present = self.holding.set_aside() if self.boundary.is_done else nullcontext()
+        present = self.holding.set_aside() if self.holds_last_step else nullcontext()
         with present, self.holding.earlier_weights():
             self._learner.state.export(Path(folder))
 
@@ -393,6 +460,10 @@ class Session(Generic[Batch]):
         learner.pass_writes.begin({}, 0)
         if result.outcome == "aborted" and not self.is_hosted:
             self.holding.take_back_passes()
+        if every := self._evaluates_every:
+            self.progress.owes_evaluation |= (
+                result.applied and self.progress.own_steps // every > self._steps_before // every
+            )
         if result.applied and learner.leads and learner.goal.reached_target(self.progress):
             self._note_target_reached()
 

@@ -2,13 +2,13 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from copy import deepcopy
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar, runtime_checkable
 
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint.own_state import Stateful
 from cotune.torch.generators import Generators, States, helpers_of, mix, parts_of
-from cotune.torch.lasting_draws import lasting
 
 Batch = TypeVar("Batch")
 Part = TypeVar("Part")
@@ -136,9 +136,13 @@ class Source(ABC, Generic[Batch]):
         """The state to load, if only the script of the rank that saved `other` ended its step."""
         return own
 
-    def with_draws(self, state: Any, since: States) -> Any:
-        """A `state_dict`, with what the script has drawn for good since."""
+    def with_draws(self, state: Any, drawn: States) -> Any:
+        """A `state_dict`, with the generators as they were when they had `drawn` so much."""
         return state
+
+    def drawing_on(self, epoch: int, position: int) -> AbstractContextManager[None]:
+        """In here the script draws on from a checkpoint, as it would have after that step."""
+        return nullcontext()
 
     def drawn(self) -> States:
         return self._generators.capture()
@@ -254,9 +258,7 @@ class OwnData(Source[None]):
         self._mark: Mapping[str, Any] | None = None
 
     def seek(self, epoch: int, position: int) -> int:
-        if saved := self._loaded:
-            self._loaded = self._mark = None
-            self._take_up(saved, position)
+        self.drawing_on(epoch, position)
         if self.keeps_marks and not self._mark:
             self._mark = self.state_dict()
         return position
@@ -301,9 +303,11 @@ class OwnData(Source[None]):
             )
         return {**own, "reader": self._reader.resplit_state([it["reader"] for it in everyone])}
 
-    def with_draws(self, state: Any, since: States) -> Any:
-        drawn = {} if self._loaded else lasting(self._generators, since)
-        return {**state, "generators": state["generators"] | drawn}
+    def drawing_on(self, epoch: int, position: int) -> AbstractContextManager[None]:
+        if saved := self._loaded:
+            self._loaded = self._mark = None
+            self._take_up(saved, position)
+        return nullcontext()
 
     def _take_up(self, saved: Mapping[str, Any], position: int) -> None:
         states = saved["generators"]

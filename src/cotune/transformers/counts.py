@@ -11,7 +11,7 @@ from contextlib import suppress
 import msgspec
 import torch.distributed as dist
 
-from cotune.torch.meeting import LOOK_S, new_store
+from cotune.torch.adapter import LOOK_S, new_store
 from cotune.torch.rate_limiter import RateLimiter
 
 # Each look may cross the spine, so they come only this share of the wait apart.

@@ -17,7 +17,6 @@ from cotune.torch import Step, StepResult
 from cotune.torch.adapter import TrainerAdapter, has_own_hook, refuse
 from cotune.torch.checkpoint.own_state import COMPLETIONS, REFERENCE
 from cotune.torch.data.sameness import OTHER_DATA
-from cotune.torch.holding import Copies
 from cotune.torch.loader_processes import Evaluations
 from cotune.torch.tools import swapped
 from cotune.transformers.completions import Completions
@@ -90,9 +89,6 @@ class Loop:
         self._is_sized = has_length(prepared)
         # Callbacks have yet to hear all of a step's or an epoch's end, or of a log.
         self._is_ending = False
-        # Of the latest step, for the log.
-        self._grad_norm: float | None = None
-        self._rate: float | None = None
 
     def join(self, held: ExitStack) -> None:
         """The job runs until `held` is closed."""
@@ -104,7 +100,7 @@ class Loop:
         evaluate, save = self._trainer._evaluate, self._trainer._save_checkpoint
 
         def evaluate_held(*arguments: Any, **options: Any) -> Any:
-            with self.job.holding.over_evaluation(in_step=False), self._evaluations.evaluating():
+            with self.job.repeatable(), self._evaluations.evaluating():
                 return evaluate(*arguments, **options)
 
         handler = self._trainer.callback_handler
@@ -115,11 +111,11 @@ class Loop:
                 return on_log(*arguments)
 
         def hear_save(*arguments: Any) -> Any:
-            with self.job.repeatable("on_save"):
+            with self.job.repeatable():
                 return on_save(*arguments)
 
         def save_held(*arguments: Any, **options: Any) -> Any:
-            with self._ending(), self.job.repeatable("save"):
+            with self._ending(), self.job.repeatable():
                 return save(*arguments, **options)
 
         held.enter_context(swapped(handler, on_log=hear_log, on_save=hear_save))
@@ -146,6 +142,9 @@ class Loop:
                 self._end_unended()
                 self._log_evaluate_save()
                 self._note_stop()
+                is_open = trainer_state.open_epoch == job.progress.epoch
+                if is_open and trainer.control.should_epoch_stop:
+                    job.end_epoch()
                 if trainer_state.open_epoch != job.progress.epoch:
                     self._end_epoch()
             is_over = job.progress.finished or trainer_state.stops
@@ -205,19 +204,11 @@ class Loop:
 
     def _end_epoch(self) -> None:
         if self._trainer_state.open_epoch is not None:
-            self.job.accept_weights()
-            with self._ending(), self.job.repeatable("on_epoch_end") as copies:
+            with self._ending(), self.job.repeatable():
                 self._trainer_state.open_epoch = None
                 self._tell("on_epoch_end")
-            self._follow_hooks(copies)
-            self._note_stop()
-
-    def _follow_hooks(self, before: Copies) -> None:
-        """They may have swapped an average in. If a save comes now, a relaunch calls them again."""
-        is_due = any(getattr(self._trainer.control, name) for name in REQUESTS)
-        is_swapped = is_due and before.has_other_weights
-        with self.job.holding.over(before) if is_swapped else nullcontext():
             self._log_evaluate_save()
+            self._note_stop()
 
     def _end_unended(self) -> None:
         """A checkpoint may be from before `on_step_end`, and count in other batches."""
@@ -281,11 +272,10 @@ class Loop:
         trainer.state.epoch = result.epoch + done / self._epoch_batches
         if unended := job.global_step - trainer.state.global_step:
             self._trainer_state.unended, trainer.state.global_step = unended, job.global_step
-            is_heard = self._is_heard("on_step_end")  # Or else a copy is not worth its time.
-            hooks = job.repeatable("on_step_end") if is_heard else nullcontext(Copies())
-            with self._ending(), hooks as copies:
+            is_heard = self._is_heard("on_step_end")  # Or else a snapshot is not worth its time.
+            with self._ending(), job.repeatable() if is_heard else nullcontext():
                 self._end_unended()
-            self._follow_hooks(copies)
+            self._log_evaluate_save()
         self._is_ending = False
         self._note_stop()
         if trainer.control.should_epoch_stop and job.progress.epoch == result.epoch:
@@ -297,14 +287,15 @@ class Loop:
     def _commit(self, step: Step[Any]) -> StepResult:
         trainer, progress = self._trainer, self.job.progress
         batches, count = progress.batches_seen, progress.samples_seen
-        self._rate, self._streams = trainer._get_learning_rate(), step.setting.kind.pods_differ
+        self._trainer_state.rate = trainer._get_learning_rate()
+        self._streams = step.setting.kind.pods_differ
         try:
             result = step.commit()
         except InputError as error:
             raise InputError(_OTHER_ORDER) if str(error) == OTHER_DATA else error from None
         batches, count = progress.batches_seen - batches, progress.samples_seen - count
         if result.applied:
-            self._grad_norm = result.grad_norm
+            self._trainer_state.grad_norm = result.grad_norm
             # A stock rank adds up its own share.
             own = [loss * self.job.workers / (count or 1) for loss in self._passes.losses]
             for loss in own if count else [result.loss]:
@@ -314,7 +305,7 @@ class Loop:
             if self._streams:
                 self._tell("on_optimizer_step")
         elif result.outcome == "skipped":
-            self._grad_norm = math.nan if result.non_finite_ranks else 0.0
+            self._trainer_state.grad_norm = math.nan if result.non_finite_ranks else 0.0
             self.job.fill_gradients(result)
             self._tell("on_pre_optimizer_step")
             self._tell("on_optimizer_step")
@@ -351,16 +342,19 @@ class Loop:
     def _log_evaluate_save(self) -> None:
         """Every evaluation and save that the trainer makes begins here, on all ranks alike."""
         trainer = self._trainer
-        logged = len(trainer.state.log_history)
+        logged, control = len(trainer.state.log_history), trainer.control
+        is_wrapped = has_own_hook([trainer], "_maybe_log_save_evaluate", "transformers")
+        if is_wrapped and (control.should_evaluate or control.should_save):
+            self.job.take_snapshot()  # A subclass may swap an average in around all of it.
         trainer._maybe_log_save_evaluate(
             trainer._tr_loss,
-            self._grad_norm,
+            self._trainer_state.grad_norm,
             self._model,
             None,
             max(0, math.ceil(trainer.state.epoch or 0) - 1),
             self._ignore_keys,
             self._start_time,
-            learning_rate=self._rate,
+            learning_rate=self._trainer_state.rate,
         )
         for metrics in trainer.state.log_history[logged:]:
             self.job.overhear(metrics.get("eval_loss"))

@@ -38,6 +38,9 @@ class SavedTrainerState:
         self.step_is_open = False
         # The steps that are committed, but whose `on_step_end` is still to come.
         self.unended = 0
+        # Of the latest step, for a log that is still to come.
+        self.grad_norm: float | None = None
+        self.rate: float | None = None
 
     def state_dict(self) -> dict[str, Any]:
         state, control = self._trainer.state, self._trainer.control
@@ -47,7 +50,8 @@ class SavedTrainerState:
         requests = [name for name in REQUESTS if getattr(control, name)]
         notes = [kept, callbacks, self.stops, self.open_epoch, requests]
         saved = {"format": FORMAT, "json": json.dumps(notes, default=_plain)}
-        return saved | {"unended": self.unended}
+        log = json.dumps([self.grad_norm, self.rate], default=_plain)
+        return saved | {"unended": self.unended, "log": log}
 
     def load_state_dict(self, saved: Any) -> None:
         self.step_is_open = False  # The optimizer is back where `on_step_begin` found it.
@@ -63,6 +67,7 @@ class SavedTrainerState:
         if is_stock_resume and has_stopped and state["global_step"] == trainer.state.global_step:
             return  # The script's own checkpoint is as new, and has been loaded.
         self.unended = saved.get("unended", 0)
+        self.grad_norm, self.rate = json.loads(saved.get("log", "[null, null]"))
         trainer.state.stateful_callbacks |= state.pop("stateful_callbacks", {})
         vars(trainer.state).update(state)
         self.stops, self.open_epoch, self._requests = stops, open_epoch, requests

@@ -42,7 +42,7 @@ from cotune.worker.kinds.streaming import Streaming
 from cotune.worker.kinds.summing import Summing
 from cotune.worker.machine import SharesMachine
 from cotune.worker.membership.job_lead import JobLead
-from cotune.worker.recovery.haste import Haste
+from cotune.worker.recovery.busy_script import BusyScript
 from cotune.worker.recovery.landing import land
 from cotune.worker.recovery.opening import Opening
 from cotune.worker.recovery.saved_parts import SavedParts
@@ -59,6 +59,7 @@ from cotune.worker.trainer import (
     SendsAside,
     SharesWeights,
     Streams,
+    TakesSnapshots,
     is_in_step,
 )
 
@@ -86,12 +87,12 @@ class Generation:
         self._holdings, self._control_traffic = context.holdings, CONTROL_TRAFFIC.get()
         self._rounds = Rounds(context, on_doubt, self._on_part, comparing=self._comparing)
         self._opening = Opening(context)
-        self._haste = Haste(context, self._rounds)
+        self._script = BusyScript(context)
         self._shards: Shards | None = None
         self._lead: JobLead | None = None
         self._clock = asyncio.get_running_loop().time
         self._digest = self._pod_digest = 0
-        self._stepping = self._apart = self._holds_state = False
+        self._stepping = self._apart = self._holds_state = self._loads_nothing = False
         self._applying = asyncio.Lock()
         self._pod = PodRound(context, self._rounds)
         self._streaming = Streaming(context, self._rounds, self._pod, self._applying)
@@ -115,16 +116,8 @@ class Generation:
     @property
     def steady(self) -> Held | None:
         """What the trainer holds, unless that is being changed."""
-        is_changing = self._applying.locked() or (self.training and not self._holds_state)
-        return None if is_changing else self._holdings.live
-
-    @property
-    def takes_steps(self) -> bool:
-        return bool(self._stepping and self.training and not self.training.done())
-
-    @property
-    def is_hurried(self) -> bool:
-        return bool(self._rounds.hurried)
+        is_loading = self.training and not (self._holds_state or self._loads_nothing)
+        return None if is_loading or self._applying.locked() else self._holdings.live
 
     def hears(self, rank: int) -> bool:
         """Whether a chain of the exchange's live links leads to it."""
@@ -260,9 +253,8 @@ class Generation:
                 await asyncio.sleep(TICK_S)
 
     async def _train(self, start: Start, shards: Shards) -> None:
-        with self._haste.borrowing(start):
-            verdict = await self._open(start, shards)
-            await self._obey(verdict, shards)
+        verdict = await self._open(start, shards)
+        await self._obey(verdict, shards)
         if start.configuration.why_empty and not self.finished:
             return await self._run_empty_round(start.configuration)
         self._stepping = True
@@ -286,7 +278,10 @@ class Generation:
 
     async def _obey(self, verdict: Committed, shards: Shards) -> None:
         generation, step, rank = verdict.stamp.generation, verdict.stamp.step, self._placement.rank
-        if self._apart:
+        apart = self._apart
+        if shards.lacks_scripts:  # Pods cannot settle then.
+            apart = bool(self._holdings.live and self._holdings.live.pods)
+        elif apart:
             assert self._holdings.live
             settles = self.finished or verdict.orders.settle
             if settles and (spread := self._holdings.live.spread):
@@ -297,7 +292,7 @@ class Generation:
         if verdict.snapshot and self._placement.keeps_checkpoints:
             if self.finished and not verdict.orders.last:
                 shards.uploader.insist()
-            await shards.snapshot((generation, step), self._apart, verdict.orders.uploaders)
+            await shards.snapshot((generation, step), apart, verdict.orders.uploaders)
             if isinstance(self._trainer, HasOwnPart):
                 # The recipe of a thousand parameter groups would not fit in a message otherwise.
                 content = zlib.compress(await shards.own_part(), 1)
@@ -406,21 +401,25 @@ class Generation:
             self._digest = await self._opening.take_up(start, shards, pacer, self._catch_up)
             self._holds_state = True
             self._trainer.assign(Assignment(ranks, pods=pods, is_latecomer=self._is_latecomer))
-            offer = await sharing.offer_start() if sharing else None
+            offer = await sharing.offer_start() if sharing and not start.saving else None
 
-        shards.is_left_out, self._holds_state = await self._haste.gives_up(start, take_up()), True
-        if carried and shards.is_left_out:
-            self._holdings.left_out_of, sharing = carried.progress, None
-        self._holdings.unfinished = carried.progress if carried and shards.is_unfinished else None
+        self._loads_nothing, busy = self._script.may_stay_away(start), None
+        if self._loads_nothing:
+            busy = await self._script.for_save(take_up(), start, self._rounds)
+        else:
+            await take_up()
+        self._holds_state = True
         is_anew = not (carried or start.checkpoint)
         digest, tally = self._digest, b""
         if is_anew and self._lead and self._would_give_another_start(start, offer):
             self._lead.await_rank_0()
             await asyncio.Event().wait()
         if start.saving:  # No step follows, so no start is adopted.
-            offer, tally = shards.candidacy(), shards.tally(self._digest)
-            if shards.is_unfinished or shards.has_earlier_weights(digest):
-                digest = ABSTAINS
+            snapshot = busy.snapshot if busy else self._script.snapshot()
+            tally = shards.tally(snapshot, bool(busy), digest)
+            digest = ABSTAINS if busy else digest
+        if carried and shards.is_left_out:
+            self._holdings.left_out_of = carried.progress
         position = stamp.generation, stamp.step
         since = carried.made_in if carried else 0
         live = replace(
@@ -436,7 +435,7 @@ class Generation:
         self._holdings.opening = live if holds_part else None
         if live.apart and live.may_differ and not start.saving:
             digest = NO_DIGEST
-        with self._haste.calling(start.saving and not shards.is_unfinished):
+        with self._script.calling(self._rounds, start.saving and not shards.is_left_out):
             verdict = await self._rounds.compare(digest, offer, tally)
         was_shared = verdict is None
         if verdict is None:
@@ -444,7 +443,12 @@ class Generation:
                 raise WeightsDiffer("the workers' weights differ before the first step")
             verdict = await self._share_weights(sharing, offer)
         if start.saving:
-            self._digest = shards.choose(verdict.offer, verdict.tally, self._digest)
+            shards.choose(verdict.tally, verdict.snapshot)
+            if shards.taken:
+                self._digest = shards.taken.digest
+                self._opening.record_snapshot(shards.taken, carried, position)
+            progress = carried.progress if carried else None
+            self._holdings.unfinished = progress if shards.is_unfinished else None
             if self._lead:
                 self._lead.blocks_upload = shards.needs_other_lead
         elif sharing and is_anew:  # Until then it holds a state of its own, and not the job's.
@@ -461,9 +465,13 @@ class Generation:
         self.finished, self._apart = live.finished, live.apart
         if sharing and not (is_anew or verdict.orders.last or self.finished):
             await self._adopt_start(sharing, verdict, giver_first)
-        if not shards.is_left_out:
-            entered = *position, self._digest, carried.position[0] if carried else 0
+        if not shards.is_unfinished:
+            trainer = self._trainer
+            loaded = trainer.take_loaded_digest() if isinstance(trainer, TakesSnapshots) else 0
+            entered = *position, loaded or self._digest, carried.position[0] if carried else 0
             self._context.recorder.record(GenerationEntered, self._placement.rank, *entered)
+            if loaded:
+                await self._opening.record_pod_weights(position)
         return verdict
 
     def _would_give_another_start(self, start: Start, offer: bytes | None) -> bool:

@@ -1,7 +1,6 @@
 """What the step loop asks of whatever trains."""
 
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from enum import IntEnum
 from typing import Protocol, runtime_checkable
 
 from msgspec import Struct
@@ -408,25 +407,11 @@ class HasRecipe(Protocol):
 class ChecksState(Protocol):
     """A trainer that knows what its shards mean."""
 
-    # Its script was stopped between two steps, so another rank's copy of shard 0 may be newer.
-    is_interrupted: bool
-    # Why that script may not be done with the step, or empty. If so, it gives only its own part.
-    doubt: str
-    # From 1, the hook after that step in which it was stopped; and the earliest of any rank's.
-    moment: int
-    earliest_moment: int
-
     async def vouch(self) -> None:
         """Before its state is stored. Raises `Unsavable` if what it is to store has gone bad."""
 
-    async def stashed_part(self) -> bytes:
-        """As `own_part`, with that of each earlier `moment` too."""
-
     def go_back_to(self, moment: int) -> None:
-        """Unless that is 0, the next `restore` takes such a part of then."""
-
-    def busy_part(self) -> bytes:
-        """In place of `own_part`, without waiting for the script. Empty if it cannot be read."""
+        """Unless that is 0, the next `restore` is of 0.5.1's stashes, from before that hook."""
 
     def layout_of(self, shard: Blob) -> str:
         """The same for shards that fit together; empty for those that fit any."""
@@ -435,25 +420,52 @@ class ChecksState(Protocol):
         """From any thread: how many workers saved them, or 0. Raises if none could load them."""
 
 
-class Want(IntEnum):
-    """Which busy script a save is to interrupt: none, one whose last step is whole, or any."""
+class Snapshot(Struct, frozen=True):
+    """The bytes of a rank's last step, as its script's thread has copied them at a boundary."""
 
-    NONE, WHOLE, ANY = range(3)
+    # Among those that this rank has taken since the step, from 1.
+    number: int
+    # A launch that begins from it runs again what the script has run since.
+    is_repeated: bool
+    # As `resume`, `agreed_digests` and `vouch` would have given them.
+    digest: int
+    digests: set[int]
+    objection: str
+    # As `snapshot` would have, but for the last.
+    shards: Sequence[Sequence[Blob]]
+    own_part: bytes = b""
+    # The streaming pods, which have not settled for it; and its shards as `snapshot_apart` and
+    # `lend` would have given them. The first kind ends with this pod's own.
+    pods: tuple[int, ...] = ()
+    shards_apart: Sequence[Sequence[Blob]] = ()
+    lent: Sequence[Sequence[Blob]] = ()
 
 
 @runtime_checkable
-class LendsScript(Protocol):
-    # It has a copy of the last step, from which `busy_part` can give its `state` too.
-    has_copy: Callable[[], bool]
+class TakesSnapshots(Protocol):
+    """A trainer whose script may be busy. Only `take_snapshot` waits for that."""
 
-    def borrow(self, want: Want) -> None:
-        """Until the next call, such a script's thread is to answer requests. It then goes on."""
+    # The script has left its loop, and answers nothing more; or it is here to answer.
+    has_left: bool
+    is_serving: bool
 
+    @property
+    def can_be_left_out(self) -> bool:
+        """With no snapshot, it can still give its own part, while other ranks give the rest."""
 
-def digest_at(trainer: Trainer, moment: int, present: int) -> int:
-    """After `resume`: of the weights that it saves for that `moment` of `ChecksState`, if not 0."""
-    earlier: Sequence[int] = getattr(trainer, "earlier_digests", ())
-    return earlier[moment - 1] if 0 < moment <= len(earlier) else present
+    def claim_snapshot(self) -> Snapshot | None:
+        """The newest, until the next step is applied or another state is taken up."""
+
+    async def take_snapshot(self) -> Snapshot: ...
+
+    def take_loaded_digest(self) -> int:
+        """Of what was restored, if a landing or an evaluation has followed. Else 0."""
+
+    def drop_snapshot(self) -> None:
+        """All ranks have gone past it."""
+
+    def part_without_script(self, snapshot: Snapshot | None) -> bytes:
+        """In place of `own_part`. With None, it has the generators of the commit, or is empty."""
 
 
 def is_in_step(trainer: Trainer) -> bool:

@@ -3,12 +3,10 @@
 import pytest
 
 from cotune.history.events import Regrouped, StepMeasured
-from rigs.explorer.losses import ONLY_STASHED
 from rigs.explorer.network import CONTROLLER, STORE
 from rigs.explorer.schedule import Faults, judge
 from rigs.explorer.world import World
 from tests.lab.explorer.test_losses import pre_empt_all, streaming
-from tests.lab.explorer.test_open_bugs import fails
 from tests.lab.explorer.test_stories import calm, cut_off, entered, finish, no_trials  # noqa: F401
 from tests.lab.explorer.test_ways_out import given_up, pause, unsaved
 
@@ -43,20 +41,17 @@ def test_one_pods_stash_is_joined_with_anothers_memory(monkeypatch, hindrance, p
     assert_keeps_its_steps(world)
 
 
-@fails("a rank that got no signal, and whose script cannot be borrowed, holds the save up")
 @pytest.mark.parametrize("has_rank_state", [False, True])
 @pytest.mark.parametrize("pod", [(0, 1), (2, 3)])
-def test_so_it_is_beside_an_evaluation_that_no_save_can_interrupt(monkeypatch, pod, has_rank_state):
+def test_the_store_gets_the_snapshot_of_step_done(monkeypatch, pod, has_rank_state):
     world = unsaved(monkeypatch, steps=40)
-    world.has_rank_state, world.lends_scripts = has_rank_state, False
+    world.has_rank_state, world.repeats_evaluations = has_rank_state, False
     evaluate(world, 3, 80)
     for rank in pod:
         world.at(5, lambda rank=rank: world.ranks[rank].pre_empt())
     assert world.run(deadline=2000) and not given_up(world)
     assert all(worker.returned for worker in world.ranks.values())
-    assert all(each.endswith(ONLY_STASHED) for each in judge(world))
-    if judge(world):
-        pytest.fail("it was only stashed")
+    assert judge(world) == []
 
 
 @pytest.mark.parametrize("evaluation_s", [8, 30])

@@ -56,7 +56,7 @@ def test_a_lead_that_was_cut_off_waits_for_its_heirs_save(monkeypatch):
         assert_saved_for(world, world.workers[0])
 
 
-def test_a_trainers_rank_is_waited_for_as_it_may_be_in_a_hook(monkeypatch):
+def test_a_trainers_rank_gives_its_snapshot_from_before_a_hook(monkeypatch):
     def hosted(**options):
         return replace(toy_spec(**options), even_shares=True)
 
@@ -65,4 +65,4 @@ def test_a_trainers_rank_is_waited_for_as_it_may_be_in_a_hook(monkeypatch):
     world.at(3, world.evaluations.update, {0: 22})
     world.at(5, lambda: world.ranks[3].pre_empt())
     finish(world)
-    assert 25 < world.of(CheckpointAcknowledged)[0].at <= world.workers[3].ended_at
+    assert world.of(CheckpointAcknowledged)[0].at <= world.workers[3].ended_at < 25

@@ -93,7 +93,7 @@ def test_pods_that_unite_from_a_checkpoint_then_save_one_state():
     assert explore(3, ("pre_empt_all", "relaunch", "script_error"), workers=2).breaches == []
 
 
-def test_a_signal_in_a_hang_may_leave_the_step_in_a_stash_but_may_not_lose_it(monkeypatch):
+def test_a_signal_in_a_hang_loses_no_step_of_a_script_that_has_a_snapshot(monkeypatch):
     def breaches():
         world = World(0, [0, 0, 0], 20, checkpoint_every=600)
         world.quorum, world.network.straggle = 1, 0
@@ -103,7 +103,7 @@ def test_a_signal_in_a_hang_may_leave_the_step_in_a_stash_but_may_not_lose_it(mo
         return judge(world)
 
     assert explore(15, ("hang", "pre_empt", "pre_empt_all"), 3).breaches == [] == breaches()
-    monkeypatch.setattr("rigs.explorer.world.Worker._has_on_disk", lambda *_: False)
+    monkeypatch.setattr("rigs.explorer.model.Model.claim_snapshot", lambda _: None)
     assert "lost work: rank 0 was let go with step" in str(breaches())
 
 
@@ -169,8 +169,9 @@ def test_no_schedule_breaks_a_promise_while_extra_workers_come_and_go():
 def test_nor_does_one_with_rare_checkpoints_long_evaluations_and_firewalls(has_rank_state):
     seeds = *range(20), *((46, 97) if has_rank_state else (49, 76, 111, 123))
     patient = partial(explore, has_rank_state=has_rank_state, is_patient=True)
-    outcomes = [patient(seed, lends_scripts=True) for seed in seeds]
-    outcomes += [patient(it.seed, lends_scripts=False) for it in outcomes if it.seen["evaluate"]]
+    outcomes = [patient(seed, repeats_evaluations=True) for seed in seeds]
+    evaluating = [it.seed for it in outcomes if it.seen["evaluate"]]
+    outcomes += [patient(seed, repeats_evaluations=False) for seed in evaluating]
     assert [outcome[:2] for outcome in outcomes if outcome.breaches] == []
 
 
@@ -227,18 +228,9 @@ def test_a_relaunch_does_not_wait_for_a_sleepers_state_from_before_the_job_went_
     assert explore(7301236, PINNED_LATER, is_patient=True).breaches == []
 
 
-@pytest.mark.parametrize(
-    ("seed", "is_patient"),
-    [
-        pytest.param(7301006, True, marks=fails("journal/the-explorers-excuses.md")),
-        (7301355, False),
-    ],
-)
+@pytest.mark.parametrize(("seed", "is_patient"), [(7301006, True), (7301355, False)])
 def test_an_old_process_and_a_relaunch_do_not_wait_for_each_other(seed, is_patient):
-    breaches = explore(seed, PINNED_LATER, is_patient=is_patient).breaches
-    assert all("have been out of reach for 60 s" in each for each in breaches)
-    if breaches:
-        pytest.fail(breaches[0])
+    assert explore(seed, PINNED_LATER, is_patient=is_patient).breaches == []
 
 
 def test_a_seed_gives_the_same_run_again():

@@ -10,9 +10,9 @@ from unittest.mock import patch
 import pytest
 import torch
 
-from cotune.torch.engines import preemption
 from cotune.worker.core.quotas import Quotas
 from cotune.worker.membership.job_lead import JobLead
+from cotune.worker.recovery import busy_script
 from tests.pytorch.toys import weights
 
 # The seeds below draw none of the troubles.
@@ -51,7 +51,7 @@ def troubled(script):
             stack.enter_context(patch.object(Quotas, "slowness", slowness, create=True))
             stack.enter_context(patch.object(Quotas, "observe", lambda *_: None))
         if script["where"]:
-            stack.enter_context(patch.object(preemption, "_PATIENCE_S", 0.3))
+            stack.enter_context(patch.object(busy_script, "_REPEATED_SHARE", 0.01))
         yield
 
 

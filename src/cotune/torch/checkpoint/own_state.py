@@ -168,6 +168,12 @@ def own_of(parts: Parts, step: int, name: str, rank: int) -> Any:
     return _tree_of(part).get("own", {}).get(name)
 
 
+def before_hook(part: bytes, moment: int) -> tuple[bytes, dict[str, Any]]:
+    """Of 0.5.1's stash: the own part, and any other shared parts, from before a trainer's hook."""
+    earlier = _tree_of(part).get("before hooks", ())[moment - 1 : moment]
+    return next(((its["part"], its["shared"]) for its in earlier), (part, {}))
+
+
 def for_replacement(part: bytes, workers: int) -> bytes:
     """A checkpoint's part, beside a live state that may have been fitted to another batch since.
 

@@ -1,7 +1,8 @@
 """What only one pod holds of a streaming job's checkpoint. journal/pod-state.md has the reasons.
 
 The shared shards come from one pod, and name all pods. Each other pod adds a shard with its own
-optimizer. An export is made with no settling, so there every pod adds one, with its distance too.
+optimizer. An export, or a busy script's snapshot, is made with no settling. There every pod adds
+one, with its distance too.
 """
 
 from collections.abc import Callable, Mapping, Sequence
@@ -90,7 +91,8 @@ class PodShards:
         if not (header and (pods := Pods(**header)).shares.keys() == active_pods):
             return set()
         self.wanted = pod
-        return {index for index, other in enumerate(pods.with_shard, shared) if other != pod}
+        others = {index for index, other in enumerate(pods.with_shard, shared) if other != pod}
+        return others if pods.is_settled else set()
 
 
 def _mean(optimizers: Mapping[int, Any], shares: Mapping[int, float]) -> dict[str, Any]:

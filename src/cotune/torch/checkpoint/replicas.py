@@ -41,8 +41,6 @@ class OptimizerReplica:
         self._withheld: Floats | None = None
         # That of this rank, while each pod has its own state.
         self.pod: int | None = None
-        # The script was stopped where it may hold other state, which another rank saves for it.
-        self.abstains = False
 
     @contextmanager
     def over_update(self) -> Iterator[None]:
@@ -81,7 +79,7 @@ class OptimizerReplica:
             )
 
     def state_dict(self) -> dict[str, int | None]:
-        if self.abstains or self._is_unproven or not self._is_checked:
+        if self._is_unproven or not self._is_checked:
             return {}
         step, own = self._digest()
         return {"step": step, "pod": self.pod, "place": self._place, "digest": own}

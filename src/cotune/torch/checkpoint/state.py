@@ -12,7 +12,7 @@ from torch import Tensor
 
 from cotune.collective import cores
 from cotune.core.errors import InputError
-from cotune.torch.checkpoint import before_hooks, snapshots
+from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.average import Average
 from cotune.torch.checkpoint.compiled import named_like
 from cotune.torch.checkpoint.loss_curve import LossCurve
@@ -21,6 +21,7 @@ from cotune.torch.checkpoint.own_state import (
     LATER_PARTS,
     OWN_EXTRA_BYTES,
     OwnState,
+    before_hook,
     data_of_all,
     first_part,
     own_of,
@@ -31,6 +32,7 @@ from cotune.torch.checkpoint.own_state import refuse_differing_state as refuse_d
 from cotune.torch.checkpoint.parts import PassingBuffers
 from cotune.torch.checkpoint.pod_shards import PodShards
 from cotune.torch.checkpoint.recipe import Recipe
+from cotune.torch.checkpoint.replicas import OWN_NAME
 from cotune.torch.checkpoint.slices import Slices
 from cotune.torch.checkpoint.spikes import SpikeDetector
 from cotune.torch.checkpoint.stale_copies import refusing_stale_copies
@@ -82,6 +84,8 @@ class Progress(msgspec.Struct):
     parted: bool = False
     # Only just after a load: the script had called `stop`, and no step had carried that yet.
     stopping: Word = ""
+    # The script's `evaluate` has yet to be called for the last step.
+    owes_evaluation: bool = False
     # As in `Signals`.
     rate_has_fallen: bool = False
     counts_steps: bool = False
@@ -193,8 +197,10 @@ class TrainingState:
         # What a new stage takes from the last one's checkpoint. All else goes back to `origin`.
         self._kept = [names[name] for name in ("model", *keep)]
         self.resize_data: Callable[[Any, Iterable[Any]], Any] = lambda own, _: own
-        # The hook from before which the next load takes a stash, or 0.
+        # The hook from before which the next load takes a stash of 0.5.1's, or 0.
         self.stashed_moment = 0
+        # Of the weights that the last load found, if a landing or an evaluation has followed.
+        self.loaded_digest = 0
         self.revise_data: Callable[[Any], Any] = lambda own: own
         self.finish_data: Callable[[Any, Any], Any] = lambda own, _: own
         # The shared parts that a checkpoint may lack, and those that one did.
@@ -213,9 +219,6 @@ class TrainingState:
     def scripts_objects(self) -> dict[str, Stateful]:
         shared = (name for name in self._parts if name.startswith("shared ") and name != TRAINERS)
         return {name: self._parts[name] for name in shared} | dict(self.extra.objects)
-
-    def shared_parts(self) -> dict[str, Any]:
-        return {name: part.state_dict() for name, part in self._parts.items()}
 
     def optimizer_state(self) -> tuple[int, Mapping[str, Any]]:
         """As a save would hold it, with its step."""
@@ -267,10 +270,12 @@ class TrainingState:
     def own_part(
         self, word: Word = "", room: float = OWN_EXTRA_BYTES, is_unfinished: bool = False
     ) -> bytes:
-        own = {name: part.state_dict() for name, part in self.own.items()}
+        """A script that `is_unfinished` with the step may hold any state in its optimizer."""
+        parts = (it for it in self.own.items() if not (is_unfinished and it[0] == OWN_NAME))
+        own = {name: part.state_dict() for name, part in parts}
         own["recipe"] = self._recipe.state_dict()
         own["notes"] = self._own_notes(is_unfinished)
-        own["data"] = self.revise_data(own["data"])
+        own["data"] = self.revise_data(own["data"]) if is_unfinished else own["data"]
         facts = {"own": own, "word": word, "unsettled": self.saw_unsettled or self.awaits_script}
         notes = {"unfinished": is_unfinished, "target": self.target}
         return snapshots.pack(facts | notes | self.extra.saved(0 if self.awaits_script else room))
@@ -395,9 +400,9 @@ class TrainingState:
 
     def load(self, shards: Sequence[Blob]) -> Any:
         tree, own_parts = self.slices.unpack(shards)
-        moment, self.stashed_moment = self.stashed_moment, 0
+        moment, self.stashed_moment, self.loaded_digest = self.stashed_moment, 0, 0
         if moment and (mine := (tree["progress"]["step"], self._rank)) in own_parts:
-            own_parts[mine], earlier = before_hooks.go_back(own_parts[mine], moment)
+            own_parts[mine], earlier = before_hook(own_parts[mine], moment)
             tree["parts"] |= earlier
         unlanded = self.pod_shards.take(tree)
         progress = msgspec.convert(tree["progress"], Progress)
@@ -442,6 +447,7 @@ class TrainingState:
         notes = own.get("notes"), progress.step and self._own_notes()
         buffers = with_own_notes(tree.get("buffers", {}), (progress.step, self._rank), *notes)
         self._load("model", parts.pop("model"), saved)
+        self.loaded_digest = self.digest() if any(unlanded) else 0
         self.pod_shards.land(unlanded, tree.get("latest"))
         self.average.load(tree)
         refitted = "recipe" in own and self._admit(own["recipe"], other_batch, progress, saved)
@@ -464,6 +470,8 @@ class TrainingState:
         for name, share in self.of_all.items():
             of_rank = partial(own_of, own_parts, progress.step, name)
             own[name] = share(own.get(name), of_rank, had, progress)
+        if self.awaits_script and progress.step == self.progress.step:  # It has kept its objects.
+            progress.owes_evaluation = self.progress.owes_evaluation
         self.progress = progress
         for name, part in self.own.items():
             part.load_state_dict(own.get(name))
@@ -517,9 +525,6 @@ class TrainingState:
 
     def digest(self, spread: Spread = cores.each) -> int:
         return self._weights.digest(spread)
-
-    def digest_with(self, copies: Mapping[Tensor, Tensor]) -> int:
-        return Hashed([copies.get(it, it) for it in self._parameters]).digest()
 
     def _tree(self) -> dict[str, Any]:
         stateful = {**self._parts, **self.extra.objects}

@@ -25,7 +25,6 @@ from cotune.torch.data.sameness import OTHER_DATA, UNSPLIT_DATA, digest_dataset,
 from cotune.torch.data.stateful import Cursor, PartStates
 from cotune.torch.data.tape import Tape
 from cotune.torch.generators import States, mix, parts_of
-from cotune.torch.lasting_draws import lasting
 from cotune.torch.source import Batch, Part, Source, Worker
 
 
@@ -374,11 +373,11 @@ class Batches(Source[Batch]):
         mark.attributes = theirs.attributes
         return {**own, "bookmark": mark.freeze()()}
 
-    def with_draws(self, state: Any, since: States) -> Any:
+    def with_draws(self, state: Any, drawn: States) -> Any:
         if self._loaded or not state["bookmark"]:
             return state
         mark = Bookmark.unpack(state["bookmark"])
-        mark.generators |= lasting(self._generators, since)
+        mark.generators |= drawn
         return {**state, "bookmark": mark.freeze()()}
 
     def load_state_dict(self, state: Mapping[str, Any] | None, /) -> None:
@@ -391,10 +390,7 @@ class Batches(Source[Batch]):
 
     @contextmanager
     def drawing_on(self, epoch: int, position: int) -> Iterator[None]:
-        """In here the script draws on from a checkpoint, as it would have after that step.
-
-        What it sets in the loader's parts between epochs also outlasts that checkpoint.
-        """
+        """What the script sets in the loader's parts between epochs outlasts the checkpoint too."""
         if not (packed := self._loaded and self._loaded["bookmark"]):
             yield
             return

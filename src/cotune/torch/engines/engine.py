@@ -14,10 +14,16 @@ from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker.trainer import Contribution
 
 
+class OwesEvaluation(Exception):
+    """The job has taken up a state from before an evaluation, which must now come first."""
+
+
 class Engine:
     """Called on the user's thread. The defaults are those of one that saves nothing."""
 
     _learner: Learner[Any]
+    # The script has given `steps` a function to evaluate with.
+    evaluates = False
 
     @property
     def step_is_aborted(self) -> bool:
@@ -32,7 +38,7 @@ class Engine:
         return False
 
     def next_step(self) -> Setting | None:
-        """Wait for the next step; None once the job has ended."""
+        """Wait for the next step; None once the job has ended. It may raise `OwesEvaluation`."""
         raise NotImplementedError
 
     def commit(self, contribution: Contribution, setting: Setting) -> Updating[StepResult | None]:
@@ -44,12 +50,6 @@ class Engine:
 
     def join(self) -> None:
         """Returns once the job's checkpoint is restored, or it is known that there is none."""
-
-    def note_generators(self) -> None:
-        """The script's draws so far belong to the last step."""
-
-    def note_weights(self) -> None:
-        """These are the ones to save."""
 
     def back_up(self, own: Mapping[str, object]) -> None:
         """Gives other ranks what stands for these own parts, should this one die."""

@@ -17,12 +17,12 @@ from cotune.collective import cores
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.errors import CotuneError, Unsound
 from cotune.core.gradients import Values
-from cotune.torch.checkpoint import before_hooks, own_state, snapshots
+from cotune.torch.boundary import StepBoundary
+from cotune.torch.checkpoint import own_state, snapshots
 from cotune.torch.checkpoint.soundness import Soundness
-from cotune.torch.checkpoint.state import Word
 from cotune.torch.engines.matching import without_digests
 from cotune.torch.engines.start import AgreedStart
-from cotune.torch.holding import Holding, is_same
+from cotune.torch.generators import States
 from cotune.torch.kinds import by_kind
 from cotune.torch.learner import Learner
 from cotune.torch.rate_limiter import RateLimiter
@@ -42,14 +42,20 @@ from cotune.worker.trainer import (
     Fetch,
     Hooks,
     Sending,
+    Snapshot,
     Unsavable,
-    Want,
 )
 
 T = TypeVar("T")
 
 # The weights, two moments and a streaming pod's own weights; and some slack for the rest.
 _COPIES_IN_A_STATE, _SLACK_BYTES = 4, 1 << 22
+
+GIVEN_UP = (
+    "rank %d cannot save step %d, as %s. Unless another rank can, the steps since the last "
+    "checkpoint are done again. To keep them, pass your evaluation to `job.steps(evaluate=...)`, "
+    "or call `job.step_done()` on all ranks before other long work, or before you leave the loop"
+)
 
 _log = logging.getLogger(__name__)
 
@@ -94,21 +100,15 @@ class Released:
     """The job is saved, or waiting for that is of no more use."""
 
 
-class Returned:
-    """It only wakes a script's thread that was borrowed."""
-
-
 Request = Compute | Apply | Call | Ended
 
 
 class PostingTrainer(Hooks):
     """The step loop's `Trainer`. It only posts requests: no other thread touches the model."""
 
-    holding: Holding
-
-    def __init__(self, learner: Learner[Any], pod: int) -> None:
-        self.requests: SimpleQueue[Request | Released | Returned] = SimpleQueue()
-        self._learner, self._pod = learner, pod
+    def __init__(self, learner: Learner[Any], pod: int, boundary: StepBoundary) -> None:
+        self.requests: SimpleQueue[Request | Released] = SimpleQueue()
+        self._learner, self._pod, self._boundary = learner, pod, boundary
         self.shapes = learner.gradients.shapes
         self._is_matched = False
         self.join_machine = learner.updater.sharding.join
@@ -137,13 +137,13 @@ class PostingTrainer(Hooks):
         self.opened_at = 0
         # The script is computing its micro-batches. The step loop reads it.
         self.is_in_step = False
-        # During a save: the script was stopped between two steps; and why it may not be done.
-        self.is_interrupted, self.doubt = False, ""
-        self.moment = self.earliest_moment = 0
-        self.earlier_digests: Sequence[int] = ()
-        self.want = Want.NONE
-        self.has_copy: Callable[[], bool] = bool
-        self.on_wanted: Callable[[], None] = lambda: None
+        self.has_left = self.is_serving = self._is_unfinished = False
+        self._last_part = b""
+        # The generators as the last commit left them, until the script asks for the next step.
+        self.drawn: States = {}
+        learner.state.revise_data = lambda data: learner.batches.with_draws(data, self.drawn)
+        boundary.shards, boundary.stream = self._shared_shards, self.streamed.state
+        boundary.objection, self.drop_snapshot = self._objection, boundary.drop
         self._is_fetching = self._keeps_optimizer = self._stays_apart = False
         self._stashed: tuple[Sequence[bytes], bytes] = (), b""
 
@@ -194,13 +194,6 @@ class PostingTrainer(Hooks):
 
     def close(self) -> None:
         pass
-
-    def borrow(self, want: Want) -> None:
-        before, self.want = self.want, want
-        if want and not before:
-            self.on_wanted()
-        elif before and not want:
-            self.requests.put(Returned())
 
     def assign(self, assignment: Assignment) -> None:
         self._assignment = assignment
@@ -257,6 +250,7 @@ class PostingTrainer(Hooks):
         return await self._call(lambda: self.streamed.send_rest(sending))
 
     async def settle(self, arrivals: Arrivals) -> int:
+        self.drop_snapshot()
         return await self._call(lambda: self.streamed.settle(arrivals))
 
     async def snapshot(self, shard: int, apart: bool = False) -> bytes:
@@ -266,7 +260,7 @@ class PostingTrainer(Hooks):
 
     async def lend_snapshot(self, shards: Sequence[int], apart: bool) -> dict[int, list[Blob]]:
         lend = partial(self._lend_snapshot, shards, apart)
-        return await self._call(self._if_whole(lend), packs=True, only_reads=True)
+        return await self._call(lend, packs=True, only_reads=True)
 
     def _lend_snapshot(self, shards: Sequence[int], apart: bool) -> dict[int, list[Blob]]:
         state, count = self._learner.state, self._shared_shards
@@ -285,21 +279,11 @@ class PostingTrainer(Hooks):
         self._stashed = shards, update
 
     async def lend(self, shard: int, apart: bool) -> Sequence[Blob]:
-        lend = self._if_whole(self._learner.state.lend)
+        lend = self._learner.state.lend
         stream = self.streamed.state if apart else lambda: None
         return await self._call(
             lambda: lend([shard], self._shared_shards, stream())[shard], packs=True
         )
-
-    def _if_whole(self, work: Callable[..., T]) -> Callable[..., T]:
-        """A script may change what any shard holds. A request may predate the doubt."""
-
-        def checked(*arguments: object) -> T:
-            if self.doubt:
-                raise Unsavable(self.doubt)
-            return work(*arguments)
-
-        return checked
 
     def keep_optimizer(self, is_so: bool) -> None:
         self._keeps_optimizer = is_so
@@ -313,49 +297,63 @@ class PostingTrainer(Hooks):
         self._part_step, self.own_step, part = made
         return part
 
-    async def stashed_part(self) -> bytes:
-        part = await self.own_part()
-        return before_hooks.with_earlier(part, await self._call(self._earlier, only_reads=True))
-
-    def _earlier(self) -> list[tuple[bytes, dict[str, Any]]]:
-        """Only a streaming pod needs shared parts. Others take those of the earliest stash."""
-        state, earlier = self._learner.state, []
-        shared = state.shared_parts if state.pod_shards.pods() else dict[str, Any]
-        moments = range(1, self.earliest_moment or self.moment or self.holding.moments + 1)
-        now = shared() if moments else {}
-        for moment in moments:
-            with self.holding.back_at(moment):
-                changed = {name: it for name, it in shared().items() if not is_same(it, now[name])}
-                earlier.append((self._own_part()[2], changed))
-        return earlier
-
     def go_back_to(self, moment: int) -> None:
         self._learner.state.stashed_moment = moment
 
-    def busy_part(self) -> bytes:
-        """It reads neither the weights nor the optimizer, which the script may be using."""
+    def _own_part(self) -> tuple[int, int, bytes]:
+        if self._is_fetching:  # No `resume` has come first.
+            self._learner.take_buffers_back()
+        progress, self._is_unfinished = self._learner.state.progress, False
+        return progress.step, progress.own_steps, self._boundary.own_part()
+
+    def claim_snapshot(self) -> Snapshot | None:
+        return self._boundary.claim()
+
+    def take_loaded_digest(self) -> int:
+        state = self._learner.state
+        digest, state.loaded_digest = state.loaded_digest, 0
+        return digest
+
+    async def take_snapshot(self) -> Snapshot:
+        return (await self._call(self._boundary.copy, packs=True))[0]
+
+    def part_without_script(self, snapshot: Snapshot | None) -> bytes:
         progress = self._learner.state.progress
         self._part_step, self.own_step = progress.step, progress.own_steps
+        self._is_unfinished = not snapshot
+        if snapshot and not (snapshot.is_repeated or self.has_left):
+            words = "rank %d gives step %d as it was at `step_done()`, without what has followed"
+            _log.warning(words, self._learner.rank, self.own_step)
+        if snapshot:
+            return snapshot.own_part
+        why = self._boundary.doubt() or "its script is busy"
+        _log.error(GIVEN_UP, self._learner.rank, self.own_step, why)
+        if not self.can_be_left_out:
+            raise Unsavable(why)
+        return self._last_part if self.has_left else self._unfinished_part()
+
+    @property
+    def can_be_left_out(self) -> bool:
+        """Only the script's thread may read its objects, or a trainer's. A step marks its data."""
+        learner = self._learner
+        has_moved = self._boundary.is_open and learner.batches.is_irreplaceable
+        has_hooks = learner.is_hosted and not self.has_left
+        return not (learner.state.extra.objects or has_moved or has_hooks)
+
+    def leave_loop(self) -> None:
+        """On the script's thread, if that holds no whole step but for any snapshot."""
+        self._last_part = b"" if self._boundary.snapshot else self._unfinished_part()
+        self.has_left = True
+
+    def _unfinished_part(self) -> bytes:
+        """It reads neither the weights nor the optimizer, which the script may be using."""
         try:
-            return self._own_part(is_busy=True)[2]
+            return self._boundary.own_part(is_unfinished=True)
         except Exception:  # The data's `state_dict` may not bear another thread.
             if self.has_rank_state:
                 raise
             _log.exception("the save lacks rank %d's generators", self._learner.rank)
             return b""
-
-    def _own_part(self, is_busy: bool = False) -> tuple[int, int, bytes]:
-        learner, state = self._learner, self._learner.state
-        is_unfinished = not self.has_copy() if is_busy else bool(self.doubt)
-        learner.replica.abstains = is_unfinished or is_busy
-        if self._is_fetching:  # No `resume` has come first.
-            learner.take_buffers_back()
-        # A stop that has ended the job is only a pause.
-        is_unheard = learner.asks_to_stop and not learner.has_ended
-        reached: Word = "reached by latest" if learner.claims_by_latest else "reached"
-        word: Word = (reached if learner.claims_target else "stopped") if is_unheard else ""
-        part = state.own_part(word, is_unfinished=is_unfinished)
-        return state.progress.step, state.progress.own_steps, part
 
     def backup(self) -> bytes | None:
         given, self._given_backup = self._given_backup, self._backup
@@ -372,8 +370,8 @@ class PostingTrainer(Hooks):
 
     def bundle(self, step: int, parts: Mapping[int, bytes]) -> bytes:
         """A checkpoint counts updates, and `step` counts rounds."""
-        if self.doubt and self._learner.batches.has_state:
-            raise Unsavable(self.doubt)  # No finished rank's part is here to give that state.
+        if step != ANY_STEP and self._is_unfinished and self._learner.batches.has_state:
+            raise Unsavable("no rank that is done with it has left its data's state here")
         return snapshots.bundle(step if step == ANY_STEP else self._part_step, parts)
 
     def bundle_all(self, parts: Mapping[int, bytes]) -> bytes:
@@ -391,16 +389,16 @@ class PostingTrainer(Hooks):
         return snapshots.bundle_of_steps(whole) if whole else b""
 
     async def vouch(self) -> None:
+        if objection := await self._call(self._objection, only_reads=True):
+            raise Unsavable(objection)
+
+    def _objection(self) -> str | None:
         progress = self._learner.state.progress
         if progress.gradient_baseline.is_suspect(progress.finished):
-            raise Unsavable(
-                "a rank's gradient has just been far beyond its peers', as its log says"
-            )
+            return "a rank's gradient has just been far beyond its peers', as its log says"
         if progress.spikes.is_running_away and not progress.finished:
-            raise Unsavable("its loss is growing tenfold with each step")
-        survey = self._if_whole(self.soundness.objection)
-        if objection := await self._call(survey, only_reads=True):
-            raise Unsavable(objection)
+            return "its loss is growing tenfold with each step"
+        return self.soundness.objection()
 
     def settings(self) -> str:
         goal, updater = self._learner.goal, self._learner.updater
@@ -428,15 +426,11 @@ class PostingTrainer(Hooks):
 
     def stand_by(self) -> None:
         self.streamed.drop_step()
-        if self.is_interrupted:  # A rewind would take back what the script has yet to draw or set.
-            self._learner.forget()
-        else:
-            self._learner.resume()
+        self._learner.resume()
         self.opened_at = self._learner.state.progress.step
-        self.earlier_digests = self.holding.earlier_digests()
 
     def _load(self, shards: Sequence[Blob], is_origin: bool) -> None:
-        self.earlier_digests = ()
+        self.drop_snapshot()
         if not self._learner.updater.sharding.can_step():
             shards = list(map(snapshots.for_own_update, shards))
         # It is kept aside, as a stage that begins from this very state need not load it.
@@ -504,6 +498,7 @@ class PostingTrainer(Hooks):
         return await self._call(self.start.offer)
 
     async def adopt_start(self, offer: bytes) -> int:
+        self.drop_snapshot()
         await self._call(self.streamed.take_update_back)
         await self._call(lambda: self.start.adopt(offer))
         await self._call(lambda: self.note_order(anew=True))

@@ -1,11 +1,18 @@
-"""Holds back a signal that ends the process until the job is saved, and then lets it do so."""
+"""Holds back a signal that ends the process until the job is saved, and then lets it do so.
+
+The handler only notes the signal, and later passes it on. The worker's thread does the saving.
+"""
 
 import contextlib
+import ctypes
 import inspect
 import logging
 import operator
 import os
+import select
 import signal
+import socket
+import struct
 import threading
 import time
 from _signal import getsignal  # type: ignore[import-not-found]
@@ -14,57 +21,76 @@ from types import FrameType
 from typing import Any
 
 import torch
-from torch._functorch.pyfunctorch import temporarily_clear_interpreter_stack
-from torch.utils._python_dispatch import _disable_current_modes
 
 # torchrun passes on all of these.
 SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT
-# It interrupts a script that has had no signal. By default it is ignored.
-_NUDGE = signal.SIGURG
 _ALL_SIGNALS = tuple(map(int, signal.valid_signals()))
-# A script that has stayed away from the job for this long is interrupted where it is.
-_PATIENCE_S = 3.0
-# If it may not be done with its step, it has this share of the grace to come back.
-_PATIENT_SHARE = 0.5
+# Once the job is saved, the script has this long to come back, before the signal finds it.
 _REMIND_S = 0.5
-# For a rank to stash its own part.
-_LAST_S = 2.0
+# A handler that has not run after so long waits for native code.
+_UNHEARD_S = 0.1
 # Ctrl-C again after this long is the user's, and not a launcher passing the first one on.
 _IMPATIENT_S = 1.0
+_SENDER = struct.Struct("3i")
 
 _log = logging.getLogger(__name__)
 
 
-@contextlib.contextmanager
-def without_scripts_modes() -> Iterator[None]:
-    """Under them a save would make fake tensors, or ones that no later step could update."""
-    plain = torch.autocast("cpu", enabled=False)
-    untransformed = temporarily_clear_interpreter_stack()  # Of `torch.func.grad` and its kin.
-    with untransformed, _disable_current_modes(), torch.inference_mode(False), plain:
-        yield
+class _Listener:
+    """Python runs no handler while its main thread is in native code, but writes to this socket."""
+
+    def __init__(self, on_signal: Callable[[int], None]) -> None:
+        self._on_signal, self._pid = on_signal, os.getpid()
+        self._ear, self._mouth = socket.socketpair(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._ear.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)  # A fork writes there too.
+        self._is_closed = False
+        if (theirs := signal.set_wakeup_fd(self._mouth.fileno(), warn_on_full_buffer=False)) >= 0:
+            signal.set_wakeup_fd(theirs)  # An event loop needs it.
+        threading.Thread(target=self._listen, name="cotune-listener", daemon=True).start()
+
+    def drain(self) -> list[int]:
+        """The signals that this process has got since the last call."""
+        numbers = []
+        with contextlib.suppress(OSError):
+            while os.getpid() == self._pid:
+                number, notes, *_ = self._ear.recvmsg(1, socket.CMSG_SPACE(_SENDER.size))
+                numbers += [number[0] for *_, it in notes if _SENDER.unpack(it)[0] == self._pid]
+        return numbers
+
+    def close(self) -> None:
+        if (theirs := signal.set_wakeup_fd(-1)) != self._mouth.fileno():
+            signal.set_wakeup_fd(theirs)
+        self._is_closed = True
+        with contextlib.suppress(OSError):
+            self._mouth.send(b"\0")
+
+    def _listen(self) -> None:
+        (waiting := select.poll()).register(self._ear, select.POLLIN)
+        with self._ear, self._mouth:
+            while waiting.poll() and not self._is_closed:
+                time.sleep(_UNHEARD_S)
+                for number in () if self._is_closed else self.drain():
+                    self._on_signal(number)
 
 
 class Preemption:
-    """`on_signal`, and `on_overdue` from time to time, run in the handler on the main thread.
+    """`on_signal` and `on_deadline` run on any thread. `on_due` runs in the handler, now and then.
 
-    `when_safe` makes a call that may raise, as soon as that thread can bear it. `on_nudge` runs
-    in a handler too, after a `nudge`.
+    `when_safe` makes a call that may raise, as soon as the main thread can bear it.
     """
 
     def __init__(
         self,
         grace_s: float,
         on_signal: Callable[[], None],
-        on_overdue: Callable[[], None],
+        on_due: Callable[[], None],
         on_deadline: Callable[[], None],
         when_safe: Callable[[Callable[[], None]], None] = operator.call,
-        on_nudge: Callable[[], object] = bool,
     ) -> None:
-        self._on_nudge = on_nudge
-        # In a compiled function, Dynamo would trace the handler, and so the whole save.
+        # In a compiled function, Dynamo would trace the handler.
         self._handle = torch.compiler.disable(self._hear)  # type: ignore[no-untyped-call]
         self._grace_s, self._on_signal = grace_s, on_signal
-        self._on_overdue, self._on_deadline = on_overdue, on_deadline
+        self._on_due, self._on_deadline = on_due, on_deadline
         self._when_safe, self._pid = when_safe, os.getpid()
         self._hear_children: Callable[[bool], None] | None = None
         self._hold: object = None
@@ -74,9 +100,13 @@ class Preemption:
         self._handles_all = False
         self._deafness = 0
         self._theirs: dict[int, Any] = {}
+        self._listener: _Listener | None = None
         self.pending: int | None = None
-        self._since = 0.0
-        self._reminded = self._delivering = False
+        # The job is saved, or waiting for that is of no more use.
+        self.due = threading.Event()
+        self._since, self._noting = 0.0, threading.RLock()
+        # The handler has yet to run: for a reminder; for a signal that the listener has noted.
+        self._reminded = self._is_unheard = self._delivering = False
 
     def arm(self) -> None:
         """Call it often, as a script may set its own handler at any time."""
@@ -86,24 +116,17 @@ class Preemption:
             handler = getsignal(number)
             if handler not in (self._handle, signal.SIG_IGN, None):
                 self._theirs[number] = signal.signal(number, self._handle)
-        if getsignal(_NUDGE) == signal.SIG_DFL:
-            self._theirs[_NUDGE] = signal.signal(_NUDGE, self._handle)
-
-    def nudge(self, is_wanted: Callable[[], object]) -> None:
-        """From any thread. It does so again and again."""
-
-        def keep_nudging() -> None:
-            while is_wanted() and getsignal(_NUDGE) == self._handle:
-                signal.pthread_kill(self._main or 0, _NUDGE)
-                time.sleep(_REMIND_S)
-
-        threading.Thread(target=keep_nudging, daemon=True).start()
+        if not self._listener and hasattr(socket, "SO_PASSCRED"):
+            self._listener = _Listener(self._overhear)
 
     def disarm(self) -> None:
         if threading.current_thread() is threading.main_thread():
             for number, handler in self._theirs.items():
                 if signal.getsignal(number) == self._handle:
                     signal.signal(number, handler)
+            if listener := self._listener:
+                self._listener = None
+                listener.close()
 
     def handles_all(self) -> bool:
         """No other handler can run on this thread. `signal.getsignal` is 20 times as slow."""
@@ -161,28 +184,15 @@ class Preemption:
             hear(catches_up)
 
     def deliver(self) -> None:
-        number, self.pending = self.pending, None
+        with self._noting:
+            number, due, self.pending, self.due = self.pending, self.due, None, threading.Event()
+        due.set()
         if number is None:
             return
         try:
             self._pass_on(number, None)
         finally:
             self._release_children(catches_up=False)
-
-    @property
-    def is_too_late(self) -> bool:
-        return time.monotonic() - self._since >= self._grace_s
-
-    @property
-    def is_nearly_too_late(self) -> bool:
-        return time.monotonic() - self._since >= self._grace_s - _LAST_S
-
-    def is_overdue(self, away_since: float, may_lag: bool) -> bool:
-        """A script that still comes back is saved there, where its own state fits the step."""
-        now = time.monotonic()
-        if may_lag and now - self._since < _PATIENT_SHARE * self._grace_s:
-            return False
-        return now - away_since >= min(_PATIENCE_S, self._grace_s)
 
     def _pass_on(self, number: int, frame: FrameType | None) -> None:
         handler = self._theirs[number]
@@ -196,35 +206,50 @@ class Preemption:
             self._delivering = False
 
     def _hear(self, number: int, frame: FrameType | None) -> None:
-        if number == _NUDGE:
-            self._on_nudge()
-            return
-        reminded, self._reminded = self._reminded, False
-        if self._delivering:  # The script's handler is calling the one that it found.
-            return
+        if os.getpid() != self._pid:  # A loader's process.
+            return None if self._delivering else self._pass_on(number, frame)
+        with self._noting:
+            if self._listener:
+                self._listener.drain()
+            reminded, is_late = self._reminded, self._is_unheard
+            self._reminded = self._is_unheard = False
+            if self._delivering:  # The script's handler is calling the one that it found.
+                return None
+            is_first = self.pending is None and not reminded
+            if is_first:
+                self._note(number)
         # torchrun passes a second Ctrl-C on as SIGTERM.
         is_ctrl_c = signal.SIGINT in (number, self.pending)
-        if os.getpid() != self._pid:  # A loader's process.
-            self._pass_on(number, frame)
-        elif self.pending is None and not reminded:
-            self.pending, self._since = number, time.monotonic()
+        if self.pending is not None and reminded:
+            self._on_due()
+        elif is_first or is_late:
             self._hold_children()
-            self._on_signal()
-            threading.Thread(target=self._remind, args=(self._since,), daemon=True).start()
-        elif self.pending is not None and reminded:
-            self._on_overdue()
         elif is_ctrl_c and time.monotonic() - self._since > _IMPATIENT_S:
             self._when_safe(self.deliver)
+        return None
 
-    def _remind(self, since: float) -> None:
-        time.sleep(min(_PATIENCE_S, self._grace_s))
-        has_said_so = False
-        while (number := self.pending) is not None and self._since == since:
-            if self.is_too_late:
-                if not has_said_so:
-                    has_said_so = True
-                    _log.error("the job was not saved within COTUNE_GRACE, %g s", self._grace_s)
-                self._on_deadline()
-            self._reminded = True
-            signal.pthread_kill(threading.main_thread().ident or 0, number)
+    def _overhear(self, number: int) -> None:
+        with self._noting:
+            is_new = self.pending is None and not (self._reminded or self._delivering)
+            if is_new and number in SIGNALS and getsignal(number) == self._handle:
+                self._is_unheard = True
+                self._note(number)
+
+    def _note(self, number: int) -> None:
+        self.pending, self._since, self.due = number, time.monotonic(), threading.Event()
+        self._on_signal()
+        threading.Thread(target=self._remind, args=(number, self.due), daemon=True).start()
+
+    def _remind(self, number: int, due: threading.Event) -> None:
+        if not due.wait(self._grace_s):
+            _log.error("the job was not saved within COTUNE_GRACE, %g s", self._grace_s)
+            self._on_deadline()
+        while True:
             time.sleep(_REMIND_S)
+            with self._noting:
+                if self.due is not due:
+                    return
+                if self._reminded and self._theirs[number] == signal.SIG_DFL:  # In native code.
+                    ctypes.pythonapi.PyOS_setsig(number, None)
+                self._reminded = True
+                signal.pthread_kill(self._main or 0, number)

@@ -10,16 +10,15 @@ from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from typing import Any, TypeVar
 
-from torch import Tensor
-
 from cotune.core.configuration import Setting
 from cotune.core.errors import CotuneError, Unsound
 from cotune.core.jobs import JobSpec
 from cotune.torch import huge_pages
-from cotune.torch.checkpoint.boundary import StepBoundary
-from cotune.torch.engines.engine import Engine
+from cotune.torch.boundary import StepBoundary
+from cotune.torch.engines.engine import Engine, OwesEvaluation
 from cotune.torch.engines.matching import with_digest
 from cotune.torch.engines.posting import (
+    GIVEN_UP,
     Apply,
     Call,
     Compute,
@@ -27,28 +26,25 @@ from cotune.torch.engines.posting import (
     PostingTrainer,
     Released,
     Request,
-    Returned,
 )
-from cotune.torch.engines.preemption import Preemption, without_scripts_modes
+from cotune.torch.engines.preemption import Preemption
 from cotune.torch.engines.shared_loop import SharedLoop
-from cotune.torch.generators import States
 from cotune.torch.holding import Holding
 from cotune.torch.hybrid.pod import ShardedPod
 from cotune.torch.hybrid.trainer import SlicedTrainer
 from cotune.torch.kinds import Stepping
 from cotune.torch.learner import Learner
-from cotune.torch.pass_writes import put_back
-from cotune.torch.peers import Peers, Phase
+from cotune.torch.peers import Peers, Phase, Waits
 from cotune.torch.rate_limiter import RateLimiter
 from cotune.torch.tensors.hashes import Glimpse
 from cotune.torch.tensors.thread_pool import mend_thread_pool
-from cotune.torch.tools import at_exit
+from cotune.torch.tools import at_exit, swapped
 from cotune.torch.update.updater import StepResult, Updating
 from cotune.worker import run_worker
-from cotune.worker.core.life import Custody, Script
+from cotune.worker.core.life import Custody
 from cotune.worker.membership.notice import Notice
 from cotune.worker.placement import Placement
-from cotune.worker.trainer import Contribution, Want
+from cotune.worker.trainer import Contribution
 
 T = TypeVar("T")
 
@@ -63,13 +59,14 @@ SWITCH_INTERVAL_S = 0.0005
 _FIRST_STEPS = 4
 # Passes may begin to write to the weights in any step. A copy of more costs too much memory.
 _ALWAYS_COPIED_BYTES = 16 << 20
-_GIVEN_UP = (
-    "rank %d cannot save step %d, as %s. Unless another rank can, the steps since the last "
-    "checkpoint are done again. To keep them, call `job.step_done()` once your work for a step is "
-    "done, before you evaluate or leave the loop"
-)
+# Of the grace: after a signal, a step's collective that takes longer waits for a rank that saves.
+_VAIN_SHARE = 0.3
 
 _log = logging.getLogger(__name__)
+
+
+class _LeftCollective(SystemExit):
+    pass
 
 
 class Tuned(Engine):
@@ -86,9 +83,9 @@ class Tuned(Engine):
     ) -> None:
         self._learner, self._boundary, self._holding = learner, boundary, holding
         self._trainer = trainer = (
-            SlicedTrainer(learner, placement, pod, self._fail)
+            SlicedTrainer(learner, placement, boundary, pod, self._fail)
             if pod
-            else PostingTrainer(learner, placement.pod)
+            else PostingTrainer(learner, placement.pod, boundary)
         )
         learner.batches.keeps_marks, RateLimiter.current = True, trainer.limiter
         self._requests, self._streamed = trainer.requests, trainer.streamed
@@ -102,37 +99,27 @@ class Tuned(Engine):
         self._signs: int | None = None
         # Of the weights as the script was given its step.
         self._signs_at_top = 0
-        # The weights as a save left them that dropped a streamed step, whose passes then go on.
-        self._after_save: dict[Tensor, Tensor] = {}
         # Only a summed step shows whether its passes write.
         self._script_writes = self._has_summed = False
         self._is_small = 4 * learner.gradients.packing.size < _ALWAYS_COPIED_BYTES
         self._applied_steps, self._groups = 0, self._groups_now()
         self._grace_s, self._keeps_checkpoints = grace_s, placement.keeps_checkpoints
-        self._script, self._custody, self._left_at = Script(), Custody(), time.monotonic()
-        self._peers, self._is_hosted = peers, spec.even_shares
+        self._custody, self._peers = Custody(), peers
+        # The script's thread runs the job's code, or a handler to which that has passed a signal.
+        self._is_in_job = False
         # The script's handler has returned from the signal for that loss.
         self._has_outlived_peer = False
-        # The generators as the last step left them, until the script asks for the next.
-        self._drawn: States = {}
-        learner.state.revise_data = self._with_draws
         self._notice = notice = Notice(self._release)
         self._loop = SharedLoop(
             lambda: run_worker(placement, spec, trainer, notice=notice),
             self._on_end,
         )
         self._preemption = Preemption(
-            grace_s,
-            on_signal=self._on_signal,
-            on_overdue=self._interrupt,
-            on_deadline=self._release,
-            when_safe=self._loop.outside,
-            on_nudge=self._lend_script,
+            grace_s, self._on_signal, self._find_script, self._give_up, self._loop.outside
         )
-        trainer.has_copy, trainer.holding = lambda: boundary.is_done, holding
-        trainer.on_wanted = partial(self._preemption.nudge, lambda: trainer.want)
         sys.setswitchinterval(min(sys.getswitchinterval(), SWITCH_INTERVAL_S))
         mend_thread_pool()
+        Waits.on_long = self._leave_vain_wait
         self._loop.start()
         at_exit(self.close)  # Whatever holds on to `job.steps()` would put that off for too long.
 
@@ -153,31 +140,17 @@ class Tuned(Engine):
         self.note_weights()
 
     def note_weights(self) -> None:
-        with self._holding.unseen.shown(may_move=False):
-            self._digest, self._signs = self._learner.state.digest(), None
+        self._digest, self._signs = self._learner.state.digest(), None
 
     def back_up(self, own: Mapping[str, object]) -> None:
         self._trainer.note_backup(own)
         self._loop.tell(lambda: self._trainer.on_backup())
 
-    def note_generators(self) -> None:
-        if self._boundary.is_open:
-            self._drawn = self._learner.batches.drawn()
-
-    def _with_draws(self, data: Any) -> Any:
-        """Not those of a trainer's hooks that a relaunch calls again."""
-        may_repeat = self._is_hosted and (self._holding.moments or not self._boundary.is_done)
-        if may_repeat or not self._drawn:
-            return data
-        return self._learner.batches.with_draws(data, self._drawn)
-
     def next_step(self) -> Setting | None:
-        self._trainer.is_set_up, self._drawn = True, {}
+        self._trainer.is_set_up, self._trainer.drawn = True, {}
         self._preemption.arm()
         if self.is_let_go:  # The script has caught what its handler raised.
             self._go_on()
-            if self._script.allows("resume"):
-                self._script.on("resume")
         self._reach(Phase.ASKED)
         with self._serving():
             self._look_over()
@@ -186,6 +159,9 @@ class Tuned(Engine):
                 if isinstance(request, Ended):
                     self._end(request)
                     return None
+                if self._follows_evaluation(request):
+                    self._unserved = request
+                    break
                 if isinstance(request, Call):
                     self._serve(request)
                 elif not request.answer.cancelled() or getattr(request, "is_binding", False):
@@ -195,6 +171,17 @@ class Tuned(Engine):
                     self._reach(Phase.ASKED)  # A restore may have moved the step.
                     self._signs_at_top = self._few.signs_of_writes()
                     return request.setting
+        state = self._learner.state
+        state.loaded_digest = state.loaded_digest or state.digest()
+        self._boundary.open()
+        raise OwesEvaluation
+
+    def _follows_evaluation(self, request: Request) -> bool:
+        """Whether it must wait for one that a state which was just loaded still owes."""
+        if not (self.evaluates and self._learner.state.progress.owes_evaluation):
+            return False
+        openings = self._trainer.stand_by, self._trainer.start.offer
+        return not isinstance(request, Call) or request.work in openings
 
     def _reach(self, phase: Phase) -> None:
         if self._peers:
@@ -230,7 +217,7 @@ class Tuned(Engine):
 
     @property
     def is_in_job(self) -> bool:
-        return self._script.is_in_job
+        return self._is_in_job
 
     @property
     def is_let_go(self) -> bool:
@@ -240,14 +227,7 @@ class Tuned(Engine):
         return self._trainer.kinds[setting.kind]
 
     def begin(self, setting: Setting) -> None:
-        self._script.on("enter")  # No save may find the model between two sets of weights.
-        try:
-            self._begin(setting)
-        finally:
-            self._script.on("leave")
-
-    def _begin(self, setting: Setting) -> None:
-        self._holding.unseen.show()
+        self._boundary.is_done = False
         # A streaming pod, or a trainer, takes its own writes back.
         learner = self._learner
         is_ours = not (setting.kind.pods_differ or learner.is_hosted)
@@ -273,7 +253,6 @@ class Tuned(Engine):
 
     def end_backward(self) -> None:
         self._trainer.is_in_step = False
-        self._drop_late_writes()
 
     def commit(self, contribution: Contribution, setting: Setting) -> Updating[StepResult | None]:
         assert self._computing is not None
@@ -303,7 +282,7 @@ class Tuned(Engine):
             if result:
                 self._require_final_weights()
                 self._boundary.open()
-                self.note_generators()
+                self._trainer.drawn = self._learner.batches.drawn()
                 self._signs = self._few.signs_of_writes()
             self._learner.state.saw_unsettled = self._streamed.owes_settling
             if result and result.applied:
@@ -338,6 +317,8 @@ class Tuned(Engine):
         voted = self._learner.voted_digest
         result, answer = yield from request.work(setting)
         self._digest = answer.digest or None if result else None
+        if result:
+            self._boundary.drop()
         self._custody.on("updated")
         if result and not setting.kind.pods_differ:
             self._script_writes |= voted != given
@@ -350,7 +331,7 @@ class Tuned(Engine):
         if not self._custody.allows("close"):
             return
         self._custody.on("close")
-        error, preemption, self._drawn = sys.exception(), self._preemption, {}
+        error, preemption = sys.exception(), self._preemption
         try:
             if self._custody.has_step:
                 if self._peers and not isinstance(error, Exception):  # That ends the job by itself.
@@ -367,12 +348,13 @@ class Tuned(Engine):
                 self._fail(error)
                 self._loop.join(CLOSING_S)
         finally:
-            RateLimiter.current = None
+            RateLimiter.current, Waits.on_long = None, bool
             self._loop.cancel()
             self._loop.join(CLOSING_S)
             self._trainer.close()
             preemption.disarm()
-        preemption.deliver()
+        with swapped(self, _is_in_job=isinstance(error, _LeftCollective)):
+            preemption.deliver()
 
     def _fail(self, error: Exception) -> None:
         self._loop.tell(lambda: self._notice.fail(error))
@@ -391,22 +373,30 @@ class Tuned(Engine):
         return None
 
     def _save_unasked(self) -> None:
+        """The script has left its loop, so a step that is not whole by now never will be."""
+        trainer, boundary = self._trainer, self._boundary
+        if self._groups_now() != self._groups:
+            return _log.error("no launch could load a save, as the optimizer's groups have changed")
         deadline = threading.Timer(self._grace_s, self._release)
         deadline.daemon = True
         deadline.start()
         try:
-            with self._with_copied_weights():
-                if not self._save():
-                    self._say_unsaved(self._other_state() or self._doubt())
+            with self._holding.earlier_weights():
+                doubt = self._other_state() or boundary.doubt()
+                if doubt or (boundary.is_done and boundary.snapshot):
+                    trainer.leave_loop()
+                # Another rank that is done may supply all but this one's own part.
+                is_needed = not trainer.can_be_left_out or self._learner.workers == 1
+                if doubt and is_needed and not boundary.snapshot:
+                    return self._say_unsaved(doubt)
+                self._save()
         finally:
             deadline.cancel()
 
     @contextlib.contextmanager
     def _serving(self) -> Iterator[None]:
-        self._script.on("enter")
-        self._glimpse = None
-        if self._holding.unseen.show():
-            self.note_weights()
+        self._glimpse, was_in_job, self._is_in_job = None, self._is_in_job, True
+        self._trainer.is_serving = True
         try:
             with self._preemption.deaf_to_children():
                 yield
@@ -415,9 +405,7 @@ class Tuned(Engine):
                 self._run_loop(until=lambda: True)
         finally:
             self._loop.hand_over()
-            self._holding.stand_ins.note()
-            self._left_at = time.monotonic()
-            self._script.on("leave")
+            self._is_in_job, self._trainer.is_serving = was_in_job, False
 
     def _run_loop(self, until: Callable[[], bool]) -> None:
         """A handler of the script's could raise in the middle of the protocol, or hold it up."""
@@ -429,7 +417,7 @@ class Tuned(Engine):
     def _answer(self, answer: Future[T], value: T) -> None:
         self._loop.post(lambda: None if answer.cancelled() else answer.set_result(value))
 
-    def _receive(self) -> Request | Released | Returned:
+    def _receive(self) -> Request | Released:
         request, self._unserved = self._unserved, None
         self._run_loop(until=lambda: bool(request) or not self._requests.empty())
         return request or self._requests.get()
@@ -437,15 +425,16 @@ class Tuned(Engine):
     def _release(self) -> None:
         if group := self._learner.updater.sharding.group:
             group.interrupt()
+        self._preemption.due.set()
         self._requests.put(Released())
         self._loop.tell(bool)
 
     def _next_request(self) -> Request:
         while not self._has_outlived_peer:
-            if isinstance(request := self._receive(), Released):
-                self._let_go()
-            elif not isinstance(request, Returned):
+            if not isinstance(request := self._receive(), Released):
                 return request
+            if self._preemption.due.is_set():  # Or else it is of an earlier signal.
+                self._let_go()
         raise CotuneError("a worker is lost to the process group: launch all again")
 
     def _serve(self, call: Call) -> None:
@@ -460,9 +449,7 @@ class Tuned(Engine):
         """Where it can, as hashing a large model again would lengthen a snapshot's stall."""
         digest, self._digest = self._digest, None
         signs = self._few.signs_of_writes() if call.only_reads else None
-        moment = self._trainer.earliest_moment * call.packs
-        with self._holding.back_at(moment) if moment else contextlib.nullcontext():
-            result = call.work()
+        result = call.work()
         if call.work == self._learner.state.digest:
             self._digest = result
         elif call.only_reads and signs == self._few.signs_of_writes():  # A hook may have written.
@@ -474,56 +461,22 @@ class Tuned(Engine):
             self._peers.tell(self._preemption.pending)
         self._loop.tell(self._notice.give)
 
-    def _interrupt(self) -> None:
-        """The script is busy with something else, which may be using other weights."""
-        if self._script.state != "away" or not self._custody.has_step:
-            return
-        if self._preemption.is_too_late:
-            with self._with_copied_weights():
-                self._say_unsaved(self._other_state() or self._doubt())
-            self._let_go()
-        elif self._notice.needs_step():  # A script that was held here could never take it.
-            return
-        elif self._preemption.is_overdue(self._left_at, self._may_lag):
-            with self._with_copied_weights():
-                if self._save():
-                    self._script.on("deliver")
-                    self._let_go()
+    def _leave_vain_wait(self, waited_s: float) -> None:
+        """A signal has kept some rank from beginning this step. Leaving saves the one before."""
+        is_needed = not (self._boundary.is_open or self._boundary.snapshot or self._is_in_job)
+        if is_needed and self._preemption.pending and waited_s > _VAIN_SHARE * self._grace_s:
+            raise _LeftCollective(128 + self._preemption.pending)
 
-    def _lend_script(self) -> None:
-        """To another rank's save. A rank with a signal of its own is left to `_interrupt`."""
-        if self._script.state != "away" or not self._custody.has_step or self._preemption.pending:
-            return
-        if self._trainer.want >= (Want.ANY if self._boundary.doubt() else Want.WHOLE):
-            with self._with_copied_weights():
-                if self._save(is_lent=True) and self._preemption.pending and self._notice.released:
-                    self._script.on("deliver")
-                    self._let_go()
+    def _give_up(self) -> None:
+        if not (self._is_in_job or self._boundary.snapshot):
+            self._say_unsaved(self._boundary.doubt() or "its script is busy")
+        self._release()
 
-    @contextlib.contextmanager
-    def _with_copied_weights(self) -> Iterator[None]:
-        """A script that leaves from in here keeps the trained weights."""
-        self._script.on("interrupt")
-        goes_on = self._custody.state != "closing"
-        with without_scripts_modes(), self._holding.stand_ins.removed():
-            self._drop_late_writes()
-            with self._holding.earlier_weights(may_settle=goes_on and self._streamed.is_unsettled):
-                yield
-            step = self._computing if self._trainer.is_in_step and goes_on else None
-            if step and step.setting.kind.pods_differ and not self._streamed.is_in_step:
-                weights = self._learner.gradients.parameters
-                self._after_save = {it: it.detach().clone() for it in weights}
-        self._script.on("resume")
-
-    def _drop_late_writes(self) -> None:
-        copies, self._after_save = self._after_save, {}
-        put_back(copies)
-
-    @property
-    def _may_lag(self) -> bool:
-        """The script is worth waiting for, as it may have more to do for the last step."""
-        boundary = self._boundary
-        return bool(boundary.doubt()) or (boundary.is_open and self._learner.goal.script_judges)
+    def _find_script(self) -> None:
+        """In the handler, once the save is over: the signal takes its course where that is."""
+        if self._custody.state == "whole" and not self._is_in_job:
+            with swapped(self, _is_in_job=True):
+                self._let_go()
 
     def _other_state(self) -> str:
         """Why this rank holds no part of the last step, or empty."""
@@ -531,52 +484,18 @@ class Tuned(Engine):
             return f"the script has since changed {lost}"
         return "" if self._holds_its_weights() else "its model holds other weights just now"
 
-    def _doubt(self) -> str:
-        """Why its script may not be done with that step, or empty."""
-        if self._boundary.is_open and self._holding.has_copy:
-            return (
-                "" if self._boundary.ranks_agree() else "other ranks' `state` is of another moment"
-            )
-        return self._boundary.doubt()
-
-    def _gives_only_its_part(self) -> bool:
-        """That takes no weights. But the script may yet return, so it waits while it can."""
-        is_due = self._notice.is_hurried() or self._preemption.is_nearly_too_late
-        return is_due and bool(self._doubt()) and not self._streamed.is_unsettled
-
-    def _save(self, is_lent: bool = False) -> bool:
-        """Away from `next_step`. False if this rank can take no part in a save just now."""
-        trainer = self._trainer
-        if self._other_state() and not self._gives_only_its_part():
-            return False
-        # Another rank that is done may supply all that the script updates, but for its own part.
-        if (doubt := self._doubt()) and (trainer.has_rank_state or self._learner.workers == 1):
-            return False
-        self._say_unsaved(doubt)
-        if self._groups_now() != self._groups:
-            _log.error("no launch could load a save, as the optimizer's groups have changed")
-            return True
-        if not (self._preemption.pending or is_lent):
+    def _save(self) -> None:
+        if not self._preemption.pending:
+            self._preemption.due.clear()
             self._loop.tell(self._notice.give)
-        trainer.is_interrupted, trainer.doubt = self._boundary.is_open, doubt
-        is_first = self._boundary.is_done and not self._holding.moments
-        trainer.moment = (self._holding.moment or int(is_first)) * self._boundary.is_open
         with self._serving():
-            unserved: Request | None = None
-            while not isinstance(unserved, Ended):
-                if is_lent and not (trainer.want or self._preemption.pending):
-                    break
-                if isinstance(request := self._receive(), Released):
-                    break
-                if isinstance(request, Call):
+            while not self._preemption.due.is_set():
+                if isinstance(request := self._receive(), Call) and not self._trainer.has_left:
                     self._serve(request)
-                elif not isinstance(request, Returned):
-                    unserved = request
-            self._unserved = unserved
-            trainer.is_interrupted, trainer.doubt, trainer.moment = False, "", 0
-        if isinstance(unserved, Ended) and unserved.error:
-            _log.error("the job ended before this worker could save it: %s", unserved.error)
-        return True
+                elif isinstance(request, Ended):
+                    words = "the job ended before this worker could save it: %s"
+                    return _log.error(words, request.error) if request.error else None
+        return None
 
     def _groups_now(self) -> list[int]:
         groups = self._learner.updater.schedule.optimizer.param_groups
@@ -584,7 +503,7 @@ class Tuned(Engine):
 
     def _say_unsaved(self, why: str) -> None:
         if why and self._keeps_checkpoints:
-            _log.error(_GIVEN_UP, self._learner.rank, self._learner.state.progress.own_steps, why)
+            _log.error(GIVEN_UP, self._learner.rank, self._learner.state.progress.own_steps, why)
 
     def _let_go(self) -> None:
         """Returns only if the script's own handler does, and then training goes on."""

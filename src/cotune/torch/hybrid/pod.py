@@ -10,7 +10,6 @@ from torch import nn
 from torch.optim import Optimizer
 
 from cotune.core.errors import CotuneError, InputError
-from cotune.torch.hybrid.watched import watched_collectives
 from cotune.torch.tensors.memory import is_sharded
 from cotune.torch.tools import swapped
 from cotune.torch.update.optimizers import tensors_in
@@ -66,13 +65,6 @@ class ShardedPod:
                     undo.enter_context(swapped(each.mesh_info, replicate_process_group=self._alone))
             yield
         self.reshard()
-
-    @contextmanager
-    def interruptible(self) -> Iterator[None]:
-        with ExitStack() as undo:
-            for each in self._param_groups:
-                undo.enter_context(swapped(each, **watched_collectives(each)))
-            yield
 
     def require_summed(self) -> None:
         """A gradient that FSDP2 still holds would go into the next step."""

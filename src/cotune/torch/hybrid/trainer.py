@@ -9,13 +9,14 @@ from msgspec.structs import replace
 
 from cotune.core.configuration import Configuration
 from cotune.core.errors import InputError, Unsound
+from cotune.torch.boundary import StepBoundary
 from cotune.torch.engines.posting import Compute, PostingTrainer
 from cotune.torch.hybrid.lockstep import Lockstep
 from cotune.torch.hybrid.pod import ShardedPod
 from cotune.torch.learner import Learner
 from cotune.torch.update.tally import DIGITS, digits_agree, spread
 from cotune.worker.placement import Placement
-from cotune.worker.trainer import Applied, Blob, Commit, Contribution, Fetch
+from cotune.worker.trainer import Applied, Blob, Commit, Contribution, Fetch, Snapshot
 
 T = TypeVar("T")
 
@@ -30,15 +31,17 @@ class SlicedTrainer(PostingTrainer):
         self,
         learner: Learner[Any],
         placement: Placement,
+        boundary: StepBoundary,
         pod: ShardedPod,
         fail: Callable[[Exception], None],
     ) -> None:
-        super().__init__(learner, placement.pod)
+        super().__init__(learner, placement.pod, boundary)
         self._sharded, self._lockstep = pod, Lockstep(pod.twin(), fail)
         self.leave = self._lockstep.leave
         self.join_machine = lambda machine: None  # The script has sharded the work by itself.
         self.slices, self.pod_shards = pod.size, learner.gradients.pod_shards
         self._shared_shards, self.shards = 1, pod.size + 2
+        boundary.shards = 1
         self._turn, self._own_digest = (0, 0), 0
         self._meeting: asyncio.Future[bool] | None = None
 
@@ -76,6 +79,17 @@ class SlicedTrainer(PostingTrainer):
 
     async def lend(self, shard: int, apart: bool) -> Sequence[Blob]:
         return [await self.snapshot(shard)] if shard else await super().lend(0, apart)
+
+    def claim_snapshot(self) -> Snapshot | None:
+        """This worker makes only the slice of its own place."""
+        if not (taken := super().claim_snapshot()):
+            return None
+        first, own = taken.shards
+        digest = _OF_SHARDS if self._sharded.shards_model else taken.digest
+        return replace(taken, digest=digest, shards=[first, *[own] * self.slices])
+
+    def take_loaded_digest(self) -> int:
+        return 0 if self._sharded.shards_model else super().take_loaded_digest()
 
     async def restore(self, fetch: Fetch | None, shards: int) -> int:
         if fetch is None:  # The hashes then differ, and so all pods take the lead's weights.

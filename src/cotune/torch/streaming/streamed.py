@@ -94,6 +94,8 @@ class Streamed:
         self._last_readings = self._readings = Readings()
         # The script has written to weights that all pods must share.
         self._is_written = False
+        # It has done so since the last step began, though a snapshot may have seen that first.
+        self._has_taken_writes = False
         self._has_dropped = self.owes_settling = False
         # All pods have heard that one needs it, and so will take one pod's whole state.
         self._will_unite = False
@@ -107,7 +109,8 @@ class Streamed:
         return self._learner.begin(setting, halved=has_company, by_tiles=has_company)
 
     def begin(self) -> bool:
-        is_written, weights = self._take_writes(), self._started()
+        self._take_writes()
+        is_written, self._has_taken_writes, weights = self._has_taken_writes, False, self._started()
         self._average.notice_writes()
         self._frozen_digest = self._frozen.digest()
         if self._passes_write is not False:
@@ -391,10 +394,6 @@ class Streamed:
         self._stream.recall()
 
     @property
-    def is_in_step(self) -> bool:
-        return bool(self._weights and self._weights.holds_own)
-
-    @property
     def is_unsettled(self) -> bool:
         return bool(self._earners())
 
@@ -518,6 +517,7 @@ class Streamed:
             self._stream.start_over()
             self._forget_update()
             self._digest, self._is_written = self._learner.state.digest(), True
+            self._has_taken_writes = True
         return is_written
 
     def _started(self) -> PodWeights:

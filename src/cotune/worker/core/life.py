@@ -1,9 +1,9 @@
 """A worker's life, from joining its job to leaving it, as tables of states and events.
 
 Every worker has a `Standing`, a `Signal` and an `Exit`. The one that leads also has a `Course` and
-a `Launch`, and one with a training script has a `Script` and a `Custody`. They are separate because
-they are independent: a signal can come at any standing. Each begins in the first state of its
-table. An event that a state does not list is a bug.
+a `Launch`, and one with a training script has a `Custody`. They are separate because they are
+independent: a signal can come at any standing. Each begins in the first state of its table. An
+event that a state does not list is a bug.
 """
 
 from collections.abc import Mapping
@@ -111,36 +111,6 @@ class Exit(Machine[ExitState, ExitEvent]):
     @property
     def is_final(self) -> bool:
         return self.state in ("parting", "unsound")
-
-
-ScriptState = Literal["away", "serving", "interrupted", "saving", "delivering"]
-ScriptEvent = Literal["enter", "leave", "interrupt", "deliver", "resume"]
-# An exception from a signal's handler leaves it interrupted or delivering. A save may yet follow.
-_HELD_UP: Mapping[ScriptEvent, ScriptState] = {
-    "enter": "saving",
-    "interrupt": "interrupted",
-    "resume": "away",
-}
-SCRIPT: Table[ScriptState, ScriptEvent] = {
-    "away": {"enter": "serving", "interrupt": "interrupted"},
-    "serving": {"leave": "away"},
-    # It was stopped in its own code, and the model holds the last step's weights for now.
-    "interrupted": {"deliver": "delivering", **_HELD_UP},
-    "saving": {"leave": "interrupted"},
-    # That step is saved, and the signal is taking its course there.
-    "delivering": _HELD_UP,
-}
-
-
-class Script(Machine[ScriptState, ScriptEvent]):
-    """Whether the script's thread runs its own code, or the job's."""
-
-    def __init__(self) -> None:
-        super().__init__(SCRIPT)
-
-    @property
-    def is_in_job(self) -> bool:
-        return self.state in ("serving", "saving", "delivering")
 
 
 CustodyState = Literal["whole", "updating", "let go", "over", "closing", "closed"]

@@ -344,7 +344,7 @@ class Stashed(Struct, frozen=True, order=True):
     shares: tuple[tuple[int, float], ...] = ()
     # Of a streaming pod's own weights after that step, if this worker took it.
     pod_digest: int = 0
-    # From 1, the trainer's hook from before which it is.
+    # From 1, the trainer's hook from before which it is. Only 0.5.1 set this.
     moment: int = 0
 
     @property

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Sequence
+from math import inf
 
 from cotune.core.measurements import Measurement
 from cotune.worker.context import Context
@@ -40,7 +41,7 @@ class Departure:
         uploader: Uploader,
     ) -> None:
         self._uploader, self._clock = uploader, asyncio.get_running_loop().time
-        self._began_at = self._clock()
+        self._began_at = context.holdings.departure_began_at = self._clock()
         self._context, self._holdings, self._exit = context, context.holdings, exit
         self._steady, self._setbacks, self._on_done = steady, setbacks, on_done
         self._saved_step, self._released = 0, asyncio.Event()
@@ -69,6 +70,7 @@ class Departure:
         await asyncio.wait([self._task])
 
     def cancel(self) -> None:
+        self._holdings.departure_began_at = -inf
         self._task.cancel()
 
     async def _run(self) -> None:

@@ -51,7 +51,7 @@ from cotune.worker.recovery.offering import offer_as_stash
 from cotune.worker.recovery.saved_parts import SavedParts
 from cotune.worker.recovery.uploader import Uploader
 from cotune.worker.steps import Generation
-from cotune.worker.trainer import ChecksState, is_in_step
+from cotune.worker.trainer import TakesSnapshots, is_in_step
 
 _LOOK_AGAIN_S = 1.0
 # For a lead that has failed to close its door.
@@ -102,8 +102,7 @@ class Member:
         self._came_new = True
         # A lead's own failure, for which this worker ends once another lead has saved its steps.
         self._inherited: Stop | None = None
-        notice.on_change, notice.needs_step = self._on_notice, self._needs_step
-        notice.is_hurried = lambda: bool((it := self._generation) and it.is_hurried)
+        notice.on_change = self._on_notice
 
     @contextlib.asynccontextmanager
     async def serving(self) -> AsyncIterator[None]:
@@ -394,7 +393,11 @@ class Member:
         holdings, start, trainer = self._holdings, self._start, self._context.trainer
         unlanded = holdings.unlanded.stamp if holdings.unlanded else None
         rank, kept = self._placement.rank, holdings.backups
-        has_doubt = isinstance(trainer, ChecksState) and bool(trainer.doubt)
+        has_doubt = (
+            isinstance(trainer, TakesSnapshots)
+            and trainer.has_left
+            and not trainer.claim_snapshot()
+        )
         has_doubt |= bool(holdings.live and holdings.live.progress == holdings.unfinished)
         return Present(
             call.call,
@@ -489,10 +492,6 @@ class Member:
         self._doubting.set()
         if self._call:  # A roll call goes unanswered while it is let go.
             self._called.set()
-
-    def _needs_step(self) -> bool:
-        generation = self._generation
-        return bool(self._notice.waits and generation and generation.takes_steps)
 
     @property
     def _is_leaving(self) -> bool:

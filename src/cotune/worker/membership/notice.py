@@ -16,10 +16,6 @@ class Notice:
         self._signal = Signal()
         self.error: Exception | None = None
         self.on_change: Callable[[], None] = lambda: None
-        # From any thread: the job wants a step of the trainer, and so cannot be saved just now.
-        self.needs_step: Callable[[], bool] = lambda: False
-        # From any thread: the save is about to go on without ranks whose scripts are busy.
-        self.is_hurried: Callable[[], bool] = lambda: False
         self._on_released = on_released
 
     @property

@@ -58,9 +58,13 @@ class Holdings:
         self.may_stash_until = -inf
         # When the first was that still waits for a save, under whichever lead.
         self.signals_began_at = -inf
+        # When this worker began to leave, of which a lead that it cannot reach tells it nothing.
+        self.departure_began_at = -inf
+        # Since its last step, a rank may have left with nothing saved but its snapshot.
+        self.may_need_snapshot = False
         # The `progress` of a state that was to be saved without this rank's own part.
         self.left_out_of: Position | None = None
-        # That of the last state for whose save its script was stopped before it was done.
+        # That of the last state for whose save its script was not done in time.
         self.unfinished: Position | None = None
         # Ranks of its last generation whose machines have closed their channel with no `Goodbye`.
         self.exited: set[int] = set()
@@ -75,10 +79,10 @@ class Holdings:
         """A script that clamps writes in every step, and the last write has just passed a vote."""
         needs_match, self._was_written = was_written and not self._was_written, was_written
         self.digests = Digests(position, applied.digest, applied.pod_digest, needs_match)
-        self.first_step = self.first_step or position
+        self.first_step, self.may_need_snapshot = self.first_step or position, False
 
     def hear_of_signal(self, now: float, grace: float) -> None:
-        self.may_stash_until = now + grace + LONGEST_WAIT_S
+        self.may_stash_until, self.may_need_snapshot = now + grace + LONGEST_WAIT_S, True
         if now - self.signals_began_at >= grace:
             self.signals_began_at = now
 

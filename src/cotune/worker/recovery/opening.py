@@ -15,6 +15,7 @@ from cotune.worker.context import Context
 from cotune.worker.core.handover import copied_shards
 from cotune.worker.core.round_messages import Held, Start, Stashed
 from cotune.worker.recovery import landing
+from cotune.worker.recovery.busy_script import Busy, BusyScript
 from cotune.worker.recovery.relay import Relay
 from cotune.worker.recovery.shards import Shards
 from cotune.worker.recovery.staging import Staging
@@ -25,9 +26,11 @@ from cotune.worker.trainer import (
     ChecksState,
     HasOwnPart,
     HasPodShard,
+    Snapshot,
     Streams,
     TakesRoom,
-    digest_at,
+    TakesSnapshots,
+    Unsavable,
 )
 
 
@@ -36,6 +39,9 @@ class Opening:
         self._placement, self._trainer = context.placement, context.trainer
         self._holdings, self._recorder = context.holdings, context.recorder
         self._has_rank_state, self._slices = context.has_rank_state, context.slices
+        self._script, self._is_hosted = BusyScript(context), context.spec.even_shares
+        # If set, what it makes or lends comes from this, and not from the script's thread.
+        self._busy: Busy | None = None
         self.relay = Relay(context, self._holdings.room)
         # The trainer has been told to load another state, and is waiting for so many shards of it.
         self._restoring, self._awaited = False, 0
@@ -94,13 +100,15 @@ class Opening:
         live, is_live = self._holdings.live, carried and carried.shards is None
         holds_it = carried and is_live and live and live.position == carried.position
         digest = await self._resume() if holds_it else 0
+        if holds_it and start.has_latecomers and not start.saving:
+            self._go_back_to_snapshot()
         # Pods that were apart either each stream on, or all take one pod's own weights.
         stays_apart = bool(carried and is_live and carried.apart)
         unites = bool(holds_it and live and live.apart and not stays_apart)
         if carried and unites and not any(start.sources):
             await self.record_pod_weights(carried.position)
         resumed.set()
-        if holds_it and (self._slices or not (unites or any(start.sources))):
+        if holds_it and (self._slices or not (unites or self._busy or any(start.sources))):
             return digest
         self._own_shards = await self._find_own_parts(start)
         if isinstance(self._trainer, Streams):
@@ -121,6 +129,12 @@ class Opening:
         if self._holdings.live and not holds_it:  # Its copy may be of a path that the job has left.
             self._holdings.drop_copy()
         return digest
+
+    def _go_back_to_snapshot(self) -> None:
+        """A rank that returns has its own part from before an evaluation, so all repeat that."""
+        is_able = self._holdings.may_need_snapshot and not (self._slices or self._is_hosted)
+        if (snapshot := is_able and self._script.snapshot()) and snapshot.is_repeated:
+            self._busy = Busy(snapshot)
 
     async def _download(self, index: int, shard: Shard, shards: Shards) -> Blob:
         kept = self._holdings.room.downloaded
@@ -154,7 +168,7 @@ class Opening:
         is_anothers = bool(carried and start.sources[-1])
         if live:
             # An opening that was cut short has left it the same step, under an earlier position.
-            return [*found, None] if is_anothers and self._has_rank_state else found
+            return [*found, None] if is_anothers and (self._has_rank_state or self._busy) else found
         if start.has_stashed_part:
             own = trainer.part_in(self._holdings.stash.shards[-1], rank)
         elif alone := self._holdings.stash.own_part_of(start.progress):
@@ -172,7 +186,7 @@ class Opening:
         self.relay.close()
         self._holdings.room.clear()
         self._holdings.stash.unload()
-        self._holdings.digests = None
+        self._holdings.digests = self._busy = None
         if not keeps_copy:
             self._holdings.drop_copy()
 
@@ -203,12 +217,14 @@ class Opening:
             return None
 
         trainer, staging, kept = self._trainer, Staging(), self._backups
+        state = await self._label(live)
 
         async def make(index: int) -> Blob | None:
             if steady() is not live:
                 return None
             shard: Blob
-            if isinstance(trainer, TakesRoom) and index < trainer.shards - 1 and not live.pods:
+            is_plain = index < trainer.shards - 1 and not (live.pods or self._busy)
+            if isinstance(trainer, TakesRoom) and is_plain:
                 parts = (await trainer.lend_snapshot([index], apart=False))[index]
                 await staging.begin(sum(map(len, parts)))
                 (shard,) = await staging.copy(parts)
@@ -220,7 +236,6 @@ class Opening:
             update = await self._update(live) if steady() is live else None
             return update if steady() is live else None
 
-        state = await self._label(live)
         if not await self._holdings.stash.keep(state, isinstance(trainer, HasOwnPart), make):
             return None
         if self._holdings.has_sent_next(live):  # It goes last, as few have one.
@@ -246,24 +261,31 @@ class Opening:
         """Readies the trainer for a stash, too."""
         trainer, has_backups = self._trainer, len(self._backups) == self._placement.workers
         self._holdings.unlanded = None
-        digest = await self._resume()
-        # One in doubt is refused only at the shared shards, and so leaves its generators.
-        if isinstance(trainer, ChecksState) and trainer.doubt:
-            digest = 0
-        elif isinstance(trainer, ChecksState):
-            await trainer.vouch()
-        if live.apart:
-            await self.record_pod_weights(live.position)
+        digest = 0
+
+        async def ready() -> None:
+            nonlocal digest
+            digest = await self._resume()
+            if isinstance(trainer, ChecksState):
+                await trainer.vouch()
+            if live.apart:
+                await self.record_pod_weights(live.position)
+
+        self._busy = await self._script.for_stash(ready())
+        # One with no snapshot is refused only at the shared shards, and so leaves its generators.
+        snapshot = self._busy.snapshot if self._busy else None
+        if snapshot and snapshot.objection:
+            raise Unsavable(snapshot.objection)
+        if snapshot:
+            self.record_snapshot(snapshot, live, live.position)
+        if self._busy:
+            digest = snapshot.digest if snapshot else 0
         pod = self._placement.pod if live.apart else None
         revised = live.revised or (live.revised_before if live.pods else 0)
         variant = revised, live.updated, pod, self._holdings.stash.life
         state = Stashed(live.position, live.progress, self._trainer.shards, *variant, has_backups)
         shares = tuple(live.spread.shares.items()) if live.spread and live.pods else ()
         state = replace(state, digest=digest, pods=live.pods, shares=shares)
-        if isinstance(trainer, ChecksState):
-            moment = trainer.earliest_moment or trainer.moment
-            digest = digest and digest_at(trainer, moment, digest)
-            state = replace(state, moment=moment, digest=digest)
         if live.pods and (applied := self._holdings.digests):
             state = replace(state, pod_digest=applied.of_pod)
         return state
@@ -272,6 +294,8 @@ class Opening:
         """Of the next step, which other pods may have landed."""
         trainer, sent = self._trainer, self._holdings.sent
         if isinstance(trainer, HasPodShard) and sent and self._holdings.has_sent_next(live):
+            if self._busy:
+                await trainer.resume()
             return await trainer.unlanded_update(sent[1])
         return b""
 
@@ -281,6 +305,16 @@ class Opening:
         if self._placement.history:
             for digest in await self._trainer.agreed_digests():
                 self._recorder.record(PodWeightsHeld, self._placement.rank, *position, digest)
+
+    def record_snapshot(self, snapshot: Snapshot, held: Held | None, position: Position) -> None:
+        """The same, and as `_resume`."""
+        if not (self._placement.history and held):
+            return
+        applied, rank = self._holdings.digests, self._placement.rank
+        if applied and snapshot.digest in snapshot.digests - {applied.shared}:
+            self._recorder.record(PodWeightsHeld, rank, *applied.position, snapshot.digest)
+        for digest in snapshot.digests if held.apart else ():
+            self._recorder.record(PodWeightsHeld, rank, *position, digest)
 
     async def _make(
         self,
@@ -292,18 +326,22 @@ class Opening:
         """Only a stash has `backups`."""
         trainer = self._trainer
         if isinstance(trainer, HasOwnPart) and index == trainer.shards - 1:
-            if backups is not None and isinstance(trainer, ChecksState):
-                own = await trainer.stashed_part()
+            if self._busy and isinstance(trainer, TakesSnapshots):
+                own = trainer.part_without_script(self._busy.snapshot)
             else:
                 own = await trainer.own_part()
             return trainer.bundle(position[1], {**(backups or {}), self._placement.rank: own})
-        if of_pod and isinstance(trainer, Streams):
-            return b"".join(await trainer.lend(index, apart=True))
+        if self._busy or (of_pod and isinstance(trainer, Streams)):
+            return b"".join(await self._lend(index, position, of_pod))
         return await trainer.snapshot(index)
 
     async def _lend(self, index: int, position: Position, apart: bool) -> Sequence[Blob]:
         trainer = self._trainer
         is_shared = index < trainer.shards - isinstance(trainer, HasOwnPart)
+        if is_shared and self._busy:
+            if not (snapshot := self._busy.snapshot):
+                raise Unsavable("its script is not done with it")
+            return ((apart and snapshot.lent) or snapshot.shards)[index]
         if is_shared and isinstance(trainer, Streams):
             return await trainer.lend(index, apart)
         return [await self._make(index, position)]

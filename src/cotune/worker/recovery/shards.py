@@ -4,10 +4,10 @@ import zlib
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import cached_property
 from itertools import zip_longest
+from math import inf
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
@@ -28,15 +28,16 @@ from cotune.worker.trainer import (
     ChecksState,
     HasOwnPart,
     HasPodShard,
+    Snapshot,
     TakesRoom,
+    TakesSnapshots,
     Unsavable,
-    digest_at,
 )
 
 # By then the leader has given up an unacknowledged snapshot, so the next launch will go back.
 _CROSSING_PATIENCE_S = 15.0
-# More than a step has, with 0 for the present.
-_MOMENTS = 8
+# A tally holds so much of a hash exactly.
+_HASHES = 1 << 24
 
 
 def download_weight(plan: Plan, rank: int, near_pods: Collection[int] | None) -> float:
@@ -68,14 +69,14 @@ class Shards:
         self._parts, self._slices = parts, context.slices
         parts.allowance.follow(pacer and Weighted(pacer, self._weight))
         self._checks = self._trainer if isinstance(self._trainer, ChecksState) else None
-        if self._checks:
-            self._checks.earliest_moment = 0
-        # The rank that is to make shard 0, if one has been chosen.
-        self._first: int | None = None
+        self._script = self._trainer if isinstance(self._trainer, TakesSnapshots) else None
         # Those whose scripts may not be done with the step. They make no shard.
         self._unfinished: set[int] = set()
-        # This rank's script is busy, so nothing may be asked of its trainer.
-        self.is_left_out, self._holdings = False, context.holdings
+        # Some script is busy, so each rank gives the snapshot that it has `taken`, if it has one.
+        self.lacks_scripts, self._holdings = False, context.holdings
+        self.taken: Snapshot | None = None
+        # This rank's is busy and has none, so nothing may be asked of its trainer.
+        self.is_left_out = False
         self._shared = self._trainer.shards - isinstance(self._trainer, HasOwnPart)
         if self._placement.keeps_checkpoints and self._bytes_of(self._shared) >= LARGE_BYTES:
             makers = self._makers(self._uploaders(False, ()))
@@ -98,49 +99,35 @@ class Shards:
             self._saved_parts = await self._parts.get(self._checkpoint.shards[-1])
         return self._saved_parts or b""
 
-    def candidacy(self) -> bytes | None:
-        """An offer to make shard 0, which has the script's objects, in a generation that saves."""
-        rank, is_interrupted = self._placement.rank, self._checks and self._checks.is_interrupted
-        is_able = rank in uploaders(self._plan, self._near_pods) and not is_interrupted
-        return str(rank).encode() if is_able and not self.is_left_out else None
-
     @property
     def is_unfinished(self) -> bool:
-        return self.is_left_out or bool(self._checks and self._checks.doubt)
+        return self._placement.rank in self._unfinished
 
-    def has_earlier_weights(self, digest: int) -> bool:
-        """Only the tally then tells which ones it saves, so no vote can compare them."""
-        return digest_at(self._trainer, 1, digest) != digest
+    def tally(self, snapshot: Snapshot | None, is_busy: bool, digest: int) -> bytes:
+        """For a generation that saves. Its sum tells all ranks where each one's script is."""
+        self.taken, self.is_left_out = snapshot, is_busy and not snapshot
+        by_rank = np.zeros((self._placement.workers, 3), TALLY_TYPE)
+        number, digest = (snapshot.number, snapshot.digest) if snapshot else (0, digest)
+        by_rank[self._placement.rank] = is_busy, number, digest % _HASHES
+        return by_rank.tobytes()
 
-    def _digits(self, digest: int) -> NDArray[np.float32]:
-        """Of the weights' hash, by moment."""
-        moments = range(_MOMENTS * hasattr(self._trainer, "earlier_digests"))
-        digests = [digest_at(self._trainer, moment, digest) % 2**32 for moment in moments]
-        digits = np.array(digests, np.uint32).view(np.uint8) * (not self.is_unfinished)
-        return digits.astype(TALLY_TYPE).reshape(-1, 4)
-
-    def tally(self, digest: int) -> bytes:
-        """Beside that offer. Its sum tells all ranks which of them are unfinished, or in a hook."""
-        by_rank = np.zeros(self._placement.workers, TALLY_TYPE)
-        moment = self._checks.moment if self._checks else 0
-        by_rank[self._placement.rank] = -1 if self.is_unfinished else moment
-        digits = self._digits(digest)
-        abstains = np.full((len(digits), 1), self.has_earlier_weights(digest), TALLY_TYPE)
-        return by_rank.tobytes() + np.hstack([abstains, digits]).tobytes()
-
-    def choose(self, candidacy: bytes, tally: bytes, digest: int) -> int:
-        """Returns the digest of the weights that are saved."""
-        self._first = int(candidacy) if candidacy else None
-        by_rank, sums = np.split(np.frombuffer(tally, TALLY_TYPE), [self._placement.workers])
-        self._unfinished = set(np.flatnonzero(by_rank < 0).tolist())
-        moment = int(min(by_rank[by_rank > 0], default=0))
-        if len(sums) and sums[0] and not self.is_unfinished:
-            expected = self._digits(digest) * len(self._finished(self._participants))
-            if moment >= _MOMENTS or any(sums.reshape(-1, 5)[moment, 1:] != expected[moment]):
-                raise WeightsDiffer("the workers' weights differ before the first step")
-        if self._checks:
-            self._checks.earliest_moment = moment
-        return digest_at(self._trainer, moment, digest)
+    def choose(self, tally: bytes, uploads: bool) -> None:
+        """The ranks that have come furthest make the shards."""
+        rows = np.frombuffer(tally, TALLY_TYPE).reshape(-1, 3).tolist()
+        self.lacks_scripts = any(is_busy for is_busy, *_ in rows)
+        self._holdings.may_need_snapshot &= self.lacks_scripts and uploads
+        if not self.lacks_scripts:
+            self.taken = None
+            return self._script.drop_snapshot() if self._script else None
+        told = ((rank, *rows[rank]) for rank in self._participants)
+        held = {rank: (at or inf, its) for rank, is_busy, at, its in told if at or not is_busy}
+        furthest, digest = max(held.values(), default=(0, 0))
+        if any(at == furthest and its != digest for at, its in held.values()):
+            raise WeightsDiffer("the workers' weights differ before the first step")
+        # No other rank could stand in for one that holds a slice, or is all of a streaming pod.
+        least = 0 if self._is_apart or self._slices else furthest
+        able = (rank for rank, (at, its) in held.items() if at >= least and its == digest)
+        self._unfinished = set(self._participants).difference(able)
 
     @property
     def needs_other_lead(self) -> bool:
@@ -154,7 +141,7 @@ class Shards:
         return [rank for rank in ranks if rank not in self._unfinished]
 
     def _uploaders(self, apart: bool, chosen: Sequence[int]) -> list[int]:
-        first = chosen[0] if chosen and self._first not in chosen else self._first
+        first = chosen[0] if chosen else None
         plan, near = self._plan, self._near_pods
         if self._unfinished and not self._finished(uploaders(plan, near)):
             near = frozenset()  # The gateways of other pods hold a grant.
@@ -199,10 +186,10 @@ class Shards:
         trainer, rank, ranks = self._trainer, self._placement.rank, self._uploaders(apart, chosen)
         if self._unfinished and self.needs_other_lead:
             return
-        if not ranks:
-            if self._checks:
-                self.uploader.report(Uploaded(*position, 0, None, self._checks.doubt))
-            return
+        pods = [pod.ranks for _, pod in sorted(self._plan.pods.items())] * apart
+        if not (ranks and all(map(self._finished, pods))):
+            why = f"no script{' of some pod' * bool(ranks)} is done with the step"
+            return self.uploader.report(Uploaded(*position, 0, None, why))
         makers = self._makers(ranks)
         mine = [index for index, maker in enumerate(makers) if maker == rank]
         if mine and None in makers:
@@ -211,16 +198,26 @@ class Shards:
             return self.uploader.report(Uploaded(*position, mine[0], None, why))
         heads: list[int] = []
         if apart and isinstance(trainer, HasPodShard):
-            pods = sorted(self._plan.pods.items())
-            heads = [self._maker_in(pod.ranks) for _, pod in pods if ranks[0] not in pod.ranks]
+            # Pods that have not settled each add what they have yet to land.
+            heads = [self._maker_in(it) for it in pods if self.lacks_scripts or ranks[0] not in it]
             mine += [trainer.shards + heads.index(rank)] if rank in heads else []
         self.uploader.begin(len(heads))
         try:
-            if mine and self._checks:
-                await self._checks.vouch()
+            if mine:
+                await self._vouch(apart)
         except Unsavable as error:
             return self.uploader.report(Uploaded(*position, mine[0], None, str(error)))
         await self._take(position, apart, mine, {} if apart else self._preseeds(makers))
+
+    async def _vouch(self, apart: bool) -> None:
+        if apart and self.lacks_scripts and self._script:
+            self.taken = self.taken or await self._script.take_snapshot()
+            if self.taken.pods != tuple(sorted(self._plan.pods)):
+                raise Unsavable("its snapshot is of other streaming pods")
+        if self.taken and self.taken.objection:
+            raise Unsavable(self.taken.objection)
+        if self._checks and not self.taken:
+            await self._checks.vouch()
 
     async def _take(
         self, position: Position, apart: bool, mine: Sequence[int], preseeds: Mapping[int, int]
@@ -234,7 +231,10 @@ class Shards:
         if (size := self._bytes_of(len(order))) >= LARGE_BYTES:
             await uploader.staging.begin(size)
         lent: dict[int, list[Blob]] = {}
-        if order and isinstance(self._trainer, TakesRoom):
+        if self.taken:
+            held = self.taken.shards_apart if apart else self.taken.shards
+            lent = {index: [*held[min(index, self._shared)]] for index in order}
+        elif order and isinstance(self._trainer, TakesRoom):
             lent = await self._trainer.lend_snapshot(order, apart)
         is_one_by_one = uploader.is_last and size >= LARGE_BYTES
         for batch in ([index] for index in order) if is_one_by_one else [order]:
@@ -258,9 +258,9 @@ class Shards:
 
     async def own_part(self) -> bytes:
         assert isinstance(self._trainer, HasOwnPart)
-        if not self.is_left_out:
+        if not (self._script and (self.taken or self.is_left_out)):
             return await self._trainer.own_part()
-        if self._checks and (part := self._checks.busy_part()):
+        if part := self._script.part_without_script(self.taken):
             return part
         backup = self._holdings.backups.get(self._placement.rank)  # As for an absent rank.
         return backup.content if backup else b""

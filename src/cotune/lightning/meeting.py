@@ -1,26 +1,15 @@
-"""Tells whether all ranks of a trainer have come to a place that some may never reach.
+"""Tells whether all ranks have come to a validation inside a step, which some may never reach.
 
 An aborted step may have been offered to some ranks only, and the job needs those back to save. So
 no rank may wait there in the process group.
 """
 
 import time
-from uuid import uuid4
 
-import torch.distributed as dist
-from torch._C._distributed_c10d import PrefixStore, Store
-from torch.distributed.distributed_c10d import _get_default_store
+from cotune.torch.adapter import LOOK_S, new_store
 
 # Well within the grace that a signal's save has.
 _PATIENCE_S = 5.0
-LOOK_S = 0.002
-
-
-def new_store() -> Store:
-    """Call it on all ranks together. The process group's own may outlive a launch."""
-    names = [f"cotune-{uuid4()}"]
-    dist.broadcast_object_list(names)
-    return PrefixStore(names[0], _get_default_store())
 
 
 class Meeting:

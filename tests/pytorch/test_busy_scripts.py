@@ -3,17 +3,14 @@
 import os
 import signal
 import time
-from contextlib import nullcontext
 
 import pytest
 import torch
 import torch.distributed as dist
-from torch._subclasses import FakeTensorMode
 from torch.nn.functional import cross_entropy
 
 from cotune.torch import Job
-from cotune.torch.engines import preemption
-from cotune.worker.recovery import haste
+from tests.pytorch.killing import be_impatient
 from tests.pytorch.test_resume import Holder
 from tests.pytorch.test_ways_out import launch, meet, saved_steps  # noqa: F401
 from tests.pytorch.toys import classifier, line_job, points, weights
@@ -22,7 +19,7 @@ STREAMS, SUMS = (1, 1, "split"), (32, 1)
 
 
 def script(pin, place, handled):
-    preemption._PATIENCE_S, haste._PATIENT_SHARE, haste._FINISHING_SHARE = 0.1, 0.02, 0
+    be_impatient()
     if place == "collective":
         dist.init_process_group("gloo")
     model, held = classifier(dropout=0.2), Holder(1)
@@ -44,23 +41,20 @@ def script(pin, place, handled):
         trained = {name: it.clone() for name, it in model.state_dict().items()}
         with torch.inference_mode(), torch.autocast("cpu"):
             model[0].weight.data.fill_(100)
-            # It is interrupted in a function that Dynamo watches, or under its fake tensors.
-            with FakeTensorMode() if place == "compiling" else nullcontext():
-                torch.compile(stay_busy, backend="eager", disable=place != "evaluation")()
+            torch.compile(stay_busy, backend="eager", disable=place != "evaluation")()
             assert model[0].weight.unique().tolist() == [100]
         model.load_state_dict(trained)
 
     for number, step in enumerate(job.steps(), 1):
-        if (number, place) == (6, "top"):
-            stay_busy()
         for inputs, labels in step:
             loss = cross_entropy(model(inputs), labels, reduction="sum")
             if (number, place) == (6, "pass"):
                 stay_busy()
             step.backward(loss, count=len(labels))
         held.values += (1 + rank) * step.commit().applied
-        if number == 5 and place in ("evaluation", "compiling", "collective"):
+        if number == 5:
             job.step_done()
+        if number == 5 and place in ("evaluation", "collective"):
             evaluate()
         torch.rand(int(number == 5))  # That step ends an epoch, where a rewind would undo this.
     assert int(held.values[0]) == 12 * (1 + rank) and not job.progress.dropped_distances
@@ -70,7 +64,7 @@ def script(pin, place, handled):
 @pytest.mark.parametrize("pin", [STREAMS, SUMS], ids=["streaming", "state"])
 def test_wherever_it_is_the_outcome_is_the_same(launch, issue_ticket, tmp_path, pin):  # noqa: F811
     launch.environment["COTUNE_GRACE"], ends = 25, []
-    for place in "evaluation", "compiling", "collective", "top", "pass":
+    for place in "evaluation", "collective", "pass":
         issue_ticket(f"borrowed-{place}-{pin[0]}", launch.environment["COTUNE_TICKET"])
         ends += launch.run(script, pin, place, tmp_path / place)
         assert saved_steps(tmp_path).count(5) == len(ends) // 2, place
@@ -83,7 +77,7 @@ def test_wherever_it_is_the_outcome_is_the_same(launch, issue_ticket, tmp_path, 
 
 
 def evaluate_on_the_heads():
-    haste._PATIENT_SHARE = 0.02
+    be_impatient()
     model, job = line_job([[1]] * 80, pin=STREAMS)
     for step in job.steps():
         for batch in step:
@@ -103,34 +97,35 @@ def test_pods_are_saved_whose_heads_are_not_done_with_the_step(launch, tmp_path)
     assert saved_steps(tmp_path) == [5]
 
 
-def noting_a_best_loss(share, folder):
-    """Rank 0 does so after an evaluation that outlasts the first wait, unless it is held in it."""
-    haste._PATIENT_SHARE, haste._FINISHING_SHARE, best = 0.02, share, Holder(1)
+def noting_a_best_loss(is_passed, folder):
+    """Rank 0 does so after an evaluation that the save waits for, or else the relaunch repeats."""
+    best = Holder(1)
     model, job = line_job([[1]] * 16, state={"own": Holder(1)}, shared={"best": best})
-    for step in job.steps():
-        for batch in step:
-            step.backward(model(batch), count=1)
-        if step.commit().applied and job.own_steps == 5 and folder:
-            job.step_done()
+
+    def evaluate():
+        if folder:
             meet(job)
             if job.rank:
                 signal.raise_signal(signal.SIGTERM)
             else:
-                time.sleep(2)
-                while not (share or saved_steps(folder)):
-                    time.sleep(0.1)
-                best.values += 1
+                time.sleep(600 if is_passed else 3)
+        best.values += 1
+
+    for step in job.steps(evaluate, every=5) if is_passed else job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+        if step.commit().applied and job.own_steps == 5 and not is_passed:
+            job.step_done()
+            evaluate()
     return int(best.values[0])
 
 
-_CUT_SHORT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy is saved")
-
-
-@pytest.mark.parametrize("share", [0.75, pytest.param(0, marks=_CUT_SHORT)])
-def test_what_follows_step_done_is_saved(launch, tmp_path, share):  # noqa: F811
-    launch.environment["COTUNE_GRACE"] = 25
-    workers = [launch.start(rank, noting_a_best_loss, share, tmp_path) for rank in (0, 1)]
+@pytest.mark.parametrize("is_passed", [False, True])
+def test_what_an_evaluation_notes_counts_once(launch, tmp_path, is_passed):  # noqa: F811
+    launch.environment["COTUNE_GRACE"] = 15
+    workers = [launch.start(rank, noting_a_best_loss, is_passed, tmp_path) for rank in (0, 1)]
     workers[1].process.join(60)
     for worker in workers:
         worker.kill()
-    assert launch.run(noting_a_best_loss, share, None) == [1, 1]
+    assert saved_steps(tmp_path) == [5]
+    assert launch.run(noting_a_best_loss, is_passed, None) == [1, 1]

@@ -1,0 +1,138 @@
+"""Where a step is whole, and the snapshot that the script's thread takes there.
+
+A step is whole once the script has asked for the next, or has said so. A save that cannot wait for
+the script reads only the snapshot. journal/saving-at-boundaries.md has the reasons.
+"""
+
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import accumulate, chain
+from pathlib import Path
+from threading import RLock
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cotune.core.pages import PASS_THREADS, mapping
+from cotune.torch.checkpoint import snapshots
+from cotune.torch.checkpoint.state import Word
+from cotune.torch.learner import Learner
+from cotune.torch.tools import swapped
+from cotune.worker.trainer import Blob
+from cotune.worker.trainer import Snapshot as Snapshot
+
+_Shards = Sequence[Sequence[Blob]]
+
+# A smaller part gets memory of its own. From the larger size on, several threads copy.
+_SMALL_BYTES, _SPREAD_BYTES = 1 << 14, 64 << 20
+
+
+class StepBoundary:
+    def __init__(self, learner: Learner[Any]) -> None:
+        self._learner = learner
+        # What the script may yet do for a step, or empty. Only a trainer knows what it has left.
+        self.pending: Callable[[], str] = lambda: "end its work for that step"
+        # The script has been told of a step, and has not come back for the next.
+        self.is_open = False
+        # It has not gone on with the job since its snapshot.
+        self.is_done = False
+        self.snapshot: Snapshot | None = None
+        # A job on a cluster sets these: its shared shards, a pod's stream, and why not to save.
+        self.shards = 1
+        self.stream: Callable[[], object] = lambda: None
+        self.objection: Callable[[], str | None] = lambda: None
+        # For the next snapshot, unless a save has claimed this one. A new page costs ten copies.
+        self._memory: NDArray[np.uint8] | None = None
+        self._is_reused, self._lock = False, RLock()
+
+    def open(self) -> None:
+        """As a commit returns. Only a script that takes one at every step keeps the memory."""
+        self.is_open, self.is_done = True, False
+        self._memory, self._is_reused = self._memory if self._is_reused else None, False
+
+    def close(self) -> None:
+        """As the script asks for its next step."""
+        self.is_open = self.is_done = False
+
+    def doubt(self) -> str:
+        """Why the last step may not be whole. Empty if it is."""
+        pending = self.is_open and self.pending()
+        return f"the script may have yet to {pending}" if pending else ""
+
+    def drop(self) -> None:
+        self.snapshot = None
+
+    def claim(self) -> Snapshot | None:
+        """From any thread. Its bytes then stay as they are."""
+        with self._lock:
+            self._memory = None if self.snapshot else self._memory
+            return self.snapshot
+
+    def take(self, is_repeated: bool) -> None:
+        """The first that a relaunch would repeat from stands, as only that is common to all."""
+        if not (self.snapshot and self.snapshot.is_repeated):
+            taken = self.copy(is_repeated)
+            with self._lock:
+                self.snapshot, self._memory = taken
+        self.is_done = True
+
+    def copy(self, is_repeated: bool = False) -> tuple[Snapshot, NDArray[np.uint8]]:
+        state, count = self._learner.state, self.shards
+        number = 1 + (self.snapshot.number if self.snapshot else 0)
+        kinds = [[*state.lend(range(count), count, None).values()], [], []]
+        kinds[0] += [state.lend_slice()] if state.slices.count else []
+        if pods := state.pod_shards.pods():
+            with swapped(state.pod_shards, pods=lambda: pods._replace(is_settled=False)):
+                first = state.lend([0], count, None, apart=True)[0]
+            kinds[1] = [first, *kinds[0][1:], state.lend_pod_shard()]
+            kinds[2] = [*state.lend(range(count), count, self.stream()).values()]
+        digest, own = state.digest(), self.own_part()
+        digests = state.average.digests() if pods else {digest}
+        facts = number, is_repeated, digest, digests, self.objection() or ""
+        with self._lock:
+            self.snapshot, memory, self._memory, self._is_reused = None, self._memory, None, True
+        (shards, apart, lent), memory = _copied(kinds, memory)
+        of_pods = tuple(sorted(pods.shares)) if pods else ()
+        return Snapshot(*facts, shards, own, of_pods, apart, lent), memory
+
+    def own_part(self, is_unfinished: bool = False) -> bytes:
+        learner = self._learner
+        # A stop that has ended the job is only a pause.
+        is_unheard = learner.asks_to_stop and not learner.has_ended
+        reached: Word = "reached by latest" if learner.claims_by_latest else "reached"
+        word: Word = (reached if learner.claims_target else "stopped") if is_unheard else ""
+        return learner.state.own_part(word, is_unfinished=is_unfinished)
+
+    def export(self, snapshot: Snapshot, folder: Path) -> None:
+        rank, shards = self._learner.rank, snapshot.shards_apart or snapshot.shards
+        joined = [b"".join(parts) for parts in shards]
+        shared, rest = joined[: self.shards], joined[self.shards :]
+        step = snapshots.header_of(shared[0], "progress")[1]["step"]
+        whole = snapshots.pack(snapshots.unpack(shared)[0]) if shared[1:] else shared[0]
+        of_pods = {place[1]: each for each in rest if (place := snapshots.place_of(each))}
+        own = snapshots.bundle(step, {rank: snapshot.own_part})
+        snapshots.write_folder(folder, whole, own, step, rank, of_pods)
+
+
+def _copied(
+    kinds: Sequence[_Shards], memory: NDArray[np.uint8] | None
+) -> tuple[list[_Shards], NDArray[np.uint8]]:
+    """Into that memory, if it is large enough. A tensor that several shards hold is copied once."""
+    parts = chain.from_iterable(chain.from_iterable(kinds))
+    large = {id(it): np.frombuffer(it, np.uint8) for it in parts if len(it) >= _SMALL_BYTES}
+    places = {key: (it.ctypes.data, len(it)) for key, it in large.items()}
+    sources = {places[key]: it for key, it in large.items()}
+    *starts, size = accumulate(map(len, sources.values()), initial=0)
+    if memory is None or len(memory) < size:
+        # A data loader's fork would otherwise have every page copied at its next use.
+        memory = np.frombuffer(mapping(size + size // 16 + 1, "MADV_DONTFORK"), np.uint8)
+    rooms = {at: memory[start : start + at[1]] for at, start in zip(sources, starts, strict=True)}
+    with ThreadPoolExecutor(PASS_THREADS) as threads:
+        each = threads.map if size >= _SPREAD_BYTES else map
+        list(each(np.copyto, rooms.values(), sources.values()))
+
+    def copy_of(part: Blob) -> Blob:
+        return rooms[places[id(part)]].data if id(part) in places else bytes(part)
+
+    return [[[*map(copy_of, shard)] for shard in shards] for shards in kinds], memory
