@@ -13,8 +13,6 @@ FRAME_READERS = {
     "torch/groups.py",
     "torch/loader_processes.py",
     "torch/data/lasting.py",
-    "torch/lasting_draws.py",
-    "torch/tensors/stand_ins.py",
 }
 
 

@@ -49,6 +49,7 @@ class Script:
             loader(workload),
             held_out_target=workload.target_loss,
             lr=self.rate,
+            stateful_schedule=True,
             lr_scaling=workload.rate_scaling,
             max_grad_norm=workload.max_grad_norm,
             seed=seed,
