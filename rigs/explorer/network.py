@@ -229,6 +229,9 @@ class Channel:
                 end._is_reset = True
                 end._process.after(self._network.delay(), end.abort)
 
+    def await_news(self, is_so: bool) -> None:
+        """Here a reset always reaches both ends."""
+
     def is_unanswered(self, seconds: float) -> bool:
         now = self._network.loop.time()
         is_owed = self._cut_at < self._sent_at and now - self._cut_at >= seconds

@@ -16,6 +16,7 @@ from cotune.transport.sockets import Listener, dial, probe
 
 ANY_PORT = Address("127.0.0.1", 0)
 NODE = issue(b"secret", None)
+TCP_REPAIR = 19
 KEYS = {name: issue(b"secret", name) for name in ("alice", "bob")}
 
 
@@ -217,3 +218,30 @@ def test_only_an_exit_closes_a_channel_in_good_order_without_its_last_word(end):
             assert channel.was_closed_by_peer == (end != "reset")
 
     asyncio.run(run())
+
+
+def test_an_end_that_awaits_news_soon_learns_that_the_other_has_lost_the_connection():
+    """In repair mode a socket closes without a word, as if a firewall had reset only that end."""
+
+    async def vanish(channel):
+        await channel.receive()
+        await asyncio.sleep(0.3)  # All has been acknowledged.
+        try:
+            channel._socket.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
+        except PermissionError as error:
+            errors.append(error)
+        channel.abort()
+
+    async def run():
+        server = await serve(ANY_PORT, NODE, vanish)
+        with contextlib.closing(server):
+            channel = await connect(server.address, "bob", KEYS["bob"])
+            channel.await_news(True)
+            channel.send(b"")
+            with pytest.raises(ChannelClosed):
+                await asyncio.wait_for(channel.receive(), 15)
+
+    errors = []
+    asyncio.run(run())
+    if errors:
+        pytest.skip("repair mode needs CAP_NET_ADMIN")

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import socket
 import struct
 from collections.abc import Awaitable, Callable
 from typing import Self
@@ -23,6 +24,8 @@ _HEADER = struct.Struct("!I")
 _READ_BYTES = 1 << 12
 # The kernel ends a connection whose other machine has answered nothing for about a minute.
 _PATIENCE_S = 60
+# It probes after so long a silence; and so soon if a message is awaited.
+_IDLE_S, _AWAITING_S = 30, 3
 
 _log = logging.getLogger(__name__)
 
@@ -37,6 +40,10 @@ class _Stream(asyncio.StreamReaderProtocol):
     def eof_received(self) -> bool | None:
         self.was_closed_by_peer = True
         return super().eof_received()
+
+
+def _keep_alive(sock: socket.socket, idle_s: int) -> None:
+    tcp.keep_alive(sock, idle_s, every_s=10, probes=(_PATIENCE_S - idle_s) // 10)
 
 
 class Channel:
@@ -63,7 +70,7 @@ class Channel:
     @classmethod
     async def open(cls, session: Session) -> Self:
         tcp.tune(session.socket, _PATIENCE_S)
-        tcp.keep_alive(session.socket, idle_s=30, every_s=10, probes=3)
+        _keep_alive(session.socket, _IDLE_S)
         loop, reader = asyncio.get_running_loop(), asyncio.StreamReader()
         stream = _Stream(reader)
         transport, _ = await loop.create_connection(lambda: stream, sock=session.socket)
@@ -77,6 +84,11 @@ class Channel:
     @property
     def closed(self) -> bool:
         return self._writer.is_closing()
+
+    def await_news(self, is_so: bool) -> None:
+        """A firewall resets only the end that sends. One that waits learns of it from a probe."""
+        with contextlib.suppress(OSError):
+            _keep_alive(self._socket, _AWAITING_S if is_so else _IDLE_S)
 
     def is_unanswered(self, seconds: float) -> bool:
         """Whether the other machine owes an acknowledgement, and has sent nothing for so long."""

@@ -1,9 +1,11 @@
 """A job goes back only for a part that is in no memory and no stash, and after a full wait."""
 
+from itertools import groupby
+
 import pytest
 
 from cotune.history.events import Regrouped, StepMeasured
-from rigs.explorer.network import CONTROLLER, STORE
+from rigs.explorer.network import CONTROLLER, STORE, Channel
 from rigs.explorer.schedule import Faults, judge
 from rigs.explorer.world import World
 from tests.lab.explorer.test_losses import pre_empt_all, streaming
@@ -258,3 +260,14 @@ def test_resets_after_a_leads_death_cost_no_step_though_the_leader_is_then_away(
     cut(world, {3}, {0, 1, 2}, 11, 4, rejects=True)
     cut_off(world, CONTROLLER, 14, 13)
     assert_keeps_its_steps(world)
+
+
+def test_a_worker_has_its_channel_probed_only_while_it_waits_for_a_generation(monkeypatch):
+    def note(channel, is_so):
+        seen.extend([is_so] * (channel._process is world.ranks[3].process))
+
+    world, seen = calm(), []
+    monkeypatch.setattr(Channel, "await_news", note)
+    world.at(3, world.kill, 2, 0)
+    finish(world)
+    assert [is_so for is_so, _ in groupby(seen)] == [True, False] * len(entered(world))

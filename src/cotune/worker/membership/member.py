@@ -250,6 +250,7 @@ class Member:
         if live := self._holdings.live:
             hello = replace(hello, holds_part=bool(live.pods) or self._context.has_rank_state)
         self._send(hello)
+        channel.await_news(True)
         channel.last_word, led_by = msgspec.msgpack.encode(Goodbye()), None
         for uploaded in self._uploader.reports:
             self._send(uploaded)
@@ -272,11 +273,13 @@ class Member:
                     return None
                 case RollCall():
                     self._standing.on("roll call")
+                    channel.await_news(True)
                     self._call = order
                     self._called.set()
                 case Wanted(ranks, since):
                     self._send(Given(batch_of(self._holdings.backups, ranks, since)))
                 case Start():
+                    channel.await_news(False)
                     self._begin(order)
                     led_by = order.participants[0]
                 case Ration(share) if self._generation:
