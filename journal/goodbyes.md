@@ -10,10 +10,12 @@ was orderly, and whether the machine answered a call. A fourth mechanism took a 
   A lead that closes while it still runs a generation, as a replaced one does, now sends it too.
 - Any other close is silence. The lead has heard no leader since, so within 5.5 s it has halved its rate, and that half is freed then. Where gateways can send without their lead, this takes 10 s.
 - The other half stays booked until some worker reports that the generation is over, a relaunch finds a door vacant on its own machine, or an operator runs `cotune release`.
-- An end is still written ten minutes after a goodbye or a release, so that the job can be archived. A launch that was wrongly released sees that end and regroups with its steps.
+- An end is still written ten minutes after a goodbye or a release, so that the job can be archived. A launch that was wrongly released sees that end and regroups with its steps. If it has finished meanwhile, its own end is written after that one; the first version left it hanging.
 
 **Costs.** When all of a job's workers are killed at once, it reads `out-of-reach`, and strands half of its grant. A relaunch on other machines runs at the other half until a release.
 That holds for any ceiling below the link's capacity, with or without a cap. [Leases](leases.md) rejected this for its cost, but the grant is a promise and the speed is not.
+The halves compound, as each launch may be alive. A model measured 4.83, 2.5, 1.25 and 0.58 steps a second over three kills, each with a relaunch elsewhere (live training). In simulation, eight jobs that were each killed once left a ninth 0.4% of the cap.
+0.5.1 lost nothing in either case. No evidence was found that would free them sooner and that a firewall cannot mimic, so `status` names each, and a release is the cure.
 Such a job also counts among the 4,096 until it is launched, released or cancelled. A replaced launch of 0.5.1 says no goodbye, so its half needs a release too.
 
 **Also weighed.** A new `goodbye` field would be more explicit, but every signal to a job of 0.5.1 would then strand half a grant. Waiting the full lease of 120 s after a close would hold up a killed job's neighbours for nothing.

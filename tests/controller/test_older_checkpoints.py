@@ -173,3 +173,14 @@ async def test_a_job_that_must_save_for_another_launch_is_given_room(make):
     world.deliver_reports()
     world.save()
     assert len(job.saved.checkpoints) == len(before) - 1
+
+
+@pytest.mark.parametrize("how", ["kill", "exit"])
+@with_store
+async def test_a_dead_job_that_is_cancelled_gives_none_up_for_room(make, how):
+    runner, saved = await trained(world := make(), "job", 8)
+    before = await forkable(world, "job", saved)
+    getattr(world, how)(runner)
+    await world.order(Cancel("job"))
+    await run_short_of_room(world)
+    assert await forkable(world, "job", saved) == before and len(before) > 3

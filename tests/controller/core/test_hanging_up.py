@@ -1,11 +1,15 @@
 """A closed connection is silence: its lead may be dead, or training behind a firewall."""
 
+import asyncio
+from unittest import mock
+
 import pytest
 
 from cotune.controller.core.job import FORSAKEN_AFTER_S
 from cotune.controller.core.work import Cancel, Release
-from cotune.core.tickets import Address
+from cotune.core.tickets import Address, Ticket
 from cotune.worker.core.lead_work import Knock, Regroup
+from cotune.worker.membership.controller_link import ControllerLink
 from tests.controller.core.test_leases import CAP, run, sending, status, stranded
 from tests.controller.core.world import FAST, Runner, World, fleet_of, spec_of
 
@@ -59,13 +63,36 @@ def test_the_other_half_is_given_away_only_once_it_must_have_halved():
     assert status(world).state == "out-of-reach" and status(world).has_hung_up
 
 
-def test_a_job_that_finished_meanwhile_keeps_its_last_step():
+@pytest.mark.parametrize("is_released", [False, True])
+def test_a_job_that_finished_meanwhile_keeps_its_last_step(is_released):
     world, job = hung_up(10 * FORSAKEN_AFTER_S)
     last = job.upload()
     job.finish()
+    if is_released:
+        world.reports.clear()
+        world.command(Release("job"))
+        wait(world, 1)
+        assert world.kinds()[-1] == "finish"
     heal(world, job)
     assert (job.stopped, status(world).state) == ("finished", "finished")
-    assert world.log()[-1].checkpoint == last
+    entries = world.log()
+    world.deliver_report("job", job.last_report)
+    wait(world, 1)
+    assert world.log() == entries and entries[-1].checkpoint == last
+
+
+def test_a_link_that_closes_under_a_generation_says_goodbye_first():
+    job, context = (world := World(fleet_of(cap=CAP))).start(), mock.Mock()
+    context.placement.ticket = Ticket(job="job", key=b"")
+
+    async def close():
+        await ControllerLink(context, job.lead, job.do).close()
+
+    asyncio.run(close())
+    world.settle()
+    world.kill(job)
+    run(world, 12)
+    assert (status(world).state, stranded(world)) == ("failed", {})
 
 
 @pytest.mark.parametrize("after_s", [0, 60])

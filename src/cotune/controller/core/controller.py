@@ -19,7 +19,7 @@ from cotune.controller.core.findings import Findings, Located
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
 from cotune.controller.core.origins import awaited_by, is_outdone
-from cotune.controller.core.records import FleetRecord, JobRecord, success_in
+from cotune.controller.core.records import FleetRecord, JobRecord
 from cotune.controller.core.retention import WHOLE_ENDED_JOBS, Retention
 from cotune.controller.core.shelf import load_jobs
 from cotune.controller.core.stamps import closing, stamped
@@ -238,9 +238,8 @@ class Controller:
 
     def _may_thin(self, job: Job) -> bool:
         """Any other may have failed or stopped, and its newest checkpoint may be a ruined one."""
-        is_closed = job.latest.has_ended and (job.latest.closed or success_in(job.ending))
         trains = job.in_touch and job.ended_generation < job.generation
-        return bool(trains or is_closed) and not job.behind
+        return bool(trains or self._retention.closing(job.latest)) and not job.behind
 
     def record(self, now: float, name: str) -> JobRecord:
         """As saved. Blank for a job that the ledger does not hold."""

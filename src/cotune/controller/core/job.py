@@ -170,6 +170,12 @@ class Job:
         return self.has_waiters and bool(self.ending == EXITED or is_over) and not self.cancelled
 
     @property
+    def may_state_its_end(self) -> bool:
+        """It was released as dead, but may have finished behind a cut."""
+        # After a restore, one more entry could hide from its lead that others have been lost.
+        return self.lapsed == "exited" and not (self.cancelled or self.latest.end_is_unknown)
+
+    @property
     def holds_share(self) -> bool:
         return not self.lapsed and self.live
 
@@ -380,7 +386,10 @@ class Job:
         # Others may have its share by now, which a report that was held up must not take back.
         if self.lapsed == "exited" and (report.generation, report.clock) <= self._last_words:
             return self.must_save
-        if not self.live or report.is_stuck:
+        if (
+            not (self.live or (self.may_state_its_end and report.phase == "finished"))
+            or report.is_stuck
+        ):
             return self.must_save
         self.in_touch = self.surveyed = True
         self.joining = report.joining

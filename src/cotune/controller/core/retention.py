@@ -55,7 +55,7 @@ class Retention:
         # Encoded records; and those of them that the rule may yet apply to.
         self.archive = {name: stored[records.archive_key(name)] for name in names}
         self._closed = {
-            name: it for name in self.archive if (it := self._closing(self._record(name)))
+            name: it for name in self.archive if (it := self.closing(self._record(name)))
         }
         # Forgotten jobs that may still have objects in the store. No job may take such a name, as
         # its checkpoints would be deleted with the old ones.
@@ -142,7 +142,7 @@ class Retention:
         """Apply the rule, and move the oldest ended jobs from `jobs` to the archive."""
         self.is_due = False
         ended = [job for job in jobs.values() if job.latest.has_ended and not job.is_catching_up]
-        closed = self._closed | {job.name: it for job in ended if (it := self._closing(job.latest))}
+        closed = self._closed | {job.name: it for job in ended if (it := self.closing(job.latest))}
         doomed, trimmed = _outlasted(closed, self._most_kept), _outlasted(closed, WHOLE_ENDED_JOBS)
         ended.sort(key=lambda job: (job.latest.ended_at, job.latest.serial), reverse=True)
         for place, job in reversed(list(enumerate(ended))):
@@ -161,7 +161,7 @@ class Retention:
             elif name in trimmed and not self._most_kept:
                 del self._closed[name]
 
-    def _closing(self, record: JobRecord) -> _Closed | None:
+    def closing(self, record: JobRecord) -> _Closed | None:
         if not (record.closed and record.has_ended and record.closed[0] == self._era):
             return None
         kept = len(record.checkpoints)
@@ -170,7 +170,7 @@ class Retention:
     def _shelve(self, name: str, record: JobRecord, trims: bool, batch: Batch) -> None:
         record = replace(record, checkpoints=record.checkpoints[-1:]) if trims else record
         self.archive[name] = batch.archive(name, record)
-        if closed := self._closing(record):
+        if closed := self.closing(record):
             self._closed[name] = closed
         if self._totals:
             self._totals = fleet_totals([(self._totals, 1), _account(record)])
