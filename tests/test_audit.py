@@ -83,6 +83,7 @@ def test_a_cut_excuses_a_job_with_state_only_beside_a_signal(signalled_at, is_ex
         ({"setting": [2, 8, "late"]}, True),
         ({"begun_by": "change"}, True),
         ({"replaced_at": 15}, True),
+        ({"carried_bits": 3}, True),
     ],
     ids=str,
 )
@@ -99,7 +100,7 @@ def test_a_version_may_run_only_a_redone_step_and_then_be_carried_over(change, i
 
     job.entries = [
         entry(change.get("begun_by", "generation"), 2, 2, 1, 2, 12),
-        entry("generation", 3, 2, 2, 2, 14),
+        entry("generation", 3, 2, 2, change.get("carried_bits", 2), 14),
         entry("generation", 4, 3, 2, 8, change.get("replaced_at", 30)),
     ]
     assert any(promises.no_version_skipped(job)) == is_skipped

@@ -91,7 +91,7 @@ def no_version_skipped(job: JobRecord):
             ran = any(
                 _is_first_under(job, sent, entry) and sent["at"] < new.seen
                 for entry in named
-                if entry.version == old.version
+                if (entry.version, entry.setting) == (old.version, old.setting)
                 for sent in done
             )
             in_order = new.version == old.version + 1
