@@ -158,7 +158,7 @@ def test_racing_launches_give_up_no_step_whose_holders_are_in_reach():
 
 def test_no_schedule_breaks_a_promise_while_extra_workers_come_and_go():
     # A job of two has no extra one.
-    drawn = [explore(it, grows=True) for it in range(52) if it != 20]  # It has a test below.
+    drawn = [explore(it, grows=True) for it in range(53) if it != 20]  # It has a test below.
     larger = [explore(it, workers=6, grows=True) for it in range(52)]
     assert [outcome[:2] for outcome in drawn + larger if outcome.breaches] == []
     seen = sum((outcome.seen for outcome in larger), Counter())
