@@ -1,0 +1,64 @@
+# Checks that changed in 0.6
+
+A fault test that fails must lead to a fix of the system, or to a test that is as strict. A model that wrote none of these changes reviewed them against 0.5.1.
+
+| check | as strict as before? |
+| --- | --- |
+| the audit's `no_version_skipped` | It had lost one catch, which is restored. It is otherwise stricter, but for the history that it wrongly failed |
+| how long the audit's nodes serve | Yes for every promise. It no longer bounds the last exports' total time by accident |
+| the explorer's seed 20 | **No:** a schedule that passed is now an expected failure. The build is no worse, and the bug is open |
+| its seeds 8812 and 7301355 | Stricter, but they no longer show their bugs, which are not fixed |
+| the tests of retention | Yes, for the new rule |
+| the tests of presumed ends | **No:** one deleted test hid a hang |
+
+## `no_version_skipped`
+
+Four live records have 309 replaced versions. Each version was spoiled in each way below, and [both judges](tracing-the-audit.md) were asked. The old one already fails one version unspoiled: the redone step that the change is for.
+
+| spoiled so that | old judge | as changed | now |
+| --- | --- | --- | --- |
+| its first step was aborted, or ran at other bits or another landing, or the next number is skipped | 308 each | 309 each | the same |
+| it ran at twice the batch | 307 | 308 | the same |
+| it ran at the setting before, or only at the batch before (most versions change neither) | 98 and 35 | 100 and 38 | the same |
+| it ran before it was saved, or after it was replaced | 0 each | 309 each | the same |
+| **its last entry names another setting than the one that ran** | 308 | **100** | 309 |
+
+The changed judge compared a step with the entry that began it, and no longer with the version's last entry. A version that a restart carried over with another setting could thus be replaced without having run.
+Only entries with the last one's setting now count. No spoiled record is caught by the old judge alone.
+
+One excuse is wider, and rightly so. A step that is redone with its old batch now counts for a version that a later generation carries over. It always counted where none did, and the promise is the same in both cases.
+
+## The nodes' lifetimes
+
+They serve for 690 s after the jobs' end, where it was 180 s. No fault, seed or workload moved, the jobs still get 90 s to end, and every export must still succeed within the command's own waits. A node's crash is watched for longer.
+The old limit also failed a run whose exports took over 90 to 180 s in all. Nothing promises that, and exports that became several times slower would now pass.
+
+## The explorer's seeds
+
+Faults and the network draw from one generator, so one more message changes which rank a later fault hits. To tell that from a regression, each fault's draws were recorded, and replayed on both builds under 30 other draws of the network.
+
+| faults of | fail on 0.5.1 | fail now |
+| --- | --- | --- |
+| seed 20, as it now draws them | 4 of 30 | 4 of 30 |
+| seed 20, as 0.5.1 drew them | 1 | 2 |
+| seed 8812, as 0.5.1 drew them | 1 | 0 |
+| seed 7301355, as 0.5.1 drew them | 0 | 1 |
+
+So [the claim](goodbyes.md) holds: these are old, rare bugs, and the draws moved. But the rule asks for a fix, and seed 20 got an expected failure. That accepts only a step that was stashed in place of saved, and fails on any other breach.
+The passing range had also shrunk to 51 schedules. It now takes in the next seed, 52, which passed at its first run. The two seeds that now pass prove no fix, and other seeds still show both bugs.
+
+## The controller's tests
+
+Eleven faults were planted, one at a time, and seven of the controller's test files were run.
+
+| planted | caught |
+| --- | --- |
+| a launch with no step is a new end; one with steps is none; a failure closes a job; any cancel does; a job stays closed through a restore | all five |
+| a closed connection is a goodbye; a dead lead's gateways are not waited for; a presumed end stops a lead; one look at the store gives up a step | all four |
+| a lead that has finished takes a presumed end for its own | no |
+| a lead closes its connection with no goodbye | no: the tests say it for the lead |
+
+The deleted test of the first miss would have failed. A job that finished behind a cut, and that an operator released, waited for ever with its last checkpoint unacknowledged.
+
+The other changed expectations follow the documented rules: they keep jobs that were deleted before, or say goodbye where a kill stood for an exit. A killed job's neighbour now gets 50 of a cap of 100, where it got all.
+That is [a chosen cost](goodbyes.md), but no test showed that it compounds. Each kill with a relaunch on other machines halves the rate again: 4.8, 2.5, 1.25 and 0.58 steps a second in live training under a cap.
