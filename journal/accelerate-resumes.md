@@ -55,7 +55,10 @@ Their batches used to come again. `enumerate`, `islice` and a zipped loader then
 | --- | --- |
 | End the launch | Any short cut of the network, and any regrouping, would cost a relaunch. |
 | Send the job's own sum again | The exchange may overwrite it. |
-| Keep a copy of the worker's gradient, and send that again inside `backward` | Chosen. It costs a gradient's memory, and a hook and a copy for each parameter and pass. Its time is not measured yet. |
+| Copy the worker's gradient in a hook, and send that again inside `backward` | Built first. A step took 3 to 19% longer for a small model, and 1 to 11% for a large one. |
+| Keep the tensors that the job has just added to its sum | Chosen. It costs a gradient's memory, and an addition for each further micro-batch. The small model's step took 6 to 17% longer, about 1 ms; the large one's from 15% less to 2% more. |
+
+Those are three alternating pairs each, of live training on a busy machine: two workers, one micro-batch, and eight linear layers of width 64 or 1,024. The noise is as large as most of the differences.
 
 One abort does need new passes: the job finds that ranks began a step with different buffers, and redoes it after a broadcast. Broadcasting always would add a round trip to each step of any model with a buffer. So that script is refused, and told to ask for it in Accelerate's own words.
 A job that goes back to a checkpoint cannot take the loop with it, so the launch ends.

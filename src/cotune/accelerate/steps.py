@@ -43,7 +43,9 @@ class Steps:
         self._weight, self._update = 1, ExitStack()
         # Of the step's passes so far.
         self._losses: list[float] = []
-        self._gradient: dict[Tensor, Tensor] = {}
+        self._gradient: dict[int, Tensor] = {}
+        if job.ticket:  # No other aborts a step.
+            job.gradients.on_added = self._keep
         self._deferred: list[Callable[[], None]] = []
         # Schedulers' steps that wait for the update to show how many are due.
         self._early: list[Callable[[], None]] = []
@@ -90,7 +92,7 @@ class Steps:
         self._begin(step)
 
     def _begin(self, step: Step[Any]) -> None:
-        self.step, job = step, self._job
+        self.step, self._gradient, job = step, {}, self._job
         job.holding.begin_step(step.setting.kind.pods_differ)
         asks = getattr(self._accelerator.ddp_handler, "broadcast_buffers", False)
         if asks and job.workers > 1 and not job.buffers.dynamic and job.buffers.broadcastable():
@@ -123,9 +125,8 @@ class Steps:
         self.ahead -= 1
         job.modes.note()
         self._losses.append(loss.item())
-        with self._keeping_gradient():
-            own = self._accelerator.gradient_accumulation_steps
-            job.backward(loss / own, self._weight, self._losses[-1], count=1)
+        own = self._accelerator.gradient_accumulation_steps
+        job.backward(loss / own, self._weight, self._losses[-1], count=1)
         for _ in range(self._left_over):  # They add nothing to this step.
             step.next_batch()
             self._losses.append(self._losses[-1])
@@ -135,24 +136,13 @@ class Steps:
         elif self.ahead:
             step.next_batch()
 
-    @contextmanager
-    def _keeping_gradient(self) -> Iterator[None]:
-        """The exchange overwrites the job's own sum. Only a job with a ticket aborts a step."""
-
-        def keep(parameter: Tensor, gradient: Tensor | None) -> None:
-            if gradient is None:
-                return
-            if parameter in self._gradient:
-                self._gradient[parameter].add_(gradient)
-            else:
-                self._gradient[parameter] = gradient.to_dense().to(torch.float32, copy=True)
-
-        if len(self._losses) == 1:
-            self._gradient = {}
-        with ExitStack() as hooks:
-            for each in self._job.gradients.parameters if self._job.ticket else ():
-                hooks.enter_context(each.register_hook(partial(keep, each)))  # type: ignore[no-untyped-call]
-            yield
+    def _keep(self, gradients: dict[int, Tensor]) -> None:
+        """The exchange overwrites the job's own sum."""
+        for index, gradient in gradients.items():
+            kept = self._gradient.get(index)
+            self._gradient[index] = (
+                gradient if kept is None else kept.to_dense().float().add_(gradient)
+            )
 
     def _commit(self, step: Step[Any]) -> None:
         job = self._job
@@ -185,6 +175,7 @@ class Steps:
     def _send_again(self) -> Step[Any] | None:
         """The job may save meanwhile, so what the script has done in this step is set aside."""
         job = self._job
+        kept = [(job.gradients.parameters[at], it.to_dense()) for at, it in self._gradient.items()]
         draws, done = job.data.generators.capture(), job.copy_state()
         job.holding.take_back_step()
         done.drop_unchanged()
@@ -199,7 +190,7 @@ class Steps:
         for number, booked in enumerate(self._losses, 1):
             step.next_batch()
             if number == len(self._losses):  # Its gradient is the kept one.
-                loss = loss + sum((it * kept).sum() for it, kept in self._gradient.items())
+                loss = loss + sum((parameter * it).sum() for parameter, it in kept)
             job.backward(loss, self._weight, booked, count=1)
         done.put_back()
         job.data.generators.restore(draws)

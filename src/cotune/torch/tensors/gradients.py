@@ -101,6 +101,8 @@ class Gradients:
         self._squares, self._is_large = np.zeros(len(named)), self._total_memory.is_large
         # What a gradient is multiplied by as it is taken.
         self.weight = 1.0
+        # It is given the gradients once they have been added, by index, and may keep them.
+        self.on_added: Callable[[dict[int, Tensor]], object] = len
         self._in_step = self._in_backward = self._is_collected = self._by_tiles = False
         self._ready: Callable[[int], None] | None = None
         self._indices = {id(parameter): index for index, parameter in enumerate(self.parameters)}
@@ -432,6 +434,7 @@ class Gradients:
         for taken in filter(None, (first, further)):
             squares = self._own_views.fill(taken, self.weight, taken is further, self._is_large)
             self._squares[[*taken]] = squares
+        self.on_added(gradients)
 
     def _shapes(self) -> Shapes:
         return tuple(tuple(local(each).shape) for each in self.parameters)
