@@ -3,16 +3,19 @@
     python benchmarks/final_loss.py train runs/ends.jsonl $(python benchmarks/hard_recipes.py)
 
 Narrow forms of the first eight broke the bounded coder's bold form; see journal/default-bound.md.
-The rest are small, and broke some version of its cautious form; see journal/breaking-the-coder*.md.
+The next are small, and broke some version of its cautious form; see journal/breaking-the-coder*.md.
+The last five broke streaming while each pod had its own moments; see journal/one-moment.md.
 """
 
 import os
 from collections.abc import Callable
 from dataclasses import replace
 from functools import cache, partial
+from itertools import pairwise
 
 import torch
 from torch import nn
+from torch.nn.functional import binary_cross_entropy_with_logits
 
 from cotune.lab.workloads import schedules
 from cotune.lab.workloads.workload import Workload, cross_entropy, squared_error, tabled
@@ -23,18 +26,18 @@ WIDTH, CLASSES, WORDS, EXPERTS, ROWS = 768, 384, 4096, 16, 1500
 MODULUS, SITES = 31, 8
 
 
-def recipe(name: str, draw: Callable, **fields) -> Workload:
+def recipe(name: str, draw: Callable, samples=SAMPLES, held_out=HELD_OUT, **fields) -> Workload:
     """`draw` makes the columns of so many samples."""
 
     @cache
     def table():
         with torch.random.fork_rng():
             torch.manual_seed(0)
-            return draw(SAMPLES + HELD_OUT)
+            return draw(samples + held_out)
 
     usual = {"optimizer": torch.optim.Adam, "batch_size": 128, "budget": 300, "warm_up_steps": 15}
     usual |= {"schedule": schedules.cosine, "max_grad_norm": None, "target_loss": 1e-9}
-    return Workload(name=name, **usual | fields, **tabled(table, SAMPLES, HELD_OUT))
+    return Workload(name=name, **usual | fields, **tabled(table, samples, held_out))
 
 
 def correlated(sources: torch.Tensor, power: float) -> torch.Tensor:
@@ -247,9 +250,9 @@ class WordCounts(nn.Linear):
 
 
 class Tables(nn.Module):
-    def __init__(self):
+    def __init__(self, rows=(ROWS, ROWS), width=32, size=0.03):
         super().__init__()
-        self.users, self.items = (nn.Parameter(0.03 * torch.randn(ROWS, 32)) for _ in range(2))
+        self.users, self.items = (nn.Parameter(size * torch.randn(each, width)) for each in rows)
 
     def forward(self, pairs):
         return (self.users[pairs[:, 0]] * self.items[pairs[:, 1]]).sum(1)
@@ -297,6 +300,45 @@ def two_layers():
 def adder(modulus=MODULUS):
     layers = nn.Linear(128, 128), nn.ReLU(), nn.Linear(128, modulus)
     return nn.Sequential(nn.Embedding(modulus, 64), nn.Flatten(), *layers)
+
+
+def mixtures(count):
+    """Each input is the sum of two of 300 patterns, in noise. Both are to be named."""
+    present = torch.randint(300, (count, 2))
+    return torch.randn(300, 64)[present].sum(1) + torch.randn(count, 64), present
+
+
+def each_label(model, batch):
+    scores = model(batch[0])
+    goals = torch.zeros_like(scores).scatter(1, batch[1], 1.0)
+    return binary_cross_entropy_with_logits(scores, goals, reduction="sum"), len(scores)
+
+
+def thousand_classes(count, width, skew, distance):
+    labels = torch.multinomial(1 / torch.arange(1.0, 1001) ** skew, count, replacement=True)
+    return distance * torch.randn(1000, width)[labels] + torch.randn(count, width), labels
+
+
+def rank_four_ratings(count):
+    rated = [torch.randint(rows, (count,)) for rows in (1000, 1500)]
+    tastes, traits = torch.randn(1000, 4)[rated[0]], torch.randn(1500, 4)[rated[1]]
+    return torch.stack(rated, 1), (tastes * traits).sum(1) / 2 + 0.3 * torch.randn(count)
+
+
+def one_in_a_hundred(count):
+    inputs = torch.randn(count, 32)
+    risks = torch.tanh(inputs @ torch.randn(32, 8) / 5).sum(1, True) + 0.5 * torch.randn(count, 1)
+    return inputs, (risks > risks.quantile(0.99)).float()
+
+
+def balanced(model, batch):
+    weighed = {"pos_weight": torch.tensor(100.0), "reduction": "sum"}
+    return binary_cross_entropy_with_logits(model(batch[0]), batch[1], **weighed), len(batch[0])
+
+
+def dense(*widths, between=nn.ReLU):
+    layers = [it for pair in pairwise(widths) for it in (between(), nn.Linear(*pair))]
+    return nn.Sequential(*layers[1:])
 
 
 PROBE = recipe(
@@ -484,6 +526,44 @@ NEARLY_UNSTABLE = recipe(
     optimizer=torch.optim.SGD,
     learning_rate=51.2,
     schedule=schedules.constant,
+)
+# In these, a pod meets some large gradient far less often than the job does.
+seldom = partial(recipe, samples=210_000, optimizer=torch.optim.AdamW, budget=400, warm_up_steps=20)
+MANY_LABELS = seldom(
+    "many-labels", mixtures, model=partial(dense, 64, 192, 300), loss=each_label, learning_rate=5e-3
+)
+LONG_TAIL = seldom(
+    "long-tail",
+    partial(thousand_classes, width=32, skew=1, distance=1),
+    model=partial(dense, 32, 128, 64, 1000),
+    loss=cross_entropy,
+    learning_rate=5e-3,
+)
+SPARSE_RATINGS = seldom(
+    "sparse-ratings",
+    rank_four_ratings,
+    model=partial(Tables, (1000, 1500), 16, 0.05),
+    loss=squared_error,
+    optimizer=torch.optim.Adam,
+    learning_rate=0.025,
+    batch_size=512,
+)
+WIDE_PROBE = seldom(
+    "wide-probe",
+    partial(thousand_classes, width=48, skew=0, distance=0.8),
+    model=partial(nn.Linear, 48, 1000),
+    loss=cross_entropy,
+    learning_rate=0.01,
+)
+RARE_POSITIVES = seldom(
+    "rare-positives",
+    one_in_a_hundred,
+    held_out=50_000,
+    model=partial(dense, 32, 256, 1, between=nn.GELU),
+    loss=balanced,
+    learning_rate=2e-3,
+    batch_size=64,
+    max_grad_norm=1.0,
 )
 
 if __name__ == "__main__":

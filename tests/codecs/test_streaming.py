@@ -357,23 +357,6 @@ def test_the_match_is_the_ratio_of_a_pods_gradient_to_the_mean(shares, noise):
         assert match.rate(pod) == pytest.approx(ratio, rel=0.06)
 
 
-@pytest.mark.parametrize(
-    ("last_signal", "idle", "at_first"), [(0, 0, 2), (30, 0, 1), (30, 80_000, 2)]
-)
-def test_a_jobs_first_steps_are_as_suits_its_last_layers_unless_it_has_tables(
-    last_signal, idle, at_first
-):
-    sizes, random = (10, 640, 64, 64, 200_000), np.random.default_rng(0)
-    match, shares = Match(*sizes), dict.fromkeys(range(4), 0.25)
-    for step in range(1, 40, 4):
-        gradients = random.standard_normal((4, sum(sizes)), np.float32)
-        gradients[:, : sum(sizes[:4])] += last_signal
-        gradients[:, sum(sizes) - idle :] = 0
-        match.observe({pod: match.sample(gradients[pod], step) for pod in shares}, shares)
-    rates = [match.ramped(0, step) for step in (0, 50, 100, 5000)]
-    assert rates == pytest.approx([at_first, (at_first + 2) / 2, 2, 2], rel=0.06)
-
-
 def test_rows_that_are_never_used_do_not_hide_the_noise():
     sizes, random = (2_000_000, 3000, 64, 4000, 64), np.random.default_rng(0)
     match, joiner, gradients = Match(*sizes), Match(*sizes), np.zeros((2, sum(sizes)), np.float32)

@@ -2,39 +2,11 @@ from functools import partial
 
 import pytest
 import torch
-from torch.optim import ASGD, SGD, Adam, AdamW, RMSprop
+from torch.optim import SGD, Adagrad, Adam, Adamax, AdamW, NAdam, RMSprop
 from torch.optim.lr_scheduler import ExponentialLR, LambdaLR
 
 from cotune.core.configuration import Setting
-from cotune.torch.update.schedule import Schedule
 from tests.pytorch.emulating import STREAMED, SUMMED, Script, emulated, trained
-
-
-def during_and_after(kind, key, match, **options):
-    optimizer = kind([torch.nn.Parameter(torch.zeros(2))], lr=0.1, **options)
-    (group,), schedule = optimizer.param_groups, Schedule(optimizer, "auto", 1, True)
-    before = dict(group)
-    with schedule.applied(0, 1.0, match):
-        during = group[key]
-    assert group == before
-    return during
-
-
-@pytest.mark.parametrize(
-    ("kind", "key", "given", "used"),
-    [
-        (RMSprop, "alpha", 0.9, 0.975),
-        (AdamW, "betas", (0.8, 0.9), (0.8, 0.975)),
-        (AdamW, "betas", (0.8, 0.96), (0.8, 0.98)),
-        (Adam, "betas", (0.9, 0.999), (0.9, 0.999)),
-        (ASGD, "alpha", 0.75, 0.75),
-    ],
-)
-def test_only_a_short_second_moment_gets_a_longer_memory_and_only_for_the_update(
-    kind, key, given, used
-):
-    assert during_and_after(kind, key, 2**0.5, **{key: given}) == pytest.approx(used)
-    assert during_and_after(kind, key, 1.0, **{key: given}) == given
 
 
 class Wrapper(torch.optim.Optimizer):
@@ -65,8 +37,8 @@ def noisy(make_optimizer, setting):
 
 @pytest.mark.parametrize(
     "make_optimizer",
-    [partial(Wrapper, kind=Adam), Wrapper, partial(RMSprop, eps=1.0)],
-    ids=["Adam with no rate", "SGD with no rate", "a large eps"],
+    [partial(Wrapper, kind=Adam), Wrapper, partial(RMSprop, eps=1.0), Adamax, Adagrad, NAdam],
+    ids=["Adam with no rate", "SGD with no rate", "a large eps", "Adamax", "Adagrad", "NAdam"],
 )
 def test_streaming_moves_the_weights_as_far_as_a_sum(make_optimizer):
     streamed, summed = (trained(noisy(make_optimizer, it), 100)[0] for it in (STREAMED, SUMMED))
@@ -94,13 +66,11 @@ def moved_by_adam(gradients_of):
     return (trained(emulated(script, it), 200)[0] for it in (STREAMED, SUMMED))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one match serves all weights")
 def test_weights_whose_gradient_has_no_noise_take_the_owners_steps():
     streamed, summed = moved_by_adam(lambda noise: noise * (torch.arange(4096) >= 256) - 0.1)
     assert streamed[:256].mean().item() == pytest.approx(summed[:256].mean().item(), rel=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each pod has its own second moment")
 def test_skewed_noise_drives_streamed_weights_no_further_than_summed_ones():
     streamed, summed = moved_by_adam(lambda noise: noise**4 - 3)
     assert 0 < streamed.mean() < 1.2 * summed.mean()
@@ -124,3 +94,18 @@ def test_a_scripts_own_clip_sees_the_norm_that_a_sum_would_have():
         return norms[-1].item()
 
     assert last_norm(STREAMED) == pytest.approx(last_norm(SUMMED), rel=0.1)
+
+
+def test_each_of_several_optimizers_moves_its_weights_as_far_as_under_a_sum():
+    def moved(setting):
+        def script(rank):
+            model, random = torch.nn.ParameterList([*torch.zeros(2, 4096)]), torch.Generator()
+            noise = torch.randn(100, 2, 4096, generator=random.manual_seed(rank)) - 0.1
+            given = [Adam(model[:1], 0.01), Wrapper(model[1:], Adam)], [*noise]
+            return Script(
+                model, *given, lambda it, x: ((torch.stack([*it]) * x).sum(), 1), sharded=True
+            )
+
+        return [each.mean().item() for each in trained(emulated(script, setting, 4), 100)]
+
+    assert moved(STREAMED) == pytest.approx(moved(SUMMED), rel=0.1)

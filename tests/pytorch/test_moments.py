@@ -1,126 +1,211 @@
-from functools import partial
+"""Streaming pods keep the moments of one optimizer, and clip by one norm."""
 
-import numpy as np
+from contextlib import ExitStack
+from functools import partial
+from unittest.mock import patch
+
 import pytest
 import torch
-from torch import nn
+from torch import nn, optim
+from torch.nn.functional import cross_entropy
+from torch.nn.utils import clip_grad_norm_
 from torch.utils.data import DataLoader
 
 from cotune.core.configuration import Setting
-from cotune.torch.streaming.moments import Moments, _means
-from tests.pytorch.emulating import Script, emulated, trained
+from cotune.torch.update import match_kernel, matching, native
+from cotune.worker.trainer import Commit
+from tests.pytorch.emulating import STREAMED, SUMMED, Script, emulated, trained
+from tests.pytorch.test_aborted_updates import lend
 
-BITS, SHARDS = 0.5, 3
-
-
-def pod(seed, optimizer=torch.optim.Adam, dtype=torch.float32, unused=0):
-    torch.manual_seed(seed)
-    model = nn.ModuleList([nn.Embedding(50, 7), nn.Conv2d(3, 4, 3), nn.Linear(5, 2)])
-    parameters = list(model.to(dtype, memory_format=torch.channels_last).parameters())
-    stepper = optimizer(parameters, lr=0.1)
-    for parameter in parameters[unused:]:
-        parameter.grad = torch.randn_like(parameter)
-    stepper.step()
-    return Moments(parameters, stepper), [stepper.state.get(each, {}) for each in parameters]
-
-
-def every_part(moments):
-    steps = range(7, 7 + int(8 / BITS))
-    return [moments.part(BITS, step, shard, SHARDS) for step in steps for shard in range(SHARDS)]
+OPTIMIZERS = {
+    "Adam": partial(optim.Adam, weight_decay=0.1),
+    "fused AdamW": partial(optim.AdamW, fused=True),
+    "AMSGrad": partial(optim.AdamW, amsgrad=True, maximize=True),
+    "NAdam": optim.NAdam,
+    "RAdam": optim.RAdam,
+    "Adamax": partial(optim.Adamax, weight_decay=0.1),
+    "RMSprop": partial(optim.RMSprop, momentum=0.5),
+    "Adagrad": optim.Adagrad,
+    "SGD": partial(optim.SGD, momentum=0.9),
+}
+SHAPES = (8, 3, 2, 2), (20_003,), (), (0, 4), (40, 9)
 
 
-@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
-@pytest.mark.parametrize(
-    ("optimizer", "key"),
-    [
-        (torch.optim.AdamW, "exp_avg_sq"),
-        (torch.optim.Adagrad, "sum"),
-        (torch.optim.RMSprop, "square_avg"),
-    ],
-)
-def test_one_cycle_moves_every_value_once_by_the_other_pods_share(optimizer, key, dtype):
-    (ours, our_states), (theirs, their_states) = (pod(seed, optimizer, dtype) for seed in (0, 1))
-    before = [state[key].clone().float() for state in our_states]
-    for part in every_part(theirs):
-        ours.take(part, 0.25)
-    for old, new, other in zip(before, our_states, their_states, strict=True):
-        wanted, other = new[key].float(), other[key].float()
-        error = (wanted - old.lerp(other, 0.25)).abs()
-        assert (error <= 0.25 * other / 3 + wanted / 100).all()
+def given_gradients(kind, draw, pods=2, setting=STREAMED, dtype=torch.float32, **options):
+    """`draw` is given a generator and a shape. The model has two groups, and a frozen tensor."""
+
+    def script(rank):
+        model = nn.ParameterList(torch.randn(shape, dtype=dtype) for shape in (*SHAPES, 3))
+        model[-1].requires_grad_(False)
+        groups = [{"params": model[:2]}, {"params": model[2:], "lr": 0.02}]
+        random = torch.Generator().manual_seed(rank)
+        rows = [[draw(random, shape) for shape in SHAPES] for _ in range(30)]
+
+        def loss_of(_, row):
+            return sum((weights * it).sum() for weights, it in zip(model, row, strict=False)), 1
+
+        return Script(model, kind(groups, 0.01), rows, loss_of, sharded=True, **options)
+
+    return emulated(script, setting, pods)
 
 
-def test_a_moment_that_either_pod_lacks_is_left_alone():
-    (ours, our_states), (theirs, their_states) = pod(0), pod(1, unused=1)
-    before = our_states[0]["exp_avg_sq"].clone()
-    for mine, other in zip(every_part(ours), every_part(theirs), strict=True):
-        ours.take(other, 0.5)
-        theirs.take(mine, 0.5)
-    assert torch.equal(our_states[0]["exp_avg_sq"], before)
-    assert not their_states[0]
+def heavy_tailed(random, shape):
+    return torch.randn(shape, generator=random) ** 5 + 0.1
 
 
-def test_an_optimizer_with_no_second_moment_keeps_all_bits_for_the_weights():
-    assert pod(0)[0].single_bits(8) == 1
-    assert not pod(0, torch.optim.SGD)[0].single_bits(8)
+def held(pod):
+    state = (it for each in pod.script.optimizer.state.values() for it in each.values())
+    return [each.detach() for each in (*pod.script.model, *state)]
 
 
-@pytest.mark.parametrize("rare", [(256, 1), (1, 64), (1, 1)], ids=["rows", "columns", "whole"])
-def test_single_values_are_pooled_where_gradients_come_in_fits_and_not_where_they_are_steady(rare):
+def assert_equal(ours, theirs):
+    torch.testing.assert_close([*map(held, ours)], [*map(held, theirs)], rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("name", OPTIMIZERS)
+def test_a_native_step_gives_the_bits_of_pytorchs_after_either_preparation(name):
+    def pods_after(*changes):
+        with ExitStack() as patches:
+            for change in changes:
+                patches.enter_context(patch.object(*change))
+            job = given_gradients(OPTIMIZERS[name], heavy_tailed, max_grad_norm=4e3)
+            for pod in job.pods:  # It is then shown the gradient at another size.
+                pod.learner.updater.before_update = bool if name == "Adam" else dict
+            trained(job, 7)
+        return job.pods
+
+    unfused = native, "may_serve", lambda _: False
+    assert_equal(fused := pods_after(), pods_after(unfused))
+    assert_equal(fused, pods_after(unfused, (matching, "match_runs", match_kernel.match_slowly)))
+
+
+@pytest.mark.parametrize("name", OPTIMIZERS)
+def test_pods_with_equal_gradients_keep_the_state_that_a_sum_would(name):
+    def state(setting):
+        def draw(_, shape):
+            return heavy_tailed(None, shape)
+
+        job = given_gradients(partial(OPTIMIZERS[name], weight_decay=0), draw, 3, setting)
+        trained(job, 8)
+        return job.optimizer.state_dict()["state"]
+
+    torch.testing.assert_close(state(STREAMED), state(SUMMED), rtol=1e-3, atol=1e-5)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
+@pytest.mark.parametrize("name", ["Adam", "AMSGrad", "Adamax", "RMSprop", "Adagrad"])
+def test_no_gradient_takes_a_second_moment_below_zero(name, dtype):
+    def draw(random, shape):
+        sizes = 10 ** (38 * torch.rand(shape, generator=random) - 26)
+        return torch.randn(shape, generator=random) * sizes
+
+    trained(job := given_gradients(OPTIMIZERS[name], draw, 8, dtype=dtype), 6)
+    assert all(each.isfinite().all() for pod in job.pods for each in held(pod))
+
+
+@pytest.mark.parametrize("form", ["plain", "channels last"])
+def test_all_pods_get_the_moments_of_a_value_that_only_one_has_seen(form):
+    def state(setting):
+        def script(rank):
+            model = nn.ParameterList([torch.zeros(16, 4, 2, 2)])
+            model.to(
+                memory_format=torch.contiguous_format if form == "plain" else torch.channels_last
+            )
+            rows = torch.zeros(8, 16, 4, 2, 2)
+            rows[rank, rank] = torch.arange(1.0, 17).view(4, 2, 2)
+            given = optim.Adam(model.parameters()), [*rows], lambda it, x: ((it[0] * x).sum(), 1)
+            return Script(model, *given, sharded=True)
+
+        trained(job := emulated(script, setting, 4), 6)
+        return [pod.script.optimizer.state_dict()["state"][0] for pod in job.pods]
+
+    for ours, exact in zip(state(STREAMED), state(SUMMED), strict=True):
+        torch.testing.assert_close(ours["exp_avg_sq"], exact["exp_avg_sq"], rtol=0.6, atol=0)
+        assert (ours["exp_avg"] - exact["exp_avg"]).norm() < 0.3 * exact["exp_avg"].norm()
+
+
+@pytest.mark.parametrize("kind", [optim.Adam, optim.NAdam, optim.Adagrad])
+def test_a_thousand_classes_end_as_under_a_sum(kind):
+    def loss_of(model, rows):
+        return cross_entropy(model(inputs[rows]), labels[rows], reduction="sum"), len(rows)
+
+    def final_loss(setting):
+        def script(_):
+            model, loader = nn.Linear(16, 1000), DataLoader(range(2000, 9999), 32, shuffle=True)
+            return Script(model, kind(model.parameters(), 0.01), loader, loss_of)
+
+        return loss_of(trained(emulated(script, setting), 120), torch.arange(2000))[0].item()
+
     torch.manual_seed(0)
-    steady, fitful = parameters = [nn.Parameter(torch.zeros(256, 64)) for _ in range(2)]
-    moments = Moments(parameters, optimizer := torch.optim.Adam(parameters))
-    for step in range(64):
-        # Unlike a table's, these gradients are never zero.
-        sizes = torch.where((torch.rand(rare) < 0.02) | (step == 0), 1, 1e-3 * (rare != (1, 1)))
-        steady.grad = torch.randn(256, 64) * torch.logspace(-4, 0, 64)
-        fitful.grad = torch.randn(256, 64) * sizes
-        optimizer.step()
-        moments.find_tables(flat := torch.cat([steady.grad, fitful.grad]).flatten().numpy())
-        moments.find_steady(flat)
-    assert moments.single_bits(64) == 4
-    part = moments.part(4, 0, 0, 1)
-    pooled = [optimizer.state[each]["exp_avg_sq"].zero_() for each in parameters]
-    moments.take(part, 0.5)
-    assert not pooled[0].any() and pooled[1].all()
+    labels = torch.randint(1000, (9999,))
+    inputs = 2 * torch.randn(1000, 16)[labels] + torch.randn(9999, 16)
+    assert final_loss(Setting(1, 1, landing="split")) < 1.02 * final_loss(SUMMED)
 
 
-@pytest.mark.parametrize("width", [8, 64, 128])
-def test_a_rows_mean_is_added_in_an_order_that_no_processor_changes(width):
-    rows = np.random.default_rng(0).random((500, width), np.float32)
-    sums = rows.reshape(500, -1, 8).cumsum(axis=1)[:, -1]
-    for _ in range(3):
-        sums = sums[:, ::2] + sums[:, 1::2]
-    assert (_means(rows) == sums[:, 0] / width).all()
+def test_a_spike_that_all_pods_share_moves_the_weights_no_further_than_under_a_sum():
+    def moved(setting):
+        def script(rank):
+            model, random = nn.ParameterList([torch.zeros(4096)]), torch.Generator()
+            rows = torch.randn(40, 4096, generator=random.manual_seed(rank))
+            rows[30] += 100
+            given = optim.Adam(model.parameters(), 0.01, (0.9, 0.95)), [*rows]
+            return Script(model, *given, lambda it, row: (it[0] @ row, 1), sharded=True)
+
+        return trained(emulated(script, setting, 4), 39)[0].mean().item()
+
+    assert moved(Setting(1, 1, landing="split")) == pytest.approx(moved(SUMMED), rel=0.1)
 
 
-def test_a_centred_moment_is_not_pooled_as_its_variance_could_turn_negative():
-    ours, states = pod(0, partial(torch.optim.RMSprop, alpha=0.1, centered=True))
-    for part in every_part(pod(1, torch.optim.RMSprop)[0]):
-        ours.take(part, 0.5)
-    assert all((state["square_avg"] >= state["grad_avg"].square()).all() for state in states)
+@pytest.mark.parametrize("way", ["aborted", "replaced"])
+def test_a_pod_that_redoes_a_step_or_is_lent_its_state_goes_on_to_the_bit(way):
+    on_time = Setting(1, 1, landing="on-time")
+    make = partial(given_gradients, optim.AdamW, heavy_tailed, 2, on_time, max_grad_norm=4e3)
+    jobs = make(), make()
+    for job in jobs:
+        for pod in job.pods:
+            pod.learner.batches.keeps_marks = True
+        for _ in range(5):
+            job.step()
+    for pod in jobs[0].pods:
+        if way == "replaced":
+            lend(pod, pod)
+            continue
+        own = pod.contribute(on_time)
+        pod.drive(pod.streamed.update(Commit(own.tally), on_time, pod.sending(1)))
+        pod.streamed.drop_step()
+        pod.learner.resume()
+        pod.streamed.take_update_back()
+    for job in jobs:
+        job.step()
+    states = ([pod.script.optimizer.state_dict()["state"] for pod in it.pods] for it in jobs)
+    torch.testing.assert_close(*states, rtol=0, atol=0)
 
 
-@pytest.mark.parametrize("growth", [1.01, 0.99])
-def test_pooling_does_not_hold_moments_back_from_a_slow_drift(growth):
-    pods = [pod(0, torch.optim.Adagrad) for _ in range(3)]
-    moment = pods[0][1][0]["sum"]
-    first = moment.clone()
-    for _ in range(100):
-        for _, states in pods:
-            states[0]["sum"] *= growth
-        told = [moments.part(8, 0, 0, 1) for moments, _ in pods]
-        for (moments, _), part in ((pods[n], told[n - by]) for n in range(3) for by in (1, 2)):
-            moments.take(part, 1 / 3)
-    torch.testing.assert_close(moment, first * growth**100, rtol=0.01, atol=0)
+def with_clip(clip, setting, spikes):
+    """Under SGD, the weights end as the sum of the clipped gradients."""
+
+    def script(rank):
+        model, random = nn.ParameterList([torch.zeros(512)]), torch.Generator().manual_seed(rank)
+        rows = (torch.randn(150, 512, generator=random) + 0.5) / 10
+        rows[torch.rand(150, generator=random) < spikes] *= -30
+        given = optim.SGD(model.parameters(), 1), [*rows], lambda it, row: (it[0] @ row, 1)
+        made = Script(model, *given, max_grad_norm=1 if clip == "the job's" else None, sharded=True)
+        if clip == "a hook's":
+            made.job._learner.updater.before_update = lambda: clip_grad_norm_(model.parameters(), 1)
+        return made
+
+    job, results = emulated(script, setting, 4), []
+    trained(job, 140, results.append)
+    return job, [each.grad_norm for each in results]
 
 
-def test_an_optimizer_may_keep_more_than_dictionaries_in_its_state():
-    parameters = [nn.Parameter(torch.zeros(3)) for _ in range(2)]
-    optimizer = torch.optim.SGD(parameters)
-    optimizer.state.update({"k": torch.tensor([1]), parameters[0]: torch.ones(3)})
-    moments = Moments(parameters, optimizer)
-    assert not moments.single_bits(8)
-    moments.take(moments.part(8, 0, 0, 1), 0.5)
+@pytest.mark.parametrize("spikes", [0, 0.1])
+@pytest.mark.parametrize("clip", ["the job's", "a hook's"])
+def test_pods_clip_by_one_norm_and_wait_for_it_only_while_they_cannot_foretell_it(clip, spikes):
+    (job, norms), (exact, true_norms) = (with_clip(clip, it, spikes) for it in (STREAMED, SUMMED))
+    assert (job.model[0] - exact.model[0]).norm() < 0.1 * exact.model[0].norm()
+    assert norms == pytest.approx(true_norms, rel=0.2)
+    assert job.waits == 4 * 140 if spikes else 0 < job.waits < 4 * 50
 
 
 class CountsInItsState(torch.optim.Optimizer):
@@ -149,19 +234,6 @@ def test_such_an_optimizer_takes_every_step_on_three_pods(setting):
     assert results[-1].loss < results[0].loss / 2
 
 
-def test_two_pods_pool_what_each_has_seen_of_a_tables_rows():
-    def script(rank):
-        table = nn.Embedding(64, 32)
-        optimizer, rows = torch.optim.Adam(table.parameters()), [torch.tensor([rank])] * 40
-        return Script(table, optimizer, rows, lambda it, row: (it(row).sum(), 1), sharded=True)
-
-    trained(job := emulated(script), 40)
-    for each in job.pods:
-        (state,) = each.script.optimizer.state.values()
-        first, second, unseen = state["exp_avg_sq"][:3].mean(1).tolist()
-        assert (first, unseen) == (pytest.approx(second, rel=0.4), 0)
-
-
 @pytest.mark.parametrize(("rows", "is_sparse"), [(2, True), (256, False)])
 def test_a_streamed_step_tells_whether_a_sum_would_have_left_out_zeros(rows, is_sparse):
     def script(rank):
@@ -171,19 +243,3 @@ def test_a_streamed_step_tells_whether_a_sum_would_have_left_out_zeros(rows, is_
 
     trained(job := emulated(script), 1)
     assert job.signals.is_sparse == is_sparse
-
-
-@pytest.mark.parametrize("turns", [1, 8])
-def test_pooling_rows_leaves_each_column_its_own_scale(turns):
-    """A dense layer with idle ReLUs passes for a table, and its inputs may differ in size."""
-    scales, pods = torch.tensor([100.0, 1, 1, 0.01]), []
-    for used in 1, 4:
-        weight = nn.Parameter(torch.zeros(8, 4))
-        weight.grad = (torch.arange(8) < used)[:, None] * used * scales
-        (optimizer := torch.optim.Adam([weight])).step()
-        (moments := Moments([weight], optimizer)).find_tables(weight.grad.flatten().numpy())
-        pods.append((moments, optimizer.state[weight]["exp_avg_sq"]))
-    (ours, moment), (theirs, _) = pods
-    for turn in reversed(range(turns)):
-        ours.take(theirs.part(0, turn, 0, 1, 2 / turns), 0.5)
-    torch.testing.assert_close((moment / moment[:, 1:2])[:4].sqrt(), scales.expand(4, 4))

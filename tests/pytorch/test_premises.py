@@ -4,9 +4,9 @@ from itertools import count
 
 import pytest
 import torch
+from msgspec import msgpack
+from msgspec.structs import replace
 from torch import nn
-from torch.nn.functional import cross_entropy
-from torch.nn.utils import clip_grad_norm_
 from torch.utils.data import DataLoader
 
 from cotune.core.configuration import Setting
@@ -102,23 +102,6 @@ def rows_of(rank):
     return DataLoader(torch.randn(4000, 8, generator=torch.Generator().manual_seed(rank)), 16)
 
 
-@pytest.mark.parametrize("clip", ["the job's", "a hook's", None])
-@pytest.mark.parametrize("weight", [1, 100])
-def test_a_clip_that_binds_on_rare_samples_ends_streaming(weight, clip):
-    def loss_of(model, rows):
-        return ((model(rows) - 1).square() * (rows[:, :1] > 2).mul(weight).add(1)).sum(), len(rows)
-
-    def script(rank):
-        model, limit = nn.Linear(8, 1), 1 if clip == "the job's" else None
-        given = torch.optim.Adam(model.parameters()), rows_of(rank), loss_of
-        made = Script(model, *given, max_grad_norm=limit, sharded=True)
-        if clip == "a hook's":
-            made.job._learner.updater.before_update = lambda: clip_grad_norm_(model.parameters(), 1)
-        return made
-
-    assert doubts_after(60, script) == (Doubt.UNEVEN_CLIPS,) * bool(clip and weight > 1)
-
-
 @pytest.mark.parametrize("idle", ["none", "zeros", "for good"])
 def test_a_tensor_that_comes_and_goes_ends_streaming(idle):
     def script(rank):
@@ -148,35 +131,12 @@ def test_statistics_that_each_step_upsets_end_streaming(offset):
     assert doubts_after(60, script) == (Doubt.SWINGING_STATISTICS,) * (offset > 10)
 
 
-@pytest.mark.parametrize(
-    ("classes", "kind"),
-    [
-        (100, "even"),
-        (1000, "even"),
-        (1000, "long tail"),
-        (1000, "columns"),
-        (1000, "sampled"),
-        (1000, "table"),
-    ],
-)
-def test_classes_that_a_pod_seldom_sees_end_streaming(classes, kind):
-    def loss_of(model, labels):
-        inputs, rows = centres[labels], model[0].T if kind == "columns" else model[0]
-        if kind == "table":
-            return (rows[labels] - inputs).square().sum(), len(labels)
-        left_out = (torch.rand(classes) < 0.2 * (kind == "sampled")).index_fill(0, labels, False)
-        logits = (inputs @ rows.T).masked_fill(left_out, -torch.inf)
-        return cross_entropy(logits, labels, reduction="sum"), len(labels)
-
-    def script(_):
-        shape = (16, classes) if kind == "columns" else (classes, 16)
-        chances = torch.arange(1.0, classes + 1) ** -(kind == "long tail")
-        loader = DataLoader(torch.multinomial(chances, 9999, replacement=True), 64, shuffle=True)
-        model = nn.ParameterList([torch.zeros(shape)])
-        return Script(model, torch.optim.Adam(model.parameters()), loader, loss_of)
-
-    centres = torch.randn(classes, 16, generator=torch.Generator().manual_seed(0))
-    assert doubts_after(32, script) == (Doubt.RARE_ROWS,) * (classes > 100 and kind != "table")
+def test_doubts_that_only_earlier_releases_raised_do_not_bar_a_relaunch():
+    model, gone = nn.Linear(1, 1), "its pods' gradients are clipped very unequally"
+    given = torch.optim.Adam(model.parameters()), DataLoader(range(9), shuffle=True)
+    spec = Job(model, *given, max_steps=9, tolerance=0.02)._spec
+    stored = msgpack.encode(replace(spec, doubts=(gone, Doubt.IDLE_TENSORS.value)))
+    assert spec.after(msgpack.decode(stored, type=type(spec))).doubts == (Doubt.IDLE_TENSORS,)
 
 
 @pytest.mark.parametrize("setting", [STREAMED, Setting(16, 1)], ids=str)

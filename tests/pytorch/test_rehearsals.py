@@ -7,11 +7,11 @@ import pytest
 import torch
 from msgspec.structs import replace
 from torch import nn
-from torch.nn.functional import cross_entropy, normalize
 from torch.utils.data import DataLoader
 
 from cotune.controller.core.rules import why_empty
 from cotune.core.harm import Doubt
+from cotune.lab.workloads.attention import Lion
 from cotune.torch import Job
 from tests.pytorch.emulating import STREAMED, SUMMED, Script, emulated, trained
 from tests.pytorch.test_default import slow_link  # noqa: F401
@@ -24,7 +24,8 @@ GRADIENTS = {
     "skewed": lambda noise: noise**4 - 3,
     "rare": lambda noise: (noise > 2).float() - 0.02,
     "opposite": lambda noise: noise + 1,
-    "spiky": lambda noise: noise * (10 if noise[0, 0, 0] > 0 else 1),
+    "up": lambda noise: noise + 0.23,
+    "down": lambda noise: noise - 0.23,
     "none": torch.zeros_like,
 }
 
@@ -50,8 +51,13 @@ def first_pass(job, steps=64):
 
 
 @pytest.mark.parametrize("kind", ["plain", "partly quiet", "skewed", "rare", "none"])
-def test_only_gradients_that_the_pods_optimizers_would_follow_as_one_does_pass(kind):
-    assert first_pass(given_gradients(lambda _: kind)) == 32 * (kind == "plain")
+def test_any_gradient_passes_that_does_not_swing(kind):
+    assert first_pass(given_gradients(lambda _: kind)) == 32 * (kind != "none")
+
+
+def swinging(step):
+    """About a twentieth of each gradient is taken back by the next."""
+    return ["up", "down"][step % 2]
 
 
 @pytest.mark.parametrize(
@@ -59,23 +65,17 @@ def test_only_gradients_that_the_pods_optimizers_would_follow_as_one_does_pass(k
     [
         ("plain", lambda step: step**-0.5, False),
         ("plain", lambda step: -(step**0.5), False),
-        ("partly quiet", lambda step: 1 + 0.5**step * 9, True),
-        ("partly quiet", lambda step: 1 + 9 * (1 < step < 6), False),
+        (None, lambda step: 1 + 0.5**step * 9, True),
+        (None, lambda step: 1 + 9 * (1 < step < 6), False),
     ],
     ids=["steep", "steep and negative", "levelled", "a hump"],
 )
 def test_a_gap_weighs_as_much_as_the_loss_may_still_fall(kind, loss_at, passes):
-    assert bool(first_pass(given_gradients(lambda _: kind, loss_at))) == passes
+    assert bool(first_pass(given_gradients(lambda at: kind or swinging(at), loss_at))) == passes
 
 
 def test_nor_does_one_that_swings_from_step_to_step():
     assert not first_pass(given_gradients(lambda step: ["plain", "opposite"][step % 2]))
-
-
-@pytest.mark.parametrize("limit", [100, None])
-def test_nor_do_spikes_that_each_pod_would_clip_alone(limit):
-    job = given_gradients(lambda _: "spiky", tolerance=0.5, max_grad_norm=limit)
-    assert bool(first_pass(job)) == (limit is None)
 
 
 def test_no_job_begins_to_stream_just_before_its_end():
@@ -83,19 +83,19 @@ def test_no_job_begins_to_stream_just_before_its_end():
 
 
 def test_a_wider_tolerance_bears_a_wider_gap():
-    assert first_pass(given_gradients(lambda _: "partly quiet", tolerance=0.1)) == 32
+    assert [first_pass(given_gradients(swinging, tolerance=it)) for it in (0.02, 0.1)] == [0, 32]
 
 
 @pytest.mark.parametrize("word", [{}, {"min_bits": 1}], ids=list)
-@pytest.mark.parametrize("later", ["plain", "rare"])
+@pytest.mark.parametrize("later", ["plain", "opposite"])
 def test_the_pods_rehearse_on_while_they_stream(later, word):
     def kind_at(step):
-        return later if step > 32 else "plain"
+        return later if step > 32 and step % 2 else "plain"
 
     job = given_gradients(kind_at, pods=3, setting=STREAMED, **word)
     for _ in range(48):
         job.step()
-    assert job.pods[0].learner.updater.premises.doubts == (Doubt.REHEARSAL,) * (later == "rare")
+    assert job.pods[0].learner.updater.premises.doubts == (Doubt.REHEARSAL,) * (later != "plain")
 
 
 @pytest.mark.parametrize(("rise", "noise"), [(0.1, 0.01), (0.1, 0.5), (0.01, 0)])
@@ -122,32 +122,32 @@ def test_beside_a_tolerance_min_bits_opens_nothing_worse_to_a_job_that_may_not_s
     assert min(it.bits for it in harmless) == 0.35
 
 
-def test_classes_that_a_pod_sees_in_a_fifth_of_its_steps_do_not_pass():
-    def loss_of(model, labels):
-        inputs = normalize(centres[labels] + torch.randn(len(labels), 64))
-        logits = 20 * inputs @ normalize(model.weight).T
-        return cross_entropy(logits, labels, reduction="sum"), len(labels)
+@pytest.mark.parametrize("word", [{"tolerance": 0.02}, {"min_bits": 0.35}], ids=list)
+@pytest.mark.parametrize(
+    ("kind", "may_stream"),
+    [(torch.optim.NAdam, True), (torch.optim.SGD, True), (torch.optim.Muon, False), (Lion, False)],
+)
+def test_a_budget_streams_only_if_its_pods_can_keep_one_optimizers_moments(kind, may_stream, word):
+    def streams(**options):
+        given = kind(model.parameters()), DataLoader(range(9), shuffle=True)
+        spec = Job(model, *given, **options, **word)._spec.placed({0: 1, 1: 1})
+        return any(each.streams for each in spec.harmless)
 
-    def script(_):
-        model = nn.Linear(64, 1000, bias=False)
-        loader = DataLoader(torch.randint(1000, (20_000,)), 192, shuffle=True)
-        return Script(model, torch.optim.Adam(model.parameters()), loader, loss_of, tolerance=0.02)
-
-    centres = torch.randn(1000, 64, generator=torch.Generator().manual_seed(0))
-    assert not first_pass(emulated(script, SUMMED))
+    model = nn.Linear(4, 4, bias=False)
+    assert (streams(max_steps=9), streams(target_loss=0.1)) == (may_stream, True)
 
 
-def fit_noise(is_rare):
+def fit_noise(swings):
     torch.manual_seed(0)
     model = nn.Linear(96, 96)
     loader = DataLoader(torch.randn(9000, 2, 96), 16, shuffle=True)
     optimizer, streams = torch.optim.AdamW(model.parameters(), 1e-5), []
     for step in (job := Job(model, optimizer, loader, max_steps=900, tolerance=0.02)).steps():
         for batch in step:
-            goals = 30.0 * (batch[:, 1] > 2.7) if is_rare else batch[:, 1]
+            goals = batch[:, 1] + swings * (-1) ** len(streams) * batch[:, 0].sum(1, True)
             step.backward((model(batch[:, 0]) - goals).square().sum(), count=goals.numel())
         streams.append(step.commit().setting.streams)
-        if any(streams) or (is_rare and len(streams) > 50):
+        if any(streams) or (swings and len(streams) > 50):
             job.stop()
     return streams
 
@@ -155,4 +155,4 @@ def fit_noise(is_rare):
 def test_a_job_streams_after_its_rehearsals_and_a_relaunch_needs_no_more(run):  # noqa: F811
     assert run("job", fit_noise, False).index(True) >= 32
     assert all(run("job", fit_noise, False))
-    assert not any(run("rare", fit_noise, True))
+    assert not any(run("swinging", fit_noise, True))

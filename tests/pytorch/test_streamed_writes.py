@@ -24,7 +24,9 @@ STEPS = 12
 def fit(model, optimizer=None, forward=None, before=bool, after=bool, pin=(0.35, 1, "split")):
     optimizer = optimizer or torch.optim.AdamW(model.parameters(), 0.01)
     terms = {"tolerance": 0.02, "iid_data": True}
-    job = Job(model, optimizer, points(200), pin=pin, max_steps=STEPS, **terms)
+    # With a budget, an unknown optimizer would not be offered streaming at all.
+    terms |= {"max_steps": STEPS} if pin else {"target_loss": 0.0}
+    job = Job(model, optimizer, points(200), pin=pin, **terms)
     results = []
     for step in job.steps():
         before()
@@ -33,6 +35,8 @@ def fit(model, optimizer=None, forward=None, before=bool, after=bool, pin=(0.35,
             step.backward(loss, count=len(labels))
         results.append(step.commit())
         after(results[-1].step)
+        if not pin and results[-1].step == STEPS - 1:
+            job.stop()
     return {"results": results, "weights": weights(model).tobytes()}
 
 

@@ -506,7 +506,6 @@ def test_a_held_out_target_leaves_a_job_open_unless_its_rate_is_known_to_fall(
     given = {"scheduler": scheduler} if keeper == "the job" else {"shared": {"rate": scheduler}}
     spec = Job(model, optimizer, [0], held_out_target=1.0, **given, **options)._spec
     assert (spec.is_open_ended, spec.averages, spec.finite) == (is_open, is_open, not is_open)
-    assert (Doubt.RARE_ROWS in spec.heeded) != is_open
 
 
 @pytest.mark.parametrize(

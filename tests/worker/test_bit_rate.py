@@ -155,3 +155,15 @@ def test_a_link_that_nearly_suffices_seldom_changes_the_coder(share):
 def test_no_change_of_coder_takes_a_run_below_the_bits_of_its_setting(capacities):
     _, bits, _ = factored_steps(capacities)
     assert harmonic_mean(bits) >= BITS * (1 - 1e-9)
+
+
+@pytest.mark.parametrize("is_queued", [False, True])
+def test_a_queue_that_is_waited_out_before_the_update_lowers_the_bits_too(is_queued):
+    rate, sent = BitRate(), []
+    for step in range(20):
+        now, wait_s = 10.0 * step, 0.01 + OWN_S * (step > 0)
+        rate.hear_ahead({1: now if is_queued else now + wait_s - 0.01}, now, now + wait_s)
+        sent.append(rate.choose(BITS, least_bits=0.0))
+        rate.hear({1: now + 1}, now + 1.01)
+        rate.observe(OWN_S, now + 1, now + 1.01)
+    assert (sent[-1] < BITS / 2) == is_queued

@@ -40,6 +40,9 @@ _LEAST_BLOCK_BITS = 0.3
 # Pods drift apart with the learning rate. Under this share of its peak, their bits fall with it, to
 # the second share at least, and only one step in so many waits. journal/streaming-step.md has data.
 _CALM_RATE, _LEAST_CALM_BITS, _CALM_ON_TIME_EVERY = 0.5, 0.3, 4
+# Weights move fastest at first. So until this step a pin's bits go as one over the step, up to so
+# many: journal/one-moment.md.
+OPENING_STEPS, _MOST_OPENING_BITS = 64, 4.0
 # A job that streams to its target sends what fits its link, down to this share of its bits.
 LEAST_FITTING_SHARE = 1 / 8
 # On a scarce link, a setting of up to so many bits goes on down to this share.
@@ -155,6 +158,10 @@ class Setting(
             split *= 0 if step % _CALM_ON_TIME_EVERY else 2
         on_time = {"on-time": bits, "split": min(split, bits / 2)}.get(self.landing, 0.0)
         return on_time, bits - on_time
+
+    def pinned_bits(self, step: int) -> float:
+        """What a pin streams in that step."""
+        return max(self.step_bits, min(self.step_bits * OPENING_STEPS / step, _MOST_OPENING_BITS))
 
     def needs_factors(self, pods: int) -> bool:
         """Whether it streams so few bits that factors are worth their time on any link."""

@@ -34,10 +34,8 @@ class Doubt(StrEnum):
 
     EDITS = "its script changes the gradient's direction"
     FALLING_RATE = "its learning rate has fallen"
-    UNEVEN_CLIPS = "its pods' gradients are clipped very unequally"
     IDLE_TENSORS = "some of its tensors have a gradient only now and then"
     SWINGING_STATISTICS = "each step upsets its running statistics"
-    RARE_ROWS = "much of a gradient comes from classes that a pod seldom sees"
     REHEARSAL = "a rehearsal shows that streaming could cost more than its tolerance"
     RISEN_LOSS = "its loss has risen since it began to stream"
     STALLED = "it has stopped nearing its held-out target"

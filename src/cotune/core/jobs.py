@@ -91,6 +91,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     target_is_held_out: bool = False
     # One of `torch.optim`'s, or a subclass.
     has_stock_optimizer: bool = True
+    # Streaming pods can keep its moments as one optimizer would.
+    keeps_one_moment: bool = True
     # All pods are known to get the same kind of data. If not, only a pin makes the job stream.
     iid_data: bool = True
     # Its optimizer may magnify a matrix's weak directions, so the coder must spare them.
@@ -117,7 +119,13 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     def terms(self) -> Terms:
         pods = len(self.pod_sizes)
         allowance = self.tolerance, self.extra_training, self.finite, self.safe_bound
-        return Terms(pods, self.has_stock_optimizer, *allowance, bool(self.doubts))
+        is_doubted = bool(self.doubts) or self.streams_unguarded
+        return Terms(pods, self.has_stock_optimizer, *allowance, is_doubted)
+
+    @property
+    def streams_unguarded(self) -> bool:
+        """Nothing would limit the harm of its pods' separate optimizers, nor make up for it."""
+        return self.finite and not self.keeps_one_moment
 
     @property
     def keeps_batch(self) -> bool:

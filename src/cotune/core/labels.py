@@ -25,8 +25,8 @@ class Kind(IntEnum):
     VOTE = 11
     # From the lead to every worker, before a step. It goes the way of a ballot.
     BUFFERS = 12
-    # From a streaming pod whose epoch ends, before its update. It goes the same way.
-    COUNT = 13
+    # From a streaming pod that waits for the others' before its update. It goes the same way.
+    SUMMARY = 13
 
     @cached_property
     def is_parcel(self) -> bool:

@@ -78,8 +78,6 @@ class Limits:
             heeded.discard(Doubt.FALLING_RATE)
         if not self.watches_target:
             heeded.discard(Doubt.STALLED)
-        if self.is_open_ended:  # More steps make up for rare rows. Uneven clips move the optimum.
-            heeded.discard(Doubt.RARE_ROWS)
         return frozenset(heeded)
 
     def offers(self, setting: Setting, own_accumulation: int = 1) -> bool:
@@ -123,7 +121,9 @@ def _is_harmless(setting: Setting, spec: JobSpec, limits: Limits) -> bool:
     """A limit that the owner gave is their word for all within it."""
     own, named, bits = spec.default, limits.min_bits, setting.bits
     is_other_batch = spec.fixed_batch and setting.accumulation != own.accumulation
-    if is_other_batch or (setting.kind.pods_differ and not spec.iid_data):
+    if is_other_batch or (
+        setting.kind.pods_differ and (spec.streams_unguarded or not spec.iid_data)
+    ):
         return False
     if named is None:
         is_exact = spec.whitens and not (spec.tolerance or spec.extra_training)

@@ -33,6 +33,7 @@ from cotune.torch.tensors.memory import share_memory
 from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.optimizers import (
     is_stock,
+    keeps_one_moment,
     may_magnify_rounding,
     runs_unknown_code,
     safe_bound,
@@ -159,6 +160,7 @@ def make_spec(
         weight=float(options.weight),
         mode=options.mode,
         has_stock_optimizer=is_stock(optimizer),
+        keeps_one_moment=keeps_one_moment(optimizer),
         iid_data=is_iid,
         whitens=may_magnify_rounding(optimizer),
         step_whitens=step_may_whiten(optimizer),
@@ -178,6 +180,7 @@ def make_spec(
     if pod or share_memory(gradients.parameters) or have_extremes(gradients.parameters):
         spec = spec.as_one_model()
     can_stream = spec.may_stream and spec.iid_data and spec.terms.allowance
+    can_stream = can_stream and not spec.streams_unguarded
     if spec.finite and can_stream and learner.updater.premises.minds(Doubt.REHEARSAL):
         learner.rehearsal = Rehearsal(gradients.shapes, spec.terms.allowance, spec.length)
     has_terms = codes and (options.tolerance or options.extra_training)

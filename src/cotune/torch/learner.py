@@ -327,8 +327,7 @@ class Learner(Generic[Batch]):
             used=self.gradients.used,
         )
         if self.rehearsal:
-            place = self._pods[self.rank], sorted(self.pod_shares)
-            sample = self.rehearsal.sample(self.gradients.own, step, *place)
+            sample = self.rehearsal.sample(self.gradients.own, step, len(self.pod_shares))
             tally = msgspec.structs.replace(tally, rehearsal=sample)
         offered = offer.pack() if micro_batches else None
         # A busy rank gives the buffers, but the next epoch's order is still the lead's.
@@ -350,11 +349,10 @@ class Learner(Generic[Batch]):
         return Tally.unpack(commit.tally, setting, parameters), Offer.of(commit)
 
     def rehearse(self, samples: Floats, count: float, setting: Setting) -> None:
-        """Given all pods' `samples` of the step under way, if it has any."""
+        """Given the sum of all workers' `samples` of the step under way, if it has any."""
         if self.rehearsal and self.leads and len(samples) and count:
             progress, streams = self.state.progress, setting.kind.pods_differ
-            parts = samples / np.float32(count)
-            given = parts, self.updater.clip_factor, self.pod_shares, progress.loss_curve
+            given = samples / np.float32(count), len(self.pod_shares), progress.loss_curve
             self.rehearsal.observe(progress.step + 1, *given, streams)
             self.updater.premises.note(Doubt.REHEARSAL, streams and self.rehearsal.passed_on == 0)
 

@@ -104,8 +104,8 @@ class Commit(Struct, frozen=True):
     # Ranks whose gradient was not finite. If there are any, the weights stay as they are.
     non_finite_ranks: tuple[int, ...] = ()
     offer: bytes = b""
-    # A streaming pod's share of the job's count, if it has waited to hear that.
-    divisor: float = 0.0
+    # By pod, of its gradient, if this streaming pod has waited to hear those.
+    summaries: Mapping[int, bytes] = {}
     leads_word: bytes = b""
 
     @classmethod

@@ -1,7 +1,7 @@
-"""The matched rate, from a few uncoded coordinates of the gradient.
+"""The whole gradient's noise, from a few uncoded coordinates.
 
-A pod's gradient is noisier than the mean, so Adam and its kind would take shorter steps on it. The
-spread between the pods gives the mean's noise, and a pod with a share w of the batch has 1/w of it.
+The spread between the pods gives the mean's noise, and a pod with a share w of the batch has 1/w of
+it. An optimizer whose moments cannot be matched would take shorter steps on that.
 """
 
 import math
@@ -21,12 +21,6 @@ FORGOTTEN = 1e-100
 # While fewer picks than this share have met a gradient, as in a table of unused rows, the others
 # are drawn again.
 LEAST_LIVE = 1 / 4
-# Early in a run the last layers may see little noise, and steps that suit the rest then harm them.
-# So the first picks are of so many last tensors, and a job moves from their match to the rest's in
-# so many steps: journal/separate-adams.md.
-LAST_PICKS, LAST_TENSORS, RAMP_STEPS = 64, 4, 100
-# A model has tables if so many of a pod's picks are zero. Their rare rows need the whole match.
-TABLES_SHARE = 1 / 8
 FORMAT = 2
 
 
@@ -36,7 +30,6 @@ class _State(msgspec.Struct, array_like=True):
     rates: dict[int, float]
     noise_share: float
     picks: list[int]
-    has_tables: bool = False
 
 
 class Sampled(Protocol):
@@ -47,18 +40,14 @@ class Match:
     """Equal to the bit on all workers that observe the same."""
 
     def __init__(self, *sizes: int) -> None:
-        """Of the gradient's tensors, which begin with the model's last."""
         self._sizes, values = np.array([size for size in sizes if size], np.uint64), sum(sizes)
         picks = mixed(np.arange(SAMPLES, dtype=np.uint64)) % max(values, 1)
         self._picks = picks.astype(np.intp) if values > SAMPLES else np.arange(values)
-        self._last = LAST_PICKS if values > SAMPLES else 0
-        tensors = np.arange(self._last) % max(len(self._sizes[:LAST_TENSORS]), 1)
-        self._picks[: self._last] = self._within(tensors, np.arange(self._last, dtype=np.uint64))
         # For each pick, running means of the mean gradient's square and of its noise.
         self._squares = np.zeros((2, len(self._picks)))
         self._rates: dict[int, float] = {}
         # Of the mean gradient's square, at a usual coordinate.
-        self.noise_share, self._has_tables = 0.0, False
+        self.noise_share = 0.0
 
     def sample(self, gradient: Sampled, step: int) -> Floats:
         """Of the pod's mean gradient before clipping. It is empty on most steps."""
@@ -77,42 +66,32 @@ class Match:
         ):
             return
         exact = [(shares[pod], samples[pod].astype(np.float64)) for pod in pods]
-        self._has_tables = bool((samples[pods[0]][self._last :] == 0).mean() > TABLES_SHARE)
         mean = sum(share * sample for share, sample in exact)
         noise = sum(share * np.square(sample - mean) for share, sample in exact) / (len(pods) - 1)
         self._squares += GAIN * (np.stack([np.square(mean), noise]) - self._squares)
         self._squares[self._squares < FORGOTTEN] = 0
         is_live = np.asarray(self._squares.any(axis=0))
-        if len(self._picks) == SAMPLES and is_live[self._last :].mean() < LEAST_LIVE:
+        if len(self._picks) == SAMPLES and is_live.mean() < LEAST_LIVE:
             self._draw_again(~is_live)
-        self.noise_share = _noise_share(self._squares[:, self._last :], len(pods))
+        self.noise_share = _noise_share(self._squares, len(pods))
         self._rates = {pod: math.sqrt(1 + self.noise_share * (1 / shares[pod] - 1)) for pod in pods}
 
     def rate(self, pod: int) -> float:
         """How much larger this pod's gradient is than the mean, in root mean square."""
         return self._rates.get(pod, 1.0)
 
-    def ramped(self, pod: int, step: int) -> float:
-        """How much longer this pod's step is to be."""
-        if step >= RAMP_STEPS or self._has_tables or not (self._last and self.noise_share):
-            return self.rate(pod)
-        last = _noise_share(self._squares[:, : self._last], len(self._rates))
-        rate = self.rate(pod)
-        first = math.sqrt(1 + (rate * rate - 1) * min(last / self.noise_share, 1))
-        return first + (rate - first) * step / RAMP_STEPS
-
     def state(self) -> bytes:
         """For a worker that joins."""
         learned = self._squares.tobytes(), self._rates, self.noise_share, self._picks.tolist()
-        return msgspec.msgpack.encode(_State(FORMAT, *learned, self._has_tables))
+        return msgspec.msgpack.encode(_State(FORMAT, *learned))
 
     def load(self, state: bytes) -> None:
         saved = msgspec.msgpack.decode(state, type=_State)
-        version, squares, rates, noise_share, picks, has_tables = msgspec.structs.astuple(saved)
+        version, squares, rates, noise_share, picks = msgspec.structs.astuple(saved)
         if version != FORMAT or len(squares) != self._squares.nbytes:
             raise ValueError("the matched rate's state is of another format or model")
         self._squares = np.frombuffer(squares).reshape(2, -1).copy()
-        self._rates, self.noise_share, self._has_tables = rates, noise_share, has_tables
+        self._rates, self.noise_share = rates, noise_share
         self._picks = np.array(picks, np.intp)
 
     def _draw_again(self, which: NDArray[np.bool_]) -> None:

@@ -32,7 +32,7 @@ class Survey(NamedTuple):
 
 def sketch_length(setting: Setting) -> int:
     is_fine = setting.bound <= _FINE_BOUND if setting.bound else setting.bits >= _FINE_BITS
-    return BUCKETS if setting.form and not is_fine else 0
+    return BUCKETS if setting.kind.pods_differ or (setting.form and not is_fine) else 0
 
 
 def survey(

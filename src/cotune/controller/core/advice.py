@@ -106,7 +106,9 @@ def terms_of(spec: JobSpec) -> str:
         terms[0] += f" ({as_typed(to_stream)} would let it stream)"
     if spec.extra_training:
         terms.append(f"extra_training={spec.extra_training:g} to make up for harm")
-    if spec.rehearses and spec.may_stream and not spec.doubts:
+    if spec.streams_unguarded and spec.may_stream:
+        terms.append("no streaming, as its pods cannot keep its optimizer's moments alike")
+    elif spec.rehearses and spec.may_stream and not spec.doubts:
         terms.append("streaming only while its rehearsals pass")
     if spec.target_is_held_out:
         terms.append(f"held_out_target={spec.target_loss:g}")

@@ -25,7 +25,7 @@ from cotune.torch.engines.plain import Alone
 from cotune.torch.generators import Generators
 from cotune.torch.job import Step
 from cotune.torch.kinds import Stepping, by_kind
-from cotune.torch.streaming.pod_reports import last_count
+from cotune.torch.streaming.norms import summarise
 from cotune.torch.streaming.streamed import Streamed
 from cotune.torch.update.tally import Tally
 from cotune.torch.update.updater import StepResult, Updating
@@ -108,6 +108,8 @@ class EmulatedJob:
         self.steps, self._rate_share = 0, 1.0
         # As a tuned job with a budget does on a short link. If not, it streams as under a pin.
         self.spares = False
+        # Its first steps have a pin's further bits; and how often a pod has waited for summaries.
+        self.opens, self.waits = True, 0
         # The late pieces in flight; None while the pods hold one model.
         self._late: list[Piece] | None = None
         self._shares = dict.fromkeys(range(pods), 1 / pods)
@@ -169,19 +171,27 @@ class EmulatedJob:
     def _stream(self, contributions: Sequence[Contribution]) -> list[tuple[StepResult, Applied]]:
         setting, news, pieces = self.setting, [], []
         factors = self.spares or setting.needs_factors(len(self.pods))
-        count = sum(Tally.unpack(own.tally, setting).count for own in contributions)
-        for rank, (pod, own) in enumerate(zip(self.pods, contributions, strict=True)):
-            divisor = count / len(self.pods) if last_count(own.tally) else 0.0
-            commit = replace(Commit.of_one(own, () if own.finite else (rank,)), divisor=divisor)
-            sending = pod.sending(*setting.parts(None, self.steps, self._rate_share))
+        bits = setting.pinned_bits(self.steps) if self.opens else None
+        commits = [
+            Commit.of_one(it, () if it.finite else (n,)) for n, it in enumerate(contributions)
+        ]
+        tallies = (Tally.unpack(own.tally, setting) for own in contributions)
+        summaries = {n: summarise(it, contributions[n].finite) for n, it in enumerate(tallies)}
+        for pod, own, commit in zip(self.pods, contributions, commits, strict=True):
+            waits = bool(pod.streamed.summary_ahead(commit))
+            commit, self.waits = (
+                replace(commit, summaries=summaries if waits else {}),
+                self.waits + waits,
+            )
+            sending = pod.sending(*setting.parts(bits, self.steps, self._rate_share))
             sending = replace(sending, factors=factors, spares=self.spares)
             told, sent = pod.drive(pod.streamed.update(commit, setting, sending))
             news.append(replace(told, finite=told.finite and own.finite))
             pieces += sent
         due = [*(self._late or ()), *(piece for piece in pieces if not piece.late)]
         self._late = late = [piece for piece in pieces if piece.late]
-        tallies = {rank: each.tally for rank, each in enumerate(news)}
-        arrivals = Arrivals(due, self._shares, (), tallies, _non_finite(news), _offer(news))
+        heard = {rank: each.tally for rank, each in enumerate(news)}
+        arrivals = Arrivals(due, self._shares, (), heard, _non_finite(news), _offer(news))
         return [
             pod.streamed.land(
                 replace(arrivals, leaving=[it for it in late if it.pod == n]), setting

@@ -115,7 +115,7 @@ class PostingTrainer(Hooks):
         self.paired = learner.gradients.bf16.paired
         self.streamed, self.measured = Streamed(learner, pod), learner.gauges.add
         self.kinds = by_kind(learner, self.streamed)
-        self.last_count, self.count_in = pod_reports.last_count, pod_reports.count_in
+        self.summary_ahead, self.summary_in = self.streamed.summary_ahead, pod_reports.summary_in
         self.limiter = RateLimiter()
         self.follow = self.limiter.follow
         self._part_step = self.own_step = 0

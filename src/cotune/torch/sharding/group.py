@@ -37,12 +37,12 @@ class MachineGroup:
         self._readied: set[tuple[int, int]] = set()
         self.packing, self.is_active, self._is_interrupted = packing, True, False
         self.ranks = machine.ranks
-        self._index, self._size = machine.ranks.index(machine.rank), len(machine.ranks)
+        self.index, self._size = machine.ranks.index(machine.rank), len(machine.ranks)
         layout = layout_of(tuple(packing.shapes))
         self.tiles = tiles = layout.shard(machine.plan, machine.rank)
         # This worker's part of the parameters.
         self.shard = _rounded((it for tile in tiles for it in layout.slices(tile)), packing)
-        if self._index == 0:  # An empty parameter is in no tile, but its steps are counted.
+        if self.index == 0:  # An empty parameter is in no tile, but its steps are counted.
             self.shard += [Slice(n, 0, 0) for n in np.flatnonzero(packing.sizes == 0).tolist()]
         tensors, starts, stops = np.array(self.shard, np.int64).reshape(-1, 3).T
         self._tensors = tensors
@@ -57,7 +57,7 @@ class MachineGroup:
         """Before the workers fill it. That takes its memory, so not before it is needed."""
         if (place := (shared.ctypes.data, shared.nbytes)) not in self._readied:
             self._readied.add(place)
-            use_huge_pages(shared, self._index / self._size)
+            use_huge_pages(shared, self.index / self._size)
 
     def copy_shard(self, target: Copy, source: Copy) -> None:
         self.make_ready(target.values)
@@ -92,7 +92,7 @@ class MachineGroup:
         """`call` of each item, which must be the same on all workers. This never fails."""
         if len(items) > (most := _RESULTS_IN_A_NOTE * self._size):
             return self.spread(call, items[:most]) + self.spread(call, items[most:])
-        own = cores.each(call, items[self._index :: self._size]) if self.is_active else []
+        own = cores.each(call, items[self.index :: self._size]) if self.is_active else []
         if not (notes := self.gather("spread", msgspec.msgpack.encode(own))):
             return cores.each(call, items)
         results = [b""] * len(items)
@@ -103,7 +103,7 @@ class MachineGroup:
     def allocate(self, size: int) -> Segment | None:
         """So many new bytes, which all may write to."""
         try:
-            segment = Segment.create(size) if self.is_active and self._index == 0 else None
+            segment = Segment.create(size) if self.is_active and self.index == 0 else None
             notes = self.gather(
                 f"allocate {size}", msgspec.msgpack.encode(segment and segment.handle)
             )

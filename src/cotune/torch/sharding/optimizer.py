@@ -2,8 +2,8 @@
 
 import inspect
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Iterator, Sequence
+from contextlib import nullcontext
 from itertools import groupby
 from typing import Any, NamedTuple
 
@@ -19,6 +19,7 @@ from cotune.torch.sharding.group import MachineGroup
 from cotune.torch.sharding.state import Names, SharedState, Unit, fits
 from cotune.torch.tensors.flat import Copy, Ints, copy_bytes
 from cotune.torch.update.lookahead import OFFSET, Lookahead, Move
+from cotune.torch.update.matching import Matching, Part, sparing_gradients
 from cotune.torch.update.native import NativeStep, runs_of
 
 # An unfused step makes many passes, and so few values stay in a core's cache.
@@ -91,7 +92,12 @@ class ShardedOptimizer:
 
     @torch.no_grad()
     def step(
-        self, gradient: SharedGradient, shown: Copy | None, into: Copy, ahead: Lookahead | None
+        self,
+        gradient: SharedGradient,
+        shown: Copy | None,
+        into: Copy,
+        ahead: Lookahead | None,
+        matching: Matching | None,
     ) -> bool:
         """Fills this worker's shard of `into` with the new weights. `shown` may have the old.
 
@@ -107,7 +113,10 @@ class ShardedOptimizer:
             return False
         if not state.begin(self._optimizer.state):
             return False
-        native = None if ahead else NativeStep.of(self._optimizer)
+        self._matching = matching
+        if matching:
+            matching.read(self._optimizer)
+        native = None if ahead else NativeStep.of(self._optimizer, bool(matching))
         if native and (native.starts_at_zero or not state.fresh):
             old = shown.address + 4 * self._packing.starts if shown else places
             self._step_natively(state, native, gradient.places(changed), old, into)
@@ -131,7 +140,9 @@ class ShardedOptimizer:
         idle = gradients[at] == 0
         kept = idle[:, None] & (new != 0)
         copy_bytes(new[kept], old[kept], 4 * counts[kept.nonzero()[0]])
-        native.run(runs[~idle])
+        pooling = self._matching and self._matching.pooling(at[~idle], state.starts[~idle])
+        with pooling or nullcontext() as pooled:
+            native.run(runs[~idle], pooling=pooled)
 
     def _step_copies(
         self, state: SharedState, shown: Copy | None, into: Copy, offsets: list[dict[str, Tensor]]
@@ -147,7 +158,15 @@ class ShardedOptimizer:
                 n: dict[str, Tensor]() for n in numbers if self._units[n].tensor in state.fresh
             }
             batch = {stepped[n]: fresh.get(n, states[n]) for n in numbers}
-            with _sparing(batch if self._optimizer.param_groups[group].get("foreach") else ()):
+            options, matching = self._optimizer.param_groups[group], self._matching
+            writes = matching and matching.writes_gradients(self._optimizer, options)
+            # A whole step needs the gradients as they were, if this one is given up.
+            with sparing_gradients(batch if writes or options.get("foreach") else ()):
+                if matching:
+                    units = (self._units[number] for number in numbers)
+                    pairs = zip(units, batch.items(), strict=True)
+                    parts = [Part(it.tensor, it.span.start, *held) for it, held in pairs]
+                    matching.prepare(self._optimizer, options, parts)
                 self._step_batch(group, batch)
             for number, made in fresh.items():
                 for name, tensor in made.items():
@@ -155,9 +174,6 @@ class ShardedOptimizer:
             for number, move in moves.items():
                 if (offset := move.finish(proportional=True)) is not None:
                     offsets[number][OFFSET].copy_(offset)
-
-    def pending_state(self, index: int) -> dict[str, Tensor] | None:
-        return self._state.pending(index) if self._state else None
 
     def commit(self) -> None:
         assert self._state
@@ -224,14 +240,3 @@ class ShardedOptimizer:
             if start < stop:
                 yield group, range(start, stop)
                 start, size = stop, 0
-
-
-@contextmanager
-def _sparing(weights: Iterable[Tensor]) -> Iterator[None]:
-    """A `foreach` step may write to its gradients, which a whole one needs if this is given up."""
-    given = {each: each.grad for each in weights if each.grad is not None}
-    for each, gradient in given.items():
-        each.grad = gradient.clone()
-    yield
-    for each, gradient in given.items():
-        each.grad = gradient

@@ -166,11 +166,6 @@ class SharedState:
         firsts = self.starts == 0
         self._new.scalars[:, self.indices[firsts]] = self._scalars[:, firsts]
 
-    def pending(self, index: int) -> dict[str, Tensor]:
-        """What the `commit` will show of one parameter."""
-        is_empty = index in self.fresh and self._parameters[index].grad is None
-        return {} if is_empty else {it: self._new.tensor(it, index) for it in self.names[index]}
-
     def commit(self, states: States, begun: Iterable[int]) -> None:
         """`begun` are the `fresh` parameters that now have a state."""
         self._committed = 1 - self._committed

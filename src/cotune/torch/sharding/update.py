@@ -4,9 +4,10 @@ import asyncio
 from collections.abc import Callable
 from typing import NamedTuple
 
-from torch import Tensor
+import numpy as np
 from torch.optim import Optimizer
 
+from cotune.codecs.streaming.outliers import Entries
 from cotune.collective import cores
 from cotune.torch.checkpoint.optimizer_undo import Earlier
 from cotune.torch.sharding.elementwise import is_elementwise
@@ -20,10 +21,12 @@ from cotune.torch.tensors.hashes import Spread
 from cotune.torch.tensors.mapped import Mapped
 from cotune.torch.tensors.memory import PLAIN_TYPES, share_memory
 from cotune.torch.update.lookahead import Lookahead
+from cotune.torch.update.matching import Matching
 from cotune.worker.machine import Machine
 
 # With fewer, the waits between the phases cost more than sharding saves.
 LEAST_VALUES = 1 << 22
+_COUNT_BYTES = 8
 
 
 class _Left(NamedTuple):
@@ -109,6 +112,7 @@ class Sharding:
         self._gradients.share(None)
         self.group, self.mapped.shows_shared = None, False
         self._gradient, self._sharded, self._weights = None, None, []
+        self._rooms: list[Entries] = []
         # A step has been taken, which the optimizer's state does not show yet.
         self.is_pending = False
         # For the hash after a summed step. It is shared out if the update was.
@@ -147,7 +151,9 @@ class Sharding:
         self.spread = self.group.spread
         return True
 
-    def step_into(self, weights: Copy, ahead: Lookahead | None = None) -> bool:
+    def step_into(
+        self, weights: Copy, ahead: Lookahead | None = None, matching: Matching | None = None
+    ) -> bool:
         """Leaves the model as it is, and the optimizer's state too until the `commit`."""
         if not (self.group and self.group.is_active and self._gradient):
             return False
@@ -160,19 +166,32 @@ class Sharding:
         if not (sharded and notes and all(notes)):
             return False
         given = Written(*map(any, zip(*notes, strict=True))).digest(self._optimizer)
-        has_stepped = bool(given) and sharded.step(gradient, shown, weights, ahead)
-        notes = self.group.gather("step", given * has_stepped)
-        self.is_pending = has_stepped and {*(notes or ())} == {given}
+        rooms = self._rooms_for(self.group, matching.tensors.most_found) if matching else []
+        if matching and rooms:
+            matching.start_over(rooms[self.group.index])
+        can_step = bool(given and (rooms or not matching))
+        has_stepped = can_step and sharded.step(gradient, shown, weights, ahead, matching)
+        count = (matching.count if matching else 0).to_bytes(_COUNT_BYTES)
+        notes = self.group.gather("step", count + given * has_stepped) or []
+        self.is_pending = has_stepped and {it[_COUNT_BYTES:] for it in notes} == {given}
+        if matching:
+            counts = [int.from_bytes(it[:_COUNT_BYTES]) for it in notes] * self.is_pending
+            matching.take_found(
+                [room[:n] for room, n in zip(rooms, counts, strict=False)], sum(counts)
+            )
         return self.is_pending
+
+    def _rooms_for(self, group: MachineGroup, outliers: int) -> list[Entries]:
+        """Where each worker lists those of its shard. They take memory only as they are filled."""
+        if not self._rooms and (segment := group.allocate(8 * outliers * len(group.ranks))):
+            entries = segment.bytes.view(np.uint64)[: outliers * len(group.ranks)]
+            self._rooms = np.split(entries, len(group.ranks))
+        return self._rooms
 
     def decline(self) -> None:
         """In place of a step, for which the others may be waiting. All then step by themselves."""
         if self.group and self._gradient:
             self.group.gather("plan")
-
-    def pending_state(self, index: int) -> dict[str, Tensor] | None:
-        """A parameter's after the step, while the optimizer does not show that yet."""
-        return self._sharded.pending_state(index) if self._sharded and self.is_pending else None
 
     def commit(self) -> None:
         if self._sharded and self.is_pending:

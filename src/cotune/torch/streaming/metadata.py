@@ -9,7 +9,7 @@ import numpy as np
 from cotune.codecs.streaming import Piece
 from cotune.core.gradients import Floats
 
-# A piece begins with the length of what rides with it: second moments, or else a mark.
+# A piece begins with the length of what rides with it: outliers, or else a mark.
 _METADATA = struct.Struct("<I")
 # It is not coded, but plain weights.
 UNCODED = b"u"

@@ -11,6 +11,7 @@ import numpy as np
 
 from cotune.collective.core.statistics import SKETCH_LENGTH
 from cotune.core.gradients import Floats
+from cotune.torch.streaming.norms import SUMMARY_BYTES, Summary, norm_of_mean
 from cotune.torch.update.statistics import streams_sketch
 from cotune.torch.update.tally import (
     COUNTS,
@@ -24,7 +25,8 @@ from cotune.torch.update.tally import (
 from cotune.torch.update.updater import StepResult
 
 _UPDATE = struct.Struct("<2d2fdf")
-_COUNTS_AT = _UPDATE.size // 4
+_SUMMARY_AT = _UPDATE.size // 4
+_COUNTS_AT = _SUMMARY_AT + SUMMARY_BYTES // 4
 _SKETCH_AT = _COUNTS_AT + COUNTS
 _NO_SKETCH = np.zeros(SKETCH_LENGTH, np.float32)
 _DIFFERING = -1.0
@@ -65,12 +67,13 @@ class Extra(NamedTuple):
     has_edits: bool = False
     # From `rehearsed`.
     rehearsal: bytes = b""
+    # For `TensorNoise`.
+    sample: bytes = b""
 
 
-def rehearsed(tally: Tally, pods: int) -> bytes:
-    """The pod's own sample, cut to 16 bits a value. The other pods' rows are still zero."""
-    own = tally.rehearsal.reshape(pods, -1).sum(axis=0)
-    return bytes((own.view(np.uint32) >> 16).astype(np.uint16))
+def rehearsed(tally: Tally) -> bytes:
+    """The pod's sample, cut to 16 bits a value."""
+    return bytes((tally.rehearsal.view(np.uint32) >> 16).astype(np.uint16))
 
 
 def written_in_pod(tally: Tally, workers: int) -> float:
@@ -81,23 +84,19 @@ def written_in_pod(tally: Tally, workers: int) -> float:
     return float(sum(total / workers * DIGIT_BASE**place for place, total in digits))
 
 
-def pack(step: int, update: Update, tally: Tally, last: Readings, extra: Extra) -> Floats:
+def pack(
+    step: int, update: Update, summary: bytes, tally: Tally, last: Readings, extra: Extra
+) -> Floats:
     """In the type of a tally."""
     sketch = last.sketch[: _sketch_length(step)]
-    parts = _UPDATE.pack(*update[:6]), tally.counts().data, sketch.data, last.sample.data
+    parts = _UPDATE.pack(*update[:6]), summary, tally.counts().data, sketch.data, last.sample.data
     packed = msgspec.msgpack.encode(extra) if any(extra) else b""
     rest = packed, bytes(-len(packed) % 4), np.float32(len(packed)).tobytes()
     return np.frombuffer(b"".join(parts + rest), np.float32)
 
 
-def last_count(tally: Floats) -> float:
-    """The count in a pod's packed tally if its epoch ends there, and else 0."""
-    scalars = dict(zip(Tally.__struct_fields__, tally[:SCALARS].tolist(), strict=False))
-    return 0.0 if scalars["more"] else float(scalars["count"])
-
-
-def count_in(news: Floats) -> float:
-    return float(news[_COUNTS_AT])
+def summary_in(news: Floats) -> bytes:
+    return news[_SUMMARY_AT:_COUNTS_AT].tobytes()
 
 
 class Heard:
@@ -118,6 +117,7 @@ class Heard:
         # A pod that could not take the step leaves it to the others.
         self._norms = {pod: update.grad_norm for pod, update in updates.items() if update.applied}
         self.is_applied = bool(self._norms)
+        self.summaries = {pod: Summary.unpack(summary_in(news)) for pod, news in pods}
         # In Python's numbers, which are quicker for so few, and overflow without a word.
         self._counts = {pod: news[_COUNTS_AT:stop].tolist() for pod, news in pods}
         self.counts = {pod: counts[0] for pod, counts in self._counts.items()}
@@ -133,12 +133,16 @@ class Heard:
     @property
     def rehearsal(self) -> Floats:
         """As in the tally of a sum."""
-        halves = np.frombuffer(b"".join(it.rehearsal for it in self.extras.values()), np.uint16)
-        return (halves.astype(np.uint32) << 16).view(np.float32)
+        halves = (np.frombuffer(it.rehearsal, np.uint16) for it in self.extras.values())
+        samples = [(it.astype(np.uint32) << 16).view(np.float32) for it in halves if len(it)]
+        return np.sum(samples, axis=0) if samples else _NO_SKETCH[:0]
 
     @property
-    def norms(self) -> list[float]:
-        return [*self._norms.values()]
+    def _norm(self) -> float:
+        """Of the pods that have stepped. One alone knows its own exactly."""
+        if len(self._norms) == len(self.summaries) == 1:
+            return sum(self._norms.values())
+        return norm_of_mean({pod: self.summaries[pod] for pod in self._norms})
 
     def outcome(self, skipped: StepResult, lr: float, lr_factor: float) -> StepResult:
         count, loss = (sum(self._counts[pod][field] for pod in self._norms) for field in (0, 1))
@@ -146,7 +150,7 @@ class Heard:
             skipped,
             outcome="applied",
             loss=loss / (count or math.nan),
-            grad_norm=sum(self._norms.values()) / len(self._norms),
+            grad_norm=self._norm,
             lr=lr,
             lr_factor=lr_factor,
         )

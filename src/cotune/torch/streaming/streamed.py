@@ -6,10 +6,10 @@ the script sees the same loss, data position and end on all ranks, as under a su
 
 import logging
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from itertools import chain
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 import numpy as np
@@ -27,20 +27,26 @@ from cotune.torch.checkpoint.average import gain_at
 from cotune.torch.checkpoint.pod_shards import Pods
 from cotune.torch.generators import States
 from cotune.torch.learner import Learner, Offer
-from cotune.torch.streaming import buffer_deltas, moments, pod_reports, resting, symptoms
+from cotune.torch.streaming import buffer_deltas, pod_reports, resting, symptoms
 from cotune.torch.streaming.counts import Counts
 from cotune.torch.streaming.metadata import UNCODED, apart, take_uncoded, uncoded, with_metadata
+from cotune.torch.streaming.moments import Moments
+from cotune.torch.streaming.norms import Norms, Summary, likeness, norm_of_mean, summarise
 from cotune.torch.streaming.pod_reports import Heard, Readings, Update
 from cotune.torch.streaming.weights import PodWeights
 from cotune.torch.tensors.flat import copy_tensors
 from cotune.torch.tensors.hashes import Glimpse, Hashed
 from cotune.torch.tensors.memory import to_array
-from cotune.torch.update.optimizers import is_stock, may_magnify_rounding
+from cotune.torch.update.matching import Matching
+from cotune.torch.update.optimizers import is_stock, keeps_one_moment
 from cotune.torch.update.tally import Tally
-from cotune.torch.update.updater import StepResult, Updating
+from cotune.torch.update.updater import PodUpdate, StepResult, Updating
 from cotune.worker.core.ballots import NO_DIGEST
 from cotune.worker.core.quotas import pod_shares
 from cotune.worker.trainer import Applied, Arrivals, Commit, Contribution, Sending
+
+# The tallies of all such settings are laid out alike.
+_ANY_STREAMING = Setting(1, 1, landing="split")
 
 _log = logging.getLogger(__name__)
 
@@ -49,6 +55,7 @@ class _Counters(msgspec.Struct):
     """The same in all pods."""
 
     counts: Counts = msgspec.field(default_factory=Counts)
+    norms: Norms = msgspec.field(default_factory=Norms)
     # The shares at which the pods' pseudo-gradients were earned; none once settled.
     shares: dict[int, float] = {}
 
@@ -64,19 +71,15 @@ class Streamed:
         self._digest = self._vote = 0
         # All pods share these, so no step may write to them. The digest is of its beginning.
         self._frozen, self._frozen_digest = Hashed(learner.gradients.frozen), 0
-        optimizer = learner.updater.schedule.optimizer
-        parameters, self._pods = learner.gradients.parameters, 0
-        self._moments = moments.Moments(parameters, optimizer, self._sharding.pending_state)
+        parameters = learner.gradients.parameters
         self._drops_told, self._is_sparse = 0, False
         # Whether the script's passes write to the own weights. None until a step has shown that.
         self._passes_write: bool | None = None
         self._few, self._signs = Glimpse(parameters), 0
         # If they may: those weights before the step under way.
         self._unwritten: Floats | None = None
-        self._ramps = not may_magnify_rounding(optimizer)  # Muon only lost by it.
-        self._clips, self._swings = symptoms.UnevenClips(), symptoms.SwingingStatistics()
+        self._swings = symptoms.SwingingStatistics()
         self._idleness = symptoms.IdleTensors([each.numel() for each in parameters])
-        self._rare_rows = symptoms.RareRows([each.shape for each in parameters])
         saved = learner.state.pod_shards
         saved.pods, saved.unlanded = self._pods_apart, self._unlanded
         self._average = learner.state.average
@@ -87,7 +90,10 @@ class Streamed:
         """Before a restore, and `load` after it. The model keeps the agreed weights."""
         self.drop_step()
         self._weights, self._is_apart, self._counters = None, False, _Counters()
-        self._match = Match(*(each.numel() for each in self._learner.gradients.parameters))
+        parameters = self._learner.gradients.parameters
+        self._match = Match(*(each.numel() for each in parameters))
+        # The second is of the last update.
+        self._moments, self._matching = Moments(parameters, self._pod), cast(Matching | None, None)
         # Of the step under way. It outlasts an abort, as another pod may have landed that step.
         self._update: Update | None = None
         # Of the step before, and of the step under way.
@@ -123,6 +129,14 @@ class Streamed:
     def vote(self) -> int:
         return self._vote
 
+    def summary_ahead(self, commit: Commit) -> bytes:
+        """The pod's, if its `update` needs the others' too. It changes nothing."""
+        tally, norms = Tally.unpack(commit.tally, _ANY_STREAMING), self._counters.norms
+        summary = summarise(tally, not commit.non_finite_ranks)
+        is_needed = not tally.more or norms.is_spike(self._pod, Summary.unpack(summary))
+        is_needed |= norms.are_uneven and self._clip_limit < math.inf
+        return summary if is_needed and tally.count > 0 else b""
+
     def update(
         self, commit: Commit, setting: Setting, sending: Sending
     ) -> Updating[tuple[Contribution, list[Piece]]]:
@@ -148,7 +162,8 @@ class Streamed:
             self._is_sparse = learner.statistics.is_sparse(gradients.total)
             self._judge_update(offer)
         pieces = self._code(sending, gradients.total if update.applied else None, self._step + 1)
-        return self._news(update, tally, offer, distances), pieces
+        summary = summarise(tally, not commit.non_finite_ranks)
+        return self._news(update, tally, offer, distances, summary), pieces
 
     def apply(
         self, verdict: Arrivals, setting: Setting, is_matched: bool
@@ -166,7 +181,6 @@ class Streamed:
             return self._take_back(result, ends=True)
         if heard.is_void:
             return self._take_back(result)
-        self._judge_clips(heard)
         learner.rehearse(heard.rehearsal, tally.count, setting)
         learner.updater.premises.note(
             Doubt.EDITS, any(it.has_edits for it in heard.extras.values())
@@ -175,6 +189,9 @@ class Streamed:
         offer.next_opening = self._next_opening(heard, offer)
         batch_shares = arrivals.batch_shares or arrivals.shares
         self._match.observe(heard.samples, batch_shares)
+        samples = {pod: extra.sample for pod, extra in heard.extras.items()}
+        self._moments.observe(samples, batch_shares, partial(likeness, heard.summaries))
+        self._counters.norms.observe(heard.summaries, self._clip_limit)
         if tally.more:  # An epoch's last step says nothing of the others.
             self._observe_counts(heard.counts, batch_shares)
         offer.buffers = buffer_deltas.expand(offer.buffers, learner.buffers)
@@ -329,6 +346,7 @@ class Streamed:
             "has_dropped": self._has_dropped,
             "bounded": None if self._weights.is_updated else self._bounded,
             "match": self._match.state(),
+            "moments": self._moments.state(),
             "step_sizes": self._step_sizes.state(),
             "books": msgspec.msgpack.encode(self._counters),
         }
@@ -346,6 +364,8 @@ class Streamed:
         self._counters = msgspec.msgpack.decode(state["books"], type=_Counters)
         copy_tensors(weights.hidden(), state["weights"])
         self._match.load(state["match"])
+        if "moments" in state:  # Since 0.6.0.
+            self._moments.load(state["moments"])
         self._step_sizes.load(state["step_sizes"])
         self._will_unite, self._was_void = state["will_unite"], state["was_void"]
         self._is_apart, self.owes_settling = True, self._learner.has_ended
@@ -401,6 +421,11 @@ class Streamed:
     def _step(self) -> int:
         """The last that has ended."""
         return self._learner.state.progress.step
+
+    @property
+    def _clip_limit(self) -> float:
+        updater = self._learner.updater
+        return 0.0 if updater.script_sees_gradient else updater.max_grad_norm or math.inf
 
     @property
     def _share(self) -> float:
@@ -488,18 +513,10 @@ class Streamed:
 
     def _judge_update(self, offer: Offer) -> None:
         learner, premises = self._learner, self._learner.updater.premises
-        watches = (Doubt.IDLE_TENSORS, self._idleness), (Doubt.RARE_ROWS, self._rare_rows)
-        for doubt, watch in watches:
-            if premises.minds(doubt):
-                premises.note(doubt, watch.observe(learner.gradients.total))
+        if premises.minds(doubt := Doubt.IDLE_TENSORS):
+            premises.note(doubt, self._idleness.observe(learner.gradients.total))
         if premises.minds(doubt := Doubt.SWINGING_STATISTICS) and offer.buffers:
             premises.note(doubt, self._swings.observe(offer.buffers, learner.buffers))
-
-    def _judge_clips(self, heard: Heard) -> None:
-        if (update := self._update) and update.applied:
-            updater = self._learner.updater
-            own = update.grad_norm, updater.clip_factor
-            updater.premises.note(Doubt.UNEVEN_CLIPS, self._clips.observe(heard.norms, *own))
 
     def _compared_digest(self, may_differ: bool) -> int:
         """None is compared until pods have united, as what the script wrote may differ by pod."""
@@ -537,7 +554,8 @@ class Streamed:
         if tally.count > 0:  # A job may end with an empty round.
             self._bounded = None
         if tally.count > 0 and not commit.non_finite_ranks:
-            result = yield from self._apply(tally, result, commit.divisor or self._divisor(tally))
+            heard = {pod: Summary.unpack(it) for pod, it in sorted(commit.summaries.items())}
+            result = yield from self._apply(tally, result, heard)
         self._is_written |= self._frozen.digest() != self._frozen_digest
         one_model = self._is_written or learner.updater.needs_one_model
         # Only the job's count can say what a loss weighs that has none of its own.
@@ -550,21 +568,41 @@ class Streamed:
         written = pod_reports.written_in_pod(tally, workers)
         return Update(*told, written, needs_latest, result.lr, result.lr_factor)
 
-    def _divisor(self, tally: Tally) -> float:
+    def _divisor(self, tally: Tally, heard: Mapping[int, Summary]) -> float:
         learner, counts = self._learner, self._counters.counts
+        assignment, total = learner.assignment, math.fsum(it.items for it in heard.values())
+        if heard and not tally.more:  # No earlier step foretells an epoch's last.
+            shares = assignment.landing_shares() if assignment.pods else learner.pod_shares
+            return shares[self._pod] * total or tally.count
         if not self._share:
             return tally.count
-        share = learner.assignment.by_pod()[self._pod] if learner.assignment.pods else self._share
+        share = assignment.by_pod()[self._pod] if assignment.pods else self._share
         return counts.divisor(tally.count, share, learner.micro_batches)
 
-    def _apply(self, tally: Tally, skipped: StepResult, count: float) -> Updating[StepResult]:
-        learner, weights = self._learner, self._started()
+    def _plan_update(
+        self, tally: Tally, heard: Mapping[int, Summary]
+    ) -> tuple[Matching, Callable[[float], float]]:
+        """Also gives the way to the norm of the pods' mean gradient."""
+        learner, norms, kept_of_spike = self._learner, self._counters.norms, 0.0
+        shares, norm = learner.pod_shares, norm_of_mean(heard)
+        if heard and norms.is_spike(self._pod, own := heard[self._pod]):
+            kept_of_spike = (norm * own.items / own.norm) ** 2
+        matching = self._moments.matching(shares, kept_of_spike)
+        # A longer step would overshoot a bound.
+        if not (self._will_unite or keeps_one_moment(learner.updater.schedule.optimizer)):
+            matching.match = self._match.rate(self._pod)
+        if len(shares) == 1:
+            return matching, float
+        return matching, (lambda _: norm) if heard else partial(norms.foretell, self._pod)
+
+    def _apply(
+        self, tally: Tally, skipped: StepResult, heard: Mapping[int, Summary]
+    ) -> Updating[StepResult]:
+        learner, weights, count = self._learner, self._started(), self._divisor(tally, heard)
         summed = learner.gradients.shared or learner.gradients.total
-        sample = self._match.sample(summed, skipped.step) / count
-        self._readings = Readings(tally.sketch, sample)
-        pod = self._pod
-        match = self._match.ramped(pod, skipped.step) if self._ramps else self._match.rate(pod)
-        match = 1.0 if self._will_unite else match  # A longer step would overshoot a bound.
+        self._readings = Readings(tally.sketch, self._match.sample(summed, skipped.step) / count)
+        matching, norm = self._plan_update(tally, heard)
+        self._matching, step_into = matching, partial(self._sharding.step_into, matching=matching)
         is_whole = not learner.gradients.shared
         with learner.updater.sparing():
             learner.optimizer_part.begin_update(copies_state=is_whole)
@@ -576,41 +614,35 @@ class Streamed:
 
         def step_sharded() -> bool:
             if learner.updater.script_steps:
-                has_stepped = weights.step_in_shards(self._sharding.step_into)
+                has_stepped = weights.step_in_shards(step_into)
                 self._sharding.commit()
                 return has_stepped
-            if is_whole or weights.update_in_shards(self._sharding.step_into):
+            if is_whole or weights.update_in_shards(step_into):
                 return not is_whole
             weights.begin_update()
             learner.optimizer_part.copy_state()
             return False
 
-        result = yield from learner.updater.update(
-            learner.state.progress, tally, skipped, match, count, step_sharded
-        )
+        pod = PodUpdate(count, norm, matching, step_sharded)
+        result = yield from learner.updater.update(learner.state.progress, tally, skipped, pod)
         if result.applied and learner.updater.has_bounded:
             self._bounded = weights.held_whole()
         if (is_whole or result.applied) and not weights.is_updated:
-            weights.take_update(1.0 if learner.updater.matches_by_rate else match)
+            weights.take_update(1.0 if learner.updater.matches_by_rate else matching.match)
         return result
 
     def _code(self, sending: Sending, gradient: Floats | None, seed: int) -> list[Piece]:
         on_time, late, shards = sending.on_time_bits, sending.late_bits, self._stream.shards
-        singles = rows = 0.0
-        if gradient is not None and self._pods > 1:
-            self._moments.find_tables(gradient)
-            rows = self._moments.row_bits(on_time + late)
-            if self._pods >= moments.LEAST_PODS:
-                self._moments.find_steady(gradient)
-                singles = self._moments.single_bits(on_time + late)
-        pooled = singles + rows
-        bits = (on_time, late - pooled) if late else (on_time - pooled, late)
+        made = self._matching if gradient is not None else None
 
         def code(shard: int) -> list[Piece]:
+            part, taken = (
+                self._moments.part(made, late or on_time, shard, shards) if made else (b"", 0)
+            )
+            bits = (on_time, late - taken) if late else (on_time - taken, late)
             given = shard, gradient, *bits, seed, self._match.noise_share
             *first, last = self._stream.code(*given, factors=sending.factors, spares=sending.spares)
-            metadata = self._moments.part(singles, seed, shard, shards, rows)
-            return [*(with_metadata(piece, b"") for piece in first), with_metadata(last, metadata)]
+            return [*(with_metadata(piece, b"") for piece in first), with_metadata(last, part)]
 
         return list(chain.from_iterable(cores.each(code, sending.shards)))
 
@@ -629,10 +661,7 @@ class Streamed:
         given, weights = (landing, leaving, arrivals.shares, cores.each), self._started()
         self._stream.land(*given, lambda moves: weights.outer_update([*moves, *more]))
         self._sharding.commit()
-        self._pods = len(arrivals.shares)
-        for piece, metadata in zip(due, all_metadata, strict=True):
-            if metadata and piece.pod != self._pod:
-                self._moments.take(metadata, arrivals.shares[piece.pod])
+        self._moments.hear(zip(due, all_metadata, strict=True), arrivals.shares)
 
     def _rates(self, setting: Setting) -> tuple[float, float]:
         """A pod that has left the step to the others follows the schedule all the same."""
@@ -642,13 +671,20 @@ class Streamed:
             return rates
 
     def _news(
-        self, update: Update, tally: Tally, offer: Offer, distances: dict[int, bytes]
+        self,
+        update: Update,
+        tally: Tally,
+        offer: Offer,
+        distances: dict[int, bytes],
+        summary: bytes,
     ) -> Contribution:
         # The first offer wins, so a pod that did not step makes none.
         opening = {} if update.applied else offer.next_opening
-        rehearsed = pod_reports.rehearsed(tally, len(self._learner.pod_shares))
-        extra = pod_reports.Extra(opening, distances, bool(tally.edits.any()), rehearsed)
-        packed = pod_reports.pack(self._step + 1, update, tally, self._last_readings, extra)
+        rehearsed = pod_reports.rehearsed(tally)
+        sample = self._matching.sample if self._matching and update.applied else b""
+        extra = pod_reports.Extra(opening, distances, bool(tally.edits.any()), rehearsed, sample)
+        told = update, summary, tally, self._last_readings, extra
+        packed = pod_reports.pack(self._step + 1, *told)
         is_finite, offered = not math.isinf(update.grad_norm), update.applied
         gain = 1.0 if update.needs_latest else gain_at(self._step + 1)
         buffers = buffer_deltas.shrink(offer.buffers, self._learner.buffers, gain)

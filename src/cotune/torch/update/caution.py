@@ -87,11 +87,6 @@ class GradientEdits:
     def are_seen(self) -> bool:
         return self.has_turned or self._is_uneven
 
-    @property
-    def factor(self) -> float:
-        """The least by which the script scaled a tensor's, in the step that was sampled last."""
-        return min(self._multiples, default=1.0)
-
     def sample(self, weights: Sequence[Tensor]) -> None:
         self._given = {each: _sample(each.grad) for each in weights if each.grad is not None}
         self._unstepped = {each: _sample(each) for each in self._given}

@@ -16,8 +16,7 @@ FASTEST_TIGHTENING = 0.8
 class Clipping:
     def __init__(self, max_norm: float | None) -> None:
         self._max_norm = max_norm or math.inf
-        # What the last step's clip left of the gradient.
-        self.factor = self._usual_factor = self._residual_share = 1.0
+        self._usual_factor = self._residual_share = 1.0
 
     def apply(
         self, scale: Callable[[float], object], count: float, sketch: Floats, surveyed: Survey
@@ -27,11 +26,14 @@ class Clipping:
         if not (math.isfinite(total_norm) and (not len(sketch) or np.isfinite(sketch).all())):
             return math.inf
         mean_norm = true_norm(sketch, total_sketch, total_norm) / count
-        self.factor = factor = min(1.0, self._max_norm / (mean_norm + EPSILON))
+        factor = self.factor_for(mean_norm)
         scale(factor / count)
         self._usual_factor = max(factor, FASTEST_TIGHTENING * self._usual_factor)
         self._residual_share = factor / self._usual_factor
         return mean_norm
+
+    def factor_for(self, norm: float) -> float:
+        return min(1.0, self._max_norm / (norm + EPSILON))
 
     def take_residual_share(self) -> float:
         """How much of their residuals the codecs are to keep after the step just applied.

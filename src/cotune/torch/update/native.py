@@ -1,13 +1,14 @@
 """The steps of PyTorch's usual optimizers, to the last bit, in one pass over memory.
 
-That pass can also scale the gradient, and keep or leave the old values. Before its first use it is
-tried beside PyTorch's own step, which serves instead if a bit differs. journal/native-steps.md has
-what it gains.
+That pass can also scale the gradient, match a streaming pod's moments, and keep or leave the old
+values. Before its first use it is tried beside PyTorch's own step, which serves instead if a bit
+differs. journal/native-steps.md has what it gains.
 """
 
 import inspect
 from array import array
 from collections.abc import Callable, Mapping
+from contextlib import nullcontext
 from functools import cache, lru_cache
 from itertools import chain
 from operator import attrgetter, itemgetter
@@ -22,6 +23,9 @@ from cotune.torch.sharding.elementwise import is_elementwise, state_names
 from cotune.torch.tensors.flat import Ints, copy_spares
 from cotune.torch.tensors.memory import are_apart, to_bytes
 from cotune.torch.tensors.rows import describe
+from cotune.torch.update.match_kernel import Pooling
+from cotune.torch.update.matching import Matching
+from cotune.torch.update.optimizers import moments_of
 
 Group: TypeAlias = Mapping[str, Any]
 # The options that choose among an optimizer's formulas.
@@ -107,8 +111,10 @@ class NativeStep(NamedTuple):
     starts_at_zero: bool
 
     @classmethod
-    def of(cls, optimizer: Optimizer) -> "NativeStep | None":
+    def of(cls, optimizer: Optimizer, matches: bool = False) -> "NativeStep | None":
         if not (may_serve(optimizer) and is_elementwise(optimizer)):
+            return None
+        if matches and not moments_of(optimizer):
             return None
         if "grad_scale" in vars(optimizer) or not (groups := _packed(optimizer)):
             return None
@@ -120,13 +126,19 @@ class NativeStep(NamedTuple):
         tried, *others = {_tried(kind, way) for way in ways}
         return cls(groups, *tried[1:]) if tried and not others else None
 
-    def run(self, runs: Ints, factor: float = 1.0) -> None:
+    def run(self, runs: Ints, factor: float = 1.0, pooling: Pooling | None = None) -> None:
         if not self.needs_torchs_roots:
-            return step_runs(runs, self.groups, factor, _NO_SCRATCH, None)
+            return step_runs(runs, self.groups, factor, _NO_SCRATCH, None, pooling)
         scratch = np.ones((2, _BATCH_VALUES), np.float32)
-        step_runs(runs, self.groups, factor, scratch, torch.from_numpy(scratch[1]).sqrt_)
+        step_runs(runs, self.groups, factor, scratch, torch.from_numpy(scratch[1]).sqrt_, pooling)
 
-    def take(self, optimizer: Optimizer, factor: float = 1.0, copies: bytes = b"") -> bool:
+    def take(
+        self,
+        optimizer: Optimizer,
+        factor: float = 1.0,
+        copies: bytes = b"",
+        matching: Matching | None = None,
+    ) -> bool:
         """As `step`."""
         lists = map(itemgetter("params"), optimizer.param_groups)
         groups = [[it for it in each if it.grad is not None] for each in lists]
@@ -144,7 +156,8 @@ class NativeStep(NamedTuple):
             return False
         if copies:
             copy_spares(plan[1])
-        self.run(plan[0], factor)
+        with matching.whole(optimizer, stepped, factor) if matching else nullcontext() as pooling:
+            self.run(plan[0], factor, pooling)
         torch.autograd.graph.increment_version(stepped)
         optimizer._opt_called = True  # type: ignore[attr-defined]  # Or a scheduler warns.
         return True
@@ -155,13 +168,15 @@ def may_serve(optimizer: Optimizer) -> bool:
     return type(optimizer) in _TERMS and torch.get_num_threads() == 1
 
 
-def step(optimizer: Optimizer, factor: float = 1.0, copies: bytes = b"") -> bool:
+def step(
+    optimizer: Optimizer, factor: float = 1.0, copies: bytes = b"", matching: Matching | None = None
+) -> bool:
     """In place of `optimizer.step()`. If False, nothing has changed.
 
     It first makes the `copies` of a table for `copy_spares`, and scales each gradient by `factor`.
     """
-    native = NativeStep.of(optimizer)
-    return native is not None and native.take(optimizer, factor, copies)
+    native = NativeStep.of(optimizer, bool(matching))
+    return native is not None and native.take(optimizer, factor, copies, matching)
 
 
 def runs_of(counts: Ints, groups: Ints, gradients: Ints, steps: Ints, *places: Ints) -> Ints:

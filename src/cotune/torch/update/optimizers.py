@@ -2,7 +2,8 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from typing import Any
+from operator import attrgetter
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, optim
@@ -15,7 +16,6 @@ from torch.optim.optimizer import (
 from cotune.core.configuration import FINE_BOUND, SAFE_BOUND
 from cotune.torch.update.several import Optimizers, members
 
-_NORMALISING = optim.Adam, optim.AdamW, optim.Adamax, optim.NAdam, optim.RMSprop, optim.Adagrad
 # By the modules of their steps. Adafactor and Rprop have not been shown to, and Muon does not.
 _BEAR_NOISE = {"adadelta", "adagrad", "adam", "adamax", "adamw", "asgd", "nadam", "radam"}
 _BEAR_NOISE |= {"rmsprop", "sgd"}
@@ -27,8 +27,29 @@ _WRAPPERS = {
     "lightning.fabric.wrappers": "optimizer",
 }
 _USUAL_MOMENTUM = 0.95 + 1e-6
-# Pooling serves a memory of 50 steps, and a longer one is slow to follow the gradient's size.
-_LONG_MEMORY = 0.98
+
+
+class Moments(NamedTuple):
+    """Their names in an optimizer's state; empty for one that the gradient's size does not move."""
+
+    first: str = ""
+    second: str = ""
+    is_maximum: bool = False
+    decouples: bool = False
+
+
+# By the modules of their steps.
+_MOMENTS = {
+    f"torch.optim.{name}": Moments("exp_avg", "exp_avg_sq") for name in ("adam", "nadam", "radam")
+} | {
+    "torch.optim.adamw": Moments("exp_avg", "exp_avg_sq", decouples=True),
+    "torch.optim.adamax": Moments("exp_avg", "exp_inf", is_maximum=True),
+    "torch.optim.rmsprop": Moments(second="square_avg"),
+    "torch.optim.adagrad": Moments(second="sum"),
+    "torch.optim.sgd": Moments(),
+}
+# A moment is matched by a change that is divided by its beta. In fp16, squares underflow.
+_LEAST_BETA, _WIDE_TYPES = 0.5, frozenset((torch.float32, torch.float64, torch.bfloat16))
 
 
 def is_stock(optimizer: Optimizer) -> bool:
@@ -122,41 +143,50 @@ def names_its_decay(optimizer: Optimizer) -> bool:
     return all("weight_decay" in group for group in optimizer.param_groups)
 
 
+def moments_of(optimizer: Optimizer) -> Moments | None:
+    """None unless a streaming pod can keep them as the pods' mean gradient would."""
+    if not (kind := _MOMENTS.get(getattr(type(optimizer).step, "__module__", ""))):
+        return None
+    for group in optimizer.param_groups if kind.second else ():
+        beta1, beta2 = group.get("betas") or (1, group.get("alpha", 1))
+        # A centred moment less a square could turn negative.
+        if group.get("centered") or min(beta2, beta1 if kind.is_maximum else 1) < _LEAST_BETA:
+            return None
+        if not _WIDE_TYPES.issuperset(map(attrgetter("dtype"), group["params"])):
+            return None
+    return kind
+
+
+def keeps_one_moment(optimizer: Optimizer) -> bool:
+    return all(map(moments_of, members(optimizer)))
+
+
+def first_state(kind: Moments, group: Mapping[str, Any], weights: Tensor) -> dict[str, Tensor]:
+    """As PyTorch's first step makes it."""
+    further = {"max_exp_avg_sq": "amsgrad", "momentum_buffer": "momentum"}
+    names = kind.first, kind.second, *(name for name, key in further.items() if group.get(key))
+    is_double = torch.get_default_dtype() == torch.float64 and not group.get("fused")
+    count = torch.zeros((), dtype=torch.float64 if is_double else torch.float32)
+    state = {"step": count} | ({"mu_product": count + 1} if "momentum_decay" in group else {})
+    return state | {name: torch.zeros_like(weights.data) for name in names if name}
+
+
 @contextmanager
 def matched(optimizer: Optimizer, match: float) -> Iterator[None]:
     """Sets the options for a pod's step, which is then made `match` times as long."""
     changes = []
-    for member, group in ((it, group) for it in members(optimizer) for group in it.param_groups):
-        changed = (
-            {"weight_decay": decay * (1 / match)} if (decay := group.get("weight_decay")) else {}
-        )
-        # The square allows for the usual coordinate, and rare rows need more.
-        changed |= _longer_memory(member, group, match**4)
-        changes += [(group, key, group[key], value) for key, value in changed.items()]
-        group.update(changed)
+    for member in members(optimizer):
+        key = "lr" if moments_of(member) else "weight_decay"  # The former needs no longer step.
+        for group in member.param_groups:
+            if base := group.get(key):
+                group[key] = base * (1 / match)
+                changes.append((group, key, base, group[key]))
     try:
         yield
     finally:
         for group, key, base, value in changes:
             if group[key] is value:  # Or else the step has written another.
                 group[key] = base
-
-
-def _longer_memory(optimizer: Optimizer, group: Mapping[str, Any], by: float) -> dict[str, Any]:
-    """A group's options for a second moment that spans `by` times as many steps.
-
-    A pod sees a rare row less often than the job does, and a short memory would forget it between
-    visits. Each visit would then move it a full step, of which the pods' mean keeps only a share.
-    """
-
-    def longer(decay: float) -> float:
-        return max(decay, min(1 - (1 - decay) / by, _LONG_MEMORY))
-
-    if isinstance(optimizer, optim.RMSprop):
-        return {"alpha": longer(group["alpha"])}
-    if isinstance(optimizer, _NORMALISING) and "betas" in group:
-        return {"betas": (group["betas"][0], longer(group["betas"][1]))}
-    return {}
 
 
 def _length(tensor: Tensor) -> float:

@@ -1,4 +1,4 @@
-"""Works out, on a sample, how streaming would move the weights beside how a sum would.
+"""Works out, from a sample of the gradient, what streaming's late and few bits would cost.
 
 Streaming loses a share of the progress, the gap. That raises the final loss by as much as the loss
 then still falls. journal/rehearsals.md has the runs behind each number here.
@@ -6,7 +6,6 @@ then still falls. journal/rehearsals.md has the runs behind each number here.
 
 import math
 from collections import deque
-from collections.abc import Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,19 +14,16 @@ from cotune.collective.core.statistics import Sampled
 from cotune.core.gradients import Floats, Shapes
 from cotune.core.harm import MEASURED_PODS
 from cotune.torch.checkpoint.loss_curve import LossCurve
-from cotune.torch.streaming.symptoms import UnevenClips
 
-# A rehearsal's steps. The first few only fill the second moments, and as many may be missing.
-STEPS, _FILLING = 16, 4
+# A rehearsal's steps, and how many of those may be missing.
+STEPS, _MISSING = 16, 4
 # Of such stretches, these are rehearsed, and then one in so many.
 _FIRST_STRETCHES, _EVERY = {1, 2, 3, 4, 6, 8, 12, 24}, 16
 # So many values, from at most so many matrices, of at least this size.
 _VALUES, _TENSORS, _SMALLEST = 1024, 16, 256
-# Moving elsewhere counts for this share of moving less far.
-_ASIDE = 1 / 2
 # Late pieces feed a gradient that swings from step to step. The share that does counts so often.
 _SWING = 2.0
-# Momentum overshoots for a while after a switch, so a job with fewer steps left does not begin.
+# A job with fewer steps left does not begin.
 _FEWEST_LEFT = 64
 # No sample shows what few bits cost, which is a gap of up to this.
 _CODERS_GAP = 0.15
@@ -50,13 +46,12 @@ class Rehearsal:
         matrices = [at for at, it in enumerate(shapes) if len(it) > 1 and sizes[at] >= _SMALLEST]
         spread = np.linspace(0, len(matrices) - 1, min(len(matrices), _TENSORS - 1)).round()
         chosen = sorted({int(sizes.argmax()), *(matrices[int(at)] for at in spread)})
-        self._sizes, random = sizes[chosen], np.random.default_rng(0)
+        random = np.random.default_rng(0)
         count = min(_VALUES // len(chosen), sizes.max())
-        drawn = random.integers(self._sizes[:, None], size=(len(chosen), count))
+        drawn = random.integers(sizes[chosen, None], size=(len(chosen), count))
         self._picks = ((sizes.cumsum() - sizes)[chosen, None] + np.sort(drawn)).ravel()
         self._steps: dict[int, NDArray[np.float64]] = {}
-        self._stretch = 0, [0]
-        self._clips, self._clip_factors = UnevenClips(), dict[int, float]()
+        self._stretch = 0, 0
         self._has_passed = False
         self._summed, self._streamed = (deque[float](maxlen=_RISE_STEPS) for _ in range(2))
         # On how many pods the job may stream, which may be none. None before any verdict.
@@ -77,48 +72,26 @@ class Rehearsal:
         allowed = _SLACK * self._tolerance * abs(before.mean()) + _ERRORS * error
         return bool(now.mean() - before.mean() > allowed)
 
-    def sample(self, gradient: Sampled, step: int, pod: int, pods: list[int]) -> Floats:
-        """For the tally, in which each pod's workers add up. It is empty on most steps."""
+    def sample(self, gradient: Sampled, step: int, pods: int) -> Floats:
+        """For the tally. It is empty on most steps."""
         stretch = math.ceil(step / STEPS)
         is_due = stretch in _FIRST_STRETCHES or stretch % _EVERY == 0
-        if not (is_due and 1 < len(pods) <= MEASURED_PODS):
-            return np.empty(0, np.float32)
-        rows = np.zeros((len(pods), len(self._picks)), np.float32)
-        rows[pods.index(pod)] = gradient.take(self._picks)
-        return rows.ravel()
+        return gradient.take(self._picks[: None if is_due and 1 < pods <= MEASURED_PODS else 0])
 
     def observe(
-        self,
-        step: int,
-        parts: Floats,
-        clip_factor: float,
-        shares: Mapping[int, float],
-        curve: LossCurve,
-        streams: bool,
+        self, step: int, sample: Floats, pods: int, curve: LossCurve, streams: bool
     ) -> None:
-        """`parts` are the pods', of the mean gradient before its clip."""
-        if self._stretch != (stretch := (math.ceil(step / STEPS), sorted(shares))):
-            self._stretch, self._steps, self._clip_factors = stretch, {}, {}
-        if len(parts) == len(shares) * len(self._picks) and np.isfinite(parts).all():
-            self._steps[step] = parts.astype(float).reshape(len(shares), len(self._sizes), -1)
-            self._clip_factors[step] = clip_factor
-        if step % STEPS == 0 and len(self._steps) >= STEPS - _FILLING:
-            weights = np.array([shares[pod] for pod in sorted(shares)])
-            steps = np.stack([*self._steps.values()])
-            gap = max(_gap(steps, weights, self._sizes), _SWING * _swing(steps.sum(axis=1)))
+        """The `sample` is of the mean gradient, before its clip."""
+        if self._stretch != (stretch := (math.ceil(step / STEPS), pods)):
+            self._stretch, self._steps = stretch, {}
+        if np.isfinite(sample).all():
+            self._steps[step] = sample.astype(float)
+        if step % STEPS == 0 and len(self._steps) >= STEPS - _MISSING:
+            gap = _SWING * _swing(np.stack([*self._steps.values()]))
             passes = _harm(gap, curve, streams) <= self._tolerance * (_SLACK if streams else 1)
-            passes &= streams or not self._would_clip_unevenly(steps, weights)
             # A loss often pauses in a warm-up, so a job begins only on a second pass in a row.
-            self.passed_on = len(shares) * (passes and (streams or self._has_passed))
+            self.passed_on = pods * (passes and (streams or self._has_passed))
             self._has_passed = passes
-
-    @np.errstate(all="ignore")
-    def _would_clip_unevenly(self, parts: NDArray[np.float64], shares: NDArray[np.float64]) -> bool:
-        totals = np.linalg.norm(parts.sum(axis=1), axis=(1, 2))
-        own = np.nan_to_num(np.linalg.norm(parts, axis=(2, 3)) / shares)
-        matched = np.nan_to_num(own * np.linalg.norm(totals) / np.sqrt((own**2 @ shares).sum()))
-        steps = zip(matched.tolist(), totals.tolist(), self._clip_factors.values(), strict=True)
-        return [self._clips.observe(*each) for each in steps][-1]
 
 
 def _harm(gap: float, curve: LossCurve, streams: bool) -> float:
@@ -129,36 +102,9 @@ def _harm(gap: float, curve: LossCurve, streams: bool) -> float:
 
 
 @np.errstate(all="ignore")
-def _gap(
-    parts: NDArray[np.float64], shares: NDArray[np.float64], sizes: NDArray[np.int64]
-) -> float:
-    """The worst tensor's, for an optimizer that divides each value by its running size.
-
-    `parts` are by step, pod, tensor and value.
-    """
-    total, own = parts.sum(axis=1), np.nan_to_num(parts / shares[:, None, None])
-    summed, apart = _moves(total), np.tensordot(_moves(own), shares, (1, 0))
-    # As in `Match`, one factor lengthens the steps of all tensors.
-    kept = np.square(total).sum(axis=0) / np.tensordot(shares, np.square(own).sum(axis=0), 1)
-    is_live = np.isfinite(kept)
-    match = (sizes @ is_live.sum(axis=1) / (sizes @ kept.sum(axis=1, where=is_live))) ** 0.5
-    errors = match * apart - summed
-    path, error = summed.sum(axis=0), errors.sum(axis=0)
-    length = np.square(path).sum(axis=1)
-    along = np.abs((error * path).sum(axis=1)) / length
-    # Less each step's own square, it is the part that does not cancel over the steps.
-    lasting = (np.square(error) - np.square(errors).sum(axis=0)).sum(axis=1).clip(0)
-    gaps = np.fmax(along, _ASIDE * np.sqrt(lasting / length))[length > 0]
-    return float(gaps.max()) if len(gaps) else math.inf
-
-
-@np.errstate(all="ignore")
 def _swing(gradients: NDArray[np.float64]) -> float:
     """The share of a step's gradient that the next step's takes back."""
+    if not gradients.any():
+        return math.inf
     sized = np.nan_to_num(gradients / np.linalg.norm(gradients, axis=0))
     return float(-(sized[1:] * sized[:-1]).sum() / (np.square(sized).sum() or 1))
-
-
-def _moves(gradients: NDArray[np.float64]) -> NDArray[np.float64]:
-    squares = (np.square(gradients).cumsum(axis=0).T / np.arange(1, len(gradients) + 1)).T
-    return np.asarray(np.nan_to_num(gradients / np.sqrt(squares))[_FILLING:])

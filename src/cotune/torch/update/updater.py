@@ -2,10 +2,10 @@
 
 import math
 from collections.abc import Callable, Generator, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass, field, replace
 from functools import partial
-from typing import Literal, TypeAlias, TypeVar
+from typing import Literal, NamedTuple, TypeAlias, TypeVar
 
 import msgspec
 import numpy as np
@@ -21,6 +21,7 @@ from cotune.torch.update import native
 from cotune.torch.update.caution import GradientEdits
 from cotune.torch.update.clipping import Clipping
 from cotune.torch.update.lookahead import Lookahead
+from cotune.torch.update.matching import Matching
 from cotune.torch.update.optimizers import (
     holds_weights,
     is_stock,
@@ -74,6 +75,16 @@ class StepResult:
         return self.outcome == "applied"
 
 
+class PodUpdate(NamedTuple):
+    """How a streaming pod's update differs from that by a sum."""
+
+    divisor: float
+    # Gives the norm of the pods' mean gradient, for that of the pod's.
+    norm: Callable[[float], float]
+    matching: Matching
+    step_sharded: Callable[[], bool]
+
+
 @dataclass
 class Updater:
     gradients: Gradients
@@ -113,6 +124,7 @@ class Updater:
     # What is left to a native step: the gradient's factor, and tables of spare copies.
     _factor: float = 1.0
     _copies: list[bytes] = field(default_factory=list)
+    _matching: Matching | None = None
 
     def __post_init__(self) -> None:
         self.sharding = Sharding(self.gradients, self.schedule.optimizer)
@@ -126,36 +138,28 @@ class Updater:
         self.schedule.note_position()
 
     def update(
-        self,
-        progress: Progress,
-        tally: Tally,
-        skipped: StepResult,
-        match: float = 1.0,
-        count: float | None = None,
-        step_sharded: Callable[[], bool] | None = None,
+        self, progress: Progress, tally: Tally, skipped: StepResult, pod: PodUpdate | None = None
     ) -> Updating[StepResult]:
-        """Returns `skipped`, with its norm, if the sum of finite gradients was not finite.
-
-        A streaming pod's gradient is `match` times as large as the mean, by its noise. It is scaled
-        down, and the step is made longer, which cancels unless the optimizer divides by the
-        gradient's size. So clips and second moments have a sum's units, and a switch leaves them
-        right. A pod also has its own `count` to divide by, and `step_sharded`.
-        """
+        """Returns `skipped`, with its norm, if the sum of finite gradients was not finite."""
         may_wait = self._is_one_pass and self.gradients.lends_total
         scale = partial(setattr, self, "_factor") if may_wait else self.gradients.scale_total
-        count = (count or tally.count) * match
         surveyed = self.gradients.survey_total(skipped.setting, skipped.step)
-        grad_norm = self.clipping.apply(scale, count, tally.norm_sketch, surveyed)
+        self._matching = matching = pod and pod.matching
+        if pod:
+            grad_norm = self._clip_as_job(scale, pod, surveyed.norm)
+        else:
+            grad_norm = self.clipping.apply(scale, tally.count, tally.norm_sketch, surveyed)
         if math.isinf(grad_norm):
             self._catch_up()
             return replace(skipped, grad_norm=grad_norm)
         self.gradients.hand_to_optimizer(tally.used)
         self._before_step(skipped)
         watching = self.edits.until_stepped(self.schedule.optimizer)
+        match = matching.match if matching else 1.0
         with self.rates(progress, skipped.setting, match) as (lr, factor), watching:
             self.lookahead.plan(skipped.setting.form == "bold")
             ahead = None if self.script_steps else self.lookahead
-            step_sharded = step_sharded or partial(self.sharding.step, ahead)
+            step_sharded = pod.step_sharded if pod else partial(self.sharding.step, ahead)
             if not self.script_steps and step_sharded():
                 self.has_bounded = False
             else:
@@ -171,6 +175,19 @@ class Updater:
             lr_factor=factor,
         )
 
+    def _clip_as_job(self, scale: Callable[[float], object], pod: PodUpdate, total: float) -> float:
+        """A script may clip too, so until its optimizer steps it sees the job's norm."""
+        if not math.isfinite(own := total / pod.divisor):
+            return math.inf
+        norm, is_seen = pod.norm(own), self.script_sees_gradient
+        pod.matching.boost = boost = own / norm if is_seen and norm and own else pod.matching.match
+        scale(self.clipping.factor_for(norm) / (boost * pod.divisor))
+        return norm
+
+    @property
+    def script_sees_gradient(self) -> bool:
+        return self.script_steps or self.before_update is not bool
+
     def sparing(self) -> AbstractContextManager[None]:
         """Just before an `update`, around spare copies. They are made by the time that it ends."""
         self._copies.clear()
@@ -179,11 +196,11 @@ class Updater:
     @property
     def _is_one_pass(self) -> bool:
         """No code of the script's runs before the optimizer does, so nothing is needed sooner."""
-        is_seen = self.script_steps or self.before_update is not bool
-        return not (is_seen or self.gradients.shared) and native.may_serve(self.schedule.optimizer)
+        is_needed = self.script_sees_gradient or self.gradients.shared
+        return not is_needed and native.may_serve(self.schedule.optimizer)
 
     def _step_in_one_pass(self) -> bool:
-        owed = self._factor, b"".join(self._copies)
+        owed = self._factor, b"".join(self._copies), self._matching
         can_step = self._is_one_pass and not self.lookahead.updates
         if has_stepped := can_step and native.step(self.schedule.optimizer, *owed):
             self._factor, self._copies = 1.0, []
@@ -198,8 +215,7 @@ class Updater:
             self._factor = 1.0
 
     def _before_step(self, coming: StepResult) -> None:
-        may_edit = self.script_steps or self.before_update is not bool
-        if may_edit and self._looks_for_edits(coming.setting, coming.step):
+        if self.script_sees_gradient and self._looks_for_edits(coming.setting, coming.step):
             self.edits.sample(self.gradients.parameters)
         self.before_update()
         if not self.script_steps:
@@ -209,11 +225,6 @@ class Updater:
         if not self.premises.minds(Doubt.EDITS):
             return bool(setting.bound) and is_watched(step)
         return setting.bits < FULL_BITS or (self.could_round and is_watched(step))
-
-    @property
-    def clip_factor(self) -> float:
-        """Of the last update: the job's own, times its script's."""
-        return self.clipping.factor * self.edits.factor
 
     @property
     def matches_by_rate(self) -> bool:
@@ -247,7 +258,13 @@ class Updater:
 
     def step(self) -> None:
         """In the pause of an `update`, unless the `script_steps`."""
-        self.lookahead.step()
+        optimizer, matching = self.schedule.optimizer, None if self.script_steps else self._matching
+        if matching and not self.lookahead.updates and native.step(optimizer, matching=matching):
+            return
+        with ExitStack() as prepared:
+            for each in map(matching.prepared, members(optimizer)) if matching else ():
+                prepared.enter_context(each)
+            self.lookahead.step()
 
     def drive(self, work: Updating[T]) -> T:
         try:
@@ -285,9 +302,10 @@ class Updater:
             )
         self.needs_one_model |= self.could_stream and not may_stream(optimizer)
 
+    @contextmanager
     def _serving_script(
         self, step_sharded: Callable[[], bool], trusting: Callable[[], AbstractContextManager[None]]
-    ) -> AbstractContextManager[None]:
+    ) -> Iterator[None]:
         optimizer = self.schedule.optimizer
 
         def take() -> bool:
@@ -296,12 +314,17 @@ class Updater:
                 return False
             self.edits.compare(self.gradients.parameters)
             with trusting():
-                return step_sharded() or native.step(optimizer)
+                has_stepped = step_sharded() or native.step(optimizer, matching=self._matching)
+            if has_stepped and self._matching:
+                self._matching.stepped.add(id(optimizer))
+            return has_stepped
 
-        may_gain = self.script_steps and (self.sharding.group or native.may_serve(optimizer))
-        if not may_gain:
-            return nullcontext()
-        return self._scripts_step.taken_by(take, self.sharding.decline)
+        with ExitStack() as serving:
+            if self.script_steps and self._matching:
+                serving.enter_context(self._matching.around_steps(optimizer))
+            if self.script_steps and (self.sharding.group or native.may_serve(optimizer)):
+                serving.enter_context(self._scripts_step.taken_by(take, self.sharding.decline))
+            yield
 
     def count(self, progress: Progress, tally: Tally, accumulation: float) -> None:
         """Moves the schedule and the counts of samples on by a step."""

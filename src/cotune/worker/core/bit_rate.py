@@ -52,7 +52,7 @@ def floor_bits(gradient_bytes: int, pods: int, grant: Grant, step_s: float) -> f
 
 class BitRate:
     def __init__(self) -> None:
-        self._credit = self._bits = self._bits_before = self._due_at = 0.0
+        self._credit = self._bits = self._bits_before = self._due_at = self._held_ahead_s = 0.0
         self._fits, self._rise, self._assured = False, 0.0, inf
         self._crossing_s, self._has_room = inf, False
         # By pod, the least that this worker's clock was ahead of a ballot's, and when.
@@ -70,6 +70,11 @@ class BitRate:
         queued = (self._queued_s(pod, at, now) for pod, at in sent_at.items())
         self._due_at = now - min(queued, default=0.0)
 
+    def hear_ahead(self, sent_at: Mapping[int, float], since: float, now: float) -> None:
+        """The pod has waited for their summaries, which queue behind the last step's bits."""
+        self.hear(sent_at, now)
+        self._held_ahead_s = now - max(since, self._due_at)
+
     def judge_link(self, bits: float, strain: float) -> None:
         """By the setting's `bits` and the highest `strain` on any ballot, so all workers agree."""
         self._load += _LOAD_GAIN * (bits * strain - self._load)
@@ -82,7 +87,7 @@ class BitRate:
 
     def observe(self, own_s: float, posted_at: float, now: float) -> None:
         """The step's pieces are in too. `own_s` is its time without waiting."""
-        held_s = now - max(posted_at, self._due_at)
+        held_s, self._held_ahead_s = self._held_ahead_s + now - max(posted_at, self._due_at), 0.0
         self._has_room = self._crossing_s <= HARMLESS_WAIT * own_s
         if self._fits and own_s > 0:
             self._follow(held_s / own_s)

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from functools import partial
 from math import inf
 from operator import itemgetter
@@ -22,9 +22,9 @@ from cotune.worker.core.crossing import Parcel
 from cotune.worker.core.round import TALLY_TYPE
 from cotune.worker.core.round_messages import Ballot, Orders, Spread
 from cotune.worker.core.steering import SETTLING_BITS
-from cotune.worker.kinds.last_count import with_divisor
 from cotune.worker.kinds.pod_round import PodRound
 from cotune.worker.kinds.step import Decided
+from cotune.worker.kinds.summaries import with_summaries
 from cotune.worker.recovery.holdings import Unlanded
 from cotune.worker.recovery.landing import land
 from cotune.worker.rounds import Rounds
@@ -68,8 +68,8 @@ class Streaming:
         given = assignment, orders, (digest, pod_digest), self._take_transfer
         commit, foreign_stamps, busy_s = await self._pod_round.sum(*given)
         summed = clock()
-        commit = await with_divisor(commit, self._context, rounds, self._plan, assignment)
-        busy_s += clock() - summed
+        commit = await with_summaries(commit, self._context, rounds, partial(self._held, summed))
+        busy_s += (ahead_s := clock() - summed)
 
         sending = self._choose_bits(stamp)
         async with self._changing:
@@ -92,9 +92,9 @@ class Streaming:
         finally:
             self._note_sent(stamp, late)
         waited_s = clock() - posted
-        self._own_s, self._committed_at = posted - self._committed_at, posted + waited_s
+        self._own_s, self._committed_at = posted - self._committed_at - ahead_s, posted + waited_s
         self._rate.observe(self._own_s, posted, self._committed_at)
-        verdict, vote = self._pod_round.commit(ballots.values(), waited_s)
+        verdict, vote = self._pod_round.commit(ballots.values(), ahead_s + waited_s)
         arrivals = Arrivals(
             due,
             spread.shares,
@@ -124,6 +124,9 @@ class Streaming:
         self._late = None
         return digest
 
+    def _held(self, since: float, sent_at: Mapping[int, float]) -> None:
+        self._rate.hear_ahead(sent_at, since, self._rounds.clock())
+
     def _take_transfer(self) -> Transfer | None:
         if (transfer := self._rounds.exchange.take_transfer()) and transfer.sent_bytes:
             self._rate.crossed(transfer.busy_s)
@@ -140,7 +143,9 @@ class Streaming:
         # A whitened update, such as Muon's, has full rank, so factors would spare it no bits.
         self._spares = self._rate.is_short and not (is_pinned or fits or self._context.spec.whitens)
         sent_share = FACTORED_SHARE if self._spares else 1.0
-        bits = None if is_pinned else self._rate.choose(*limits, sent_share)
+        bits = (
+            setting.pinned_bits(stamp.step) if is_pinned else self._rate.choose(*limits, sent_share)
+        )
         factors = self._spares or fits or setting.needs_factors(pods)
         return self._sending(*setting.parts(bits, stamp.step, self._rate_share), factors)
 

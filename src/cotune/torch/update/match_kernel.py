@@ -1,0 +1,134 @@
+"""The pass of `Matching` in plain numpy: its definition, and the fallback for `_native`."""
+
+from contextlib import suppress
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cotune.codecs.streaming.outliers import EXCESS_AT, PLACE_AT, Entries
+from cotune.core.gradients import Floats
+from cotune.torch.tensors.flat import Ints
+from cotune.torch.tensors.memory import bytes_at
+
+# For each run: where it starts in a flat gradient, its k, and an outlier's square over the usual.
+MATCH = np.dtype([("place", "i8"), ("kept", "f4"), ("limit", "f4")])
+# Other squares could round to less than was taken off for them, or overflow.
+_SMALLEST, _LARGEST = np.float32(1e-30), np.float32(1e30)
+# A shorter momentum foretells mostly noise.
+_STEADY_BETA = 0.8
+# A running maximum's square counts as so many times the mean square.
+_MAXIMUM = 11.0
+# A correction is rounded, so it leaves at least this share of a second moment.
+_LEAST_LEFT = np.float32(1 / 4)
+
+
+class Rule(NamedTuple):
+    """Of a parameter group. Its second moment becomes `beta2` times itself, plus `gain2` g²."""
+
+    is_maximum: bool
+    # Only one that is added to the gradient.
+    decay: float
+    beta1: float
+    beta2: float
+    gain2: float
+    eps: float
+
+
+class Pooling(NamedTuple):
+    matches: NDArray[Any]
+    # The fields of `Corrections`.
+    places: Ints
+    firsts: Floats
+    squares: Floats
+    booked: Floats
+    # Outliers are counted, and listed while there is room.
+    found: Entries
+    counted: Ints
+    boost: float
+    kept_of_outlier: float
+    is_late: bool
+
+
+def _scales(rule: Rule, steps: float) -> tuple[np.float32, np.float32]:
+    """After so many steps, the factors that make both moments' sizes those of a square."""
+    steps, steady = max(steps, 1), 0.0
+    if rule.beta1 >= _STEADY_BETA:
+        steady = 1 / ((1 - rule.beta1**steps) * (1 - rule.beta1**steps))
+    age = _MAXIMUM if rule.is_maximum else 1 - rule.beta2**steps if rule.beta2 < 1 else steps
+    return np.float32(steady), np.float32(1 / age)
+
+
+def _decayed(gradient: Floats, weights: Floats, decay: float) -> Floats:
+    """Rounded once, as the optimizer's is."""
+    if not decay:
+        return gradient
+    return np.asarray(weights.astype(float) * float(np.float32(decay)) + gradient, np.float32)
+
+
+@np.errstate(all="ignore")
+def sized(rule: Rule, steps: float, rows: Floats, limit: float) -> tuple[Floats, Floats]:
+    """Of some gradients, weights and both moments: each value over its usual size, and its steady
+    energy. An outlier has neither."""
+    (gradient, weights, first, second), (steadiness, youth) = rows, _scales(rule, steps)
+    slope, usual = _decayed(gradient, weights, rule.decay), second ** (1 + rule.is_maximum) * youth
+    is_usual, steady = slope * slope < usual * limit, np.minimum(first**2 * steadiness, slope**2)
+    return np.where(is_usual, slope / np.sqrt(usual), 0), np.where(is_usual, steady / usual, 0)
+
+
+@np.errstate(all="ignore")
+def match_slowly(runs: Ints, terms: NDArray[np.float64], pooling: Pooling, /) -> None:
+    """A run is its count, its steps so far, and the addresses of the four arrays that it takes."""
+    rule = Rule(*terms.tolist())
+    for (count, steps, *places), (start, kept, limit) in zip(
+        runs.tolist(), pooling.matches, strict=True
+    ):
+        gradient, weights, first, second = (
+            np.frombuffer(bytes_at(at, 4 * count) if at else bytearray(4 * count), np.float32)
+            for at in places
+        )
+        _correct(rule, pooling, start, first if places[2] else first.copy(), second)
+        if pooling.boost != 1:
+            gradient *= np.float32(pooling.boost)
+        slope, (steadiness, youth) = _decayed(gradient, weights, rule.decay), _scales(rule, steps)
+        square, floor = slope * slope, max(np.float32(rule.eps * rule.eps), _SMALLEST)
+        is_sound = (square > _SMALLEST) & (square < _LARGEST)
+        bar = (second * second if rule.is_maximum else second) * (limit * youth) + floor
+        is_out = (square > bar) & is_sound
+        _list(pooling, start + np.flatnonzero(is_out), slope[is_out], square[is_out], bar[is_out])
+        lost = np.where(is_out, np.float32(pooling.kept_of_outlier), kept) - np.float32(1)
+        lack = np.where(is_sound, lost * (square - np.minimum(first**2 * steadiness, square)), 0)
+        if rule.is_maximum:  # No maximum can be lowered, so the momentum makes up for the gradient.
+            cut = np.where(is_sound, slope - np.copysign(np.sqrt(square + lack), slope), 0)
+            first += cut * np.float32((1 - rule.beta1) / rule.beta1)
+            gradient -= cut
+        else:
+            second += lack * np.float32(rule.gain2 / rule.beta2)
+
+
+def _correct(rule: Rule, pooling: Pooling, start: int, first: Floats, second: Floats) -> None:
+    heard = slice(*pooling.places.searchsorted([start, start + len(second)]))
+    at, squares = pooling.places[heard] - start, pooling.squares[heard]
+    kept1, kept2 = (rule.beta1, rule.beta2) if pooling.is_late else (1, 1)
+    first[at] += pooling.firsts[heard] * np.float32((1 - rule.beta1) * kept1)
+    if rule.is_maximum:
+        is_news = squares > 2 * pooling.booked[heard]  # Or else its rounding would raise it.
+        second[at] = np.maximum(second[at], np.sqrt(squares * is_news) * np.float32(kept2))
+    else:
+        change = (squares - pooling.booked[heard]) * np.float32(rule.gain2 * kept2)
+        second[at] = np.maximum(second[at] + change, second[at] * _LEAST_LEFT)
+
+
+def _list(pooling: Pooling, places: Ints, values: Floats, squares: Floats, bars: Floats) -> None:
+    """A float's bits are about its logarithm, so the excess is in quarters of an octave."""
+    excess = np.minimum((squares.view(np.uint32) - bars.view(np.uint32)) >> 21, 255)
+    entries = places.astype(np.uint64) << PLACE_AT | excess << EXCESS_AT
+    room = pooling.found[int(pooling.counted[0]) :][: len(entries)]
+    room[:] = (entries | values.view(np.uint32) >> 16)[: len(room)]
+    pooling.counted[0] += len(entries)
+
+
+match_runs = match_slowly
+if not TYPE_CHECKING:
+    with suppress(ImportError):
+        from cotune.torch.update._native import match_runs  # noqa: F401
