@@ -13,7 +13,7 @@ import numpy as np
 import torch
 
 from cotune.collective.core.statistics import contributors
-from cotune.core.configuration import Setting
+from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.errors import InputError
 from cotune.core.gradients import Floats
 from cotune.core.harm import Doubt, Terms
@@ -505,8 +505,10 @@ class Learner(Generic[Batch]):
         begins = updater.may_pass_again and again.observe(batches, updater.schedule.used, strays)
         if begins and self.leads:
             _log.warning(BEGINS, progress.own_steps)
-        has_stalled = watch.has_stalled or again.began_at <= batches
-        updater.premises.note(Doubt.STALLED, strays and has_stalled)
+        # Rounding to 16 bits is given up only on the held-out loss's own word.
+        may_blame = strays or (watch.is_held_out and setting.bits < FULL_BITS)
+        must_leave = (watch.has_stalled and may_blame) or (strays and again.began_at <= batches)
+        updater.premises.note(Doubt.STALLED, must_leave)
 
     def _look_for_outliers(self, tally: Tally) -> None:
         progress = self.state.progress

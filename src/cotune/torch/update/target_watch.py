@@ -32,6 +32,10 @@ class TargetWatch:
         self._mark, self._highest_rate = _Mark(target), 0.0
         self.has_stalled = False
 
+    @property
+    def is_held_out(self) -> bool:
+        return self._mark.is_held_out
+
     def observe(self, batches: float, rate: float, training: float, held_out: float | None) -> None:
         """Call for each step that is applied."""
         if held_out is not None and not self._mark.is_held_out:
