@@ -3,12 +3,15 @@
 from collections import Counter
 
 import pytest
+from torch.utils.data import DataLoader
 
 from benchmarks.races import forty_runs
 from benchmarks.races.forty import MODELS, Forty
 from benchmarks.races.forty_figures import figures
 from benchmarks.races.timing import gradient_bytes
 from cotune.lab.scenario.loading import load
+from cotune.lab.workloads.catalogue import find
+from cotune.torch import Job
 
 FLEET = Forty(list(MODELS["seen"]), seed=1)
 PAIR = Forty(["gru-waves"], seed=1, size=2)
@@ -37,6 +40,19 @@ def test_the_simulator_gets_the_same_fleet(tmp_path):
     assert scenario.backgrounds[0].points == FLEET.spine.loads
     told = [(job.arrives_s, 2 * job.workers_a_pod) for job in FLEET.jobs]
     assert [(job.start, job.workers) for job in scenario.jobs] == told
+
+
+def test_a_simulated_job_gets_the_terms_of_a_live_one(tmp_path):
+    def terms(spec):
+        return spec.finite, spec.averages, spec.tolerance, spec.heeded, spec.least_fitting_bits
+
+    workload = find("gru-waves").steady()
+    optimizer, scheduler = workload.scheduled_optimizer(model := workload.model())
+    given = {"scheduler": scheduler, "held_out_target": 1.0, "max_accumulation": 16}
+    live = Job(model, optimizer, DataLoader(range(9), shuffle=True), **given)._spec
+    replayed = load(PAIR.replayed(tmp_path)).jobs[0]
+    assert replayed.rate == "unknown"
+    assert terms(replayed.spec()) == terms(live.placed(replayed.pod_sizes))
 
 
 def test_contenders_differ_only_in_their_method():

@@ -122,14 +122,17 @@ def test_no_other_job_has_its_rates_changed(setting, options):
     assert rates == pytest.approx([*map(late_decay, range(200))])
 
 
-@pytest.mark.parametrize(("floor", "began_at"), [(0, 21_000), (0.005, 40_000), (0.1, None)])
-def test_a_long_schedule_is_kept_in_brief_and_through_a_checkpoint(floor, began_at):
+@pytest.mark.parametrize(
+    ("floor", "lossy", "began_at"),
+    [(0, 1, 21_000), (0.03, 9000, 39_600), (0.03, 100, None), (0.1, 9000, None)],
+)
+def test_a_long_schedule_is_kept_in_brief_and_through_a_checkpoint(floor, lossy, began_at):
     def rate(at):
         return max(min(at / 100, 1, (20_000 - at) / 4000), floor), 0.0
 
     again = SecondPass()
     for at in range(1, 45_000):
-        again.observe(at, rate(at), strays=at == 1)
+        again.observe(at, rate(at), strays=at <= lossy)
     again = msgspec.convert(msgspec.to_builtins(again), SecondPass)
     assert len(again.notes) < 130
     if began_at is None:

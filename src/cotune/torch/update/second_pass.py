@@ -10,7 +10,7 @@ from bisect import bisect_left
 import msgspec
 
 # A schedule has run out once it has been under a share of its peak, for a share of the run before.
-_RUN_OUT = ((1e-6, 0.05), (0.01, 1.0))
+_RUN_OUT = ((1e-6, 0.05), (0.05, 1.0))
 # A script may evaluate, or stop, just after its schedule's end.
 _FEWEST_BATCHES = 32
 # A rate that changes is noted each time that the run has grown by this share.
@@ -27,8 +27,9 @@ GroupRates = tuple[float, ...]
 class SecondPass(msgspec.Struct):
     """The same on every worker. It counts in the owner's batches."""
 
-    # Some step was lossy, or had another batch.
-    has_strayed: bool = False
+    # Those so far; and those of steps that were lossy, or had another batch.
+    batches: float = 0.0
+    strayed: float = 0.0
     notes: list[tuple[float, GroupRates]] = []
     peaks: GroupRates = ()
     # For each row of `_RUN_OUT`, when the rate was last above it.
@@ -39,7 +40,8 @@ class SecondPass(msgspec.Struct):
         """Call for each step that is applied. True if the second pass begins after it."""
         if self.began_at < math.inf:
             return False
-        self.has_strayed |= strays
+        self.strayed += strays * (batches - self.batches)
+        self.batches = batches
         if len(rates) != len(self.peaks):  # The script has added a group.
             added = rates[len(self.peaks) :]
             self.notes = [(at, (*old, *added)[: len(rates)]) for at, old in self.notes]
@@ -51,7 +53,9 @@ class SecondPass(msgspec.Struct):
         rows = [*zip(self.high_at, _RUN_OUT, strict=True)]
         self.high_at = tuple(batches if share > low else at for at, (low, _) in rows)
         waits = (at + max(wait * at, _FEWEST_BATCHES) for at, (low, wait) in rows if share <= low)
-        if begins := self.has_strayed and batches >= min(waits, default=math.inf):
+        # At this rate, a run as long again would not make up for those.
+        is_owed = self.strayed > share * batches
+        if begins := is_owed and batches >= min(waits, default=math.inf):
             self.began_at = batches
         return begins
 

@@ -281,12 +281,12 @@ class JobLead:
         for doubt in (it for it in applied.doubts if it not in steering.spec.doubts):
             steering.spec = steering.spec.doubted(doubt)
         told = (self._convener.rendezvous or steering).spec.doubts
-        for doubt in (it for it in applied.doubts if it not in told):
+        if untold := [it for it in applied.doubts if it not in told]:
             if must_leave := not steering.spec.permits(setting, None):
-                _log.warning("unless it is pinned, the job leaves %s, as %s", setting, doubt)
+                _log.warning("unless it is pinned, the job leaves %s, as %s", setting, untold[-1])
             # It waits for a controller. But the tuner must hear of an edit before it rounds a step.
-            if self.running and not applied.finished and (must_leave or doubt is harm.Doubt.EDITS):
-                self._course.regroup("rejoined", doubt.value)
+            if self.running and not applied.finished and (must_leave or harm.Doubt.EDITS in untold):
+                self._course.regroup("rejoined", untold[-1].value)
         if self.running and applied.finished:
             self._course.on("finish")
             self._roster.probation.pardon(now, range(self._placement.workers))  # All get the end.
