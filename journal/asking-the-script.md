@@ -21,18 +21,21 @@ The cost is that a script which reads `own_steps` only for its logs is asked too
 ## Another function at the same batch
 
 No checkpoint overrules a function, so one that differs only in later steps gives what an unbroken run of the new script would. A relaunch therefore asks for one value: that of the last step. A `LambdaLR`'s state has
-held it in every release. That of `lr` is now saved, so an older checkpoint cannot vet an `lr`. Nor is a `MultiplicativeLR`'s function vetted, or a subclass's, as the rate does not show its value.
+held it in every release. That of `lr` is now saved, so an older checkpoint cannot vet an `lr`.
+
+The rate does not show the value of a `MultiplicativeLR`'s function, or of a subclass's, so at first a change to those was followed in silence. They are now wrapped, to note their last call. Multiplying all past factors instead would
+have refused a script that also cuts its rate by hand, and one more call at each save would have shifted a function that counts its calls.
 
 Sampling a function at many steps was rejected, as one may keep state or end. Doing that in a forked copy was rejected too: it would repeat the function's writes to files and logs. Neither was built.
 
 The first design asked before the load only, so that a second launch is refused before it ends a running one. That would refuse Lightning's common `lambda _: f(self.global_step)`, whose counter is still 0 then.
 So a function that gives its first value again, or raises, is asked once more before the first update. Any other that reads the script's state needs `stateful_schedule=True`.
 
-Two things were lost with the bytecode:
+The bytecode had shown two more things:
 
 - The tuner's digest of a recipe no longer tells apart two jobs that differ only inside a function, just as it never did for rates set by hand. A job with a function has another digest than under 0.5.1, so its
   measurements and doubts are learned again once. Its failures are kept.
-- An `lr` that ignores its argument, and counts steps by itself, is no longer seen to. With `max_accumulation` it must say so by `stateful_schedule=True`. One extra call would have shown it, but would shift a function that counts its calls.
+- An `lr` that ignores its argument, and counts steps by itself, is no longer seen to. At first it had to say so, and one that did not was stretched in silence. Now a job with `lr`, a budget and a tuned batch must pass `stateful_schedule` either way. One extra call would have shown it, but would shift a function that counts its calls.
 
 ## Buffers
 

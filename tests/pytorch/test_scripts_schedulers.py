@@ -295,6 +295,40 @@ def test_one_that_reads_the_scripts_state_resumes_on_its_word(tmp_path):
     assert rates == pytest.approx([1 - step / 100 for step in range(10, 30)])
 
 
+class Floored(stock.LambdaLR):
+    def get_lr(self):
+        return [max(rate, 0.5) for rate in super().get_lr()]
+
+
+@pytest.mark.parametrize("client", [Job, Session])
+@pytest.mark.parametrize("kind", [stock.MultiplicativeLR, Floored])
+def test_a_function_whose_value_no_rate_shows_is_known_too(tmp_path, monkeypatch, kind, client):
+    def rates(length, **options):
+        monkeypatch.setitem(KINDS, "it", lambda it, _: kind(it, lambda step: 1 - step / length))
+        return launch("it", 4, client, folder=tmp_path, **options)
+
+    unbroken = rates(1000)
+    rates(1000, stop=25)
+    with pytest.raises(InputError, match=r"another recipe.*function 0 gave"):
+        rates(500, resume=tmp_path)
+    resumed = rates(1000, resume=tmp_path)
+    assert resumed and resumed == pytest.approx({at: unbroken[at] for at in resumed})
+
+
+@pytest.mark.parametrize("largest", [{"max_accumulation": 4}, {"max_global_batch": 4}], ids=list)
+def test_a_tuned_batch_needs_a_word_on_what_lr_follows(largest):
+    def counts_steps(**options):
+        model, loader = Line(), DataLoader(torch.ones(ROWS), 1)
+        optimizer = torch.optim.SGD(model.parameters(), 1)
+        job = Job(model, optimizer, loader, lr=lambda _: 0.1, max_steps=2, **largest, **options)
+        run(job, optimizer, bool, None, None)
+        return job.progress.counts_steps
+
+    with pytest.raises(InputError, match="stateful_schedule=False"):
+        counts_steps()
+    assert counts_steps(stateful_schedule=True) and not counts_steps(stateful_schedule=False)
+
+
 def test_a_decay_that_had_yet_to_begin_runs_at_its_samples(tmp_path):
     def rates(batch, stop=None, **options):
         model, loader = Line(), DataLoader(torch.ones(ROWS), batch)

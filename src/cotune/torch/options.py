@@ -73,7 +73,7 @@ class Options:
     stage: str | None = None
     keep: Collection[str] = ()
     fitted_schedule: bool | None = None
-    stateful_schedule: bool = False
+    stateful_schedule: bool | None = None
 
     @classmethod
     def of(cls, given: Mapping[str, Any]) -> "Options":
@@ -99,8 +99,9 @@ class Options:
             raise InputError(f"weight must be a number above 0, not {self.weight!r}")
         if not isinstance(self.family, str | None):
             raise InputError(f"family must be a string, not {self.family!r}")
-        said = [it for it in ("fitted_schedule", "steady_rate") if getattr(self, it) is not None]
-        for name in "iid_data", "average_weights", "stateful_schedule", *said:
+        words = "fitted_schedule", "stateful_schedule", "steady_rate"
+        said = [it for it in words if getattr(self, it) is not None]
+        for name in "iid_data", "average_weights", *said:
             if not isinstance(value := getattr(self, name), bool):
                 raise InputError(f"{name} is True or False, not {value!r}")
         if not (self.stage is None or (self.stage and isinstance(self.stage, str))):
@@ -120,6 +121,15 @@ class Options:
     @property
     def has_budget(self) -> bool:
         return bool(self.epochs or self.max_samples or self.max_steps)
+
+    def require_word_on_lr(self) -> None:
+        """An `lr` that counts steps would fall behind the budget at a larger batch."""
+        is_tuned = (self.max_accumulation or self.max_global_batch) and not self.pin
+        if is_tuned and self.has_budget and self.stateful_schedule is None:
+            raise InputError(
+                "the batch may change, so the job must know what lr follows. Pass "
+                "stateful_schedule=False if only its argument, or True if also a count of your own"
+            )
 
     @property
     def goal(self) -> Goal:

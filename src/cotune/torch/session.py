@@ -125,7 +125,9 @@ class Session(Generic[Batch]):
         )
         self.rates.find_schedulers({**script.objects, **(options.shared or {})})
         self.rates.is_fitted = options.fitted_schedule
-        self.rates.is_stateful = options.stateful_schedule
+        self.rates.is_stateful = bool(options.stateful_schedule)
+        if self.rates.lr:
+            options.require_word_on_lr()
         recipe = Recipe(self.rates, opened.identity, self.rank, self.workers, options.stage)
         self._learner = learner = make_learner(script, opened, recipe)
         self.data, self.gradients, self.buffers = opened.source, learner.gradients, learner.buffers

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
+from numbers import Real
 from types import FunctionType, MethodType
 from typing import Any, NamedTuple
 
@@ -14,11 +15,27 @@ _STOCK = "transformers.optimization"
 
 
 class Point(NamedTuple):
-    """A function's last call, and what its first had given."""
+    """A function's last call, and what its first had given: NaN if that is unknown."""
 
-    argument: int
+    argument: Any
     value: float
     first: float
+
+
+class Noted:
+    """Stands in for a function whose value its scheduler's state does not show."""
+
+    # A scheduler saves what is in `__dict__`, which so stays empty.
+    __slots__ = "__dict__", "call", "last"
+
+    def __init__(self, call: Callable[..., Any]) -> None:
+        self.call, self.last = call, ""
+
+    def __call__(self, *given: Any, **named: Any) -> Any:
+        value = self.call(*given, **named)
+        if len(given) == 1 and not named and all(isinstance(it, Real) for it in (*given, value)):
+            self.last = f"{given[0]} {value}"
+        return value
 
 
 class Function(NamedTuple):
@@ -39,8 +56,23 @@ class Function(NamedTuple):
                 return as_text(sorted(given.items()))
         return "[]" if getattr(self.call, "__module__", None) == _STOCK else None
 
+    @property
+    def name(self) -> str:
+        return f"{self.path}'s function {self.number}"
+
+    def noted(self) -> Noted | None:
+        """From the first call on, unless the scheduler's rate shows the function's value."""
+        calls, at = self.scheduler.lr_lambdas, self.number
+        if type(self.scheduler) is LambdaLR or not isinstance(calls, list):
+            return None
+        calls[at] = noted = calls[at] if isinstance(calls[at], Noted) else Noted(self.call)
+        return noted
+
     def last_call(self, facts: Mapping[str, str]) -> Point | None:
-        """By the scheduler's saved state. Only a `LambdaLR`'s rate shows its function's value."""
+        """As it was noted, or by the scheduler's saved state."""
+        if last := facts.get(self.name):
+            argument, value = last.split()
+            return Point((int if argument.isdecimal() else float)(argument), float(value), math.nan)
         names = [f"{self.path}'s {name}" for name in ("last_epoch", "base_lrs", "_last_lr")]
         if type(self.scheduler) is not LambdaLR or not all(name in facts for name in names):
             return None
@@ -56,8 +88,9 @@ def functions_of(path: str, scheduler: Any) -> Iterator[Function]:
     for number, inner in enumerate(getattr(scheduler, "_schedulers", ())):
         yield from functions_of(f"{path}'s _schedulers {number}", inner)
     for number, call in enumerate(getattr(scheduler, "lr_lambdas", ())):
-        if isinstance(call, FunctionType | MethodType | partial):
-            yield Function(call, number, scheduler, path)
+        own = call.call if isinstance(call, Noted) else call
+        if isinstance(own, FunctionType | MethodType | partial):
+            yield Function(own, number, scheduler, path)
 
 
 def is_close(one: float, other: float) -> bool:

@@ -37,13 +37,14 @@ class Recipe:
         self.stages = [stage] if stage else []
         self._opening = self._facts()
         self._latest = dict(self._opening)
+        self._noted = {each.name: it for each in self._functions if (it := each.noted())}
         # Until this process has loaded or made a step, its functions are as the script built them.
         self._is_new = True
         # Those that gave their first value again, and so may read what the load has yet to restore.
         self._doubted: list[tuple[str, Callable[[int], Any], Point]] = []
 
     def state_dict(self) -> dict[str, Any]:
-        self._latest = self._facts()
+        self._latest = self._facts() | {name: it.last for name, it in self._noted.items()}
         return self.as_last_saved()
 
     def as_last_saved(self) -> dict[str, Any]:
@@ -116,6 +117,9 @@ class Recipe:
         self.schedule.count_was_read |= saved.get("reads steps", False)
         if saved.get("lr") and not other_batch:
             self.schedule.last_call = Point(*saved["lr"])
+        latest = {} if other_batch else _facts_in(saved)[1]
+        for name, noted in self._noted.items():
+            noted.last = latest.get(name, "")
         if opening is not None:
             self._opening = {name: opening.get(name, own) for name, own in self._opening.items()}
         return opening is None
@@ -162,7 +166,7 @@ class Recipe:
             yield "lr", self.schedule.lr, Point(*saved["lr"])
         for each in self._functions:
             if not f"{each.path}'s".startswith(excused) and (point := each.last_call(latest)):
-                yield f"{each.path}'s function {each.number}", each.call, point
+                yield each.name, each.call, point
 
     def _check_functions(self, calls: Iterable[tuple[str, Callable[[int], Any], Point]]) -> None:
         """Only a step that is past is asked for, as a function may keep state, or end.
@@ -172,7 +176,7 @@ class Recipe:
         self._doubted = []
         for name, call, point in calls:
             if not is_close(value := _value_of(call, point), point.value):
-                if not (math.isnan(value) or is_close(value, point.first)):
+                if not (math.isnan(value + point.first) or is_close(value, point.first)):
                     raise _other_recipe(_other_value(name, point, value), _STATEFUL)
                 self._doubted.append((name, call, point))
 
@@ -200,7 +204,7 @@ def _label(name: str) -> str:
 
 
 def _arguments_of(function: Function) -> str:
-    return f"{function.path}'s function {function.number}'s arguments"
+    return f"{function.name}'s arguments"
 
 
 def _value_of(call: Callable[[int], Any], point: Point) -> float:

@@ -50,8 +50,8 @@ class Schedule(Rates):
 
         A script that gives the job no schedule may yet write its first rate at any step.
         """
-        is_given = self.scheduler is not None or not (self.lr is None or self.is_stateful)
-        return not is_given or self.is_rewritten
+        is_given = self.scheduler is not None or self.lr is not None
+        return not is_given or self.is_stateful or self.is_rewritten
 
     def set_rates(self, samples_seen: int) -> None:
         if getattr(self.scheduler, "last_epoch", None) != self._position:
