@@ -71,7 +71,7 @@ Whether a model that is prepared in the loop teaches or only evaluates cannot be
 
 ## Wrong guesses
 
-- I expected the package to fall under 900 lines. The five files of guesses had 887, and their going would have left about 1,100. But folders, second loaders and aborts had been wrong or refused, and making them exact took most of that back.
+- I expected the package to fall under 900 lines. The five files of guesses had 887, and their going left 1,204. It ends at 2,004: folders, second loaders and aborts had been wrong or refused, and making them exact took most of that back.
 - Letting a script fetch a step's batches first still left it 1e-3 from stock. Once the last batch is fetched, stock's `accumulate` updates for each batch in hand. The job now splits that step too.
 - A script that replaces its kept iterator closes the old one only after the code that ends the epoch. That passed for leaving the loop, so a relaunch would have run the code twice.
 - A test of a repeated second loader differed from stock with no fault at all. Stock ends a step wherever the loader that was opened last ends, even in mid-accumulation. The job does not follow that.

@@ -34,3 +34,5 @@ Cost: such a script needs one more line to resume, even if it only prints its be
 Tests: `tests/pytorch/test_accelerate_variables.py`, and `test_a_best_loss_in_a_plain_variable_outlasts_a_relaunch`.
 
 The check first refused connectors/larger_budget_drops_epoch_end, as another function of that file compared a variable of the same name. A function's own variables now count only while it is under way. `has_a_namesake` tests that.
+
+In 0.6.0 [no relaunch replays its past](../accelerate-resumes.md), which replaces those of the fixes above that rest on a replay.

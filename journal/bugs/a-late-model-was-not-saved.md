@@ -26,3 +26,5 @@ Still open, each with a test that is expected to fail. No further fix was tried:
 - Evaluating on what the function `skip_first_batches` gives now needs `torch.no_grad()` around the loop, as the training loader does. 0.5.0 ran it without.
 
 Tests: `tests/pytorch/test_accelerate_late.py` and `test_it_draws_what_stocks_does`.
+
+In 0.6.0 [no relaunch replays its past](../accelerate-resumes.md), which replaces those of the fixes above that rest on a replay.

@@ -16,3 +16,5 @@ Still open, with a test that is expected to fail: a count that bears on the trai
 The first rules also fired on a `break` that was no limit, a list named `lr_history` and a mean loss, and missed a bar that is made before the loop. Those are fixed. They still fire on a warm-up that is over, so that a script's own save in mid-epoch is refused until it is skipped while catching up. No fix for that was tried; its test is expected to fail.
 
 Tests: `tests/pytorch/test_accelerate_breaks.py`.
+
+In 0.6.0 [no relaunch replays its past](../accelerate-resumes.md), which replaces those of the fixes above that rest on a replay.

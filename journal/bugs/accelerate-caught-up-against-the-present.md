@@ -11,3 +11,5 @@ Refusing every script that does not skip its past would have broken the manual's
 Cost: a script with an unguarded save of its own needs one more line to resume. Catching up holds a copy of all state. Not measured.
 
 Tests: `tests/pytorch/test_accelerate_habits.py`. They were written after the fix, and not run without it.
+
+In 0.6.0 [no relaunch replays its past](../accelerate-resumes.md), which replaces those of the fixes above that rest on a replay.

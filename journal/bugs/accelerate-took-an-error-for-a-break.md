@@ -22,3 +22,5 @@ Still open: an error that is caught before `end_training` looks like a `break`.
 Cost: a relaunch after a `break` repeats its forward passes, even with a budget.
 
 Tests: `tests/pytorch/test_accelerate_exits.py`.
+
+In 0.6.0 [no relaunch replays its past](../accelerate-resumes.md), which replaces those of the fixes above that rest on a replay.
