@@ -25,3 +25,5 @@ Gone: `names_its_pod` and its booking, the check for 0.4.0's heartbeat, override
 Cost: while a leader of 0.5.1 still leads, it takes a one-pod job whose record a newer one has written for one of 0.5.0, and books its pod's link. That may lower grants until it is upgraded.
 
 `benchmarks/upgrade.py` upgrades a live cluster under the old release's jobs.
+It passed from 0.5.1 to 77948182 in both orders: no job restarted, each saved after every node, and each resumed under the new release at the step where it had stopped.
+With real nodes and workers of 0.5.0, `status` named the old nodes, and the refused job stopped after step 223 and resumed at 224.

@@ -63,7 +63,7 @@ async def test_a_supervisor_from_before_the_last_release_is_named(tmp_path, monk
     reply = {"format": 1, "release": "0.5.0", "body": {"state": "serving"} | fields}
     monkeypatch.setattr(calls, "ask", AsyncMock(return_value=msgspec.msgpack.encode(reply)))
     [report] = await calls.gather_reports(Rig(tmp_path, "store").cluster, [Node("store", 0)])
-    assert report == NodeReport(state="serving") if fields else "0.5.0 or earlier" in report.why
+    assert report == NodeReport(state="serving") if fields else "cotune 0.5.0," in report.why
     assert not report.can_be_excused
 
 

@@ -122,5 +122,5 @@ async def test_a_lead_from_before_the_last_release_is_refused_by_name(release, s
     board = Switchboard(fleet_of(), int)
     board.leader = mock.Mock(term=mock.Mock(number=1))
     await board.handle(channel)
-    assert (b"0.5.0 or earlier" in channel.send.call_args.args[0]) == (release == "0.5.0")
+    assert (b"cotune 0.5.0," in channel.send.call_args.args[0]) == (release == "0.5.0")
     assert board.leader.report.called == (release != "0.5.0")

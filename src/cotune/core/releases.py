@@ -11,7 +11,7 @@ PREVIOUS: Release = (0, 5)
 # Taken for a peer that names none.
 UNNAMED: Release = (0, 5)
 # The end of a sentence that begins "it runs", for such a peer that lacks what 0.5.1 sends.
-BEFORE_0_5_1 = "cotune 0.5.0 or earlier, and this release works only with 0.5.1 or later"
+BEFORE_0_5_1 = "cotune 0.5.0, 0.4.0 or earlier, and this release works only with 0.5.1 or later"
 
 
 def name_of(release: Release) -> str:
