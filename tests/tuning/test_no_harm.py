@@ -591,3 +591,10 @@ def test_one_slow_step_does_not_end_a_young_trial(failover):
 def test_a_loss_that_levels_off_on_a_slow_link_does_not_drive_the_job_to_32_bits():
     run = Run(declared(max_samples=10**9, tolerance=0.02), CONGESTED_S)
     assert {each.bits for each in run.train(1500, floor=3.5)[-500:]} == {0.35}
+
+
+@pytest.mark.parametrize(("options", "is_unknown"), [({"max_steps": 900}, False), ({}, True)])
+def test_the_time_left_is_known_only_where_something_tells_the_jobs_end(options, is_unknown):
+    (run := Run(declared(**options), CONGESTED_S)).train(10)
+    assessed = run.world.controller.tuner.policy.assess(run.job.spec.name)
+    assert {each.is_end_unknown for each in assessed} == {is_unknown}

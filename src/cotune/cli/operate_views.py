@@ -112,7 +112,7 @@ def _show_assessments(explanation: Explanation) -> None:
             str(each.setting),
             ", ".join(role for role, setting in roles.items() if setting == each.setting),
             "-" if each.round_s is None else duration(each.round_s),
-            "-" if each.left_s is None else duration(each.left_s, 2),
+            "not known" if each.left_s is None or each.is_end_unknown else duration(each.left_s, 2),
             "-" if each.batches is None else "{:.2f}x, at worst {:.2f}x".format(*each.batches),
             each.evidence,
             why_not.get(each.setting, ""),

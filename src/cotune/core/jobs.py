@@ -110,6 +110,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     # Each `Doubt` that it has raised; and all that its owner's options do not overrule.
     doubts: tuple[str, ...] = ()
     heeded: tuple[str, ...] = ()
+    # The limits that its owner gave, as they are typed. Workers of 0.5.1 do not say.
+    given: str | None = None
 
     @property
     def workers(self) -> int:

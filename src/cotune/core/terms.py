@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from cotune.core.configuration import FULL_BITS, HALF_BITS, SAFE_BITS, Setting
 from cotune.core.harm import CAUTIOUS_BY_DEFAULT, MILD_BITS, USUAL_TOLERANCE, Doubt
-from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, JobSpec
+from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, JobSpec, as_typed
 
 # The loss that a target is of. The script judges a held-out one.
 Target = Literal["none", "training", "held-out"]
@@ -35,6 +35,12 @@ class Limits:
     tolerance: float | None = None
     extra_training: float | None = None
     average_weights: bool = True
+
+    @property
+    def typed(self) -> str:
+        names = "tolerance", "extra_training", "min_bits", "max_accumulation", "max_local_steps"
+        given = {name: it for name in names if (it := getattr(self, name)) is not None}
+        return ", ".join(filter(None, ["a pin" * self.is_pinned, as_typed(given)]))
 
     @property
     def gives_no_word(self) -> bool:
@@ -98,6 +104,7 @@ def decide_terms(spec: JobSpec, limits: Limits) -> JobSpec:
     spec = replace(
         spec,
         offered=tuple(offered),
+        given=limits.typed,
         finite=is_finite,
         fixed_batch=limits.max_accumulation is None,
         averages=limits.average_weights and limits.target == "held-out" and not is_finite,

@@ -69,6 +69,8 @@ class Assessment(Struct, frozen=True):
     alone_s: float | None = None
     # Much of `round_s` rests on a link's pace that only smaller crossings have shown.
     is_extrapolated: bool = False
+    # Neither a budget nor a curve tells when the job will end, so `left_s` only ranks settings.
+    is_end_unknown: bool = False
 
 
 class Policy(Protocol):

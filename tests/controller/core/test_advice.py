@@ -7,9 +7,10 @@ import pytest
 
 from cotune.cli.operate_views import show_explanation
 from cotune.controller.core import status
-from cotune.controller.core.advice import advise, options_for
+from cotune.controller.core.advice import advise, options_for, terms_of
 from cotune.controller.core.status import explain
 from cotune.core.configuration import Setting
+from cotune.core.harm import Doubt
 from cotune.core.measurements import Measurement, Parts, Signals, Transfer
 from cotune.core.terms import Limits, decide_terms
 from cotune.torch.limits import runnable
@@ -123,12 +124,12 @@ def test_fewer_streamed_bits_are_advised_in_the_owners_terms(capsys, monkeypatch
     usual, fewer = (Setting(bits, 1, landing="split") for bits in (0.35, 0.125))
     monkeypatch.setitem(globals(), "CHOSEN", usual)
     monkeypatch.setitem(globals(), "ROUND_S", {usual: 6.0, fewer: 2.2, SAFE: 40.0})
-    told, text = explained(capsys, finite=True, length=1000)
+    told, text = explained(capsys, finite=True, length=1000, given="tolerance=0.02")
     assert [(each.option, each.can_hurt) for each in told.advice] == [
         ("tolerance=0.06", True),
         ("extra_training=0.24", False),
     ]
-    assert "Its owner's terms: tolerance=0.02 on the final loss." in text
+    assert "Its owner's terms: tolerance=0.02." in text
 
 
 def test_a_job_with_no_word_to_stream_is_told_the_least_one(capsys, monkeypatch):
@@ -137,3 +138,35 @@ def test_a_job_with_no_word_to_stream_is_told_the_least_one(capsys, monkeypatch)
     told, text = explained(capsys, finite=True, tolerance=0.0)
     assert [each.option for each in told.advice] == ["tolerance=0.06", "tolerance=0.02"]
     assert "(tolerance=0.02 would let it stream)" in text
+
+
+@pytest.mark.parametrize(
+    ("limits", "said"),
+    [
+        (Limits(is_pinned=True), "a pin"),
+        (Limits(min_bits=2.7), "min_bits=2.7"),
+        (Limits(tolerance=0.05, max_accumulation=4), "tolerance=0.05, max_accumulation=4"),
+        (Limits(), "no limit given"),
+    ],
+)
+def test_only_the_terms_that_were_given_are_stated(limits, said):
+    assert terms_of(decide_terms(spec_of("job"), limits)) == said
+
+
+def test_no_option_is_advised_that_a_relaunch_with_the_same_doubt_could_not_use(capsys):
+    told, _ = explained(capsys, finite=True, doubts=(Doubt.IDLE_TENSORS.value,))
+    assert not told.advice and "only a pin allows it" in dict(told.passed_over)[COARSE]
+
+
+def test_no_option_is_advised_whose_own_forecast_is_slower(capsys, monkeypatch):
+    assess = Cautious.assess
+
+    def with_slow_large(*arguments):
+        slow = {"left_s": 1e6}
+        return [
+            msgspec.structs.replace(it, **slow) if it.setting == LARGE else it
+            for it in assess(*arguments)
+        ]
+
+    monkeypatch.setattr(Cautious, "assess", with_slow_large)
+    assert [each.setting for each in explained(capsys)[0].advice] == [COARSE]

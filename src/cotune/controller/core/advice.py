@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from math import ceil, isfinite
 from statistics import median
 
+from msgspec.structs import replace
+
 from cotune.core.accounts import UNTRIED_ERROR, Advice, Price
 from cotune.core.configuration import Setting
 from cotune.core.harm import Doubt
@@ -52,6 +54,8 @@ def why_not(spec: JobSpec, setting: Setting, recent: Sequence[Measurement]) -> s
         if spec.rehearses and setting.kind.pods_differ and not _has_rehearsed(recent[-1]):
             return "no rehearsal shows that streaming would stay within its tolerance"
         return "its gain is too small, too unsure or too costly to other jobs"
+    if cause := _bar(spec, setting):
+        return f"only a pin allows it, as {cause}"
     options = as_typed(options_for(spec, setting))
     return "it is not shown to be harmless" + f"; allow it with {options}" * bool(options)
 
@@ -79,7 +83,9 @@ def advise(
             key = "streaming"  # The least word is named, though a wider one may gain more.
         elif key == "min_bits" and each.setting.is_cautious_within(spec.safe_bound):
             key = "cautious"
-        if price and options and key not in best and not _upsets_count(spec, each.setting, recent):
+        is_open = not (_bar(spec, each.setting) or _upsets_count(spec, each.setting, recent))
+        is_quicker = (each.left_s or 0.0) < (assessments[0].left_s or 0.0)
+        if price and options and key not in best and is_open and is_quicker:
             best[key] = _advice(as_typed(options), preferred, price, compute_s, can_hurt=True)
             if key == "tolerance" and spec.length:
                 best["extra_training"] = _making_up(spec, preferred, price, compute_s)
@@ -99,13 +105,9 @@ def _making_up(spec: JobSpec, now: Price, then: Price, compute_s: float) -> Advi
 
 def terms_of(spec: JobSpec) -> str:
     """What its owner has asked of its loss."""
-    terms = [f"tolerance={spec.tolerance:g} on the final loss"]
-    if not spec.tolerance and any(each.bound for each in spec.harmless):
-        terms = ["no tolerance given"]  # Typed out, one of 0 would keep the job to floats.
+    terms = ["not told by its release" if spec.given is None else spec.given or "no limit given"]
     if to_stream := spec.options_to_stream:
         terms[0] += f" ({as_typed(to_stream)} would let it stream)"
-    if spec.extra_training:
-        terms.append(f"extra_training={spec.extra_training:g} to make up for harm")
     if spec.streams_unguarded and spec.may_stream:
         terms.append("no streaming, as its pods cannot keep its optimizer's moments alike")
     elif spec.rehearses and spec.may_stream and not spec.doubts:
@@ -116,6 +118,15 @@ def terms_of(spec: JobSpec) -> str:
         kept_to = "its owner's setting" if doubt == Doubt.STALLED else "sums of floats"
         terms.append(f"{kept_to} only, as {doubt}")
     return ", ".join(terms)
+
+
+def _bar(spec: JobSpec, setting: Setting) -> str:
+    """What would keep the job from it under wider limits too, as a relaunch keeps its doubts."""
+    if setting.kind.pods_differ and spec.streams_unguarded:
+        return "its pods cannot keep its optimizer's moments alike"
+    allowed = replace(spec, harmless=(setting,))
+    heeded = (it for it in Doubt if it in spec.doubts)
+    return next((it.value for it in heeded if not allowed.doubted(it).harmless), "")
 
 
 def _has_rehearsed(step: Measurement) -> bool:

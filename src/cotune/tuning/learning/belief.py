@@ -217,6 +217,11 @@ class Belief:
             barred = barred | self.grid.pods_differ & self.trials.can_hurt
         return np.asarray(barred | self.trials.can_hurt & (self.spec.finite or has_fallen))
 
+    @property
+    def knows_end(self) -> bool:
+        has_curve = self.family.fit and math.isfinite(self.memory.trace.loss)
+        return bool(self.spec.length or (has_curve and self.memory.target(self.spec) is not None))
+
     def _progress_left(self) -> float:
         """By the schedule, or the curve; failing those, as much again, or a few hundred steps."""
         spec, memory, fit = self.spec, self.memory, self.family.fit

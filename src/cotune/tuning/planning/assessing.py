@@ -49,6 +49,7 @@ def assess(
             float(outlook.sent_bytes[index] / planned_share[index]),
             float(min(alone_s[index], round_s[index])),
             bool(believed_s[index] > UNTRIED_ERROR * alone_s[index]),
+            not belief.knows_end,
         )
         for index in sorted(shown, key=lambda index: (index != best, left_s[index], index))
     ]
