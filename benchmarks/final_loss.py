@@ -10,7 +10,7 @@ A way holds from the first step, and is one of:
 
     default         the fewest bits that a job with no option may get, under CAUTIOUS_BY_DEFAULT
     streamed        the fewest streamed bits that tolerance=0.02 allows, as on a short link
-    2, 0.5:split    bits, and a landing if it streams
+    2, 0.5:split    bits, and a landing if it streams, as under a pin
     cautious@0.5    a form of the bounded coder, and its bound
 """
 
@@ -86,6 +86,7 @@ def ends(run: Run) -> dict[str, object] | None:
     workload, began = find(run.model), time.process_time()
     job = EmulatedJob(workload, setting, run.seed, run.pods, average_weights=False)
     job.spares = run.way == "streamed" and not job.spine.whitened
+    job.opens = run.way != "streamed"
     first = workload.held_out_loss(job.model)
     while job.steps < workload.budget:
         job.step()

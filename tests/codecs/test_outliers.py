@@ -82,13 +82,13 @@ def test_a_value_that_one_pod_alone_has_seen_gives_the_others_what_that_pod_has_
 def test_each_tensor_gets_the_share_of_its_energy_that_the_mean_keeps(shares):
     random, signals, shares = np.random.default_rng(0), np.array([0, 9, 1]), dict(enumerate(shares))
     learner, joiner, kept = TensorNoise([99, 1, 5000]), TensorNoise([99, 1, 5000]), []
-    assert (learner.kept(0.5) == 1).all()
+    assert (learner.kept(0.5, 0.5) == 0.75).all()
     for _ in range(200):
         common = signals[[tensor for tensor, _ in learner.picks()], None]
         own = {n: random.normal(common, it**-0.5, (len(common), 32)) for n, it in shares.items()}
         learner.observe({pod: noise.sample(it, 0 * it) for pod, it in own.items()}, shares)
-        kept.append(learner.kept(shares[0]))
+        kept.append(learner.kept(shares[0], 0))
     expected = (signals**2 + 1) / (signals**2 + 1 / shares[0])
     assert np.mean(kept, axis=0) == pytest.approx(expected, rel=0.05)
     joiner.load(learner.state())
-    assert (joiner.kept(0.5) == learner.kept(0.5)).all() and joiner.steps == 200
+    assert (joiner.kept(0.5, 0) == learner.kept(0.5, 0)).all() and joiner.steps == 200

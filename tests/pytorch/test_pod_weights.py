@@ -116,4 +116,4 @@ def test_each_pod_keeps_its_share_of_a_last_step_that_is_cut_short(quotas, cut):
     learners = [pod.learner for pod in emulated(script, pods=4).pods]
     for each in learners:
         each.assignment = Assignment((0, 1, 2, 3), quotas, (0, 0, 0, 1))
-    assert [each.begin(Setting(2, 3, landing="split")) for each in learners] == cut
+    assert [each.begin(Setting(2, 3, landing="split"), False, False) for each in learners] == cut

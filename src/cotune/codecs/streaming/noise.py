@@ -31,8 +31,8 @@ class TensorNoise:
     def __init__(self, sizes: Sequence[int]) -> None:
         self._sizes = np.array(sizes, np.uint64)
         self._sampled = np.flatnonzero(self._sizes)
-        # By tensor, and last for all: the mean's energy beyond what is steady, and its noise.
-        self._sums = np.zeros((len(sizes) + 1, 2))
+        # By tensor: the mean's energy beyond what is steady, and its noise.
+        self._sums = np.zeros((len(sizes), 2))
         self.steps = 0
 
     def picks(self) -> list[tuple[int, NDArray[np.int64]]]:
@@ -58,15 +58,16 @@ class TensorNoise:
         is_known = np.isfinite(news).all(axis=1) & news.any(axis=1)
         for tensor, sums in zip(tensors[is_known].tolist(), news[is_known], strict=True):
             self._sums[tensor] = _MEMORY * self._sums[tensor] + sums
-        if is_known.any():
-            self._sums[-1] = _MEMORY * self._sums[-1] + news[is_known].sum(axis=0)
 
-    def kept(self, share: float) -> Floats:
-        """By tensor, for a pod with that `share` of the batch. It is 1 until something is known."""
-        sums, of_all = self._sums[:-1], self._sums[-1]
-        mean, noise = np.where(sums.any(axis=1, keepdims=True), sums, of_all).T
+    def kept(self, share: float, likeness: float) -> Floats:
+        """By tensor, for a pod with that `share` of the batch.
+
+        What the `likeness` of the pods' whole gradients foretells counts as one sampled value.
+        """
+        mean, noise = self._sums.T
+        mean = np.maximum(mean, 0)
         own = mean + noise * (1 / share - 1)
-        kept = np.divide(mean, own, out=np.ones_like(own), where=own > 0)
+        kept = (mean + share + (1 - share) * likeness) / (own + 1)
         return np.asarray(kept.clip(_LEAST * share, 1), np.float32)
 
     def state(self) -> bytes:

@@ -5,7 +5,7 @@ the next update. So it is taken back with that update, and any pod can lend it t
 """
 
 import math
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -13,16 +13,14 @@ from torch import Tensor
 
 from cotune.codecs.streaming import Piece, outliers
 from cotune.codecs.streaming.noise import TensorNoise
-from cotune.torch.update.matching import Matching, Tensors
+from cotune.torch.update.matching import OUTLIER, Matching, Tensors
 
-# An outlier has so many times the size that is usual in the noisiest pod.
-_OUTLIER = 4.0
 # Outliers take at most this share of a step's bits.
 _MOST_SHARE = 1 / 2
 # So that a small model can send some.
 _LEAST_BYTES = 128
-# A tensor may get its first gradient in so many first steps, as behind a layer of zeros.
-_WAKING_STEPS = 4
+# In so many first steps, a second moment may say little or nothing of a value's usual size.
+_YOUNG_STEPS = 4
 
 
 class _Heard(msgspec.Struct, array_like=True):
@@ -37,25 +35,27 @@ class Moments:
         self._pod, self._tensors = pod, Tensors(parameters)
         self._noise = TensorNoise(self._tensors.sizes)
         self._take([])
-        # How far an outlier is common to the pods, from 0 to 1.
-        self._in_common = 0.0
+        # How far an outlier is common to the pods, from 0 to 1, once some have been heard.
+        self._in_common: float | None = None
 
-    def matching(self, shares: Mapping[int, float], kept_of_spike: float) -> Matching:
-        """For an update, with those `shares` of the batch.
+    def matching(
+        self, shares: Mapping[int, float], likeness: float, kept_of_spike: float
+    ) -> Matching:
+        """For an update, with those `shares` of the batch, and that `likeness` of the gradients.
 
         If the pod's whole gradient is a spike, it has heard what share of that the mean keeps.
         """
         share = shares[self._pod]
-        kept = share + (1 - share) * self._in_common
+        kept = share + (1 - share) * (likeness if self._in_common is None else self._in_common)
         return Matching(
             self._tensors,
-            _OUTLIER**2 / min(filter(None, shares.values())) if share < 1 else math.inf,
-            self._noise.kept(share),
+            OUTLIER**2 / min(filter(None, shares.values())) if share < 1 else math.inf,
+            self._noise.kept(share, likeness),
             min(max(kept * kept, kept_of_spike), 1.0),
             self._corrections,
             any(it.is_late for it in self._heard),
             self._noise.picks(),
-            self._noise.steps < _WAKING_STEPS,
+            self._noise.steps < _YOUNG_STEPS,
         )
 
     def part(self, made: Matching, bits: float, shard: int, shards: int) -> tuple[bytes, float]:
@@ -65,15 +65,7 @@ class Moments:
         part = outliers.pack(made.found, float(np.float32(made.booked)), room, shard, shards)
         return part, min(8 * len(part) / values, _MOST_SHARE * bits) if part else 0.0
 
-    def observe(
-        self,
-        samples: Mapping[int, bytes],
-        shares: Mapping[int, float],
-        likeness: Callable[[], float],
-    ) -> None:
-        """Until outliers are heard, the `likeness` of the whole gradients stands for theirs."""
-        if not self._noise.steps:
-            self._in_common = likeness()
+    def observe(self, samples: Mapping[int, bytes], shares: Mapping[int, float]) -> None:
         self._noise.observe(samples, shares)
 
     def hear(self, parts: Iterable[tuple[Piece, memoryview]], shares: Mapping[int, float]) -> None:
@@ -86,7 +78,7 @@ class Moments:
         return msgspec.msgpack.encode((self._noise.state(), self._in_common, self._heard))
 
     def load(self, state: bytes) -> None:
-        kinds = tuple[bytes, float, list[_Heard]]
+        kinds = tuple[bytes, float | None, list[_Heard]]
         noise, self._in_common, heard = msgspec.msgpack.decode(state, type=kinds)
         self._noise.load(noise)
         self._take(heard)

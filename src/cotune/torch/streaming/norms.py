@@ -2,7 +2,7 @@
 
 Each pod sums up its gradient in a *summary*. All hear those with the ballots, after their updates.
 So a pod foretells the norm from its own, for as long as that has been about right. If not, or if
-its own is unusually large, it sends its summary ahead and waits for the others'.
+its own is the first or unusually large, it sends its summary ahead and waits for the others'.
 """
 
 import math
@@ -84,6 +84,7 @@ class Norms(Struct):
     usual: float = 0.0
     own: dict[int, float] = field(default_factory=dict)
     misweighed: float = 2 * _MISWEIGHED
+    likeness: float = 0.0
 
     def foretell(self, pod: int, own_norm: float) -> float:
         return own_norm * self.usual / self.own[pod] if self.own.get(pod) else own_norm
@@ -110,5 +111,6 @@ class Norms(Struct):
             self.misweighed += _MISWEIGHED_GAIN * (share - self.misweighed)
         gain = _GAIN if own.keys() <= self.own.keys() else 1.0
         self.usual += gain * (norm - self.usual)
+        self.likeness += gain * (likeness(summaries) - self.likeness)
         for pod, now in own.items():
             self.own[pod] = self.own.get(pod, 0.0) + gain * (now - self.own.get(pod, 0.0))

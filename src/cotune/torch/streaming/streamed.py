@@ -133,7 +133,9 @@ class Streamed:
         """The pod's, if its `update` needs the others' too. It changes nothing."""
         tally, norms = Tally.unpack(commit.tally, _ANY_STREAMING), self._counters.norms
         summary = summarise(tally, not commit.non_finite_ranks)
-        is_needed = not tally.more or norms.is_spike(self._pod, Summary.unpack(summary))
+        is_needed = not (tally.more and norms.own) or norms.is_spike(
+            self._pod, Summary.unpack(summary)
+        )
         is_needed |= norms.are_uneven and self._clip_limit < math.inf
         return summary if is_needed and tally.count > 0 else b""
 
@@ -190,7 +192,7 @@ class Streamed:
         batch_shares = arrivals.batch_shares or arrivals.shares
         self._match.observe(heard.samples, batch_shares)
         samples = {pod: extra.sample for pod, extra in heard.extras.items()}
-        self._moments.observe(samples, batch_shares, partial(likeness, heard.summaries))
+        self._moments.observe(samples, batch_shares)
         self._counters.norms.observe(heard.summaries, self._clip_limit)
         if tally.more:  # An epoch's last step says nothing of the others.
             self._observe_counts(heard.counts, batch_shares)
@@ -587,7 +589,8 @@ class Streamed:
         shares, norm = learner.pod_shares, norm_of_mean(heard)
         if heard and norms.is_spike(self._pod, own := heard[self._pod]):
             kept_of_spike = (norm * own.items / own.norm) ** 2
-        matching = self._moments.matching(shares, kept_of_spike)
+        alike = norms.likeness if norms.own else likeness(heard)
+        matching = self._moments.matching(shares, alike, kept_of_spike)
         # A longer step would overshoot a bound.
         if not (self._will_unite or keeps_one_moment(learner.updater.schedule.optimizer)):
             matching.match = self._match.rate(self._pod)

@@ -93,11 +93,11 @@ INLINE Floats blend(Terms by, Span span, float beta, Floats old, Floats gain, Fl
 }
 
 /* A streaming pod's moments are matched to those of the pods' mean. match_kernel.py defines it. */
-typedef struct { int64_t place; float kept, limit; } Match;
+typedef struct { int64_t place; float kept, floor; } Match;
 typedef struct { double is_maximum, decay, beta1, beta2, gain2, eps; } Rule;
 typedef struct {
     Py_buffer matches, places, firsts, squares, booked, found, counted;
-    float boost, kept_of_outlier;
+    float boost, limit, kept_of_outlier;
     int is_late;
 } Pooling;
 /* Of one run. `next` is the first correction that is still to come, at `next_at` in the run. */
@@ -106,7 +106,7 @@ typedef struct {
     int64_t place;
     size_t next, next_at;
     int is_maximum;
-    float boost, decay, lost, lost_of_outlier, steadiness, youth, limit, floor, lift, gain1, gain2;
+    float boost, decay, lost, lost_of_outlier, steadiness, limit, floor, lift, gain1, gain2;
 } Matching;
 
 #define SMALLEST 1e-30f
@@ -125,7 +125,7 @@ static Matching matching_of(const Pooling *all, Rule rule, double steps) {
         .all = all, .is_maximum = rule.is_maximum, .boost = all->boost, .decay = rule.decay,
         .lost_of_outlier = all->kept_of_outlier - 1,
         .steadiness = rule.beta1 >= 0.8 ? 1 / (filled * filled) : 0,
-        .youth = 1 / (rule.is_maximum ? 11 : rule.beta2 < 1 ? age : steps),
+        .limit = all->limit * (float)(1 / (rule.is_maximum ? 11 : rule.beta2 < 1 ? age : steps)),
         .floor = fmaxf(rule.eps * rule.eps, SMALLEST),
         .lift = rule.is_maximum ? (1 - rule.beta1) / rule.beta1 : rule.gain2 / rule.beta2,
         .gain1 = (1 - rule.beta1) * kept1, .gain2 = rule.is_maximum ? kept2 : rule.gain2 * kept2};
@@ -140,7 +140,7 @@ static inline Matching for_run(Matching it, size_t run, size_t at) {
         if (places[middle] < match.place + (int64_t)at) low = middle + 1;
         else high = middle;
     }
-    it.place = match.place, it.lost = match.kept - 1, it.limit = match.limit * it.youth;
+    it.place = match.place, it.lost = match.kept - 1, it.floor = fmaxf(match.floor, it.floor);
     it.next = low, it.next_at = place_in_run(it.all, low, it.place);
     return it;
 }
@@ -320,9 +320,9 @@ AVX2 static Cursor move(const Step *step, Cursor from, Phase phase) {
 }
 
 static int parse_pooling(PyObject *given, Pooling *it) {
-    return PyArg_ParseTuple(given, "y*y*y*y*y*w*w*ffp", &it->matches, &it->places, &it->firsts,
+    return PyArg_ParseTuple(given, "y*y*y*y*y*w*w*fffp", &it->matches, &it->places, &it->firsts,
                             &it->squares, &it->booked, &it->found, &it->counted, &it->boost,
-                            &it->kept_of_outlier, &it->is_late);
+                            &it->limit, &it->kept_of_outlier, &it->is_late);
 }
 
 static void release_pooling(Pooling *it) {
@@ -371,7 +371,7 @@ typedef struct { int64_t count, steps; float *gradient, *weights, *first, *secon
 INLINE void match_span(Unstepped run, Matching *it, Span span) {
     Floats first = run.first ? get(run.first, span) : ALL_OF(0), second = get(run.second, span);
     Floats given = match(it, span, get(run.gradient, span), run.weights, &first, &second);
-    if (it->boost != 1 || it->is_maximum) put(run.gradient, span, given, 0);
+    if (it->is_maximum) put(run.gradient, span, given, 0);
     if (run.first) put(run.first, span, first, 0);
     put(run.second, span, second, 0);
 }

@@ -11,8 +11,8 @@ from cotune.core.gradients import Floats
 from cotune.torch.tensors.flat import Ints
 from cotune.torch.tensors.memory import bytes_at
 
-# For each run: where it starts in a flat gradient, its k, and an outlier's square over the usual.
-MATCH = np.dtype([("place", "i8"), ("kept", "f4"), ("limit", "f4")])
+# For each run: where it starts in a flat gradient, its k, and the least square of an outlier.
+MATCH = np.dtype([("place", "i8"), ("kept", "f4"), ("floor", "f4")])
 # Other squares could round to less than was taken off for them, or overflow.
 _SMALLEST, _LARGEST = np.float32(1e-30), np.float32(1e30)
 # A shorter momentum foretells mostly noise.
@@ -45,7 +45,9 @@ class Pooling(NamedTuple):
     # Outliers are counted, and listed while there is room.
     found: Entries
     counted: Ints
+    # Only for a native step, which scales the gradient by it first.
     boost: float
+    limit: float
     kept_of_outlier: float
     is_late: bool
 
@@ -80,7 +82,7 @@ def sized(rule: Rule, steps: float, rows: Floats, limit: float) -> tuple[Floats,
 def match_slowly(runs: Ints, terms: NDArray[np.float64], pooling: Pooling, /) -> None:
     """A run is its count, its steps so far, and the addresses of the four arrays that it takes."""
     rule = Rule(*terms.tolist())
-    for (count, steps, *places), (start, kept, limit) in zip(
+    for (count, steps, *places), (start, kept, floor) in zip(
         runs.tolist(), pooling.matches, strict=True
     ):
         gradient, weights, first, second = (
@@ -88,12 +90,11 @@ def match_slowly(runs: Ints, terms: NDArray[np.float64], pooling: Pooling, /) ->
             for at in places
         )
         _correct(rule, pooling, start, first if places[2] else first.copy(), second)
-        if pooling.boost != 1:
-            gradient *= np.float32(pooling.boost)
         slope, (steadiness, youth) = _decayed(gradient, weights, rule.decay), _scales(rule, steps)
-        square, floor = slope * slope, max(np.float32(rule.eps * rule.eps), _SMALLEST)
+        square, floor = slope * slope, max(floor, np.float32(rule.eps * rule.eps), _SMALLEST)
         is_sound = (square > _SMALLEST) & (square < _LARGEST)
-        bar = (second * second if rule.is_maximum else second) * (limit * youth) + floor
+        limit = np.float32(pooling.limit) * youth
+        bar = (second * second if rule.is_maximum else second) * limit + floor
         is_out = (square > bar) & is_sound
         _list(pooling, start + np.flatnonzero(is_out), slope[is_out], square[is_out], bar[is_out])
         lost = np.where(is_out, np.float32(pooling.kept_of_outlier), kept) - np.float32(1)

@@ -28,10 +28,15 @@ from cotune.torch.tensors.flat import Ints
 from cotune.torch.tensors.memory import address, on_host, to_array
 from cotune.torch.update import match_kernel
 from cotune.torch.update.match_kernel import Pooling, Rule, match_runs
-from cotune.torch.update.optimizers import Moments, first_state, moments_of
+from cotune.torch.update.optimizers import Moments, added_decay, first_state, moments_of
 from cotune.torch.update.several import members
 from cotune.torch.update.watch import uncompiled
 
+# An outlier has so many times the size that is usual in the noisiest pod.
+OUTLIER = 4.0
+_SPREAD_OVER_MEDIAN, _LARGEST = 1.5, 1e18
+# What is left of a square must outweigh its rounding, in fp32 and in bfloat16.
+_LEAST_KEPT, _LEAST_COARSE = 2.0**-12, 1 / 16
 # If more than this share of a large model's values are outliers, none is sent.
 _MOST_FOUND, _SMALL_MODEL = 1 / 8, 1 << 20
 
@@ -73,7 +78,8 @@ class Matching:
     # The corrections are a step older than usual.
     are_late: bool
     picks: Sequence[tuple[int, Ints]]
-    may_wake: bool
+    # An outlier must then also stand out among its tensor's values, as any of a table's does.
+    is_young: bool
     # `.grad` times this is the pod's gradient. An optimizer that cannot be matched value by value
     # gets that over `match`.
     boost: float = 1.0
@@ -81,7 +87,7 @@ class Matching:
     found: Entries = field(default_factory=lambda: np.empty(0, np.uint64))
 
     def __post_init__(self) -> None:
-        self._limits = np.full(len(self.kept), self.limit, np.float32)
+        self._floors = np.zeros(len(self.kept), np.float32)
         self._samples = np.full((2, len(self.picks), noise.PICKS), np.nan, np.float32)
         # Optimizers, by `id`. One that steps again neither corrects nor lists again.
         self._read, self.stepped = set[int](), set[int]()
@@ -104,7 +110,7 @@ class Matching:
     def read(self, optimizer: Optimizer, factor: float = 1.0) -> None:
         """Takes samples. `.grad` is still to be scaled by `factor`."""
         self._repeats = id(optimizer) in self.stepped
-        if id(optimizer) in self._read or not (self.picks or self.may_wake):
+        if id(optimizer) in self._read or not (self.picks or self.is_young):
             return
         self._read.add(id(optimizer))
         if not (kind := moments_of(optimizer)) or not kind.second:
@@ -126,25 +132,25 @@ class Matching:
             rows[0] *= np.float32(self.boost * _sign(groups[numbers[id(weights)]]))
             return rules[numbers[id(weights)]], float(state.get("step", 0)), rows
 
-        for tensor, size in enumerate(self.tensors.sizes if self.may_wake else ()):
+        for tensor, size in enumerate(self.tensors.sizes if self.is_young else ()):
             at = np.arange(noise.PICKS) * (size // noise.PICKS | 1) % max(size, 1)
-            # Nothing says that a dense first gradient is rare, and a table's is not dense.
             if size and (taken := take(tensor, at)):
-                slopes, *_, seconds = taken[2]
-                if np.mean((slopes != 0) & (seconds == 0)) > 1 / 2:
-                    self._limits[tensor] = np.inf
+                usual = _SPREAD_OVER_MEDIAN * np.median(np.abs(taken[2][0]))
+                self._floors[tensor] = min(OUTLIER * float(usual), _LARGEST) ** 2
         for turn, (tensor, at) in enumerate(self.picks):
             if taken := take(tensor, at):
                 self._samples[:, turn] = match_kernel.sized(*taken, self.limit)
 
     @contextmanager
-    def pooling(self, tensors: Ints, offsets: Ints | int, sign: float = 1) -> Iterator[Pooling]:
-        """Around a kernel's pass over runs of those tensors."""
+    def pooling(
+        self, tensors: Ints, offsets: Ints | int, boost: float, least: float = _LEAST_KEPT
+    ) -> Iterator[Pooling]:
+        """Around a kernel's pass over runs of those tensors. No k is under `least`."""
         matches = np.empty(len(tensors), match_kernel.MATCH)
         matches["place"] = self.tensors.starts[tensors] + offsets
-        matches["kept"], matches["limit"] = self.kept[tensors], self._limits[tensors]
+        matches["kept"], matches["floor"] = self.kept[tensors].clip(least), self._floors[tensors]
         count = np.array([self.count], np.int64)
-        given = self.boost * sign, self.booked, self.are_late
+        given = boost, self.limit, max(self.booked, least), self.are_late
         if self._repeats:
             yield Pooling(matches, *NO_CORRECTIONS, self._room[:0], count, *given)
             return
@@ -158,7 +164,7 @@ class Matching:
         """Around a native step of those parameters."""
         self.read(optimizer, factor)
         indices = map(self.tensors.indices.__getitem__, map(id, stepped))
-        return self.pooling(np.fromiter(indices, np.int64), 0)
+        return self.pooling(np.fromiter(indices, np.int64), 0, self.boost)
 
     @contextmanager
     def prepared(self, optimizer: Optimizer) -> Iterator[None]:
@@ -184,26 +190,26 @@ class Matching:
         self, optimizer: Optimizer, group: Mapping[str, Any], parts: Sequence[Part]
     ) -> None:
         """If it `writes_gradients`, it does so in place."""
-        parts = [part for part in parts if part.weights.grad is not None]
-        if not (kind := moments_of(optimizer)) or not kind.second:
-            boost = float(np.float32(self.boost if kind else self.boost / self.match))
-            for gradient in _gradients(parts) if boost != 1 else ():
-                gradient.mul_(boost)
+        pairs = [(it, it.weights.grad) for it in parts if it.weights.grad is not None]
+        kind = moments_of(optimizer)
+        sign = _sign(group) if kind and kind.second else 1
+        _scale(pairs, sign * self.boost if kind else self.boost / self.match)
+        if not (kind and kind.second and pairs):
             return
-        rule, sign, runs = _rule(kind, group), _sign(group), []
-        are_written = self.writes_gradients(optimizer, group), False, True, True
+        runs, are_written = [], (kind.is_maximum, False, True, True)
+        is_coarse = any(gradient.dtype == torch.bfloat16 for _, gradient in pairs)
         with ExitStack() as copies:
-            for part, gradient in zip(parts, _gradients(parts), strict=True):
-                state = part.state
-                state.update({} if state else first_state(kind, group, part.weights))
-                held = gradient, part.weights, state.get(kind.first), state[kind.second]
+            for (_, _, weights, state), gradient in pairs:
+                state.update({} if state else first_state(kind, group, weights))
+                held = gradient, weights, state.get(kind.first), state[kind.second]
                 places = (_lent(copies, *it) for it in zip(held, are_written, strict=True))
                 runs.append((gradient.numel(), int(state["step"]), *places))
-            indices, offsets = np.array([it[:2] for it in parts], np.int64).reshape(-1, 2).T
-            with self.pooling(indices, offsets, sign) as pooling:
-                match_runs(np.array(runs, np.int64), np.array(rule, float), pooling)
-        for gradient in _gradients(parts) if sign < 0 else ():
-            gradient.neg_()
+            tensors, offsets = np.array([part[:2] for part, _ in pairs], np.int64).T
+            with self.pooling(
+                tensors, offsets, 1, _LEAST_COARSE if is_coarse else _LEAST_KEPT
+            ) as it:
+                match_runs(np.array(runs, np.int64), np.array(_rule(kind, group), float), it)
+        _scale(pairs, sign)
 
     def writes_gradients(self, optimizer: Optimizer, group: Mapping[str, Any]) -> bool:
         kind = moments_of(optimizer)
@@ -237,8 +243,9 @@ def sparing_gradients(weights: Iterable[Tensor]) -> Iterator[None]:
         each.grad = None if each.grad is None else gradient
 
 
-def _gradients(parts: Iterable[Part]) -> list[Tensor]:
-    return [part.weights.grad for part in parts if part.weights.grad is not None]
+def _scale(pairs: Iterable[tuple[Part, Tensor]], factor: float) -> None:
+    for _, gradient in pairs if factor != 1 else ():
+        gradient.mul_(float(np.float32(factor)))
 
 
 def _sign(group: Mapping[str, Any]) -> float:
@@ -247,8 +254,7 @@ def _sign(group: Mapping[str, Any]) -> float:
 
 def _rule(kind: Moments, group: Mapping[str, Any]) -> Rule:
     beta1, beta2 = map(float, group.get("betas") or (0.0, group.get("alpha", 1.0)))
-    is_decoupled = group.get("decoupled_weight_decay", kind.decouples)
-    decay = 0.0 if is_decoupled else float(group["weight_decay"])
+    decay = added_decay(kind, group)
     return Rule(kind.is_maximum, decay, beta1, beta2, 1 - beta2 or 1.0, float(group["eps"]))
 
 

@@ -49,7 +49,7 @@ _MOMENTS = {
     "torch.optim.sgd": Moments(),
 }
 # A moment is matched by a change that is divided by its beta. In fp16, squares underflow.
-_LEAST_BETA, _WIDE_TYPES = 0.5, frozenset((torch.float32, torch.float64, torch.bfloat16))
+_LEAST_BETA, _WIDE_TYPES = 0.5, frozenset((torch.float32, torch.float64))
 
 
 def is_stock(optimizer: Optimizer) -> bool:
@@ -152,9 +152,18 @@ def moments_of(optimizer: Optimizer) -> Moments | None:
         # A centred moment less a square could turn negative.
         if group.get("centered") or min(beta2, beta1 if kind.is_maximum else 1) < _LEAST_BETA:
             return None
-        if not _WIDE_TYPES.issuperset(map(attrgetter("dtype"), group["params"])):
+        # In bfloat16, a decay that cancels the gradient leaves a rest that cannot be foretold.
+        types = _WIDE_TYPES if added_decay(kind, group) else _WIDE_TYPES | {torch.bfloat16}
+        if not types.issuperset(map(attrgetter("dtype"), group["params"])):
             return None
     return kind
+
+
+def added_decay(kind: Moments, group: Mapping[str, Any]) -> float:
+    """The multiple of the weights that the optimizer adds to the gradient."""
+    return (
+        0.0 if group.get("decoupled_weight_decay", kind.decouples) else float(group["weight_decay"])
+    )
 
 
 def keeps_one_moment(optimizer: Optimizer) -> bool:
