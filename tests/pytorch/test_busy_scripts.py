@@ -1,5 +1,6 @@
-"""Only rank 1 gets a signal, and rank 0 stays busy until that is saved for. Both then train on."""
+"""A signal's save does without a script that is busy, and leaves that as it is."""
 
+import logging
 import os
 import signal
 import time
@@ -10,15 +11,20 @@ import torch.distributed as dist
 from torch.nn.functional import cross_entropy
 
 from cotune.torch import Job
+from cotune.torch.checkpoint import snapshots
+from cotune.torch.engines import tuned
+from cotune.torch.sharding import update
 from tests.pytorch.killing import be_impatient
 from tests.pytorch.test_resume import Holder
-from tests.pytorch.test_ways_out import launch, meet, saved_steps  # noqa: F401
+from tests.pytorch.test_ways_out import launch, meet, run_out, saved_steps  # noqa: F401
+from tests.pytorch.test_whole_steps import logged
 from tests.pytorch.toys import classifier, line_job, points, weights
 
 STREAMS, SUMS = (1, 1, "split"), (32, 1)
 
 
 def script(pin, place, handled):
+    """Only rank 1 gets a signal, and rank 0 stays busy until the save. Both then train on."""
     be_impatient()
     if place == "collective":
         dist.init_process_group("gloo")
@@ -129,3 +135,90 @@ def test_what_an_evaluation_notes_counts_once(launch, tmp_path, is_passed):  # n
         worker.kill()
     assert saved_steps(tmp_path) == [5]
     assert launch.run(noting_a_best_loss, is_passed, None) == [1, 1]
+
+
+def in_slow_steps(stalls):
+    tuned._SLOW_SHARE = 0.001
+    model, job = line_job([[1]] * 16, state={"own": (held := Holder(1))})
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+            time.sleep(0.02)
+            if stalls and job.own_steps == 5:
+                meet(job)
+                signal.raise_signal(signal.SIGTERM)
+                time.sleep(600)
+        held.values += step.commit().applied
+    return model.weight.item(), int(held.values[0])
+
+
+def test_a_slow_job_has_a_snapshot_for_a_step_that_outlasts_the_grace(launch, tmp_path):  # noqa: F811
+    assert run_out(launch, in_slow_steps, True) == [-signal.SIGTERM] * 2
+    assert saved_steps(tmp_path) == [5] and launch.run(in_slow_steps, False) == [(-8, 8)] * 2
+
+
+def summing_in_its_step():
+    """The signal reaches the job before rank 1 asks for a step that rank 0 has begun."""
+    dist.init_process_group("gloo")
+    model, job = line_job([[1]] * 16, state={"own": Holder(1)}, quorum=1)
+    for step in job.steps():
+        for batch in step:
+            if job.own_steps == 5:
+                meet(job)
+                signal.raise_signal(signal.SIGTERM)
+            dist.all_reduce(torch.ones(1))
+            step.backward(model(batch), count=1)
+        if step.commit().step == 5 and job.rank:
+            meet(job)
+            signal.raise_signal(signal.SIGTERM)
+            while not job._running._trainer.requests.qsize() > 1:
+                time.sleep(0.01)
+
+
+def test_a_rank_that_waits_in_vain_inside_a_step_leaves_it_and_saves(launch, tmp_path):  # noqa: F811
+    assert run_out(launch, summing_in_its_step) == [-signal.SIGTERM] * 2
+    assert saved_steps(tmp_path) == [5]
+
+
+def sharing_a_machine():
+    """Returns whether its snapshot is still whole after a write, and the bytes that it copied."""
+    update.LEAST_VALUES, os.environ["COTUNE_POD"] = 0, "0"
+    model = torch.nn.Linear(256, 256, False)
+    optimizer = torch.optim.Adam(model.parameters())
+    job = Job(model, optimizer, [torch.ones(256)] * 8, epochs=1, sharded=False, pin=SUMS)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch).square().sum(), count=1)
+        if step.commit().step == 3:
+            held = model.weight.data, optimizer.state[model.weight]["exp_avg"]
+            before = [each.clone() for each in held]
+            job.step_done()
+            for each in held:
+                each.mul_(0.5)
+            parts = snapshots.unpack([*map(b"".join, job.boundary.snapshot.shards)])[0]["parts"]
+            found = parts["model"]["weight"], parts["optimizer"]["state"][0]["exp_avg"]
+            outcome = all(map(torch.equal, found, before)), len(job.boundary._memory)
+    return outcome
+
+
+def test_a_snapshot_copies_nothing_that_a_machines_workers_share(launch):  # noqa: F811
+    launch.environment["COTUNE_MACHINE"] = "one"
+    assert launch.run(sharing_a_machine) == [(True, 1)] * 2
+
+
+def drawing(is_forked):
+    model, job = line_job([[1]] * 4)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+        step.commit()
+        job.step_done()
+        with torch.random.fork_rng(enabled=is_forked):
+            torch.rand(1)
+    logging.getLogger("cotune").warning("the end")
+
+
+@pytest.mark.parametrize("is_forked", [False, True])
+def test_a_script_is_told_once_of_draws_that_outlast_step_done(launch, is_forked):  # noqa: F811
+    logs = launch.run(logged, drawing, is_forked)
+    assert [log.count("evaluate=") for log in logs] == [not is_forked] * 2

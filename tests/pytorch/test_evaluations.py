@@ -14,6 +14,7 @@ import torch.distributed as dist
 from torch.nn.functional import cross_entropy
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 
+from cotune.core import configuration
 from cotune.core.errors import InputError
 from cotune.history.check import check
 from cotune.history.files import read_history
@@ -23,7 +24,7 @@ from tests.pytorch import sharded
 from tests.pytorch.killing import be_impatient, on_cluster
 from tests.pytorch.launching import Launcher
 from tests.pytorch.test_ways_out import meet, run_out, saved_steps
-from tests.pytorch.toys import classifier, line_job, points, weights
+from tests.pytorch.toys import classifier, line_job, points
 
 STREAMS = 1, 1, "split"
 
@@ -132,11 +133,13 @@ def test_so_does_a_rank_that_stays_while_another_is_replaced(issue_ticket, tmp_p
 
 
 def streaming(is_signalled):
-    """Each sample moves a weight of its own, so the sum shows any that a pod had yet to land."""
+    """Its gradients do not depend on the weights, so their sum shows what any pod has lost."""
     be_impatient()
-    model = torch.nn.Linear(4096, 1, False)
+    configuration.OPENING_STEPS, model = 0, torch.nn.Linear(4096, 1, False)
     torch.nn.init.zeros_(model.weight)
-    rows, optimizer = torch.eye(4096)[::64].split(2), torch.optim.SGD(model.parameters(), 1)
+    rows = torch.randn(64, 4096, generator=torch.Generator().manual_seed(0))
+    expected, rows = -rows.sum(0) / 4, rows.split(2)
+    optimizer = torch.optim.SGD(model.parameters(), 1)
     job, seen = Job(model, optimizer, rows, epochs=1, sharded=False, pin=STREAMS), []
 
     def evaluate():
@@ -151,7 +154,7 @@ def streaming(is_signalled):
         for batch in step:
             step.backward(model(batch).sum(), count=len(batch))
         step.commit()
-    return seen, job.progress.dropped_distances, weights(model)[::64]
+    return seen, job.progress.dropped_distances, (model.weight - expected).std().item()
 
 
 @pytest.mark.parametrize("has_store", [True, False])
@@ -160,9 +163,8 @@ def test_streaming_pods_lose_nothing_that_they_had_yet_to_land(issue_ticket, tmp
     launcher.environment["COTUNE_GRACE"] = 25 if has_store else 6
     run_out(launcher, *[without_a_store] * (not has_store), streaming, True)
     assert saved_steps(folder_of(launcher)) == [6] * has_store
-    for seen, dropped, moved in launcher.run(streaming, False):
-        assert (seen, dropped) == ([6, 12], 0)
-        np.testing.assert_allclose(moved, -0.25, atol=0.02)
+    for seen, dropped, error in launcher.run(streaming, False):
+        assert (seen, dropped) == ([6, 12], 0) and error < 0.05
     assert not check(read_history(folder_of(launcher) / "history")).violations
 
 

@@ -493,23 +493,27 @@ def test_a_relaunch_after_an_early_stop_ends_the_open_epoch(issue_ticket, tmp_pa
     assert [launcher.run(stopped_in_mid_epoch, tmp_path) for _ in range(2)] == [[[6]]] * 2
 
 
-def logged(folder, dies_at=None):
+def logged(folder, pin, dies_at=None):
     def die(step):
-        if step == dies_at and trainer.args.process_index:
+        if step == dies_at and trainer.args.process_index == trainer.args.world_size - 1:
             signal.raise_signal(signal.SIGKILL)
 
     options = {"logging_steps": 2, "eval_strategy": "no", "save_strategy": "no", "max_steps": 6}
-    trainer, _ = build(folder, "still", after_step=die, **options)
+    trainer, _ = build(folder, "still", after_step=die, cotune={"pin": pin}, **options)
     trainer.train()
-    return {log["step"]: log["loss"] for log in trainer.state.log_history if "loss" in log}
+    logs = (log for log in trainer.state.log_history if "loss" in log)
+    return [[log["loss"], log["grad_norm"], log["learning_rate"]] for log in logs]
 
 
-def test_a_log_that_a_kill_left_due_has_the_dead_ranks_loss(issue_ticket, tmp_path):
-    launcher = on_cluster(issue_ticket, tmp_path)
-    for worker in [launcher.start(rank, logged, tmp_path, 4) for rank in range(2)]:
+@pytest.mark.parametrize(("pin", "workers"), [((32, 2), 2), ((4, 2, "split"), 3)])
+def test_a_log_that_a_kill_left_due_has_the_dead_ranks_loss(issue_ticket, tmp_path, pin, workers):
+    """A streaming job does not resume to the bit, so its later log differs."""
+    launcher, exact = on_cluster(issue_ticket, tmp_path, workers), 2 if pin[2:] else 3
+    for worker in [launcher.start(rank, logged, tmp_path, pin, 4) for rank in range(workers)]:
         worker.process.join()
-    unbroken = on_cluster(issue_ticket, tmp_path).run(logged, tmp_path)[0]
-    assert launcher.run(logged, tmp_path)[0] == pytest.approx(unbroken, abs=1e-5)
+    unbroken = on_cluster(issue_ticket, tmp_path, workers).run(logged, tmp_path, pin)[0]
+    found = launcher.run(logged, tmp_path, pin)[0]
+    torch.testing.assert_close(found[:exact], unbroken[:exact], rtol=1e-4, atol=1e-6)
 
 
 @pytest.mark.parametrize(("batches", "epochs"), [(4, 1), (4, None), (8, 1)])

@@ -62,6 +62,7 @@ class FitLoop(_FitLoop):
         as_written = copied(swap_options(self.trainer.optimizers[0]))
         self.job = self._make_job()
         self.job.holding.frozen.append("shared trainer")
+        self.job.snapshots_alone = not self.trainer_state.may_meet
         self._read_as_lightning(self.job)
         if getattr(self.trainer.strategy, "_ddp_kwargs", {}).get("broadcast_buffers") is False:
             self.job.own_buffers_by = "broadcast_buffers=False"

@@ -181,6 +181,13 @@ class SavedTrainerState:
         return [self._trainer.lightning_module, *self._trainer.callbacks]
 
     @property
+    def may_meet(self) -> bool:
+        """The script has hooks for a checkpoint, which the stock trainer calls on all ranks."""
+        owners = [it for it in (*self._trainer.callbacks, self._trainer.datamodule) if it]
+        has_states = has_own_hook(owners, "state_dict", "lightning")
+        return has_states or has_own_hook(self._hearers, "on_save_checkpoint", "lightning")
+
+    @property
     def _is_read(self) -> bool:
         return has_own_hook(self._hearers, "on_load_checkpoint", "lightning")
 

@@ -4,7 +4,7 @@ A step is whole once the script has asked for the next, or has said so. A save t
 the script reads only the snapshot. journal/saving-at-boundaries.md has the reasons.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate, chain
 from pathlib import Path
@@ -18,14 +18,20 @@ from cotune.core.pages import PASS_THREADS, mapping
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.state import Word
 from cotune.torch.learner import Learner
+from cotune.torch.sharding.elementwise import SCALARS
 from cotune.torch.tools import swapped
 from cotune.worker.trainer import Blob
 from cotune.worker.trainer import Snapshot as Snapshot
 
 _Shards = Sequence[Sequence[Blob]]
+_Bytes = NDArray[np.uint8]
+# An address, and a size.
+_Place = tuple[int, int]
 
 # A smaller part gets memory of its own. From the larger size on, several threads copy.
 _SMALL_BYTES, _SPREAD_BYTES = 1 << 14, 64 << 20
+# With two moments, their snapshot takes under a gigabyte.
+_FEW_VALUES = 80_000_000
 
 
 class StepBoundary:
@@ -43,7 +49,7 @@ class StepBoundary:
         self.stream: Callable[[], object] = lambda: None
         self.objection: Callable[[], str | None] = lambda: None
         # For the next snapshot, unless a save has claimed this one. A new page costs ten copies.
-        self._memory: NDArray[np.uint8] | None = None
+        self._memory: _Bytes | None = None
         self._is_reused, self._lock = False, RLock()
 
     def open(self) -> None:
@@ -77,7 +83,7 @@ class StepBoundary:
                 self.snapshot, self._memory = taken
         self.is_done = True
 
-    def copy(self, is_repeated: bool = False) -> tuple[Snapshot, NDArray[np.uint8]]:
+    def copy(self, is_repeated: bool = False) -> tuple[Snapshot, _Bytes]:
         state, count = self._learner.state, self.shards
         number = 1 + (self.snapshot.number if self.snapshot else 0)
         kinds = [[*state.lend(range(count), count, None).values()], [], []]
@@ -92,9 +98,28 @@ class StepBoundary:
         facts = number, is_repeated, digest, digests, self.objection() or ""
         with self._lock:
             self.snapshot, memory, self._memory, self._is_reused = None, self._memory, None, True
-        (shards, apart, lent), memory = _copied(kinds, memory)
+        (shards, apart, lent), memory = _copied(kinds, memory, {} if pods else self._lasting())
         of_pods = tuple(sorted(pods.shares)) if pods else ()
         return Snapshot(*facts, shards, own, of_pods, apart, lent), memory
+
+    @property
+    def is_small(self) -> bool:
+        """Whether a snapshot that the script has not asked for would take little memory."""
+        learner, sharding = self._learner, self._learner.updater.sharding
+        is_shared = sharding.unwritten() and sharding.lasting_state()
+        return bool(is_shared) or learner.gradients.packing.size < _FEW_VALUES
+
+    def _lasting(self) -> dict[_Place, _Bytes]:
+        """Weights and moments in a machine's memory, which stays as it is until the next update."""
+        sharding, weights = self._learner.updater.sharding, self._learner.gradients.parameters
+        if not (shared := sharding.unwritten()):
+            return {}
+        pairs: list[tuple[Any, Any]] = [*zip(weights, shared.flat, strict=True)]
+        states = self._learner.updater.schedule.optimizer.state
+        for name in states.get(weights[0], ()) if sharding.lasting_state() else ():
+            if name not in SCALARS and (moment := sharding.moment(name)):
+                pairs += zip((states[it][name] for it in weights), moment.flat, strict=True)
+        return {(it.data_ptr(), it.nbytes): its.view(np.uint8) for it, its in pairs}
 
     def own_part(self, is_unfinished: bool = False) -> bytes:
         learner = self._learner
@@ -116,13 +141,13 @@ class StepBoundary:
 
 
 def _copied(
-    kinds: Sequence[_Shards], memory: NDArray[np.uint8] | None
-) -> tuple[list[_Shards], NDArray[np.uint8]]:
+    kinds: Sequence[_Shards], memory: _Bytes | None, lasting: Mapping[_Place, _Bytes]
+) -> tuple[list[_Shards], _Bytes]:
     """Into that memory, if it is large enough. A tensor that several shards hold is copied once."""
     parts = chain.from_iterable(chain.from_iterable(kinds))
     large = {id(it): np.frombuffer(it, np.uint8) for it in parts if len(it) >= _SMALL_BYTES}
     places = {key: (it.ctypes.data, len(it)) for key, it in large.items()}
-    sources = {places[key]: it for key, it in large.items()}
+    sources = {places[key]: it for key, it in large.items() if places[key] not in lasting}
     *starts, size = accumulate(map(len, sources.values()), initial=0)
     if memory is None or len(memory) < size:
         # A data loader's fork would otherwise have every page copied at its next use.
@@ -131,6 +156,7 @@ def _copied(
     with ThreadPoolExecutor(PASS_THREADS) as threads:
         each = threads.map if size >= _SPREAD_BYTES else map
         list(each(np.copyto, rooms.values(), sources.values()))
+    rooms |= lasting
 
     def copy_of(part: Blob) -> Blob:
         return rooms[places[id(part)]].data if id(part) in places else bytes(part)

@@ -88,6 +88,8 @@ class Session(Generic[Batch]):
     # opens each epoch, and says when a step is whole. Each rank saves its own of `hosts_state`.
     is_hosted: ClassVar[bool] = False
     hosts_state: Mapping[str, Stateful] = {}
+    # One rank may ask for all of that state, as it needs no collective.
+    snapshots_alone = True
 
     def __init__(
         self,
@@ -325,6 +327,8 @@ class Session(Generic[Batch]):
             if ends():
                 self.end_now()
             self._steps_before, self.progress.owes_evaluation = self.progress.own_steps, False
+            if self._running.is_slow and self.snapshots_alone and not self.progress.finished:
+                self._prepare_for_slow_step()
             setting = learner.updater.within(learner.goal, self.progress, setting)
             self.step = self.step_type(learner, self._running, setting, self.on_commit)
             if not self.progress.finished:
@@ -333,6 +337,13 @@ class Session(Generic[Batch]):
         if learner.state.refusal:
             raise learner.state.refusal
         return None
+
+    def _prepare_for_slow_step(self) -> None:
+        """A relaunch begins at the top of the loop, so it repeats all that follows."""
+        if self.boundary.is_small and not self.boundary.snapshot:
+            with self.holding.earlier_weights():
+                self.boundary.take(is_repeated=True)
+            self.boundary.is_done = False
 
     def around_updates(
         self, before: Callable[[], object], after: Callable[[], object]

@@ -300,7 +300,7 @@ class Loop:
             own = [loss * self.job.workers / (count or 1) for loss in self._passes.losses]
             for loss in own if count else [result.loss]:
                 self._add_loss(loss * batches * progress.first_scale)
-            if count and not self._streams and math.isfinite(gap := result.loss - sum(own)):
+            if count and math.isfinite(gap := result.loss - sum(own)):
                 self._add_loss(0.0, gap * batches * progress.first_scale)
             if self._streams:
                 self._tell("on_optimizer_step")

@@ -24,6 +24,8 @@ class Engine:
     _learner: Learner[Any]
     # The script has given `steps` a function to evaluate with.
     evaluates = False
+    # The last step's passes took so long that the next ones may outlast a signal's grace.
+    is_slow = False
 
     @property
     def step_is_aborted(self) -> bool:

@@ -322,7 +322,7 @@ class PostingTrainer(Hooks):
         self._part_step, self.own_step = progress.step, progress.own_steps
         self._is_unfinished = not snapshot
         if snapshot and not (snapshot.is_repeated or self.has_left):
-            words = "rank %d gives step %d as it was at `step_done()`, without what has followed"
+            words = "rank %d gives step %d as it was at `step_done()`, without what followed"
             _log.warning(words, self._learner.rank, self.own_step)
         if snapshot:
             return snapshot.own_part

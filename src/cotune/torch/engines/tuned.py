@@ -61,6 +61,8 @@ _FIRST_STEPS = 4
 _ALWAYS_COPIED_BYTES = 16 << 20
 # Of the grace: after a signal, a step's collective that takes longer waits for a rank that saves.
 _VAIN_SHARE = 0.3
+# After a step that takes longer than this share of it, the next begins with a snapshot.
+_SLOW_SHARE = 0.25
 
 _log = logging.getLogger(__name__)
 
@@ -98,7 +100,7 @@ class Tuned(Engine):
         # Of the weights at the last commit, unless they have been hashed since.
         self._signs: int | None = None
         # Of the weights as the script was given its step.
-        self._signs_at_top = 0
+        self._signs_at_top, self._given_at = 0, 0.0
         # Only a summed step shows whether its passes write.
         self._script_writes = self._has_summed = False
         self._is_small = 4 * learner.gradients.packing.size < _ALWAYS_COPIED_BYTES
@@ -170,6 +172,7 @@ class Tuned(Engine):
                     self._computing, self._learner.assignment = request, request.assignment
                     self._reach(Phase.ASKED)  # A restore may have moved the step.
                     self._signs_at_top = self._few.signs_of_writes()
+                    self._given_at = time.monotonic()
                     return request.setting
         state = self._learner.state
         state.loaded_digest = state.loaded_digest or state.digest()
@@ -253,6 +256,8 @@ class Tuned(Engine):
 
     def end_backward(self) -> None:
         self._trainer.is_in_step = False
+        is_slow = time.monotonic() - self._given_at > _SLOW_SHARE * self._grace_s
+        self.is_slow = is_slow and self._keeps_checkpoints
 
     def commit(self, contribution: Contribution, setting: Setting) -> Updating[StepResult | None]:
         assert self._computing is not None

@@ -6,6 +6,7 @@ journal/sharded-pods.md has the options.
 """
 
 import asyncio
+import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from queue import SimpleQueue
@@ -17,8 +18,10 @@ import torch.distributed as dist
 from cotune.core.errors import CotuneError
 
 _TURNS_IN_A_GENERATION, _CLOSED = 1 << 36, 1 << 62
-_CLOSING_S = 2.0
+_CLOSING_S, _LOOK_S = 2.0, 0.005
 _BROKEN = "its pod has lost a worker, which no process group can take back: launch all again"
+
+_last_tensors: list[torch.Tensor] = []
 
 
 class Lockstep:
@@ -61,6 +64,13 @@ class Lockstep:
     def _tell(self, place: int) -> bool:
         ends, options = torch.tensor([place, -place]), dist.AllreduceOptions()
         options.reduceOp = dist.ReduceOp.MAX  # type: ignore[assignment]
-        self._group._get_backend(ends.device).allreduce([ends], options).wait()  # type: ignore[attr-defined]
+        work = self._group._get_backend(ends.device).allreduce([ends], options)  # type: ignore[attr-defined]
+        if place == _CLOSED:
+            # A thread that wants the interpreter from native code as that ends aborts the process.
+            # So this one waits outside, and gloo's own is not left to free the tensor.
+            _last_tensors.append(ends)
+            while not work.is_completed():
+                time.sleep(_LOOK_S)
+        work.wait()
         self._furthest, behind = ends.tolist()
         return bool(self._furthest == -behind)
