@@ -35,8 +35,7 @@ _SPARE_BYTES = 256 << 20
 
 @dataclass(frozen=True)
 class Copies:
-    # By part, or a function that gives it. The model's only names its parameters, which the job's
-    # hash must see.
+    # By part. The model's only names its parameters, which the job's hash must see.
     states: dict[str, Any] = field(default_factory=dict)
     weights: dict[Tensor, Tensor] = field(default_factory=dict)
     # The optimizer's.
@@ -114,15 +113,6 @@ class Holding:
     def hold_everything(self) -> None:
         self.hold(self._copy(without=(), untrained=True))
 
-    def put_back(self, only: Collection[str] | None = None) -> None:
-        """The weights, and all parts or `only` some. The data goes back as it is next read."""
-        held = self._holds()
-        put_back(held.weights)
-        for name in only or held.states:
-            if name != "data" and not is_same(held.states[name], self._now(name)):
-                self._parts[name].load_state_dict(self.state_of(name))
-        self._learner.updater.schedule.note_position()
-
     @contextmanager
     def to_the_end(self) -> Iterator[None]:
         """The job ends in here, as the copies have it. They outlast its last, empty round."""
@@ -138,14 +128,6 @@ class Holding:
             return False
         is_renamed = held["rest"].keys() != self._now("model")["rest"].keys()
         return is_renamed or not all(starmap(_is_alike, self._held.weights.items()))
-
-    @property
-    def held(self) -> Copies:
-        return self._holds()
-
-    @property
-    def has_copy(self) -> bool:
-        return bool(self._holds().weights)
 
     def begin_step(self, streams: bool) -> None:
         """Before a step's hooks. A streaming pod looks after what a step writes by itself."""
@@ -267,7 +249,6 @@ class Holding:
 
     def state_of(self, name: str) -> Mapping[str, Any]:
         part, held = self._parts[name], self._holds().states.get(name)
-        held = held() if callable(held) else held
         if name == "model" and held:
             state: Any = copy(held["rest"])
             weights = ((key, self._weights[at]) for key, at in held["weights"].items())

@@ -460,6 +460,7 @@ class Generation:
         if not goes_on:
             self._holdings.forget_backups(before=stamp.generation)
         self._holdings.live, self._holdings.opening = live, None
+        self._holdings.may_need_snapshot &= start.saving
         saved_step = start.checkpoint.step if start.checkpoint else 0
         self._context.tasks.start(self._holdings.stash.drop(saved_step if carried else math.inf))
         self.finished, self._apart = live.finished, live.apart

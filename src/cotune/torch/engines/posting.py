@@ -342,7 +342,8 @@ class PostingTrainer(Hooks):
 
     def leave_loop(self) -> None:
         """On the script's thread, if that holds no whole step but for any snapshot."""
-        self._last_part = b"" if self._boundary.snapshot else self._unfinished_part()
+        if not (self._boundary.snapshot or self._learner.state.extra.objects):
+            self._last_part = self._unfinished_part()
         self.has_left = True
 
     def _unfinished_part(self) -> bytes:

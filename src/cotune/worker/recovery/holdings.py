@@ -60,7 +60,7 @@ class Holdings:
         self.signals_began_at = -inf
         # When this worker began to leave, of which a lead that it cannot reach tells it nothing.
         self.departure_began_at = -inf
-        # Since its last step, a rank may have left with nothing saved but its snapshot.
+        # Since the job last began to train, a rank may have left with only its snapshot saved.
         self.may_need_snapshot = False
         # The `progress` of a state that was to be saved without this rank's own part.
         self.left_out_of: Position | None = None
@@ -79,7 +79,7 @@ class Holdings:
         """A script that clamps writes in every step, and the last write has just passed a vote."""
         needs_match, self._was_written = was_written and not self._was_written, was_written
         self.digests = Digests(position, applied.digest, applied.pod_digest, needs_match)
-        self.first_step, self.may_need_snapshot = self.first_step or position, False
+        self.first_step = self.first_step or position
 
     def hear_of_signal(self, now: float, grace: float) -> None:
         self.may_stash_until, self.may_need_snapshot = now + grace + LONGEST_WAIT_S, True
