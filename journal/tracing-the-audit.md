@@ -49,3 +49,4 @@ All are live training for 300 s, on four cores of a busy machine.
 | 8402 | 083ecff1 | 4,624 | **failed:** three checks, by one settling that had lost 0.127 of a step. [Fixed](settling.md#the-estimates-own-error) |
 | 6202 | 083ecff1 | 5,198 | **failed:** two ranks missed their job's end. [Fixed](bugs/a-waiting-worker-missed-a-reset.md) |
 | 6202 | 0744f318 | 5,834 | passed |
+| 8402 | 77948182 | 4,943 | passed |
