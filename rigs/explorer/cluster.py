@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Hashable, Iterable, Iterator, Mapping
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -17,7 +18,7 @@ from cotune.controller.core.work import Collect, Send, StepDown, Work
 from cotune.core.configuration import Grant, Reason, Setting
 from cotune.core.entries import Entry, Shard
 from cotune.core.jobs import FleetSpec, StartCause
-from cotune.core.messages import CUT_OFF_S, Report, Update
+from cotune.core.messages import CUT_OFF_S, Report, Update, Vacant
 from cotune.core.tickets import Address, Ticket
 from cotune.core.transactions import Outcome, Transaction
 from cotune.history.events import EntrySaved
@@ -265,8 +266,13 @@ class Uplink:
             self._leader = leader
             self._on_leader()
 
-    def send(self, report: Report) -> None:
+    def send(self, report: Report | Vacant) -> None:
         if self not in self._cluster.uplinks:
+            return
+        if isinstance(report, Vacant):
+            if leader := self._leader:
+                hear = partial(leader.controller.vacancies.hear, self._job, report.token)
+                self._cluster.network.scatter(self._process.node, leader.process, hear)
             return
         self._last_report = report
         if (leader := self._leader) and not self._loses(leader):

@@ -30,6 +30,7 @@ from cotune.core.messages import (
     Reading,
     Report,
     Update,
+    Vacant,
     decode_known,
     encode,
 )
@@ -57,10 +58,10 @@ _TOO_OLD = f"its workers run {BEFORE_0_5_1}; upgrade them, and launch the job ag
 # Where a measurement has its signals, and how many 0.5.1 sends.
 _SIGNALS_AT, _SIGNALS_OF_0_5_1 = 9, 15
 
-_FROM_LEAD = msgspec.msgpack.Decoder(Presence | Report | Locate)
+_FROM_LEAD = msgspec.msgpack.Decoder(Presence | Report | Locate | Vacant)
 _FROM_MONITOR = msgspec.msgpack.Decoder(Presence | Reading)
 _FROM_OPERATOR = msgspec.msgpack.Decoder(Presence | AnyRequest)
-_KINDS = Report | Locate | Reading | AnyRequest
+_KINDS = Report | Locate | Vacant | Reading | AnyRequest
 _log = structlog.get_logger()
 
 
@@ -277,6 +278,9 @@ class Switchboard:
             if report.is_answer:
                 caller.answered_at[channel] = now()
             (caller.unled.add if report.is_unled else caller.unled.discard)(channel)
+        elif isinstance(report, Vacant):
+            if self.leader:
+                self.leader.controller.vacancies.hear(job, report.token)
         elif report and self.leader:
             if channel.release == UNNAMED and _is_before_0_5_1(data):
                 _refuse(channel, _TOO_OLD)

@@ -30,6 +30,8 @@ MEASUREMENTS_PER_REPORT = 500
 LEDGER_BEHIND = "ledger-behind"
 # The characters in any text that a job sends.
 MAX_TEXT = 256
+# In a door's host, between a loopback address and the machine that it is on.
+ON_MACHINE = " on "
 MAX_DOORS = 4
 # A token's bits above these name the launch that its lead belongs to.
 TOKEN_BITS = 32
@@ -78,6 +80,10 @@ class GenerationRequest(Struct, frozen=True):
     upload: Position | None = None
     # Why they cannot go on from their last step. The job then leaves that path for good.
     lost: LossCause | None = None
+
+
+def machine_of(door: Address) -> str:
+    return door.host.rpartition(ON_MACHINE)[2]
 
 
 StandstillCause = Literal["absent", "cut", "hung", "script", "loading", "saving", "exchange"]
@@ -204,6 +210,14 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     restores: int = 0
     # A report's `joining`, once the caps have room for those. None: there is no need to ask.
     room_for: frozenset[int] | None = None
+    # By token, a door of each silent launch, of any job, that had a machine of this generation.
+    silent_doors: tuple[tuple[int, Address], ...] = ()
+
+
+class Vacant(Struct, frozen=True, tag=True):
+    """From a lead: the worker at one of the `silent_doors` is gone, so its launch has stopped."""
+
+    token: int
 
 
 class Presence(Struct, frozen=True, tag=True):

@@ -27,6 +27,7 @@ from cotune.core.messages import (
     Reading,
     Report,
     Update,
+    Vacant,
 )
 from cotune.core.tickets import Address, Ticket
 from cotune.transport.certificates import Key
@@ -119,7 +120,7 @@ class Uplink:
     def _is_unled(self) -> bool:
         return time.monotonic() - self._led_at >= CUT_OFF_S
 
-    def send(self, message: Report | Reading) -> None:
+    def send(self, message: Report | Reading | Vacant) -> None:
         """Never waits. With no leader, the message is dropped."""
         if self._leader:
             self._leader.send(messages.encode(message))

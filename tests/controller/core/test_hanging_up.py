@@ -6,9 +6,11 @@ from unittest import mock
 import pytest
 
 from cotune.controller.core.job import FORSAKEN_AFTER_S
+from cotune.controller.core.vacancies import TRIED_EVERY_S
 from cotune.controller.core.work import Cancel, Release
 from cotune.core.tickets import Address, Ticket
 from cotune.worker.core.lead_work import Knock, Regroup
+from cotune.worker.membership import controller_link
 from cotune.worker.membership.controller_link import ControllerLink
 from tests.controller.core.test_leases import CAP, run, sending, status, stranded
 from tests.controller.core.world import FAST, Runner, World, fleet_of, spec_of
@@ -165,3 +167,69 @@ def test_half_of_a_job_that_missed_a_generation_trains_once_the_other_half_has_e
         sleeper.do(sleeper.lead.tick(world.now, whole=False))
         wait(world, 5)
     assert sleeper.configuration.generation == 3
+
+
+def tries(world, runner, found, monkeypatch):
+    """Its real link hears the leader's next question, and every door that it tries is `found`."""
+    uplink = mock.Mock(run=mock.AsyncMock())
+    uplink.send = lambda said: world.controller.vacancies.hear(runner.name, said.token)
+    monkeypatch.setattr(controller_link.Uplink, "of_job", mock.Mock(return_value=uplink))
+    monkeypatch.setattr(controller_link, "knock", mock.AsyncMock(return_value=found))
+
+    async def hear():
+        ControllerLink(mock.Mock(), runner.lead, runner.do)
+        on_update = controller_link.Uplink.of_job.call_args.args[2]
+        for send in world.updates:
+            if send.job == runner.name:
+                on_update(send.update)
+        await asyncio.sleep(0)
+
+    run(world, 3)
+    world.now += TRIED_EVERY_S
+    world.tick()
+    asyncio.run(hear())
+    run(world, 3)
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+@pytest.mark.parametrize(
+    ("door", "found", "is_freed"),
+    [
+        (Address("192.0.2.1", 3), "vacant", True),
+        (Address("192.0.2.1", 3), "silent", False),
+        (DOORS[0], "silent", True),
+        (Address("192.0.2.2", 3), "vacant", False),  # That may be a firewall's answer.
+    ],
+)
+def test_any_job_on_its_machine_can_show_that_it_has_stopped(
+    door, found, is_freed, fails_over, monkeypatch
+):
+    world, _ = hung_up(6)
+    other = world.start("other", doors=(door,))
+    if fails_over:
+        world.elect()
+    tries(world, other, found, monkeypatch)
+    world.change(other, FAST)
+    assert (stranded(world), sending(other)) == (({}, CAP) if is_freed else ({"job": 50}, 50))
+    assert status(world).state == "out-of-reach"
+
+
+def test_no_job_that_was_not_asked_can_say_so():
+    world, _ = hung_up(6)
+    world.start("other", doors=(Address("192.0.2.2", 3),))
+    run(world, 2 * TRIED_EVERY_S)
+    world.controller.vacancies.hear("other", world.controller.jobs["job"].saved.token)
+    run(world, 3)
+    assert stranded(world)
+
+
+@pytest.mark.parametrize("is_the_silent_one", [False, True])
+def test_a_launch_does_not_take_its_own_door_for_proof(is_the_silent_one, monkeypatch):
+    world, first = hung_up(6)
+    again = world.submit(doors=(Address("192.0.2.1", 3),))
+    world.settle()
+    for door in DOORS:
+        again.do(again.lead.found(world.now, Knock(1, door), None))
+    run(world, 3)
+    tries(world, first if is_the_silent_one else again, "vacant", monkeypatch)
+    assert bool(stranded(world)) == is_the_silent_one

@@ -25,6 +25,7 @@ from cotune.controller.core.shelf import load_jobs
 from cotune.controller.core.stamps import closing, stamped
 from cotune.controller.core.thinning import older_allowed, older_of, thinned
 from cotune.controller.core.tuner import Tuner
+from cotune.controller.core.vacancies import Vacancies
 from cotune.controller.core.work import (
     Collect,
     Command,
@@ -73,7 +74,7 @@ class Controller:
         has_store: bool = False,
     ) -> None:
         self.fleet, self._has_store = fleet, has_store
-        self.links = Links(fleet)
+        self.links, self.vacancies = Links(fleet), Vacancies()
         self.jobs = load_jobs(stored, now, fleet)
         self.links.recount(self.jobs.values())
         shared = FleetRecord()
@@ -224,7 +225,11 @@ class Controller:
             if job.saved_trace.lags and job.saved_trace.is_due(now):
                 self._unsaved[job] = None
         retries = [] if self._writer.busy else self._retention.retries(now)
-        return [*retries, *self._write(now)]
+        asks = [
+            Send(job.name, replace(self._send(job).update, silent_doors=doors))
+            for job, doors in self.vacancies.to_try(now, self.jobs.values())
+        ]
+        return [*retries, *asks, *self._write(now)]
 
     def store_has_room(self, now: float, spare_bytes: float) -> list[Work]:
         """Uploads may take at most this much. If that is little, older checkpoints give way."""

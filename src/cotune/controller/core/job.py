@@ -10,7 +10,13 @@ from msgspec.structs import replace
 from cotune.controller.core.bookkeeper import Bookkeeper
 from cotune.controller.core.findings import Findings
 from cotune.controller.core.holders import Holders
-from cotune.controller.core.lease import ANSWER_S, SILENCE_SAVED_EVERY_S, Lease, Rations
+from cotune.controller.core.lease import (
+    ANSWER_S,
+    SILENCE_SAVED_EVERY_S,
+    Lease,
+    Rations,
+    SilentLaunch,
+)
 from cotune.controller.core.progress import StepEstimate
 from cotune.controller.core.records import JobRecord, success_in
 from cotune.controller.core.saved_trace import SavedTrace
@@ -380,7 +386,7 @@ class Job:
                 self.winds_down_until = now + min(LONGEST_WINDING_DOWN_S, report.winding_down_s)
             self.ended_generation = newest.generation
         if report.left in (newest.generation, report.generation):
-            self._unbook(report.left)
+            self.unbook(report.left)
         if report.generation != newest.generation:
             return self.must_save
         # Others may have its share by now, which a report that was held up must not take back.
@@ -393,7 +399,7 @@ class Job:
             return self.must_save
         self.in_touch = self.surveyed = True
         self.joining = report.joining
-        self._unbook(newest.generation)
+        self.unbook(newest.generation)
         if report.announced >= self.progress.announced:
             self.progress.reached(now, report.announced)
         if report.phase == "running":
@@ -436,7 +442,7 @@ class Job:
     def requested(self, request: GenerationRequest) -> None:
         self._ask(request)
         if set(request.doors) & set(self.latest.doors):  # It has a worker of the last launch.
-            self._unbook(self.generation)
+            self.unbook(self.generation)
 
     def waits_for_copy(
         self, now: float, sending: bool, unanswered: int, awaited: Position | None
@@ -449,7 +455,8 @@ class Job:
         """Its newest launch is dead, or sends at half its rate."""
         assert self.latest.spec
         pods = tuple(self.latest.spec.pod_sizes)
-        self.rations = self.rations.with_silent(self.generation, self.granted, pods)
+        rest = self.rations.share, pods, self.latest.token or 0, self.latest.doors
+        self.rations = self.rations.with_silent(SilentLaunch(self.generation, self.granted, *rest))
         self.lapsed, self.must_save = "silent", True
 
     def widen(self) -> None:
@@ -661,7 +668,7 @@ class Job:
             self.store_search.restart()
             self.holders.forget_request()
 
-    def _unbook(self, generation: int) -> None:
+    def unbook(self, generation: int) -> None:
         """The launch of this generation is no longer silent: it has stopped, or is back."""
         if any(silent.generation == generation for silent in self.rations.silent):
             self.rations, self.must_save = self.rations.without(generation), True

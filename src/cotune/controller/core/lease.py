@@ -12,6 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from cotune.core.messages import CUT_OFF_S, HEARTBEAT_S, KEEPALIVE_S
+from cotune.core.tickets import Address
 
 Lapse = Literal["exited", "silent"]
 
@@ -40,6 +41,9 @@ class SilentLaunch(Struct, frozen=True):
     ceiling: float
     share: float
     pods: tuple[int, ...]
+    # Of its request.
+    token: int = 0
+    doors: tuple[Address, ...] = ()
 
 
 class Rations(Struct, frozen=True, omit_defaults=True):
@@ -57,10 +61,10 @@ class Rations(Struct, frozen=True, omit_defaults=True):
     def widened(self) -> "Rations":
         return replace(self, share=self.due)
 
-    def with_silent(self, generation: int, ceiling: float, pods: tuple[int, ...]) -> "Rations":
+    def with_silent(self, launch: SilentLaunch) -> "Rations":
         # Not half of `share`: the launch may not have heard that it was lowered.
-        share = min(self.share, self.due / 2)
-        return Rations(share, (*self.silent, SilentLaunch(generation, ceiling, share, pods)))
+        share = min(launch.share, self.due / 2)
+        return Rations(share, (*self.silent, replace(launch, share=share)))
 
     def without(self, generation: int) -> "Rations":
         return replace(self, silent=tuple(it for it in self.silent if it.generation != generation))

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 import msgspec
 from msgspec.structs import replace
 
-from cotune.core.messages import Report, Update
+from cotune.core.messages import Report, Update, Vacant
 from cotune.core.tickets import Address, Ticket
 from cotune.transport import Channel
 from cotune.transport.control_traffic import CONTROL_TRAFFIC
@@ -154,3 +154,13 @@ class ControllerLink:
 
     def _on_update(self, update: Update) -> None:
         self._perform(self._lead.receive(self._clock(), update))
+        # They are not for an earlier lead, whose own doors they may be.
+        is_newest = update.entry and update.entry.configuration.generation == self._lead.generation
+        for token, door in update.silent_doors if is_newest else ():
+            if is_on_machine_of(self._lead.doors, door):
+                self._calls.start(self._tell_if_vacant(token, door))
+
+    async def _tell_if_vacant(self, token: int, door: Address) -> None:
+        # No two can listen at one address.
+        if door in self._lead.doors or await knock(self._ticket, door) == "vacant":
+            self._uplink.send(Vacant(token))

@@ -12,15 +12,12 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 from typing import Literal
 
-from cotune.core.messages import MAX_DOORS
+from cotune.core.messages import MAX_DOORS, ON_MACHINE, machine_of
 from cotune.core.tickets import Address, Ticket
 from cotune.transport.hosts import EVERYWHERE, address_towards, is_loopback, listening_address
 from cotune.worker.core.round_messages import Present, Whereabouts
 from cotune.worker.membership.discovery import seen_from, try_door
 from cotune.worker.placement import Placement
-
-# Between a loopback address and the machine that it is on.
-_ON = " on "
 
 
 def landmarks(place: Placement, answers: Mapping[int, Present]) -> tuple[Address, ...]:
@@ -44,17 +41,17 @@ def _numeric(host: str, controller: Address) -> str:
     if address == EVERYWHERE:
         return machine
     is_private = is_loopback(address) or address == "::1"
-    return address + _ON + machine if is_private and address != machine else address
+    return address + ON_MACHINE + machine if is_private and address != machine else address
 
 
 def is_on_machine_of(doors: Iterable[Address], door: Address) -> bool:
-    return any(each.host.rpartition(_ON)[2] == door.host.rpartition(_ON)[2] for each in doors)
+    return machine_of(door) in map(machine_of, doors)
 
 
 async def knock(
     ticket: Ticket, door: Address, asks_recipe: bool = False
 ) -> Whereabouts | Literal["vacant", "silent"]:
-    host, _, machine = door.host.partition(_ON)
+    host, _, machine = door.host.partition(ON_MACHINE)
     try:
         if machine and machine != address_towards(ticket.controllers[0]):
             return "silent"
