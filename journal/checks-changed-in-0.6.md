@@ -9,7 +9,7 @@ A fault test that fails must lead to a fix of the system, or to a test that is a
 | the explorer's seed 20 | **No:** a schedule that passed is now an expected failure. The build is no worse, and the bug is open |
 | its seeds 8812 and 7301355 | Stricter, but they no longer show their bugs, which are not fixed |
 | the tests of retention | Yes, for the new rule |
-| the tests of presumed ends | **No:** one deleted test hid a hang |
+| the tests of presumed ends | They were not: one deleted test hid a hang. Both are mended |
 
 ## `no_version_skipped`
 
@@ -45,6 +45,7 @@ Faults and the network draw from one generator, so one more message changes whic
 | seed 7301355, as 0.5.1 drew them | 0 | 1 |
 
 So [the claim](goodbyes.md) holds: these are old, rare bugs, and the draws moved. But the rule asks for a fix, and seed 20 got an expected failure. That accepts only a step that was stashed in place of saved, and fails on any other breach.
+Its [cause](goodbyes.md) is the wait of 7 s for a cut-off pod to hold back. A save within that wait could pass the grant, so no fix was found that keeps the fifth promise.
 The passing range had also shrunk to 51 schedules. It now takes in the next seed, 52, which passed at its first run. The two seeds that now pass prove no fix, and other seeds still show both bugs.
 
 ## The controller's tests
@@ -58,7 +59,7 @@ Eleven faults were planted, one at a time, and seven of the controller's test fi
 | a lead that has finished takes a presumed end for its own | no |
 | a lead closes its connection with no goodbye | no: the tests say it for the lead |
 
-The deleted test of the first miss would have failed. A job that finished behind a cut, and that an operator released, waited for ever with its last checkpoint unacknowledged.
+The deleted test of the first miss would have failed. A job that finished behind a cut, and that an operator released, waited for ever with its last checkpoint unacknowledged. That is fixed, and each miss now has a test.
 
 The other changed expectations follow the documented rules: they keep jobs that were deleted before, or say goodbye where a kill stood for an exit. A killed job's neighbour now gets 50 of a cap of 100, where it got all.
-That is [a chosen cost](goodbyes.md), but no test showed that it compounds. Each kill with a relaunch on other machines halves the rate again: 4.8, 2.5, 1.25 and 0.58 steps a second in live training under a cap.
+That is [a chosen cost](goodbyes.md), but no test showed that it compounds. Each kill with a relaunch on other machines halves the rate again: 4.8, 2.5, 1.25 and 0.58 steps a second in live training under a cap. Later jobs on the killed launch's machines now free its half.
