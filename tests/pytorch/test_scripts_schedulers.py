@@ -241,7 +241,7 @@ def test_a_script_that_first_reads_its_count_after_a_resize_is_asked_then(tmp_pa
     optimizer = torch.optim.SGD(model.parameters(), 1)
     shared = {"it": KINDS["cosine"](optimizer, 45)}
     job = Session(model, optimizer, loader, epochs=EPOCHS, shared=shared, resume=tmp_path)
-    with pytest.raises(InputError, match="which steps own_steps counts"):
+    with pytest.raises(InputError, match="which steps own_steps or every counts"):
         job.own_steps  # noqa: B018
 
 
@@ -327,6 +327,24 @@ def test_a_tuned_batch_needs_a_word_on_what_lr_follows(largest):
     with pytest.raises(InputError, match="stateful_schedule=False"):
         counts_steps()
     assert counts_steps(stateful_schedule=True) and not counts_steps(stateful_schedule=False)
+
+
+def test_an_evaluation_in_each_epoch_stays_so_through_a_resize(tmp_path):
+    def evaluated_at(batch, **options):
+        model, loader, seen = Line(), DataLoader(torch.ones(ROWS), batch), []
+        job = Job(model, torch.optim.SGD(model.parameters(), 1), loader, **options)
+        for step in job.steps(lambda: seen.append(job.progress.samples), every=len(loader)):
+            for rows in step:
+                step.backward(model(rows), count=len(rows))
+            step.commit()
+        job.export(tmp_path / str(batch))
+        return seen
+
+    assert evaluated_at(4, epochs=1) == [ROWS]
+    with pytest.raises(InputError, match="fitted_schedule"):
+        evaluated_at(8, epochs=3, resume=tmp_path / "4")
+    seen = evaluated_at(8, epochs=3, resume=tmp_path / "4", fitted_schedule=True)
+    assert seen == [2 * ROWS, 3 * ROWS]
 
 
 def test_a_decay_that_had_yet_to_begin_runs_at_its_samples(tmp_path):

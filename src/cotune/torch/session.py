@@ -201,7 +201,8 @@ class Session(Generic[Batch]):
                     "pass both a function with no arguments and a positive whole number of steps, "
                     f"as in steps(evaluate=fn, every=100), not {evaluate!r} and {every!r}"
                 )
-            self._evaluates_every = int(every)
+            self._evaluates_every, self.rates.count_was_read = int(every), True
+            self._learner.state.require_known_count()
         return self._steps(evaluate)
 
     def _steps(self, evaluate: Callable[[], object] | None) -> Iterator[SessionStep[Batch]]:

@@ -371,7 +371,7 @@ class TrainingState:
         schedule = self._recipe.schedule
         is_unsaid = self._is_resized and schedule.is_fitted is None and not self.progress.finished
         if is_unsaid and (self._has_unknown_function or schedule.count_was_read):
-            who = "a scheduler's function" if self._has_unknown_function else "own_steps"
+            who = "a scheduler's function" if self._has_unknown_function else "own_steps or every"
             raise InputError(
                 f"the batch has changed, so the job must know which steps {who} counts. Pass "
                 "fitted_schedule=True if your lengths in steps follow the batch, as "
