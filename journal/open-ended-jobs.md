@@ -71,3 +71,22 @@ of 0.5.1. Its limits, a tenth nearer for each doubling and 1,000 steps of grace,
 
 `decide_terms` now serves both. On the seen models at seed 131, `larkspur.py --simulate` gives 0.92, and 18.6 with the open end switched off. A replay raises no doubts, so it would still
 not show the second cause. `tests/pytorch/test_small_fleet.py` runs live jobs for that.
+
+## The forty-job fleet
+
+Live training of the unseen models on 32 cores, at seed 131, which was fixed beforehand. These are all the runs. Compute alone was timed once, at 124.6 s, and serves both spines.
+[The figures](../docs/figures.md#the-forty-job-fleet) have the other columns.
+
+| over compute | usual spine | scarce spine |
+| --- | --- | --- |
+| 0.4.0, seed 100 | 1.14, 1.25 | |
+| 0.5.0, seed 100, on other machines | 0.84, 0.80, 0.85 | 1.01 |
+| 0.5.1 | did not finish in 720 s a job | |
+| bf788ae1 | 0.94, on a busy host | 1.47 |
+| 82c7af6e | 0.89 | 1.45 |
+
+No job stalled. In every run the four `mixer-cloth` jobs left streaming and summed at a larger batch; in emulation, that model raised the doubt about uneven clips near step 150.
+On the scarce spine they took three times their compute, and most other jobs waited for about a fifth of theirs. My guess is that their sums crowd the link, and so cause much of the gap to 0.5.0.
+That doubt has since gone, and the fleet has not been run without it.
+
+The demo finished all four jobs in three runs of three at those commits, in 92, 109 and 77 s on six busy cores.
