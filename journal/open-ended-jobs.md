@@ -89,4 +89,4 @@ No job stalled. In every run the four `mixer-cloth` jobs left streaming and summ
 On the scarce spine they took three times their compute, and most other jobs waited for about a fifth of theirs. My guess is that their sums crowd the link, and so cause much of the gap to 0.5.0.
 That doubt has since gone, and the fleet has not been run without it.
 
-The demo finished all four jobs in three runs of three at those commits, in 92, 109 and 77 s on six busy cores.
+The demo finished all four jobs in three runs of three at those commits, in 92, 109 and 77 s on six busy cores. With shared moments it took 79, 76 and 81 s.
