@@ -50,7 +50,7 @@ def test_whole_rows_take_under_six_bits_a_value():
     assert 8 * len(pack(entries(places, values), 1, 1 << 20)) < 6 * len(places)
 
 
-@pytest.mark.parametrize("cut", [3, 12, -4])
+@pytest.mark.parametrize("cut", [3, 13, -4])
 def test_a_part_that_is_cut_short_is_refused(cut):
     with pytest.raises(ValueError):
         unpack(pack(entries(*scattered(100)), 1, 9999)[:cut])

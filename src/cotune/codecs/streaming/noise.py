@@ -37,7 +37,8 @@ class TensorNoise:
 
     def picks(self) -> list[tuple[int, NDArray[np.int64]]]:
         """For each turn of the next step, a tensor and some places in it."""
-        tensors = self._turns()
+        if not len(tensors := self._turns()):
+            return []
         drawn = np.arange(len(tensors) * PICKS, dtype=np.uint64) + self.steps * TURNS * PICKS
         places = mixed(drawn).reshape(-1, PICKS) % self._sizes[tensors, None]
         return [*zip(tensors.tolist(), places.astype(np.int64), strict=True)]

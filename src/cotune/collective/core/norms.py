@@ -6,6 +6,7 @@ sum of their gradients.
 """
 
 from collections.abc import Callable, Iterable
+from functools import lru_cache
 from math import fsum, sqrt
 from typing import Any, NamedTuple
 
@@ -43,9 +44,7 @@ def survey(
     Nothing goes through BLAS, and all is added in a fixed order, so that workers agree to the bit.
     """
     starts = range(0, len(values), VALUES_AT_ONCE)
-    seeds = [0] * len(starts)
-    if sketch_length(setting):
-        seeds = np.random.default_rng(step // SAME_SIGNS).integers(2**32, size=len(starts)).tolist()
+    seeds = _seeds(step // SAME_SIGNS, len(starts)) if sketch_length(setting) else [0] * len(starts)
 
     def folded(number: int) -> bytes:
         sums, start = np.zeros((2, BUCKETS), np.float32), starts[number]
@@ -57,6 +56,11 @@ def survey(
     with np.errstate(invalid="ignore", over="ignore"):
         squares, sketch = sums.sum(axis=0, dtype=np.float64)
         return Survey(sqrt(squares.sum()), sketch[: sketch_length(setting)].astype(np.float32))
+
+
+@lru_cache(2)
+def _seeds(stretch: int, count: int) -> list[int]:
+    return [*np.random.default_rng(stretch).integers(2**32, size=count).tolist()]
 
 
 def true_norm(sketch: Floats, result_sketch: Floats, result_norm: float) -> float:

@@ -8,6 +8,7 @@ its own is the first or unusually large, it sends its summary ahead and waits fo
 import math
 import struct
 from collections.abc import Mapping
+from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
@@ -27,6 +28,7 @@ _GAIN, _MISWEIGHED_GAIN = 1 / 8, 1 / 32
 _MISWEIGHED = 0.1
 # A spike has so many times the usual norm.
 _SPIKE = 2.0
+_LARGEST = 3e38
 
 
 class Summary(NamedTuple):
@@ -43,38 +45,36 @@ class Summary(NamedTuple):
         return cls(items, norm, sketch)
 
 
-@np.errstate(all="ignore")
 def summarise(tally: Tally, is_finite: bool) -> bytes:
     """A gradient that is not finite counts as zero, as its pod leaves the step to the others."""
-    whole = tally.norm_sketch.astype(float)
-    sketch, norm = whole.reshape(-1, _BUCKETS).sum(axis=0), math.sqrt(np.square(whole).sum())
-    count = tally.count if math.isfinite(tally.count) else 0.0
-    if not (is_finite and norm < np.finfo(np.float32).max and sketch.any()):
-        return _SIZES.pack(count, 0) + bytes(_BUCKETS)
-    rounded = (sketch * (127 / np.abs(sketch).max())).round().astype(np.int8)
-    return _SIZES.pack(count, norm) + bytes(rounded)
+    whole, count = tally.norm_sketch.astype(float), tally.count if tally.count < math.inf else 0.0
+    if is_finite and (norm := math.sqrt((whole * whole).sum())) < _LARGEST:
+        sketch = whole.reshape(-1, _BUCKETS).sum(axis=0)
+        if most := np.abs(sketch).max():
+            return _SIZES.pack(count, norm) + bytes((sketch * (127 / most)).round().astype(np.int8))
+    return _SIZES.pack(count, 0) + bytes(_BUCKETS)
 
 
-def norm_of_mean(summaries: Mapping[int, Summary]) -> float:
-    norms, cosines = _angles(summaries)
-    if not (count := math.fsum(it.items for it in summaries.values())) > 0:
-        return 0.0
-    return math.sqrt(max(math.fsum((np.outer(norms, norms) * cosines).flat), 0)) / count
+class Mean(NamedTuple):
+    """Of the pods' gradients. Their likeness is the mean cosine between two, or else 0."""
 
+    norm: float = 0.0
+    likeness: float = 0.0
 
-def likeness(summaries: Mapping[int, Summary]) -> float:
-    """The mean cosine between two pods' gradients, or 0."""
-    norms, cosines = _angles(summaries)
-    pairs = len(norms) * (len(norms) - 1)
-    return min(max((math.fsum(cosines.flat) - len(norms)) / pairs, 0.0), 1.0) if pairs else 0.0
-
-
-def _angles(summaries: Mapping[int, Summary]) -> tuple[list[float], NDArray[np.float64]]:
-    """The norms that are not zero, and the cosines between those gradients."""
-    live = [it for it in summaries.values() if it.norm]
-    sketches = np.array([it.sketch for it in live], np.int64).reshape(-1, _BUCKETS)
-    energies = (products := sketches @ sketches.T).diagonal()
-    return [it.norm for it in live], products / np.sqrt(np.outer(energies, energies))
+    @classmethod
+    def of(cls, summaries: Mapping[int, Summary]) -> "Mean":
+        """The sketches give only the angles."""
+        live = [it for it in summaries.values() if it.norm]
+        if not (live and (count := math.fsum(it.items for it in summaries.values())) > 0):
+            return cls()
+        sketches = np.array([it.sketch for it in live])
+        products, pairs = (sketches @ sketches.T).tolist(), [*combinations(range(len(live)), 2)]
+        cosines = [products[a][b] / math.sqrt(products[a][a] * products[b][b]) for a, b in pairs]
+        terms = [
+            2 * live[a].norm * live[b].norm * it for (a, b), it in zip(pairs, cosines, strict=True)
+        ]
+        norm = math.sqrt(max(math.fsum(terms + [it.norm * it.norm for it in live]), 0)) / count
+        return cls(norm, min(max(math.fsum(cosines) / (len(pairs) or 1), 0.0), 1.0))
 
 
 class Norms(Struct):
@@ -96,10 +96,10 @@ class Norms(Struct):
     def are_uneven(self) -> bool:
         return self.misweighed > _MISWEIGHED
 
-    def observe(self, summaries: Mapping[int, Summary], limit: float) -> None:
+    def observe(self, summaries: Mapping[int, Summary], mean: Mean, limit: float) -> None:
         """`limit` is the clip's, or 0 if only the script knows it."""
         live = {pod: it for pod, it in summaries.items() if it.norm and it.items > 0}
-        if not (norm := norm_of_mean(summaries)) or not live:
+        if not (norm := mean.norm) or not live:
             return
         own = {pod: it.norm / it.items for pod, it in live.items()}
         if math.isfinite(limit):
@@ -111,6 +111,6 @@ class Norms(Struct):
             self.misweighed += _MISWEIGHED_GAIN * (share - self.misweighed)
         gain = _GAIN if own.keys() <= self.own.keys() else 1.0
         self.usual += gain * (norm - self.usual)
-        self.likeness += gain * (likeness(summaries) - self.likeness)
+        self.likeness += gain * (mean.likeness - self.likeness)
         for pod, now in own.items():
             self.own[pod] = self.own.get(pod, 0.0) + gain * (now - self.own.get(pod, 0.0))

@@ -11,7 +11,7 @@ import numpy as np
 
 from cotune.collective.core.statistics import SKETCH_LENGTH
 from cotune.core.gradients import Floats
-from cotune.torch.streaming.norms import SUMMARY_BYTES, Summary, norm_of_mean
+from cotune.torch.streaming.norms import SUMMARY_BYTES, Mean, Summary
 from cotune.torch.update.statistics import streams_sketch
 from cotune.torch.update.tally import (
     COUNTS,
@@ -118,6 +118,7 @@ class Heard:
         self._norms = {pod: update.grad_norm for pod, update in updates.items() if update.applied}
         self.is_applied = bool(self._norms)
         self.summaries = {pod: Summary.unpack(summary_in(news)) for pod, news in pods}
+        self.mean = Mean.of(self.summaries)
         # In Python's numbers, which are quicker for so few, and overflow without a word.
         self._counts = {pod: news[_COUNTS_AT:stop].tolist() for pod, news in pods}
         self.counts = {pod: counts[0] for pod, counts in self._counts.items()}
@@ -142,7 +143,9 @@ class Heard:
         """Of the pods that have stepped. One alone knows its own exactly."""
         if len(self._norms) == len(self.summaries) == 1:
             return sum(self._norms.values())
-        return norm_of_mean({pod: self.summaries[pod] for pod in self._norms})
+        if len(self._norms) == len(self.summaries):
+            return self.mean.norm
+        return Mean.of({pod: self.summaries[pod] for pod in self._norms}).norm
 
     def outcome(self, skipped: StepResult, lr: float, lr_factor: float) -> StepResult:
         count, loss = (sum(self._counts[pod][field] for pod in self._norms) for field in (0, 1))

@@ -31,7 +31,7 @@ from cotune.torch.streaming import buffer_deltas, pod_reports, resting, symptoms
 from cotune.torch.streaming.counts import Counts
 from cotune.torch.streaming.metadata import UNCODED, apart, take_uncoded, uncoded, with_metadata
 from cotune.torch.streaming.moments import Moments
-from cotune.torch.streaming.norms import Norms, Summary, likeness, norm_of_mean, summarise
+from cotune.torch.streaming.norms import Mean, Norms, Summary, summarise
 from cotune.torch.streaming.pod_reports import Heard, Readings, Update
 from cotune.torch.streaming.weights import PodWeights
 from cotune.torch.tensors.flat import copy_tensors
@@ -193,7 +193,7 @@ class Streamed:
         self._match.observe(heard.samples, batch_shares)
         samples = {pod: extra.sample for pod, extra in heard.extras.items()}
         self._moments.observe(samples, batch_shares)
-        self._counters.norms.observe(heard.summaries, self._clip_limit)
+        self._counters.norms.observe(heard.summaries, heard.mean, self._clip_limit)
         if tally.more:  # An epoch's last step says nothing of the others.
             self._observe_counts(heard.counts, batch_shares)
         offer.buffers = buffer_deltas.expand(offer.buffers, learner.buffers)
@@ -586,10 +586,10 @@ class Streamed:
     ) -> tuple[Matching, Callable[[float], float]]:
         """Also gives the way to the norm of the pods' mean gradient."""
         learner, norms, kept_of_spike = self._learner, self._counters.norms, 0.0
-        shares, norm = learner.pod_shares, norm_of_mean(heard)
+        shares, (norm, likeness) = learner.pod_shares, Mean.of(heard)
         if heard and norms.is_spike(self._pod, own := heard[self._pod]):
             kept_of_spike = (norm * own.items / own.norm) ** 2
-        alike = norms.likeness if norms.own else likeness(heard)
+        alike = norms.likeness if norms.own else likeness
         matching = self._moments.matching(shares, alike, kept_of_spike)
         # A longer step would overshoot a bound.
         if not (self._will_unite or keeps_one_moment(learner.updater.schedule.optimizer)):

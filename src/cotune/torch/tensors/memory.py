@@ -74,6 +74,13 @@ def bytes_at(start: int, size: int) -> memoryview:
     return _ALL_MEMORY[start : start + size]
 
 
+def values_at(tensor: Tensor, places: NDArray[np.int64]) -> NDArray[np.float32]:
+    """Some of them, counted as in a flat tensor."""
+    if tensor.dtype == torch.float32 and is_flat(tensor):
+        return np.frombuffer(bytes_at(tensor.data_ptr(), tensor.nbytes), np.float32)[places]
+    return to_array(tensor.detach().take(torch.from_numpy(places).to(tensor.device)).float())
+
+
 def to_bytes(tensor: Tensor) -> bytes:
     tensor = on_host(tensor)
     size = tensor.nbytes  # `string_at` takes the size as a C int.

@@ -52,30 +52,13 @@ class Pooling(NamedTuple):
     is_late: bool
 
 
-def _scales(rule: Rule, steps: float) -> tuple[np.float32, np.float32]:
+def scales_of(rule: Rule, steps: float) -> tuple[np.float32, np.float32]:
     """After so many steps, the factors that make both moments' sizes those of a square."""
     steps, steady = max(steps, 1), 0.0
     if rule.beta1 >= _STEADY_BETA:
         steady = 1 / ((1 - rule.beta1**steps) * (1 - rule.beta1**steps))
     age = _MAXIMUM if rule.is_maximum else 1 - rule.beta2**steps if rule.beta2 < 1 else steps
     return np.float32(steady), np.float32(1 / age)
-
-
-def _decayed(gradient: Floats, weights: Floats, decay: float) -> Floats:
-    """Rounded once, as the optimizer's is."""
-    if not decay:
-        return gradient
-    return np.asarray(weights.astype(float) * float(np.float32(decay)) + gradient, np.float32)
-
-
-@np.errstate(all="ignore")
-def sized(rule: Rule, steps: float, rows: Floats, limit: float) -> tuple[Floats, Floats]:
-    """Of some gradients, weights and both moments: each value over its usual size, and its steady
-    energy. An outlier has neither."""
-    (gradient, weights, first, second), (steadiness, youth) = rows, _scales(rule, steps)
-    slope, usual = _decayed(gradient, weights, rule.decay), second ** (1 + rule.is_maximum) * youth
-    is_usual, steady = slope * slope < usual * limit, np.minimum(first**2 * steadiness, slope**2)
-    return np.where(is_usual, slope / np.sqrt(usual), 0), np.where(is_usual, steady / usual, 0)
 
 
 @np.errstate(all="ignore")
@@ -90,7 +73,9 @@ def match_slowly(runs: Ints, terms: NDArray[np.float64], pooling: Pooling, /) ->
             for at in places
         )
         _correct(rule, pooling, start, first if places[2] else first.copy(), second)
-        slope, (steadiness, youth) = _decayed(gradient, weights, rule.decay), _scales(rule, steps)
+        slope, (steadiness, youth) = gradient, scales_of(rule, steps)
+        if rule.decay:  # Rounded once, as the optimizer's is.
+            slope = (weights.astype(float) * np.float32(rule.decay) + gradient).astype(np.float32)
         square, floor = slope * slope, max(floor, np.float32(rule.eps * rule.eps), _SMALLEST)
         is_sound = (square > _SMALLEST) & (square < _LARGEST)
         limit = np.float32(pooling.limit) * youth

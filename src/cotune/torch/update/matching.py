@@ -25,9 +25,9 @@ from cotune.codecs.streaming import noise
 from cotune.codecs.streaming.outliers import NO_CORRECTIONS, Corrections, Entries
 from cotune.core.gradients import Floats
 from cotune.torch.tensors.flat import Ints
-from cotune.torch.tensors.memory import address, on_host, to_array
+from cotune.torch.tensors.memory import address, on_host, values_at
 from cotune.torch.update import match_kernel
-from cotune.torch.update.match_kernel import Pooling, Rule, match_runs
+from cotune.torch.update.match_kernel import Pooling, Rule, match_runs, scales_of
 from cotune.torch.update.optimizers import Moments, added_decay, first_state, moments_of
 from cotune.torch.update.several import members
 from cotune.torch.update.watch import uncompiled
@@ -119,27 +119,36 @@ class Matching:
         rules = [_rule(kind, group) for group in groups]
         numbers = {id(it): n for n, group in enumerate(groups) for it in group["params"]}
 
-        def take(tensor: int, at: Ints) -> tuple[Rule, float, Floats] | None:
-            weights = self.tensors.parameters[tensor]
-            if id(weights) not in numbers or weights.grad is None:
-                return None
-            state, places = optimizer.state.get(weights, {}), torch.from_numpy(at)
-            held = weights.grad, weights.data, state.get(kind.first), state.get(kind.second)
-            rows = np.zeros((len(held), len(at)), np.float32)
-            for row, each in zip(rows, held, strict=True):
-                row[:] = 0 if each is None else to_array(each.take(places).float())
+        def take(picks: Sequence[tuple[int, Ints]]) -> tuple[list[int], Floats, Floats]:
+            """Which of them it steps; their gradients, weights and moments; and their scales."""
+            turns, rows, scales = [], np.zeros((4, len(picks), noise.PICKS), np.float32), []
+            for turn, (tensor, at) in enumerate(picks):
+                weights = self.tensors.parameters[tensor]
+                if (number := numbers.get(id(weights))) is None or weights.grad is None:
+                    continue
+                state = optimizer.state.get(weights, {})
+                held = weights.grad, weights, state.get(kind.first), state.get(kind.second)
+                for row, each in zip(rows, held, strict=True):
+                    row[turn] = 0 if each is None else values_at(each, at)
+                decay = rules[number].decay * _sign(groups[number])
+                scales.append((decay, *scales_of(rules[number], float(state.get("step", 0)))))
+                turns.append(turn)
             rows[0] *= np.float32(factor)
-            rows[0] *= np.float32(self.boost * _sign(groups[numbers[id(weights)]]))
-            return rules[numbers[id(weights)]], float(state.get("step", 0)), rows
+            rows[0] *= np.float32(self.boost)
+            return turns, rows[:, turns], np.array(scales, np.float32).reshape(-1, 3).T[..., None]
 
-        for tensor, size in enumerate(self.tensors.sizes if self.is_young else ()):
-            at = np.arange(noise.PICKS) * (size // noise.PICKS | 1) % max(size, 1)
-            if size and (taken := take(tensor, at)):
-                usual = _SPREAD_OVER_MEDIAN * np.median(np.abs(taken[2][0]))
-                self._floors[tensor] = min(OUTLIER * float(usual), _LARGEST) ** 2
-        for turn, (tensor, at) in enumerate(self.picks):
-            if taken := take(tensor, at):
-                self._samples[:, turn] = match_kernel.sized(*taken, self.limit)
+        if self.is_young:
+            sizes = [(n, size) for n, size in enumerate(self.tensors.sizes) if size]
+            spread = [(n, np.arange(noise.PICKS) * (it // noise.PICKS | 1) % it) for n, it in sizes]
+            turns, rows, _ = take(spread)
+            usual = _SPREAD_OVER_MEDIAN * np.median(np.abs(rows[0]), axis=1)
+            self._floors[[sizes[it][0] for it in turns]] = np.fmin(OUTLIER * usual, _LARGEST) ** 2
+        turns, (gradient, weights, first, second), (decay, steadiness, youth) = take(self.picks)
+        with np.errstate(all="ignore"):
+            slope, usual = gradient + decay * weights, second ** (1 + kind.is_maximum) * youth
+            steady = np.minimum(first * first * steadiness, slope * slope)
+            sized = slope / np.sqrt(usual), steady / usual
+            self._samples[:, turns] = np.where(slope * slope < usual * self.limit, sized, 0)
 
     @contextmanager
     def pooling(
