@@ -180,7 +180,6 @@ def make_spec(
     if pod or share_memory(gradients.parameters) or have_extremes(gradients.parameters):
         spec = spec.as_one_model()
     can_stream = spec.may_stream and spec.iid_data and spec.terms.allowance
-    can_stream = can_stream and not spec.streams_unguarded
     if spec.finite and can_stream and learner.updater.premises.minds(Doubt.REHEARSAL):
         learner.rehearsal = Rehearsal(gradients.shapes, spec.terms.allowance, spec.length)
     has_terms = codes and (options.tolerance or options.extra_training)
