@@ -26,6 +26,7 @@ GRADIENTS = {
     "opposite": lambda noise: noise + 1,
     "up": lambda noise: noise + 0.23,
     "down": lambda noise: noise - 0.23,
+    "sparse": lambda noise: noise * (noise.abs() > 2),
     "none": torch.zeros_like,
 }
 
@@ -74,7 +75,13 @@ def test_a_gap_weighs_as_much_as_the_loss_may_still_fall(kind, loss_at, passes):
     assert bool(first_pass(given_gradients(lambda at: kind or swinging(at), loss_at))) == passes
 
 
-def test_nor_does_one_that_swings_from_step_to_step():
+@pytest.mark.parametrize("fall", [0, 9])
+def test_tables_pass_only_once_their_loss_has_fallen(fall):
+    job = given_gradients(lambda _: "sparse", lambda step: 1 + fall * 0.5**step)
+    assert bool(first_pass(job)) == bool(fall)
+
+
+def test_a_gradient_that_swings_from_step_to_step_does_not_pass():
     assert not first_pass(given_gradients(lambda step: ["plain", "opposite"][step % 2]))
 
 

@@ -87,7 +87,8 @@ class Rehearsal:
         if np.isfinite(sample).all():
             self._steps[step] = sample.astype(float)
         if step % STEPS == 0 and len(self._steps) >= STEPS - _MISSING:
-            gap = _SWING * _swing(np.stack([*self._steps.values()]))
+            samples = np.stack([*self._steps.values()])
+            gap = max(_SWING * _swing(samples), _CODERS_GAP * _are_tables(samples))
             passes = _harm(gap, curve, streams) <= self._tolerance * (_SLACK if streams else 1)
             # A loss often pauses in a warm-up, so a job begins only on a second pass in a row.
             self.passed_on = pods * (passes and (streams or self._has_passed))
@@ -99,6 +100,11 @@ def _harm(gap: float, curve: LossCurve, streams: bool) -> float:
     has_levelled = streams or curve.earlier_fall >= steepness
     unseen = 0.0 if has_levelled else _UNSEEN_STEEPNESS
     return _HARM * max(max(gap, _CODERS_GAP) * steepness, gap * unseen)
+
+
+def _are_tables(gradients: NDArray[np.float64]) -> bool:
+    """Those rest on a saddle at first, where a flat loss says nothing of the fall to come."""
+    return bool(np.count_nonzero(gradients) < len(gradients) * gradients.any(axis=0).sum() / 2)
 
 
 @np.errstate(all="ignore")
