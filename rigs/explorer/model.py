@@ -55,7 +55,7 @@ class Model(Toy):
         self.hung_at = self.hangs_until = self.evaluates_until = 0.0
         # Of the last step, if it has evaluated since.
         self._snapshot: Snapshot | None = None
-        self._loaded_digest = 0
+        self._loaded_digest, self.is_ending = 0, False
         self.has_left, self.can_be_left_out = False, not world.has_rank_state
 
     @property

@@ -208,6 +208,37 @@ def test_a_rank_in_native_code_is_saved_and_ended(issue_ticket, tmp_path):
     assert launcher.run(in_a_collective, False) == [[5]] * 2
 
 
+def stopping(signalled_in=None):
+    be_impatient()
+    model, job = line_job([[1]] * 40)
+
+    def signal_after_the_last_step(place):
+        if (place, job.own_steps) == (signalled_in, 5):
+            meet(job)
+            signal.raise_signal(signal.SIGTERM)
+            time.sleep(600 if place == "evaluation" else 1)
+
+    def evaluate():
+        signal_after_the_last_step("evaluation")
+        if (job.own_steps, job.rank) == (4, 0):
+            job.stop()
+
+    for step in job.steps(evaluate, every=1):
+        for batch in step:
+            step.backward(model(batch), count=1)
+        step.commit()
+        signal_after_the_last_step("body")
+    return job.own_steps
+
+
+@pytest.mark.parametrize("place", ["body", "evaluation"])
+def test_a_stop_outlasts_a_signal_after_its_last_step(issue_ticket, tmp_path, place):
+    launcher = on_cluster(issue_ticket, tmp_path)
+    assert run_out(launcher, stopping, place) == [-signal.SIGTERM] * 2
+    # Once the script has come out of its loop, that stop is only a pause.
+    assert [launcher.run(stopping) for _ in range(2)] == [[5, 5], [20, 20]]
+
+
 def evaluated_at(folder=None, **options):
     (model, job), seen = line_job([[1]] * 7, **options), []
     for step in job.steps(lambda: seen.append(job.own_steps), every=2):

@@ -121,12 +121,15 @@ class StepBoundary:
                 pairs += zip((states[it][name] for it in weights), moment.flat, strict=True)
         return {(it.data_ptr(), it.nbytes): its.view(np.uint8) for it, its in pairs}
 
-    def own_part(self, is_unfinished: bool = False) -> bytes:
+    def own_part(self, is_unfinished: bool = False, is_last: bool = False) -> bytes:
         learner = self._learner
-        # A stop that has ended the job is only a pause.
         is_unheard = learner.asks_to_stop and not learner.has_ended
         reached: Word = "reached by latest" if learner.claims_by_latest else "reached"
         word: Word = (reached if learner.claims_target else "stopped") if is_unheard else ""
+        # A stop is only a pause, but not before the job's last save has let the script out.
+        is_stopped = learner.has_ended and not (is_last or learner.is_hosted)
+        if is_stopped and not (learner.reached_target or learner.goal.met(learner.state.progress)):
+            word = "ended"
         return learner.state.own_part(word, is_unfinished=is_unfinished)
 
     def export(self, snapshot: Snapshot, folder: Path) -> None:

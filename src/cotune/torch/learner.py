@@ -207,7 +207,7 @@ class Learner(Generic[Batch]):
         if progress.claimed_loss is not None:  # It trains on only towards a lower target.
             stays_reached = progress.target_claimed and progress.claimed_loss <= self._target
             progress.target_claimed = stays_reached
-        progress.finished = stays_reached or self.goal.met(progress)
+        progress.finished = stays_reached or self.goal.met(progress) or progress.stopping == "ended"
         self.state.require_known_count()
         if not (progress.finished or stream):
             self.state.average.show("latest")
@@ -218,7 +218,7 @@ class Learner(Generic[Batch]):
         self.stop_requested &= progress.step >= left.step
         if (progress.step, progress.loss_sum) != (left.step, left.loss_sum):
             self._drop_judgement()
-        self.stop_requested |= progress.stopping == "stopped"
+        self.stop_requested |= progress.stopping in ("stopped", "ended")
         self.claims_target |= progress.stopping.startswith("reached")
         self.claims_by_latest |= progress.stopping == "reached by latest"
         progress.stopping = ""

@@ -292,6 +292,8 @@ class Generation:
         if verdict.snapshot and self._placement.keeps_checkpoints:
             if self.finished and not verdict.orders.last:
                 shards.uploader.insist()
+                if isinstance(self._trainer, TakesSnapshots):
+                    self._trainer.is_ending = True
             await shards.snapshot((generation, step), apart, verdict.orders.uploaders)
             if isinstance(self._trainer, HasOwnPart):
                 # The recipe of a thousand parameter groups would not fit in a message otherwise.

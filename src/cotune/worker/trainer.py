@@ -448,6 +448,8 @@ class TakesSnapshots(Protocol):
     # The script has left its loop, and answers nothing more; or it is here to answer.
     has_left: bool
     is_serving: bool
+    # Set before the job's last save, and until the next `resume`.
+    is_ending: bool
 
     @property
     def can_be_left_out(self) -> bool:

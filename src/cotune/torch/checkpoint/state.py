@@ -47,7 +47,7 @@ RESERVED = {"model", "optimizer", "scheduler", "scaler"}
 # A trainer's books. Asking for them runs the script's hooks, and they are always of a whole step.
 TRAINERS = "shared trainer"
 
-Word = Literal["", "stopped", "reached", "reached by latest"]
+Word = Literal["", "stopped", "ended", "reached", "reached by latest"]
 
 _log = logging.getLogger(__name__)
 
@@ -82,7 +82,8 @@ class Progress(msgspec.Struct):
     claimed_loss: float | None = None
     # Only 0.2.0 set this, under local steps: what its script kept may differ by pod.
     parted: bool = False
-    # Only just after a load: the script had called `stop`, and no step had carried that yet.
+    # Only just after a load: the script had called `stop`, and no step had carried that yet;
+    # or one had ended the job, but the script had yet to come out of its loop.
     stopping: Word = ""
     # The script's `evaluate` has yet to be called for the last step.
     owes_evaluation: bool = False

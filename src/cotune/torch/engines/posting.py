@@ -137,7 +137,7 @@ class PostingTrainer(Hooks):
         self.opened_at = 0
         # The script is computing its micro-batches. The step loop reads it.
         self.is_in_step = False
-        self.has_left = self.is_serving = self._is_unfinished = False
+        self.has_left = self.is_serving = self.is_ending = self._is_unfinished = False
         self._last_part = b""
         # The generators as the last commit left them, until the script asks for the next step.
         self.drawn: States = {}
@@ -304,7 +304,7 @@ class PostingTrainer(Hooks):
         if self._is_fetching:  # No `resume` has come first.
             self._learner.take_buffers_back()
         progress, self._is_unfinished = self._learner.state.progress, False
-        return progress.step, progress.own_steps, self._boundary.own_part()
+        return progress.step, progress.own_steps, self._boundary.own_part(is_last=self.is_ending)
 
     def claim_snapshot(self) -> Snapshot | None:
         return self._boundary.claim()
@@ -426,6 +426,7 @@ class PostingTrainer(Hooks):
         return await self._call(self._learner.state.digest)
 
     def stand_by(self) -> None:
+        self.is_ending = False
         self.streamed.drop_step()
         self._learner.resume()
         self.opened_at = self._learner.state.progress.step
