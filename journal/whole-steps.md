@@ -4,7 +4,7 @@
 from its bytecode, by fitting a clamp to changed weights, and by sampling what hooks did. Each guess had a wrong answer. Live, with a tensor set for an evaluation, resumes ended 0.028 to 0.092 from unbroken runs,
 and a caught exception left a count at 11 of 12.
 
-**Choice.** [One rule](../docs/steps.md#when-a-step-is-whole), in `torch/checkpoint/boundary.py`, which knows neither torch nor a trainer. `torch/holding.py` has the copies. A rank in doubt still takes part in another's save,
+**Choice.** [One rule](../docs/steps.md#when-a-step-is-whole), in `torch/boundary.py`. Its copies, hooks and costs below are of 0.5: [snapshots](saving-at-boundaries.md) have replaced them. A rank in doubt still takes part in another's save,
 with its weights and its place in the data, but never gives the shard with the script's objects. With `state` it takes no part.
 
 | option | result |

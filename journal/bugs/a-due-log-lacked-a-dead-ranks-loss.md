@@ -6,7 +6,7 @@ A model found this. Under Hugging Face's trainer, one of two ranks was killed in
 
 Cause: each rank saved its own loss since the last log, and a rank that has died gets another's part.
 
-Fix: each rank saves the mean of all, which every summed step reports. While a job streams, a step has no such mean, and the figure is still that of the ranks that saved.
+Fix: each rank saves the mean of all, which every step reports, streamed or summed. The trainer's state also holds the step's `grad_norm` and rate, which such a log lacked.
 
 Cost: one sum for each step. It was not measured.
 

@@ -1,6 +1,6 @@
 # A resume omits an evaluation's random draws
 
-Id: session/13. State: fixed for the draws before the save; open for later ones.
+Id: session/13. State: fixed for a script that passes `evaluate`, by [saving only at a step's boundary](../saving-at-boundaries.md). The fixes and tests below are those of 0.5.1, which it replaced. Draws after `step_done()` are omitted if the script outlasts the save's wait.
 
 A model found it, testing from outside. The script called `step_done()` and evaluated on a stock loader, as the manual did. Opening a loader draws a seed from
 the global generator. A signal came in that evaluation, which the relaunch did not repeat. So it had other batches and dropout, and ended 0.034 from an unbroken run.

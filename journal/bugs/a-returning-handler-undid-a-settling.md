@@ -1,6 +1,6 @@
 # A returning signal handler undid a settling
 
-Ids: none. State: fixed. A model found it by reading, and another reproduced it.
+Ids: none. State: fixed by [saving only at a step's boundary](../saving-at-boundaries.md), which never settles under a running script. The fix below is that of 0.5.1, and is gone. A model found it by reading, and another reproduced it.
 
 **How it showed.** A streaming script called `step_done()`, swapped other weights in, and got a signal whose own handler returned. Its evaluation went on with weights of 72 and more, where it had written 100.
 It then copied its trained weights back, which dropped what the pods had not landed.

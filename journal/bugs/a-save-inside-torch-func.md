@@ -1,6 +1,6 @@
 # A save inside `torch.func` took other weights, or failed
 
-State: fixed. A model found both faults, testing from outside.
+State: fixed by [saving only at a step's boundary](../saving-at-boundaries.md), also for sharded models. The fixes below are those of 0.5.1, and are gone. A model found both faults, testing from outside.
 
 | a signal's save interrupted | what happened | cause | fix |
 | --- | --- | --- | --- |

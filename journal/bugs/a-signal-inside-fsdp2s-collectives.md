@@ -1,6 +1,6 @@
 # A signal among FSDP2's collectives saved nothing
 
-State: fixed, where PyTorch lets a script replace those collectives. A model found it, testing from outside.
+State: fixed by [saving only at a step's boundary](../saving-at-boundaries.md), which needs no script's thread. The fix below is that of 0.5.1, and is gone. A model found it, testing from outside.
 
 A sharded session got SIGTERM in an evaluation after `step_done()`, or in a long step. One worker was interrupted between two all-gathers. Its peer had entered the second, and waited in gloo, where no handler runs. The grace ended unsaved in 5 of 8 runs.
 

@@ -1,6 +1,6 @@
 # A signal in an evaluation that rounds the weights saved nothing
 
-State: fixed for a summed job that is not sharded. A model found it, testing from outside.
+State: fixed for all kinds of job, by [saving only at a step's boundary](../saving-at-boundaries.md). The fixes and tests below are those of 0.5.1, which it replaced. A model found it, testing from outside.
 
 Every rank evaluated under `model.bfloat16()`, and then called `model.float()`. A signal stopped one rank in there, which offered its copy from before. Another had finished, and offered the rounded weights.
 The save failed with `WeightsDiffer`, their stashes condemned each other, and the job went back to its checkpoint. With real processes that struck 8 of 12 placings of the signal: all in which only one rank had finished.

@@ -1,6 +1,6 @@
 # One rank's hook was never finished
 
-Ids: clients3/1. State: fixed.
+Ids: clients3/1. State: fixed by [saving only at a step's boundary](../saving-at-boundaries.md): all ranks save the step's first snapshot. The fix below is that of 0.5.1, and is gone.
 
 A model found it, testing from outside. A signal stopped rank 0 as it wrote the model in `on_evaluate`, `on_save` or `on_validation_end`. The other ranks had left that hook, and one of them supplied the trainer's state. So the relaunch took the hook for done, and the file was never written. With dropout the weights left the unbroken run's too.
 

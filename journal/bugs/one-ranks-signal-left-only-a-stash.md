@@ -1,6 +1,6 @@
 # One rank's signal left only a stash while the others were busy
 
-**Ids:** a part of cluster/4. **State:** fixed, unless the script cannot be borrowed. A model found it.
+**Ids:** a part of cluster/4. **State:** fixed wherever the busy rank has a snapshot, by [saving only at a step's boundary](../saving-at-boundaries.md). The fixes and tests below are those of 0.5.1, which it replaced. A model found it.
 
 **Cause.** Only a signalled rank's script was interrupted, and a save needs every rank. The step is kept if that rank comes back on its machine, or if the others hold all of it.
 

@@ -1,6 +1,6 @@
 # What a script noted after `step_done()` was lost at a resume
 
-State: narrowed, and still open. A model found it, testing from outside.
+State: fixed for a script that passes `evaluate`, by [saving only at a step's boundary](../saving-at-boundaries.md). The fixes and tests below are those of 0.5.1, which it replaced. What follows `step_done()` is still lost if it outlasts the save's wait. A model found it, testing from outside.
 
 A job with `state` called `step_done()`, evaluated, and then updated a best loss in `shared`. Of 18 placings of a signal, with real processes, three lost an update that 0.5.0 kept.
 In each, one rank got the signal, and the other evaluated for 17 s. After half of the grace, the save [borrowed](one-ranks-signal-left-only-a-stash.md) that rank's copy. 0.5.0 waited for the whole grace, and then left only a stash.

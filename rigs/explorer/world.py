@@ -256,7 +256,6 @@ class World:
         self.hangs: dict[int, float] = {}
         # By rank, how long its script stays away before its next step.
         self.evaluations: dict[int, float] = {}
-        # If not, only a rank's own signal interrupts that, as where a script handles SIGURG.
         # The script passes `evaluate`. If not, it calls `step_done()` before it evaluates.
         self.repeats_evaluations = True
         # By step, whether some loss was not finite when it was last taken.

@@ -103,7 +103,7 @@ def test_pods_are_saved_whose_heads_are_not_done_with_the_step(launch, tmp_path)
     assert saved_steps(tmp_path) == [5]
 
 
-def noting_a_best_loss(is_passed, folder):
+def noting_a_best_loss(is_passed, folder, seconds=0):
     """Rank 0 does so after an evaluation that the save waits for, or else the relaunch repeats."""
     best = Holder(1)
     model, job = line_job([[1]] * 16, state={"own": Holder(1)}, shared={"best": best})
@@ -114,7 +114,7 @@ def noting_a_best_loss(is_passed, folder):
             if job.rank:
                 signal.raise_signal(signal.SIGTERM)
             else:
-                time.sleep(600 if is_passed else 3)
+                time.sleep(seconds)
         best.values += 1
 
     for step in job.steps(evaluate, every=5) if is_passed else job.steps():
@@ -126,10 +126,16 @@ def noting_a_best_loss(is_passed, folder):
     return int(best.values[0])
 
 
-@pytest.mark.parametrize("is_passed", [False, True])
-def test_what_an_evaluation_notes_counts_once(launch, tmp_path, is_passed):  # noqa: F811
+_CUT_SHORT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is in no snapshot")
+
+
+@pytest.mark.parametrize(
+    ("is_passed", "seconds"), [(False, 3), (True, 600), pytest.param(False, 600, marks=_CUT_SHORT)]
+)
+def test_what_an_evaluation_notes_counts_once(launch, tmp_path, is_passed, seconds):  # noqa: F811
     launch.environment["COTUNE_GRACE"] = 15
-    workers = [launch.start(rank, noting_a_best_loss, is_passed, tmp_path) for rank in (0, 1)]
+    arguments = noting_a_best_loss, is_passed, tmp_path, seconds
+    workers = [launch.start(rank, *arguments) for rank in (0, 1)]
     workers[1].process.join(60)
     for worker in workers:
         worker.kill()

@@ -1,0 +1,69 @@
+# Saving only at a step's boundary
+
+**Problem.** Up to 0.5.1, a signal's handler saved from wherever it found the script. So the save had to guess what the script was in the middle of: which random state it meant to go back to,
+which tensors were its real weights, which collective a peer was in, and which hook each rank had reached. Each guess had wrong answers, and each fix added another guess:
+a [search of the heap](bugs/a-resume-omits-an-evaluations-draws.md) for generators, [SIGURG](bugs/one-ranks-signal-left-only-a-stash.md) to borrow a busy script's thread,
+[hidden weights](bugs/a-returning-handler-undid-a-settling.md), and [a copy for each hook](bugs/one-ranks-hook-was-never-finished.md). No save could supply what an evaluation had yet to do.
+
+**Choice.** A save holds only bytes that the script's own thread took at a boundary: when it asked for a step, called `step_done()`, or was about to call `evaluate`.
+A relaunch calls `evaluate` again, so nothing that it does needs saving. [The manual](../docs/steps.md#evaluating) has the rule.
+
+## How it works
+
+The handler only notes the signal. A thread hears it through `set_wakeup_fd`, so a script that is in native code is still saved, and then ended (`torch/engines/preemption.py`).
+A snapshot is the bytes of a checkpoint's shards (`torch/boundary.py`), which the worker's thread uploads without the script. That thread first waits, as a script that comes back has more to save (`worker/recovery/busy_script.py`).
+
+| the busy script has | it is awaited for | then |
+| --- | --- | --- |
+| a snapshot from before `evaluate`, or a trainer's hook | a tenth of the grace | that is saved, and the relaunch repeats the rest |
+| one from `step_done()` | the grace, less 4 s and the upload at 25 MB/s, but at least half | that is saved |
+| none | half of the grace | the other ranks save its step, with its generators as of the commit. A job with `state` or a trainer cannot do that |
+
+- The round that opens a save says whether any rank is still busy. If one is, all save their snapshots, and compare those hashes. A rank that has rounded its weights since then no longer spoils the save.
+- Of a step's repeatable snapshots the first stands, as only that is common to all ranks. A later `step_done()` replaces an earlier one. A stash always takes the snapshot, as no rank knows what the others stash.
+- If a signalled rank is replaced, the survivors go back to their snapshots too, so that all evaluate together.
+- A streaming pod cannot settle under a running script. Its snapshot is unsettled: every pod adds the moves that it has not landed, and a load lands them. So one pod can resume or export it.
+- A step whose collective waits for three tenths of the grace has lost a peer. It leaves the loop, and the step before is saved.
+
+## Rejected
+
+| option | why not |
+| --- | --- |
+| take back the draws that follow `step_done()` | the job would differ from the stock script with no fault at all, and a prefetched batch would come twice |
+| save the generators as they are at the signal | a script that isolates its draws with `fork_rng` would become wrong |
+| settle the pods before each snapshot | each evaluation would cost an exchange over the spine, with no signal |
+| settle on the worker's thread | it writes the weights that the evaluation reads |
+| take a snapshot after every step | see the cost below. The job does so only after a step that took over a quarter of the grace |
+
+## What got worse
+
+- A script that draws after `step_done()` without `fork_rng`, and outlasts the wait, resumes with other random numbers. The search of the heap had made that exact for draws that were already made. The job warns, and `evaluate` is exact.
+- A step with no snapshot is redone if the script's next step or hook outlasts the grace. That strikes the first of a run of long steps, and a Lightning job with checkpoint hooks of its own.
+- The long wait after `step_done()` leaves the save less time to outlive a fault. Of 400 patient schedules in the explorer, two left only a stash, and one of those, seed 9100017, was saved by 0.5.1. Neither lost a step.
+  The 4 s were chosen with a known script in view, whose evaluation takes 20 s, so that script is no evidence for them.
+
+## Cost
+
+This is the time from `step_done()` to the loop's next body, with no signal. A snapshot before `evaluate` is the same copy. Each range is of three runs' medians, alternating between the versions, on one thread of a busy machine, under AdamW.
+
+| job | 0.5.1, ms | now, ms |
+| --- | --- | --- |
+| a tiny model, whose step takes 3 ms | 1.6 to 1.8 | **3.3 to 4.4** |
+| 25 million weights, whose step takes 650 to 960 ms; at every step | 262 to 331 | 66 to 89 |
+| the same, at every third step | 300 to 644 | 76 to 96 |
+| the same, on two workers that share a machine | 189 to 215 | 30 to 35 |
+| the same, streaming | 242 to 625 | 191 to 205 |
+
+A tiny model pays for making the shards' headers. A large one pays for new pages, so a script that takes a snapshot at every step keeps its memory.
+A trainer's snapshot now holds the optimizer's moments too. Peak memory was not measured, nor was a model of over 25 million weights.
+
+## Wrong guesses
+
+- A generation's `sources` were read as the ranks that give state. They are listed by receiver, so sharded jobs and the survivors' way back broke.
+- The first test of an unsettled snapshot had no move left to land, so it passed whichever shards were chosen.
+- The note that a signal may need a snapshot was cleared at each commit, which missed a signal in the step that it let finish.
+- A save after a stopped job's last commit forgot the stop, and the relaunch trained on. A model found it, testing from outside.
+
+## An abort at exit
+
+A worker once died at exit with "terminate called without an active exception". One cause was reproduced: a daemon thread was still in gloo's wait as the interpreter ended. It now polls on its last turn, and keeps its tensor (`test_lockstep.py`).
