@@ -95,6 +95,19 @@ def test_the_old_etcd_is_fetched_only_for_replicas_on_loopback(
     assert ("lacks security fixes" in capsys.readouterr().err) == is_exposed
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/the-fetched-etcd-is-old.md"
+)
+def test_nor_does_a_copy_that_was_fetched_for_loopback_serve_other_hosts(
+    install, monkeypatch, tmp_path
+):
+    monkeypatch.setattr(programs, "_prefix", lambda: tmp_path / "cache")
+    monkeypatch.setattr(programs, "install", AsyncMock())
+    asyncio.run(ensure_programs("3.4", [Address("127.0.0.1", 1)]))
+    with pytest.raises(CotuneError, match="security fixes"):
+        asyncio.run(ensure_programs("3.4", [Address("192.0.2.1", 1)]))
+
+
 @pytest.mark.xfail(strict=True, reason="conda-forge has no etcd later than 3.4.16")
 def test_the_fetched_etcd_is_one_that_would_be_taken_from_path():
     series, _, patch = programs._PACKAGES[0].removeprefix("etcd=").rpartition(".")

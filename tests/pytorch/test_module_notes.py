@@ -11,6 +11,7 @@ from torch import nn
 from cotune.core.errors import InputError
 from cotune.torch import Session
 from cotune.torch.checkpoint import snapshots
+from cotune.torch.checkpoint.built_buffers import BuiltBuffers
 from cotune.torch.tensors.buffers import ROOM_BYTES, Buffers
 from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher, agreed_port
@@ -102,6 +103,19 @@ def test_a_relaunch_does_not_overrule_a_buffer_that_its_script_has_changed(tmp_p
     with pytest.raises(InputError, match="the buffer table"):
         session_of(model, 2, resume=tmp_path)
     assert model.table[0] == 7
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs-or-limits.md#what-stays-a-bug"
+)
+def test_nor_does_it_if_the_checkpoint_has_no_hash_of_that_buffer(tmp_path, monkeypatch):
+    with monkeypatch.context() as old_release:
+        old_release.setattr(BuiltBuffers, "state_dict", lambda _: {})
+        run(session := session_of(Table(), 1), 0)
+        session.export(tmp_path)
+    (model := Table()).table += 7
+    with pytest.raises(InputError, match="the buffer table"):
+        session_of(model, 2, resume=tmp_path)
 
 
 def frequencies(theta):
