@@ -8,6 +8,7 @@ import torch
 from torch.utils.data import DataLoader
 
 from cotune.lightning import Trainer
+from tests.pytorch import hosting
 from tests.pytorch.test_lightning_like_stock import Module
 from tests.pytorch.test_trainer_relaunches import ROWS, fit, twice  # noqa: F401
 
@@ -44,10 +45,18 @@ def test_a_relaunch_ends_the_epoch_with_all_of_its_outputs(twice, at):  # noqa: 
     assert ours.history == [*range(at[1], 16)]
 
 
+def test_an_aborted_steps_outputs_are_taken_back(tmp_path):
+    at = "on_before_backward", 0
+    with hosting.ticket(tmp_path), hosting.aborting(None, aborts=4):
+        ours = launch(None, at)
+    assert ours.ends == launch(None, at, pl.Trainer).ends
+
+
 def test_only_the_latest_of_large_outputs_come_back(twice, caplog):  # noqa: F811
     at = "on_validation_epoch_end", 8
     ours = twice(lambda leaves: launch(leaves, at, width=10_000))
     assert ours.ends[0][0] == launch(None, at, pl.Trainer).ends[0][0][-2:]
+    assert ours.ends[0][1] == [6, 7]  # The other list still pairs with it.
     assert "not as in an unbroken run" in caplog.text
 
 

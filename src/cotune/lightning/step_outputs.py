@@ -42,6 +42,13 @@ class StepOutputs:
         lists = [[name, key, [*it]] for name in held for key, it in held[name].items() if it]
         return {"lists": lists, "place": self._place, "is whole": not self._lacks_some}
 
+    def take_back(self, noted: Mapping[str, Any]) -> None:
+        """To what `now` gave, as an aborted step's outputs come again."""
+        before = {(name, key): outputs for name, key, outputs in noted["lists"]}
+        for name, value in self._attributes():
+            for key, held in _lists(value).items() if name in self._watched else ():
+                held[:] = before.get((name, key), ())
+
     def restore(self, saved: Mapping[str, Any] | None) -> None:
         """As a launch begins inside an epoch. Up to 0.5.1 they were not saved."""
         self._lacks_some = not (saved and saved["is whole"])
@@ -98,8 +105,13 @@ class StepOutputs:
 def fitting(outputs: Mapping[str, Any]) -> dict[str, Any]:
     """For a checkpoint: of each list, the latest outputs that its share of the room can hold."""
     room = ROOM_BYTES / (len(outputs["lists"]) or 1)
-    lists = [[name, key, _latest(its, room)] for name, key, its in outputs["lists"]]
-    is_whole = all(len(a[2]) == len(b[2]) for a, b in zip(lists, outputs["lists"], strict=True))
+    latest = [(name, key, len(its), _latest(its, room)) for name, key, its in outputs["lists"]]
+    # Lists of one length may be read in pairs, as predictions and targets are.
+    counts: dict[int, int] = {}
+    for *_, length, kept in latest:
+        counts[length] = min(counts.get(length, length), len(kept))
+    lists = [[name, key, kept[len(kept) - counts[length] :]] for name, key, length, kept in latest]
+    is_whole = all(length == count for length, count in counts.items())
     return {**outputs, "lists": lists, "is whole": outputs["is whole"] and is_whole}
 
 

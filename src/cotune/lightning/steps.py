@@ -157,7 +157,7 @@ class StepLoop(_TrainingEpochLoop):
             if self._result.outcome == "aborted":
                 job.holding.take_back_step()
                 trainer.fit_loop.trainer_state.take_back_step()
-                trainer.fit_loop.tallies.take_back()
+                trainer.fit_loop.tallies.take_back_step()
                 return None
             self._log_job()
             self._validate_if_due(fetcher)

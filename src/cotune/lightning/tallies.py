@@ -168,6 +168,11 @@ class Tallies:
         if not before:
             self.back_up()
 
+    def take_back_step(self) -> None:
+        if self._noted:
+            self.outputs.take_back(self._noted["outputs"])
+        self.take_back()
+
     def take_back(self) -> None:
         """To what was noted or loaded."""
         if not (noted := self._noted):
