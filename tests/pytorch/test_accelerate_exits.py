@@ -92,5 +92,6 @@ def test_a_rank_that_exits_alone_does_not_wait_for_one_in_a_collective(tmp_path,
 def test_a_job_may_be_resized_where_its_epochs_rest_does_not_divide(runs, step):
     runs.stop(BUDGET, [], step)
     runs.launcher.workers = runs.launcher.environment["WORLD_SIZE"] = 3
-    ours, stocks = runs.run(BUDGET, [])[0]["gathered"], runs.stock([])[0]["gathered"]
+    ours = runs.run(BUDGET | {"fitted_schedule": False}, [])[0]["gathered"]
+    stocks = runs.stock([])[0]["gathered"]
     assert ours == {1: stocks[1][16 * (step - 3) :], 2: stocks[2], 3: stocks[3]}

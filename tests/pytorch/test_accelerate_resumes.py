@@ -33,6 +33,7 @@ from tests.pytorch.accelerate_scripts import (
     rest,
     resume,
 )
+from tests.pytorch.test_accelerate_loader import resize
 
 EPOCHS, BATCHES = 3, 8
 
@@ -81,15 +82,19 @@ def train(habits, folder, fault=(None, None), is_stock=False):
     NEVER_FREED.append(model)
     scheduler, counter.batches, counter.loss = ExponentialLR(optimizer, 0.8), 0, 0.0
     accelerator.register_for_checkpointing(counter, *[scheduler] * ("unsaved" not in habits))
+    told = {"epoch_sets_rate": "says that epochs decay" in habits}
     if "loads" in habits:
         place = Place(*own_place(accelerator, habits, folder, counter))
         place = resume(accelerator) if "also resumes" in habits else place
     else:
-        place = Place() if "does not resume" in habits else resume(accelerator)
+        place = Place() if "does not resume" in habits else resume(accelerator, **told)
+    if "lowers the rate" in habits:
+        optimizer.param_groups[0]["lr"] /= 10
     kept, trained = (cycle if "cycles" in habits else for_ever)(second), 0
     for epoch in range(0 if "from epoch 0" in habits else place.epoch, EPOCHS):
         model.train()
         counter.loss = 0.0
+        optimizer.param_groups[0]["lr"] *= 0.5 if "says that epochs decay" in habits else 1
         bare[1].bias.data.mul_(0.9)
         first = 0 if "from batch 0" in habits else place.first_batch(epoch)
         batches = accelerator.skip_first_batches(loader, first) if first else loader
@@ -106,6 +111,7 @@ def train(habits, folder, fault=(None, None), is_stock=False):
             with accelerator.accumulate(model):
                 loss = cross_entropy(model(inputs), labels)
                 counter.batches, counter.loss = counter.batches + 1, counter.loss + 1
+                counter.loss += accelerator.process_index
                 if fault == ("abort", counter.batches):
                     strike(accelerator, "abort")
                 accelerator.backward(loss)
@@ -125,24 +131,28 @@ def train(habits, folder, fault=(None, None), is_stock=False):
         with torch.no_grad():
             inputs, labels = [*held_out][-1]
             loss = accelerator.gather(cross_entropy(bare(inputs), labels)[None])[0].item()
-        counter.best = min(counter.best, loss) + counter.loss
+        of_all = accelerator.reduce(torch.tensor(counter.loss)).item()
+        counter.best = min(counter.best, loss) + of_all
         if "loads" in habits and "saves epochs" in habits:
             accelerator.save_state(folder / f"step_{(epoch + 1) * BATCHES // 2:02}")
         if fault[1] == f"saved {epoch}":
             strike(accelerator, fault[0])
         if "adds a teacher" in habits:
             accelerator.prepare_model(deepcopy(bare), evaluation_mode=True)
+    if "loads best" in habits:
+        accelerator.load_state(folder / "step_03")
     accelerator.end_training()
     return [*weights(bare), counter.best, counter.batches], trained
 
 
 class Runs:
-    def __init__(self, issue_ticket, folder, workers=2):
+    def __init__(self, issue_ticket, folder, workers=2, script=train):
         self.launcher, self.folder = on_cluster(issue_ticket, folder, workers), folder
+        self.script = script
 
     def stop(self, habits, fault):
-        ranks = range(self.launcher.workers)
-        for worker in [self.launcher.start(it, train, habits, self.folder, fault) for it in ranks]:
+        ranks, work = range(self.launcher.workers), (self.script, habits, self.folder, fault)
+        for worker in [self.launcher.start(it, *work) for it in ranks]:
             worker.process.join()
             assert worker.process.exitcode in (-signal.SIGTERM, -signal.SIGKILL), worker.result()
 
@@ -150,14 +160,14 @@ class Runs:
         """Gives the batches that the launch has trained on."""
         (stocks := self.folder / "stock").mkdir()
         stock = Launcher(stocks, "ddp", self.launcher.workers)
-        ours, trained = self.launcher.run(train, habits, self.folder, fault)[0]
-        theirs, _ = stock.run(train, habits, stocks, (None, None), True)[0]
+        ours, trained = self.launcher.run(self.script, habits, self.folder, fault)[0]
+        theirs, _ = stock.run(self.script, habits, stocks, (None, None), True)[0]
         np.testing.assert_allclose(ours, theirs, atol=1e-5)
         return trained
 
     def refuse(self, habits, words):
         with pytest.raises(RuntimeError, match=f"InputError.*{words}"):
-            self.launcher.run(train, habits, self.folder)
+            self.launcher.run(self.script, habits, self.folder)
 
 
 @pytest.fixture
@@ -170,8 +180,8 @@ def runs(issue_ticket, tmp_path):
     [
         (["zips", "warms up"], 12, 12),
         (["zips"], "end 1", 8),
-        (["zips first"], 12, 12),
-        (["repeats"], 14, 10),
+        (["zips first"], 20, 4),
+        (["repeats", "says that epochs decay"], 14, 10),
         (["islice"], 2, 16),
         (["islice"], "end 0", 12),
     ],
@@ -197,6 +207,7 @@ def test_a_relaunch_that_is_not_at_its_place_is_refused_and_loses_nothing(runs):
     runs.refuse(["does not resume"], "does not resume")
     runs.refuse(["from epoch 0"], "begins at epoch 0")
     runs.refuse(["from batch 0"], "must say where it begins")
+    runs.refuse(["lowers the rate"], "epoch_sets_rate")
     assert runs.end_as_stock([]) == 12
 
 
@@ -230,6 +241,11 @@ def test_a_script_that_loads_its_own_state_needs_only_the_import(runs, habits, f
     assert runs.end_as_stock(["loads", *habits]) == left
 
 
+def test_one_with_no_epoch_left_still_loads_its_best_state(runs):
+    runs.stop(habits := ["loads", "saves epochs", "loads best"], ("signal", "saved 2"))
+    assert runs.end_as_stock(habits) == 0
+
+
 def test_a_folder_from_before_the_checkpoint_is_refused_and_a_later_one_written(runs):
     runs.stop(["loads"], ("signal", 10))
     runs.refuse(["loads"], "step_03.*step 5, after 2 batches of epoch 1.*step_05")
@@ -253,6 +269,49 @@ def test_what_no_relaunch_could_follow_is_refused_at_once(tmp_path, habit, words
 
 def test_buffers_are_broadcast_if_the_script_asks(runs):
     runs.end_as_stock(["scales by rank", "broadcasts"])
+
+
+def count_steps(habits, folder, fault=(None, None), is_stock=False):
+    """Its limit follows `len(loader)`. It ends by loading the state of step 3."""
+    options = {"pin": (32, 1)} | {"fitted_schedule": True if "fitted" in habits else None}
+    accelerator, bare = make_accelerator(None if is_stock else options), classifier()
+    parts = bare, torch.optim.SGD(bare.parameters(), 0.1), DataLoader(points(32).dataset, 4)
+    model, optimizer, loader = accelerator.prepare(*parts)
+    NEVER_FREED.append(model)
+    place = resume(accelerator)
+    if "loads early" in habits:
+        accelerator.load_state(folder / "best")
+    step, epoch, trained = place.step, place.epoch, 0
+    while step < 2 * len(loader) or ("closes" in habits and epoch < 2):
+        for inputs, labels in rest(accelerator, loader, place, epoch):
+            accelerator.backward(cross_entropy(model(inputs), labels))
+            optimizer.step()
+            optimizer.zero_grad()
+            step, trained = step + 1, trained + 1
+            if step == 3:
+                accelerator.save_state(folder / "best")
+            if step == fault[1]:
+                preempt()
+        epoch += 1
+    if fault[1] == "end":
+        preempt(waits=True)
+    accelerator.load_state(folder / "best")
+    accelerator.end_training()
+    return weights(bare), trained
+
+
+def test_a_relaunch_with_no_step_left_must_close_its_epoch(issue_ticket, tmp_path):
+    (runs := Runs(issue_ticket, tmp_path, script=count_steps)).stop([], ("signal", "end"))
+    runs.refuse([], "left out the code that closes epoch 1")
+    runs.refuse(["loads early", "closes"], "loaded after the resume")
+    assert runs.end_as_stock(["closes"]) == 0
+
+
+def test_a_resized_job_is_asked_which_steps_the_script_counts(issue_ticket, tmp_path):
+    (runs := Runs(issue_ticket, tmp_path, 1, count_steps)).stop([], ("signal", 10))
+    runs.launcher = resize(runs.launcher, 2)
+    runs.refuse([], "fitted_schedule")
+    assert runs.launcher.run(count_steps, ["fitted"], tmp_path)[0][1] == 3
 
 
 def weigh_by_labels(accumulates, stop=None, is_stock=False, epochs=3):

@@ -26,7 +26,7 @@ def train(recipe, launch):
     accelerator.register_for_checkpointing(*recipe.shared.values(), *filter(None, [by_epoch]))
     resumes = recipe.resumes and not launch.is_stock
     place = accelerator.resume() if resumes else cotune.accelerate.Place()
-    step = place.step
+    step = accelerator.job.global_step if resumes and accelerator.job else 0
     for epoch in range(place.epoch, launch.epochs or recipe.epochs):
         first = place.first_batch(epoch)
         for batch in accelerator.skip_first_batches(loader, first) if first else loader:

@@ -49,12 +49,13 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
         """From `resume` or the first training batch on, if there is a ticket."""
         return self._loop.job if self._loop else None
 
-    def resume(self, after_break: AfterBreak | None = None) -> Place:
+    def resume(self, after_break: AfterBreak | None = None, epoch_sets_rate: bool = False) -> Place:
         """Loads the job's checkpoint into all that is prepared or registered. Call it on all ranks.
 
         `after_break` says how to go on if the last launch left an epoch by a `break`.
+        `epoch_sets_rate` if the code that opens an epoch changes the optimizer's options.
         """
-        return self._loop.resume(after_break) if self._loop else Place()
+        return self._loop.resume(after_break, epoch_sets_rate) if self._loop else Place()
 
     def prepare_model(
         self, model: Any, device_placement: bool | None = None, evaluation_mode: bool = False

@@ -34,7 +34,8 @@ class Folder:
         saved: dict[str, Any] = {"layout": _layout(job), "progress": {}, "parts": {}}
         if is_whole:
             saved["progress"] = {name: progress[name] for name in _COUNTS}
-            saved["parts"] = {name: it.state_dict() for name, it in parts}
+            with job.holding.set_aside():
+                saved["parts"] = {name: it.state_dict() for name, it in parts}
         (partial := _file(path, job.rank).with_suffix(".partial")).write_bytes(
             snapshots.pack(note | saved)
         )

@@ -6,7 +6,7 @@ from typing import Any
 from torch import nn
 from torch.optim.lr_scheduler import LRScheduler
 
-from cotune.accelerate.copies import StateCopy
+from cotune.accelerate.copies import RanksObjects, StateCopy
 from cotune.accelerate.data import shuffles, unprepare
 from cotune.accelerate.epochs import Epochs
 from cotune.accelerate.modes import Modes
@@ -40,6 +40,7 @@ class AcceleratorJob(TrainerAdapter):
         self.marker.job, self.old_parts = self, (OldPart(), OldPart())
         own: dict[str, Any] = {"place": self.marker, "epochs": self.epochs, "modes": self.modes}
         own |= {"other loaders": others, "variables": self.old_parts[0]}
+        own["registered"] = RanksObjects(self, self.registered)
         given = {"iid_data": shuffles(prepared), **options}
         super().__init__(
             model,

@@ -19,7 +19,7 @@ from cotune.accelerate.folders import Folder
 from cotune.accelerate.job import AcceleratorJob
 from cotune.accelerate.other_loaders import OtherLoaders, Reading
 from cotune.accelerate.place import Place
-from cotune.accelerate.resuming import BOTH, HOW, AfterBreak, Resume
+from cotune.accelerate.resuming import HOW, AfterBreak, Resume
 from cotune.accelerate.shuffling import Shuffling
 from cotune.accelerate.steps import Steps
 from cotune.core.errors import CotuneError, InputError
@@ -64,22 +64,25 @@ class Loop:
         self._done: Snapshot | None = None
         self._parts: set[int] = set()
 
-    def resume(self, after_break: AfterBreak | None) -> Place:
+    def resume(self, after_break: AfterBreak | None, epoch_sets_rate: bool) -> Place:
         refuse("resume in the loop", self.has_begun, "call it before the first training batch")
         if not (self.loader is not None and self._accelerator._optimizers):
             raise InputError("prepare the model, its optimizer and the loader before resume()")
         self._resumes = bool(self.job or self._start())
-        return self._resume.tell(after_break) if self._resume else self._place
+        return self._resume.tell(after_break, epoch_sets_rate) if self._resume else self._place
 
     def load_state(self, path: Path, load: Callable[[], object]) -> None:
         """`load` is the stock way. The job goes on from the later of its checkpoint and that."""
         if self.has_begun or self.loader is None or not self._accelerator._optimizers:
             load()
             return
+        if (resume := self._resume) and resume.has_place:  # As of a best state, after the loop.
+            resume.loaded_since = path
+            load()
+            return
         job, self._resumes = self.job or self._start(), True
         folder = Folder.read(path, job.rank)
         if all(gather_object([folder.can_replace(job)])):
-            refuse("load_state after resume()", self._resume and self._resume.is_told, BOTH)
             self._stay(job)
             self._load(job, load)
             folder.move(job)
@@ -137,6 +140,11 @@ class Loop:
     def _open(self, job: AcceleratorJob, skipped: int) -> bool:
         """True if the job has trained on all that the script takes of this epoch."""
         resume, is_over = self._resume, False
+        if resume and resume.loaded_since:
+            what = f"training on from {resume.loaded_since}, which was loaded after the resume,"
+            refuse(
+                what, True, "the loop has one place. Leave out that load_state, or call it first"
+            )
         if resume and resume.goes_on_to_next_epoch(skipped):
             self._passes += 1
             self._come_back(job, skipped)
@@ -146,7 +154,7 @@ class Loop:
             self._stay(job)
             resume.put_back()
             self._require_place(job, resume, skipped)
-            resume.require_schedulers()
+            resume.require_known_rate()
             is_over = resume.skips_rest()
             if not (is_over or job.marker.word == "closed"):
                 job.marker.say("")

@@ -17,18 +17,30 @@ class Place:
     epoch: int = 0
     # The batches of that epoch that each worker has trained on. It may be all of them.
     batch: int = 0
-    step: int = 0
     # By name, what a checkpoint of 0.5.1 held outside the registered objects.
     variables: dict[str, Any] = field(default_factory=dict)
+    # None if the job has been resized, and the script has not said how it counts.
+    _step: int | None = 0
 
     def __post_init__(self) -> None:
         # The script has asked for its first batch; and has begun to read the training loader.
         self.was_asked = self.is_past = False
 
+    @property
+    def step(self) -> int:
+        """The updates so far."""
+        if self._step is None:
+            raise InputError(
+                "the batch has changed, so the job must know which steps place.step counts. Pass "
+                "cotune={'fitted_schedule': True} if your lengths in steps follow the batch, as "
+                "`len(loader)` does, or False if they are the same numbers"
+            )
+        return self._step
+
     def first_batch(self, epoch: int | None = None) -> int:
         """The number of the batch with which the training loader's next reading begins."""
         if epoch not in (None, self.epoch):
-            if self.step and not self.is_past:
+            if self._step != 0 and not self.is_past:
                 raise InputError(
                     f"the loop begins at epoch {epoch}, but the checkpoint is in epoch "
                     f"{self.epoch}: loop over `range(place.epoch, epochs)`, and open the loader in "

@@ -4,6 +4,7 @@ journal/accelerate-resumes.md has the reasons.
 """
 
 import logging
+from pathlib import Path
 from typing import Literal, get_args
 
 from accelerate.utils import gather_object
@@ -21,7 +22,7 @@ HOW = (
     "Before the loop, add `place = accelerator.resume()`; loop over `range(place.epoch, epochs)`; "
     "and read `accelerator.skip_first_batches(loader, place.first_batch(epoch))`"
 )
-BOTH = "each would give the loop a place. Leave out load_state, as the job has its own checkpoint"
+_BOTH = "each would give the loop a place. Leave out load_state, as the job has its own checkpoint"
 
 _log = logging.getLogger(__name__)
 
@@ -32,9 +33,10 @@ class Resume:
         self._job, self._folder = job, folder
         marker, progress = job.marker, job.progress
         # The script has called `resume`; or `load_state`, with a folder that the job is past.
-        self.is_told = False
+        self.is_told = self._epoch_sets_rate = False
         self.stale: Folder | None = None
         self.after_break: AfterBreak | None = None
+        self.loaded_since: Path | None = None
         self._is_at_end = marker.epoch < progress.epoch
         words = gather_object([marker.word])
         self._has_left = {*words} <= {"left", "ended"} and not self._is_at_end
@@ -44,20 +46,29 @@ class Resume:
             was_cut = marker.batches and marker.batches == marker.cut_at
             batch = marker.batches if was_cut else job.data.per_epoch or marker.batches
         variables = job.old_parts[0].variables() | job.old_parts[1].variables()
-        self.place = Place(marker.epoch, batch, job.global_step, variables)
+        is_fitted = job.rates.is_fitted
+        step: int | None = progress.own_steps if is_fitted else job.global_step
+        if is_fitted is None and job.size_ratio != 1:
+            step = None
+        self.place = Place(marker.epoch, batch, variables, step)
         # The code that opens the epoch runs again, and must not count twice.
         self._copy = job.copy_state(without=job.new_objects)
+        self._has_undone_rate = False
         self._data = job.data.state_dict()
         job.others.resume()
         if variables and job.rank == 0:
             _log.warning("the checkpoint's %s is only in `place.variables`", ", ".join(variables))
 
-    def tell(self, after_break: AfterBreak | None) -> Place:
+    def tell(self, after_break: AfterBreak | None, epoch_sets_rate: bool) -> Place:
         if after_break not in (None, *get_args(AfterBreak)):
             raise InputError(f"after_break must be one of {get_args(AfterBreak)}")
-        refuse("resume() after load_state", self._folder, BOTH)
-        self.is_told, self.after_break = True, after_break
+        refuse("resume() after load_state", self._folder, _BOTH)
+        self.is_told, self.after_break, self._epoch_sets_rate = True, after_break, epoch_sets_rate
         return self.place
+
+    @property
+    def has_place(self) -> bool:
+        return self.is_told or bool(self._folder)
 
     @property
     def is_owed_an_end(self) -> bool:
@@ -81,8 +92,14 @@ class Resume:
     def refusal(self, skipped: int | None, is_stateful: bool) -> str:
         """Why the script is not surely at the place. `skipped` is None if it is ending."""
         place, job = self.place, self._job
-        at = f"step {place.step}, after {place.batch} batches of epoch {place.epoch}"
+        at = f"step {job.global_step}, after {place.batch} batches of epoch {place.epoch}"
         if self.is_told:
+            if skipped is None and self.is_owed_an_end:
+                return (
+                    f"the script has left out the code that closes epoch {place.epoch}, which the "
+                    "checkpoint is from before. Test your limit after that code, and open the "
+                    "loader even if no batch is left"
+                )
             if skipped not in (None, 0, place.batch, job.epochs.skipped(place.epoch)):
                 return f"the loop skips {skipped} batches, but the checkpoint is of {at}"
             is_asked = skipped is None or place.was_asked or place.batch == skipped != 0
@@ -105,6 +122,7 @@ class Resume:
         if self._job.marker.word == "past":
             self._job.marker.say("closed")
         else:
+            self._has_undone_rate = self._copy.has_other_options
             self._copy.put_back()
         self._job.data.load_state_dict(self._data)
         self._job.modes.take_up()
@@ -112,12 +130,18 @@ class Resume:
         for part in self._job.old_parts:  # Later checkpoints lack them.
             part.load_state_dict(None)
 
-    def require_schedulers(self) -> None:
-        new = self._job.new_objects.values()
-        if any(isinstance(it, LRScheduler) and it.last_epoch == 0 for it in new):
+    def require_known_rate(self) -> None:
+        new = [it for it in self._job.new_objects.values() if isinstance(it, LRScheduler)]
+        if any(it.last_epoch == 0 for it in new):
             raise InputError(
                 "the checkpoint lacks a scheduler that is now registered: after resume(), step it "
                 "as often as the earlier launches did"
+            )
+        if any(gather_object([self._has_undone_rate and not (self._epoch_sets_rate or new)])):
+            raise InputError(
+                "the rate, or another option of the optimizer, has changed since the resume. If "
+                "the code that opens an epoch does that, call resume(epoch_sets_rate=True), and "
+                "the job takes it back. To train on at another rate, set it before each step"
             )
 
     def skips_rest(self) -> bool:
