@@ -181,6 +181,43 @@ def test_a_pod_that_redoes_a_step_or_is_lent_its_state_goes_on_to_the_bit(way):
     torch.testing.assert_close(*states, rtol=0, atol=0)
 
 
+def longest_move(job, steps=3):
+    def moves():
+        for _ in range(steps):
+            before = [each.detach().clone() for each in job.model]
+            job.step()
+            yield from (
+                (it - old).abs().flatten() for it, old in zip(job.model, before, strict=True)
+            )
+
+    return torch.cat([*moves()]).max().item()
+
+
+def rare(random, shape):
+    return torch.randn(shape, generator=random) * (torch.rand(shape, generator=random) < 0.03)
+
+
+@pytest.mark.parametrize("name", ["fused AdamW", "NAdam", "Adamax"])
+def test_a_script_may_reset_its_optimizer_while_corrections_are_on_their_way(name):
+    job = given_gradients(partial(OPTIMIZERS[name], weight_decay=0), rare)
+    longest_move(job, 6)
+    for pod in job.pods:
+        pod.script.optimizer.state.clear()
+    assert longest_move(job) < 0.2
+
+
+def test_a_pod_that_takes_anothers_optimizer_after_a_settling_steps_as_that_one_does():
+    job = given_gradients(optim.Adam, rare)
+    longest_move(job, 6)
+    job.finish()
+    lend(*job.pods)
+    for pod in job.pods:
+        own = pod.contribute(STREAMED)
+        pod.learner.gradients.local[:] = 0
+        pod.drive(pod.streamed.update(Commit(own.tally), STREAMED, pod.sending(1)))
+    assert_equal(job.pods[:1], job.pods[1:])
+
+
 def with_clip(clip, setting, spikes):
     """Under SGD, the weights end as the sum of the clipped gradients."""
 

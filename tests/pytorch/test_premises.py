@@ -7,6 +7,7 @@ import torch
 from msgspec import msgpack
 from msgspec.structs import replace
 from torch import nn
+from torch.nn.utils import clip_grad_norm_
 from torch.utils.data import DataLoader
 
 from cotune.core.configuration import Setting
@@ -100,6 +101,30 @@ def doubts_after(steps, script, setting=STREAMED):
 
 def rows_of(rank):
     return DataLoader(torch.randn(4000, 8, generator=torch.Generator().manual_seed(rank)), 16)
+
+
+SCALINGS = {
+    "by the norm": lambda weights: clip_grad_norm_(weights, 3),
+    "halved, then by the norm": lambda weights: (
+        weights[0].grad.div_(2),
+        clip_grad_norm_(weights, 3),
+    ),
+    "by the maximum": lambda weights: clip_grad_norm_(weights, 1, torch.inf),
+}
+
+
+@pytest.mark.parametrize("way", SCALINGS)
+def test_only_a_clip_by_something_that_the_pods_do_not_share_ends_streaming(way):
+    def loss_of(model, rows):
+        return (model(rows) * (rows[:, :1] > 2).mul(30).add(1)).sum(), len(rows)
+
+    def script(rank):
+        model = nn.Linear(8, 1, bias=False)
+        made = Script(model, torch.optim.SGD([model.weight]), rows_of(rank), loss_of, sharded=True)
+        made.job._learner.updater.before_update = lambda: SCALINGS[way]([model.weight])
+        return made
+
+    assert doubts_after(100, script) == (Doubt.OTHER_CLIP,) * (way == "by the maximum")
 
 
 @pytest.mark.parametrize("idle", ["none", "zeros", "for good"])

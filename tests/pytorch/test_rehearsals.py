@@ -75,10 +75,10 @@ def test_a_gap_weighs_as_much_as_the_loss_may_still_fall(kind, loss_at, passes):
     assert bool(first_pass(given_gradients(lambda at: kind or swinging(at), loss_at))) == passes
 
 
-@pytest.mark.parametrize("fall", [0, 9])
-def test_tables_pass_only_once_their_loss_has_fallen(fall):
-    job = given_gradients(lambda _: "sparse", lambda step: 1 + fall * 0.5**step)
-    assert bool(first_pass(job)) == bool(fall)
+@pytest.mark.parametrize(("fall", "tolerance"), [(0, 0.05), (9, 0.02), (9, 0.05)])
+def test_tables_pass_only_a_wider_tolerance_and_once_their_loss_has_fallen(fall, tolerance):
+    job = given_gradients(lambda _: "sparse", lambda at: 1 + fall * 0.5**at, tolerance=tolerance)
+    assert bool(first_pass(job)) == (fall > 0 and tolerance > 0.02)
 
 
 def test_a_gradient_that_swings_from_step_to_step_does_not_pass():

@@ -34,6 +34,7 @@ class Doubt(StrEnum):
 
     EDITS = "its script changes the gradient's direction"
     FALLING_RATE = "its learning rate has fallen"
+    OTHER_CLIP = "its script clips by something other than the gradient's norm"
     IDLE_TENSORS = "some of its tensors have a gradient only now and then"
     SWINGING_STATISTICS = "each step upsets its running statistics"
     REHEARSAL = "a rehearsal shows that streaming could cost more than its tolerance"

@@ -300,6 +300,7 @@ class Streamed:
         elif not is_written:
             self._land_rests(due, arrivals.shares)
         self._counters.shares = {}
+        self._moments.hear((), {})  # From here on, a pod may take another's optimizer.
         self._report_drops()
         self._forget_update()
         self._adopt_agreed()

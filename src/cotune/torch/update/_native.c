@@ -153,9 +153,13 @@ INLINE void correct(Matching *it, Span span, Floats *first, Floats *second) {
         size_t lane = it->next_at - span.at;
         float square = ((const float *)all->squares.buf)[it->next], old = seconds[lane];
         float booked = ((const float *)all->booked.buf)[it->next];
-        float new = it->is_maximum ? sqrtf(square * (square > 2 * booked)) * it->gain2
-                                   : old + (square - booked) * it->gain2;
-        float least = it->is_maximum ? old : old * 0.25f;
+        float least = (square > booked ? square : booked) * 0.25f, new;
+        if (it->is_maximum) {
+            new = sqrtf(square > 2 * booked ? square : least) * it->gain2, least = old;
+        } else {
+            new = old + (square - booked) * it->gain2, least *= it->gain2;
+            if (old * 0.25f > least) least = old * 0.25f;
+        }
         firsts[lane] += ((const float *)all->firsts.buf)[it->next] * it->gain1;
         seconds[lane] = new > least ? new : least;
         it->next_at = place_in_run(all, ++it->next, it->place);

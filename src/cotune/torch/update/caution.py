@@ -1,6 +1,7 @@
 """What a run shows of how much coding noise it can bear. journal/default-bound.md has the cases."""
 
 import math
+from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 
@@ -18,6 +19,10 @@ _SAMPLED_VALUES = 256
 _EDITED_SHARE = 0.05
 # Or if tensors' multiples differ by this factor. A coder follows only the whole norm's swings.
 _UNEVEN_SCALING = 1.5
+# A script's factor, or the norm that it leaves, is steady if this near to one of so many last.
+_ALIKE, _SCALINGS = 0.005, 4
+# Over about so many steps, it may be neither in this share.
+_ODD_STEPS, _ODD_SHARE = 32, 1 / 8
 # From so many times the first loss, even the finest grid adds too much.
 _EXACT_RATIO = 256
 # At this churn the grid would be the finest, and so could not go on shrinking.
@@ -82,10 +87,25 @@ class GradientEdits:
         self._unstepped: dict[Tensor, Tensor] = {}
         self._given: dict[Tensor, Tensor] = {}
         self._multiples: list[float] = []
+        # Of the last steps, the script's factors and the norms that those left.
+        self._scalings: deque[tuple[float, float]] = deque(maxlen=_SCALINGS)
+        self._odd_share = 0.0
 
     @property
     def are_seen(self) -> bool:
         return self.has_turned or self._is_uneven
+
+    def clips_otherwise(self, norm: float) -> bool:
+        """After a step that showed the script that `norm`. Whether its factor is too often neither
+        steady nor a clip's of the norm, and so depends on more than streaming pods share."""
+        if self._multiples:
+            now = (factor := min(self._multiples)), factor * norm
+            known = (zip(now, each, strict=True) for each in ((1.0, math.nan), *self._scalings))
+            is_odd = not any(math.isclose(*it, rel_tol=_ALIKE) for each in known for it in each)
+            self._odd_share += (is_odd - self._odd_share) / _ODD_STEPS
+            self._scalings.append(now)
+            self._multiples = []
+        return self._odd_share > _ODD_SHARE
 
     def sample(self, weights: Sequence[Tensor]) -> None:
         self._given = {each: _sample(each.grad) for each in weights if each.grad is not None}

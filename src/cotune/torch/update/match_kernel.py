@@ -97,12 +97,15 @@ def _correct(rule: Rule, pooling: Pooling, start: int, first: Floats, second: Fl
     at, squares = pooling.places[heard] - start, pooling.squares[heard]
     kept1, kept2 = (rule.beta1, rule.beta2) if pooling.is_late else (1, 1)
     first[at] += pooling.firsts[heard] * np.float32((1 - rule.beta1) * kept1)
-    if rule.is_maximum:
-        is_news = squares > 2 * pooling.booked[heard]  # Or else its rounding would raise it.
-        second[at] = np.maximum(second[at], np.sqrt(squares * is_news) * np.float32(kept2))
+    old, booked = second[at], pooling.booked[heard]
+    # That bounds the step by the corrected momentum, even if the script has reset both moments.
+    least = np.maximum(squares, booked) * _LEAST_LEFT
+    if rule.is_maximum:  # A value's rounding must not raise it.
+        new = np.sqrt(np.where(squares > 2 * booked, squares, least)) * np.float32(kept2)
+        second[at] = np.maximum(old, new)
     else:
-        change = (squares - pooling.booked[heard]) * np.float32(rule.gain2 * kept2)
-        second[at] = np.maximum(second[at] + change, second[at] * _LEAST_LEFT)
+        gain = np.float32(rule.gain2 * kept2)
+        second[at] = np.max([old + (squares - booked) * gain, old * _LEAST_LEFT, least * gain], 0)
 
 
 def _list(pooling: Pooling, places: Ints, values: Floats, squares: Floats, bars: Floats) -> None:

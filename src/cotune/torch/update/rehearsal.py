@@ -25,8 +25,8 @@ _VALUES, _TENSORS, _SMALLEST = 1024, 16, 256
 _SWING = 2.0
 # A job with fewer steps left does not begin.
 _FEWEST_LEFT = 64
-# No sample shows what few bits cost, which is a gap of up to this.
-_CODERS_GAP = 0.15
+# No sample shows what few bits cost, which is a gap of up to this. Tables' outliers leave fewer.
+_CODERS_GAP, _TABLES_GAP = 0.15, 0.3
 # A falling rate makes any loss this steep. One that has yet to level off may become the second.
 _LEAST_STEEPNESS, _UNSEEN_STEEPNESS = 0.2, 1.0
 # The most that a final loss rose by, over the gap times the steepness.
@@ -88,7 +88,7 @@ class Rehearsal:
             self._steps[step] = sample.astype(float)
         if step % STEPS == 0 and len(self._steps) >= STEPS - _MISSING:
             samples = np.stack([*self._steps.values()])
-            gap = max(_SWING * _swing(samples), _CODERS_GAP * _are_tables(samples))
+            gap = max(_SWING * _swing(samples), _TABLES_GAP * _are_tables(samples))
             passes = _harm(gap, curve, streams) <= self._tolerance * (_SLACK if streams else 1)
             # A loss often pauses in a warm-up, so a job begins only on a second pass in a row.
             self.passed_on = pods * (passes and (streams or self._has_passed))
@@ -103,7 +103,7 @@ def _harm(gap: float, curve: LossCurve, streams: bool) -> float:
 
 
 def _are_tables(gradients: NDArray[np.float64]) -> bool:
-    """Those rest on a saddle at first, where a flat loss says nothing of the fall to come."""
+    """Whether the values that ever have a gradient mostly have none."""
     return bool(np.count_nonzero(gradients) < len(gradients) * gradients.any(axis=0).sum() / 2)
 
 

@@ -166,6 +166,8 @@ class Updater:
                 yield from self._step(skipped.setting, skipped.step, step_sharded)
             self.after_update()
         self.premises.note(Doubt.EDITS, self.edits.has_turned)
+        is_odd = self.edits.clips_otherwise(grad_norm * self.clipping.factor_for(grad_norm))
+        self.premises.note(Doubt.OTHER_CLIP, is_odd and bool(pod))
         return replace(
             skipped,
             outcome="applied",
