@@ -15,6 +15,7 @@ from hard_recipes import (
     Tables,
     dense,
     noisy_classes,
+    penalised,
     rank_four_ratings,
     recipe,
     thousand_classes,
@@ -119,6 +120,32 @@ class Thawing(nn.Module):
         with torch.set_grad_enabled(torch.is_grad_enabled() and not self.is_frozen):
             features = self.body(inputs).relu()
         return self.head(features)
+
+
+class Offset(Tables):
+    """Its first loss is mostly a bias's, which is soon learned."""
+
+    def __init__(self):
+        super().__init__((1000, 1500), 16, 0.02)
+        self.bias = nn.Parameter(torch.tensor(1.0))
+
+    def forward(self, pairs):
+        return super().forward(pairs) + self.bias
+
+
+def clip_each(model):
+    for weights in model.parameters():
+        nn.utils.clip_grad_norm_(weights, 0.05)
+
+
+def drop_large_values(model):
+    for weights in model.parameters():
+        weights.grad.mul_(weights.grad.abs() < 0.01)
+
+
+def reset_moments(_, optimizer, spent):
+    if spent in (0.4, 0.6, 0.8):
+        optimizer.state.clear()
 
 
 def grouped(weights):
@@ -265,4 +292,20 @@ add(
     batch_size=4,
     budget=600,
     max_grad_norm=1.0,
+)
+# These were written after the first results, and after the fix that those led to.
+add("default-rmsprop", rank_four_ratings, **rated, optimizer=optim.RMSprop, learning_rate=0.02)
+short = rated | {"optimizer": partial(optim.Adam, betas=(0.5, 0.999)), "learning_rate": 0.04}
+add("penalised-ratings", rank_four_ratings, **short | {"loss": penalised})
+add("offset-ratings", rank_four_ratings, **short | {"model": Offset})
+heavy_ball = tail | {"optimizer": partial(optim.SGD, momentum=0.9), "learning_rate": 0.5}
+add("clipped-tensors", **heavy_ball, edit=clip_each)
+add("dropped-values", **heavy_ball, edit=drop_large_values)
+add(
+    "reset-moments",
+    bigrams,
+    model=Tied,
+    loss=cross_entropy,
+    prepare=reset_moments,
+    learning_rate=0.005,
 )
