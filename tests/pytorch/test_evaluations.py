@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
+from safetensors.torch import load_file
 from torch.nn.functional import cross_entropy
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 
@@ -132,12 +133,16 @@ def test_so_does_a_rank_that_stays_while_another_is_replaced(issue_ticket, tmp_p
     assert_unbroken(found, launcher, tmp_path, kind)
 
 
+def random_rows():
+    return torch.randn(64, 4096, generator=torch.Generator().manual_seed(0))
+
+
 def streaming(is_signalled):
     """Its gradients do not depend on the weights, so their sum shows what any pod has lost."""
     be_impatient()
     configuration.OPENING_STEPS, model = 0, torch.nn.Linear(4096, 1, False)
     torch.nn.init.zeros_(model.weight)
-    rows = torch.randn(64, 4096, generator=torch.Generator().manual_seed(0))
+    rows = random_rows()
     expected, rows = -rows.sum(0) / 4, rows.split(2)
     optimizer = torch.optim.SGD(model.parameters(), 1)
     job, seen = Job(model, optimizer, rows, epochs=1, sharded=False, pin=STREAMS), []
@@ -158,11 +163,17 @@ def streaming(is_signalled):
 
 
 @pytest.mark.parametrize("has_store", [True, False])
-def test_streaming_pods_lose_nothing_that_they_had_yet_to_land(issue_ticket, tmp_path, has_store):
+def test_streaming_pods_lose_nothing_that_they_had_yet_to_land(
+    cotune, issue_ticket, tmp_path, has_store
+):
     launcher = on_cluster(issue_ticket, tmp_path)
     launcher.environment["COTUNE_GRACE"] = 25 if has_store else 6
     run_out(launcher, *[without_a_store] * (not has_store), streaming, True)
     assert saved_steps(folder_of(launcher)) == [6] * has_store
+    if has_store:
+        cotune("export", folder_of(launcher).name, tmp_path / "export")
+        [weight] = load_file(tmp_path / "export" / "model.safetensors").values()
+        torch.testing.assert_close(weight[0], -random_rows()[:24].sum(0) / 4)
     for seen, dropped, error in launcher.run(streaming, False):
         assert (seen, dropped) == ([6, 12], 0) and error < 0.05
     assert not check(read_history(folder_of(launcher) / "history")).violations

@@ -1,7 +1,11 @@
 import pytest
+import safetensors.torch
+import torch
 
 from cotune.core.errors import CotuneError
 from cotune.storage.checkpoints.weights import HEADER, as_safetensors, model_file
+from cotune.torch.checkpoint import snapshots
+from cotune.torch.checkpoint.pod_shards import Pods, PodShards
 
 
 @pytest.mark.parametrize(
@@ -11,3 +15,20 @@ def test_a_foreign_header_gets_an_error_for_people(header):
     shard = as_safetensors({HEADER: {"dtype": "U8", "shape": [len(header)], "data": header}})
     with pytest.raises(CotuneError, match="header cannot be made out"):
         model_file([shard])
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("has_average", [False, True])
+def test_unsettled_pods_give_the_weights_that_a_load_would(dtype, has_average):
+    torch.manual_seed(0)
+    frozen, weight = torch.randn(2, 30, 20).to(dtype)
+    moves, saver = torch.randn(2, 20, 30).mT, PodShards([frozen, weight])
+    model, shards = {"frozen": frozen, "weight": weight, "tied": weight}, []
+    for pod, move in enumerate(moves):
+        saver.pods = lambda pod=pod: Pods(pod, {0: 0.5, 1: 0.5}, True, is_settled=False)
+        saver.unlanded = lambda move=move: {weight: move}
+        shards.append(b"".join(saver.pack(7, {})))
+    tree = {"parts": {"model": model}} | ({"latest": {1: weight + 1}} if has_average else {})
+    found = safetensors.torch.load(model_file([snapshots.pack(tree | saver.header(tree)), *shards]))
+    saver.land([{1: move} for move in moves], tree.get("latest"))
+    torch.testing.assert_close(found, model, rtol=0, atol=0)

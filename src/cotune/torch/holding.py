@@ -23,7 +23,7 @@ from cotune.torch.learner import Learner
 from cotune.torch.pass_writes import put_back
 from cotune.torch.tensors import memory
 from cotune.torch.tensors.hashes import Hashed
-from cotune.torch.tensors.memory import address, are_equal
+from cotune.torch.tensors.memory import are_equal, places_among
 from cotune.torch.tools import swapped
 from cotune.torch.update.optimizers import tensors_in
 from cotune.torch.update.several import Options, swap_options
@@ -317,9 +317,7 @@ class Holding:
         state = self._parts[name].state_dict()
         if name != "model":
             return state
-        places = {_view(each): place for place, each in enumerate(self._weights)}
-        views = {key: view for key, it in state.items() if (view := _view(it))}
-        weights = {key: places[view] for key, view in views.items() if view in places}
+        weights = places_among(self._weights, state)
         rest: Any = copy(state)
         rest.update(dict.fromkeys(weights))
         return {"weights": weights, "rest": rest}
@@ -450,9 +448,3 @@ def is_same(one: object, other: object) -> bool:
 
 def _is_alike(one: Tensor, other: Tensor) -> bool:
     return (one.dtype, one.shape, one.device) == (other.dtype, other.shape, other.device)
-
-
-def _view(value: object) -> tuple[object, ...] | None:
-    if isinstance(value, Tensor) and value.layout == torch.strided and value.numel():
-        return (at, value.dtype, value.shape, value.stride()) if (at := address(value)) else None
-    return None

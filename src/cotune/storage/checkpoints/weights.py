@@ -22,6 +22,9 @@ ALIGNMENT = 64
 # A sharded job's state has a table of its sharded tensors, and each slice has pieces of those.
 SLICES, PIECES = "slices", "pieces"
 _PIECE = re.compile(rf"pod/\d+/(\d+)\.{PIECES}\.({re.escape(MODEL_PREFIX)}.*)")
+# If streaming pods had not settled: by a weight's name, the number of their distances from it.
+UNSETTLED = "unsettled weights"
+_MOVE = re.compile(r"pod/\d+/(\d+)\.moves\.(\d+)")
 
 _REALS = {"F16": "<f2", "F32": "<f4", "F64": "<f8"}
 _TYPE_NAMES = {"bool": "BOOL", "bfloat16": "BF16", "uint8": "U8", "complex64": "C64"}
@@ -45,6 +48,7 @@ def model_file(shards: Iterable[bytes]) -> bytes | None:
             or name.isdigit()
             or name == HEADER
             or _PIECE.match(name)
+            or _MOVE.fullmatch(name)
         }
     except safetensors.SafetensorError:
         return None
@@ -56,19 +60,48 @@ def model_file(shards: Iterable[bytes]) -> bytes | None:
 
 def _model_file(tensors: dict[str, Any]) -> bytes | None:
     header = tensors.pop(HEADER, None)
-    if header and (table := _items_of(json.loads(bytes(header["data"]))["state"]).get(SLICES)):
+    state = json.loads(bytes(header["data"]))["state"] if header else {}
+    tensors = _settled(tensors, dict(_items_of(state).get(UNSETTLED, {}).get("dict", ())))
+    if table := _items_of(state).get(SLICES):
         sharded = _items_of(_items_of(table)["tensors"])
         if sharded and not any(map(_PIECE.match, tensors)):
             return None
         tensors = _joined(tensors, sharded)
     if any(map(str.isdigit, tensors)) and header:
-        model = _model_of_format_1(json.loads(bytes(header["data"]))["state"], tensors)
+        model = _model_of_format_1(state, tensors)
     else:
         model = {name.removeprefix(MODEL_PREFIX): tensor for name, tensor in tensors.items()}
-        if header:
-            model |= _empty_and_complex(json.loads(bytes(header["data"]))["state"], model)
+        model |= _empty_and_complex(state, model)
     model = {uncompiled_name(name): tensor for name, tensor in model.items()}
     return as_safetensors(model) if model else None
+
+
+def _settled(tensors: Mapping[str, Any], numbers: Mapping[str, int]) -> dict[str, Any]:
+    """Adds each pod's distance to the agreed weights, as a load does."""
+    settled, moves = {}, dict[int, dict[int, Any]]()
+    for name, tensor in tensors.items():
+        if found := _MOVE.fullmatch(name):
+            moves.setdefault(int(found[2]), {})[int(found[1])] = tensor
+        else:
+            settled[name] = tensor
+    for name, number in numbers.items():
+        if (weight := settled.get(MODEL_PREFIX + name)) and number in moves:
+            total = sum((_values(it) for _, it in sorted(moves[number].items())), _values(weight))
+            settled[MODEL_PREFIX + name] = weight | {"data": _rounded(total, weight["dtype"])}
+    return settled
+
+
+def _values(tensor: Mapping[str, Any]) -> Any:
+    if tensor["dtype"] == "BF16":
+        return (np.frombuffer(tensor["data"], "<u2").astype("<u4") << 16).view("<f4")
+    return np.frombuffer(tensor["data"], _REALS[tensor["dtype"]])
+
+
+def _rounded(values: Any, kind: str) -> bytes:
+    if kind != "BF16":
+        return bytes(values.astype(_REALS[kind]))
+    bits = values.astype("<f4").view("<u4")
+    return bytes(((bits + 0x7FFF + (bits >> 16 & 1)) >> 16).astype("<u2"))  # Ties go to even.
 
 
 def _joined(tensors: Mapping[str, Any], sharded: Mapping[str, Any]) -> dict[str, Any]:

@@ -12,7 +12,9 @@ import torch
 from torch import Tensor
 
 from cotune.core.errors import InputError
+from cotune.storage.checkpoints.weights import UNSETTLED
 from cotune.torch.checkpoint import snapshots
+from cotune.torch.tensors.memory import places_among
 from cotune.worker.trainer import Blob
 
 
@@ -44,8 +46,13 @@ class PodShards:
         # The pod whose optimizer the next load takes. None: one state stands for all pods'.
         self.wanted: int | None = None
 
-    def header(self) -> dict[str, Any]:
-        return pods.header() if (pods := self.pods()) else {}
+    def header(self, tree: Mapping[str, Any]) -> dict[str, Any]:
+        if not (pods := self.pods()):
+            return {}
+        if pods.is_settled or "latest" in tree:
+            return pods.header()
+        # For `cotune export`, which has no model by which to number the weights.
+        return pods.header() | {UNSETTLED: places_among(self._weights, tree["parts"]["model"])}
 
     def pack(self, step: int, optimizer: Mapping[str, Any]) -> list[Blob]:
         pods, unlanded = self.pods(), self.unlanded()

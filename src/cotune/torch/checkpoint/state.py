@@ -260,7 +260,7 @@ class TrainingState:
     ) -> dict[int, list[Blob]]:
         """`stream` is for a worker that joins a streaming pod, and `load` gives it back."""
         tree = self._tree() | self.average.tree() | ({"stream": stream} if stream else {})
-        tree |= (self.pod_shards.header() if apart else {}) | self.slices.header(tree)
+        tree |= (self.pod_shards.header(tree) if apart else {}) | self.slices.header(tree)
         if 0 in wanted:
             tree["digests"] = self.extra.digests()
         return snapshots.parts(tree, wanted, shards)

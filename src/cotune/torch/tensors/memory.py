@@ -5,7 +5,7 @@ the host unless it lies there as plain values.
 """
 
 import ctypes
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -103,6 +103,20 @@ def address(tensor: Tensor) -> int:
         return tensor.data_ptr()
     with torch._C.DisableTorchFunctionSubclass():
         return local(tensor).data_ptr()
+
+
+def places_among(weights: Sequence[Tensor], state: Mapping[str, object]) -> dict[str, int]:
+    """For each key of a state dict that holds one of these weights: which one."""
+    places = {_view(each): place for place, each in enumerate(weights)}
+    return {
+        key: places[view] for key, it in state.items() if (view := _view(it)) and view in places
+    }
+
+
+def _view(value: object) -> tuple[object, ...] | None:
+    if isinstance(value, Tensor) and value.layout == torch.strided and value.numel():
+        return (at, value.dtype, value.shape, value.stride()) if (at := address(value)) else None
+    return None
 
 
 def storage(tensor: Tensor) -> torch.UntypedStorage:
