@@ -153,6 +153,23 @@ def test_a_target_met_just_after_a_relaunch_keeps_the_model_that_met_it(setting,
     assert all((weights(pod.script.model) == judged).all() for pod in job.pods)
 
 
+@pytest.mark.parametrize("meets_target", [False, True])
+def test_an_evaluation_that_a_relaunch_repeats_is_of_the_average(meets_target):
+    path(job := job_of())
+    job.finish()
+    average, shards, seen = weights(job.model), checkpoint(job), []
+    for pod in (again := restarted(shards)).pods:
+
+        def evaluate(script=pod.script):
+            seen.append(weights(script.model))
+            script.job.report(0.0 if meets_target else 1.0)
+
+        pod.script.job._evaluate(evaluate)
+    assert all((each == average).all() for each in seen)
+    expected = [average] if meets_target else path(restarted(shards), 3)
+    assert (path(again, len(expected)) == expected).all()
+
+
 def test_a_finished_job_comes_back_with_the_average_and_trains_on_from_the_latest():
     def ends(**options):
         path(job := job_of(**options))

@@ -225,7 +225,7 @@ class Session(Generic[Batch]):
     def _evaluate(self, evaluate: Callable[[], object]) -> None:
         self._take_snapshot(is_repeated=True)
         self.progress.owes_evaluation = False  # First, as an export in there is not to repeat it.
-        with self.drawing_on():
+        with self.drawing_on(), self._learner.state.average.shown():
             evaluate()
 
     def drawing_on(self) -> AbstractContextManager[None]:

@@ -5,7 +5,8 @@ journal/averaged-weights.md has the figures. A checkpoint holds both sets: its m
 the script saw.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import Any, Literal
 
 import torch
@@ -83,6 +84,17 @@ class Average:
     def drop(self, kind: Kind) -> None:
         if kind == self._kind:
             self._kept = {}
+
+    @contextmanager
+    def shown(self) -> Iterator[None]:
+        """For an evaluation that a load has left owing, which is of the model that was saved."""
+        self.notice_writes()
+        is_kept = bool(self.kept("average"))
+        self.show("average")
+        yield
+        if is_kept:
+            self.notice_writes()
+            self.show("latest")
 
     def show(self, kind: Kind) -> None:
         """If that set is kept, it changes places with the model's."""
