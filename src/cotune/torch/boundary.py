@@ -19,6 +19,7 @@ from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.state import Word
 from cotune.torch.learner import Learner
 from cotune.torch.sharding.elementwise import SCALARS
+from cotune.torch.tensors.memory import address
 from cotune.torch.tools import swapped
 from cotune.worker.trainer import Blob
 from cotune.worker.trainer import Snapshot as Snapshot
@@ -119,7 +120,7 @@ class StepBoundary:
         for name in states.get(weights[0], ()) if sharding.lasting_state() else ():
             if name not in SCALARS and (moment := sharding.moment(name)):
                 pairs += zip((states[it][name] for it in weights), moment.flat, strict=True)
-        return {(it.data_ptr(), it.nbytes): its.view(np.uint8) for it, its in pairs}
+        return {(address(it), it.nbytes): its.view(np.uint8) for it, its in pairs}
 
     def own_part(self, is_unfinished: bool = False, is_last: bool = False) -> bytes:
         learner = self._learner
