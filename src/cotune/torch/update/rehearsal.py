@@ -27,6 +27,8 @@ _SWING = 2.0
 _FEWEST_LEFT = 64
 # No sample shows what few bits cost, which is a gap of up to this. Tables' outliers leave fewer.
 _CODERS_GAP, _TABLES_GAP = 0.15, 0.3
+# Over a rehearsal, dense layers have an evenness of about 0.35, and tables of 0.15.
+_TABLES_EVENNESS = 0.22
 # A falling rate makes any loss this steep. One that has yet to level off may become the second.
 _LEAST_STEEPNESS, _UNSEEN_STEEPNESS = 0.2, 1.0
 # The most that a final loss rose by, over the gap times the steepness.
@@ -102,9 +104,12 @@ def _harm(gap: float, curve: LossCurve, streams: bool) -> float:
     return _HARM * max(max(gap, _CODERS_GAP) * steepness, gap * unseen)
 
 
+@np.errstate(all="ignore")
 def _are_tables(gradients: NDArray[np.float64]) -> bool:
-    """Whether the values that ever have a gradient mostly have none."""
-    return bool(np.count_nonzero(gradients) < len(gradients) * gradients.any(axis=0).sum() / 2)
+    """Whether the usual value gets its energy in a few of the steps."""
+    squares = np.square(gradients / np.abs(gradients).max(axis=0))
+    evenness = squares.mean(axis=0) ** 2 / np.square(squares).mean(axis=0)
+    return bool(gradients.any() and np.nanmean(evenness) < _TABLES_EVENNESS)
 
 
 @np.errstate(all="ignore")
