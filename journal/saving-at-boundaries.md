@@ -24,6 +24,7 @@ A snapshot is the bytes of a checkpoint's shards (`torch/boundary.py`), which th
 - If a signalled rank is replaced, the survivors go back to their snapshots too, so that all evaluate together.
 - A streaming pod cannot settle under a running script. Its snapshot is unsettled: every pod adds the moves that it has not landed, and a load lands them. So one pod can resume or export it.
 - A step whose collective waits for three tenths of the grace has lost a peer. It leaves the loop, and the step before is saved.
+  So does any step that is still running at two fifths of the grace, if the signal would end the script anyway. The handler only raises: the save is that of any other exit.
 
 ## Rejected
 
@@ -38,7 +39,7 @@ A snapshot is the bytes of a checkpoint's shards (`torch/boundary.py`), which th
 ## What got worse
 
 - A script that draws after `step_done()` without `fork_rng`, and outlasts the wait, resumes with other random numbers. The search of the heap had made that exact for draws that were already made. The job warns, and `evaluate` is exact.
-- A step with no snapshot is redone if the script's next step or hook outlasts the grace. That strikes the first of a run of long steps, and a Lightning job with checkpoint hooks of its own.
+- A step with no snapshot is redone if the script's next step outlasts the grace in native code, or under a handler of the script's own.
 - The long wait after `step_done()` leaves the save less time to outlive a fault. Of 400 patient schedules in the explorer, two left only a stash, and one of those, seed 9100017, was saved by 0.5.1. Neither lost a step.
   The 4 s were chosen with a known script in view, whose evaluation takes 20 s, so that script is no evidence for them.
 
@@ -63,6 +64,7 @@ A trainer's snapshot now holds the optimizer's moments too. Peak memory was not 
 - The first test of an unsettled snapshot had no move left to land, so it passed whichever shards were chosen.
 - The note that a signal may need a snapshot was cleared at each commit, which missed a signal in the step that it let finish.
 - A save after a stopped job's last commit forgot the stop, and the relaunch trained on. A model found it, testing from outside.
+- Models also found that a hung micro-batch saved nothing, that a save which gave up left with no goodbye, and that a hung rank was awaited as long as one that still worked after `step_done()`.
 
 ## An abort at exit
 

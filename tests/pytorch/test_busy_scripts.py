@@ -14,6 +14,7 @@ from cotune.torch import Job
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.engines import tuned
 from cotune.torch.sharding import update
+from cotune.worker.core.lead import Lead
 from tests.pytorch.killing import be_impatient
 from tests.pytorch.test_resume import Holder
 from tests.pytorch.test_ways_out import launch, meet, run_out, saved_steps  # noqa: F401
@@ -161,6 +162,48 @@ def in_slow_steps(stalls):
 def test_a_slow_job_has_a_snapshot_for_a_step_that_outlasts_the_grace(launch, tmp_path):  # noqa: F811
     assert run_out(launch, in_slow_steps, True) == [-signal.SIGTERM] * 2
     assert saved_steps(tmp_path) == [5] and launch.run(in_slow_steps, False) == [(-8, 8)] * 2
+
+
+def hanging(number=None, says_done=False):
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    model, job = line_job([[1]] * 16, state={"own": (held := Holder(1))})
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+            if number and job.own_steps == 5:
+                meet(job)
+                signal.raise_signal(number)
+                time.sleep(600)
+        is_applied = step.commit().applied
+        if says_done:  # What follows is then only in the live state.
+            job.step_done()
+        held.values += is_applied
+    return model.weight.item(), int(held.values[0])
+
+
+@pytest.mark.parametrize("how", [(signal.SIGTERM, False), (signal.SIGINT, True)])
+def test_a_step_that_hangs_is_left_and_the_one_before_saved(launch, tmp_path, how):  # noqa: F811
+    launch.environment["COTUNE_GRACE"] = 10
+    assert None not in run_out(launch, hanging, *how)
+    assert saved_steps(tmp_path) == [5] and launch.run(hanging) == [(-8, 8)] * 2
+
+
+def busy_after_a_commit(said):
+    goodbye, (model, job) = Lead.goodbye, line_job([[1]] * 16)
+    Lead.goodbye = lambda *arguments: said.touch() or goodbye(*arguments)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+        if step.commit().step == 5:
+            meet(job)
+            signal.raise_signal(signal.SIGTERM)
+            time.sleep(600)
+
+
+def test_a_job_that_cannot_be_saved_still_says_goodbye(launch, tmp_path):  # noqa: F811
+    launch.environment["COTUNE_GRACE"] = 3
+    assert run_out(launch, busy_after_a_commit, tmp_path / "said") == [-signal.SIGTERM] * 2
+    assert (tmp_path / "said").exists()
 
 
 def summing_in_its_step():

@@ -13,10 +13,12 @@ import transformers
 
 from cotune.lightning import Trainer
 from tests.pytorch.hosting import Crash, as_torchrun
+from tests.pytorch.killing import on_cluster
 from tests.pytorch.launching import Launcher
 from tests.pytorch.test_holding import Average, Averaged, leave, with_average
 from tests.pytorch.test_lightning_like_stock import QUIET
 from tests.pytorch.test_transformers import build
+from tests.pytorch.test_ways_out import run_out, saved_steps
 from tests.pytorch.toys import points, weights
 
 STEP = 6
@@ -73,6 +75,28 @@ def test_a_fault_in_the_validation_of_an_average_costs_no_step(script, fault, la
     ended(broken, partial(script, fault), tmp_path)
     unbroken, _ = launcher(None).run(run)
     assert launcher(job).run(run) == [(STEP, pytest.approx(unbroken[1], abs=1e-6))] * 2
+
+
+def signalled_in(hook, _):
+    def stall(_, trainer, *__):
+        if hook == "on_train_epoch_start" and trainer.global_rank:
+            os.kill(os.getpid(), signal.SIGTERM)
+        elif hook == "on_before_backward":
+            strike((trainer.global_rank, signal.SIGTERM), trainer.global_step + 1)
+
+    callback = type("Stalling", (pl.Callback,), {hook: stall})()
+    trainer = Trainer(**QUIET, cotune={"pin": (32, 1)}, devices=2, max_epochs=3, callbacks=callback)
+    trainer.fit(Averaged(), points(24))
+
+
+@pytest.mark.parametrize(
+    ("hook", "saved"), [("on_train_epoch_start", []), ("on_before_backward", [STEP - 1])]
+)
+def test_lightning_ends_from_its_first_hook_or_a_hang(issue_ticket, tmp_path, hook, saved):
+    launcher = on_cluster(issue_ticket, tmp_path)
+    launcher.environment["COTUNE_GRACE"] = 10
+    assert None not in run_out(launcher, as_torchrun, partial(signalled_in, hook), tmp_path)
+    assert saved_steps(launcher.environment["COTUNE_HISTORY"].parent) == saved
 
 
 def swaps_as_a_step_ends(number, folder):

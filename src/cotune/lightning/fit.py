@@ -222,6 +222,8 @@ class FitLoop(_FitLoop):
             steps.finish_validation(job)
             self._space_validations(steps.interval_ratio(job))
             self._before_step(opens=not job.progress.step)
+            if trainer.received_sigterm:  # The job holds none back before its first step.
+                raise terminated(job)
             while step := job.next_step(ends=self._before_step):
                 self.tallies.note()
                 result = steps.train(job, step)

@@ -44,6 +44,7 @@ class Signals(_SignalConnector):
             if job.is_in_job:
                 raise terminated(job)
 
+        vars(handle)["ends_script"] = True
         signal.signal(signal.SIGTERM, handle)
         try:
             yield

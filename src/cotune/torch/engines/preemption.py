@@ -31,9 +31,15 @@ _REMIND_S = 0.5
 _UNHEARD_S = 0.1
 # Ctrl-C again after this long is the user's, and not a launcher passing the first one on.
 _IMPATIENT_S = 1.0
+# Of the grace. It comes before the save would do without a busy script, as that saves less.
+_STUCK_SHARE = 0.4
 _SENDER = struct.Struct("3i")
 
 _log = logging.getLogger(__name__)
+
+
+class LeftStep(SystemExit):
+    """Takes a script out of a step that will not end in time, so that the one before is saved."""
 
 
 class _Listener:
@@ -76,6 +82,7 @@ class _Listener:
 class Preemption:
     """`on_signal` and `on_deadline` run on any thread. `on_due` runs in the handler, now and then.
 
+    If the signal would end a script that `is_stuck` late in the grace, the handler raises there.
     `when_safe` makes a call that may raise, as soon as the main thread can bear it.
     """
 
@@ -86,11 +93,12 @@ class Preemption:
         on_due: Callable[[], None],
         on_deadline: Callable[[], None],
         when_safe: Callable[[Callable[[], None]], None] = operator.call,
+        is_stuck: Callable[[], bool] = bool,
     ) -> None:
         # In a compiled function, Dynamo would trace the handler.
         self._handle = torch.compiler.disable(self._hear)  # type: ignore[no-untyped-call]
         self._grace_s, self._on_signal = grace_s, on_signal
-        self._on_due, self._on_deadline = on_due, on_deadline
+        self._on_due, self._on_deadline, self._is_stuck = on_due, on_deadline, is_stuck
         self._when_safe, self._pid = when_safe, os.getpid()
         self._hear_children: Callable[[bool], None] | None = None
         self._hold: object = None
@@ -183,6 +191,11 @@ class Preemption:
             self._hold = self._hear_children = None
             hear(catches_up)
 
+    @property
+    def is_fatal(self) -> bool:
+        """The pending signal will end the process with no clean-up."""
+        return bool(self._theirs.get(self.pending or 0) == signal.SIG_DFL)
+
     def deliver(self) -> None:
         with self._noting:
             number, due, self.pending, self.due = self.pending, self.due, None, threading.Event()
@@ -221,7 +234,11 @@ class Preemption:
         # torchrun passes a second Ctrl-C on as SIGTERM.
         is_ctrl_c = signal.SIGINT in (number, self.pending)
         if self.pending is not None and reminded:
-            self._on_due()
+            if self.due.is_set():
+                self._on_due()
+            elif self._is_stuck():
+                is_ctrl_c = self._theirs[number] is signal.default_int_handler
+                raise KeyboardInterrupt if is_ctrl_c else LeftStep(128 + number)
         elif is_first or is_late:
             self._hold_children()
         elif is_ctrl_c and time.monotonic() - self._since > _IMPATIENT_S:
@@ -241,7 +258,12 @@ class Preemption:
         threading.Thread(target=self._remind, args=(number, self.due), daemon=True).start()
 
     def _remind(self, number: int, due: threading.Event) -> None:
-        if not due.wait(self._grace_s):
+        theirs, stock = self._theirs[number], (signal.SIG_DFL, signal.default_int_handler)
+        ends_script = theirs in stock or hasattr(theirs, "ends_script")
+        if not due.wait(_STUCK_SHARE * self._grace_s) and ends_script and self._is_stuck():
+            self._reminded = True
+            signal.pthread_kill(self._main or 0, number)
+        if not due.wait((1 - _STUCK_SHARE) * self._grace_s):
             _log.error("the job was not saved within COTUNE_GRACE, %g s", self._grace_s)
             self._on_deadline()
         while True:

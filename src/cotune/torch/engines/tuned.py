@@ -27,7 +27,7 @@ from cotune.torch.engines.posting import (
     Released,
     Request,
 )
-from cotune.torch.engines.preemption import Preemption
+from cotune.torch.engines.preemption import LeftStep, Preemption
 from cotune.torch.engines.shared_loop import SharedLoop
 from cotune.torch.holding import Holding
 from cotune.torch.hybrid.pod import ShardedPod
@@ -48,7 +48,7 @@ from cotune.worker.trainer import Contribution
 
 T = TypeVar("T")
 
-CLOSING_S = 5.0
+CLOSING_S, _GOODBYE_S = 5.0, 1.0
 # A script may raise because another worker has died, just before torchrun ends this one.
 SIGNAL_LAG_S = 0.5
 # Each socket call waits this long for a busy Python thread. At Python's default of 5 ms, an
@@ -65,10 +65,6 @@ _VAIN_SHARE = 0.3
 _SLOW_SHARE = 0.25
 
 _log = logging.getLogger(__name__)
-
-
-class _LeftCollective(SystemExit):
-    pass
 
 
 class Tuned(Engine):
@@ -117,7 +113,12 @@ class Tuned(Engine):
             self._on_end,
         )
         self._preemption = Preemption(
-            grace_s, self._on_signal, self._find_script, self._give_up, self._loop.outside
+            grace_s,
+            self._on_signal,
+            self._find_script,
+            self._give_up,
+            self._loop.outside,
+            self._is_stuck,
         )
         sys.setswitchinterval(min(sys.getswitchinterval(), SWITCH_INTERVAL_S))
         mend_thread_pool()
@@ -358,7 +359,7 @@ class Tuned(Engine):
             self._loop.join(CLOSING_S)
             self._trainer.close()
             preemption.disarm()
-        with swapped(self, _is_in_job=isinstance(error, _LeftCollective)):
+        with swapped(self, _is_in_job=isinstance(error, LeftStep)):
             preemption.deliver()
 
     def _fail(self, error: Exception) -> None:
@@ -466,15 +467,24 @@ class Tuned(Engine):
             self._peers.tell(self._preemption.pending)
         self._loop.tell(self._notice.give)
 
+    def _is_stuck(self) -> bool:
+        """Its last step is whole, but only the script can give that, by leaving its loop."""
+        is_away = self._custody.state == "whole" and not self._is_in_job
+        boundary, snapshot = self._boundary, self._boundary.snapshot
+        is_current = snapshot and (snapshot.is_repeated or boundary.is_done)
+        return is_away and not (boundary.is_open or is_current)
+
     def _leave_vain_wait(self, waited_s: float) -> None:
         """A signal has kept some rank from beginning this step. Leaving saves the one before."""
-        is_needed = not (self._boundary.is_open or self._boundary.snapshot or self._is_in_job)
-        if is_needed and self._preemption.pending and waited_s > _VAIN_SHARE * self._grace_s:
-            raise _LeftCollective(128 + self._preemption.pending)
+        if self._is_stuck() and self._preemption.pending and waited_s > _VAIN_SHARE * self._grace_s:
+            raise LeftStep(128 + self._preemption.pending)
 
     def _give_up(self) -> None:
         if not (self._is_in_job or self._boundary.snapshot):
             self._say_unsaved(self._boundary.doubt() or "its script is busy")
+        if self._preemption.is_fatal and not self._is_in_job:  # A lead must say its goodbye.
+            self._loop.cancel()
+            self._loop.join(_GOODBYE_S)
         self._release()
 
     def _find_script(self) -> None:

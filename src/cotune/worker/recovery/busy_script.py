@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 from cotune.worker.context import Context
 from cotune.worker.core.round_messages import Start
 from cotune.worker.rounds import Rounds
-from cotune.worker.trainer import Snapshot, TakesRoom, TakesSnapshots
+from cotune.worker.trainer import Snapshot, TakesRoom, TakesSnapshots, is_in_step
 
 # Shares of the grace: for code that a relaunch would repeat, and for a script with no snapshot.
 # The first is below the share after which that snapshot is stashed, so no stash is of another.
@@ -70,6 +70,8 @@ class BusyScript:
         def is_over(snapshot: Snapshot | None) -> bool:
             if snapshot and snapshot.is_repeated:
                 return self._has_left or self._has_waited(_REPEATED_SHARE * self._grace)
+            if snapshot and is_in_step(context.trainer):  # It hangs, and may never come back.
+                return self._has_left or self._has_waited(_PATIENT_SHARE * self._grace)
             if snapshot:
                 return self._has_left or self._has_waited(self._longest_wait_s)
             if not (self._script and self._script.can_be_left_out):
