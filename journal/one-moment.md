@@ -101,7 +101,7 @@ Their gap modelled the separate optimizers, so only the swing is left of it. dis
 | a narrow `student` | 3.1, 3.1 | 3.5, 3.5 | the same |
 | a regression at a rate of 0.02 | 3.1, 3.2, in the study | 3.2, 2.9 | the same |
 
-With no gap, the first pair of tables ended at 2.3 on four pods, and sixteen other recipes at 1.8 or less, most of them streaming. The tester's tables ended up to 13 high before tables had their gap, and 23 while those were known by their zeros, which a penalty hides. It is now by how uneven a value's gradient is. The tester's clip by the maximum ended 9 high, which a job now watches for.
+With no gap, the first pair of tables ended at 2.3 on four pods, and sixteen other recipes at 1.8 or less, most of them streaming. The tester's tables ended up to 13 high before tables had their gap, and 23 while those were known by their zeros, which a penalty hides. It is now by each tensor's unevenness, as a small dense head hid them from a mean over all. The tester's clip by the maximum ended 9 high, which a job now watches for.
 Letting no job stream before its loss has levelled off would have turned mild fine-tunes away, and did not stop the language model. Nor did the share of a gradient that 16 steps take back tell the harmed recipes from the headline's.
 
 ## A step's time

@@ -28,7 +28,7 @@ _FEWEST_LEFT = 64
 # No sample shows what few bits cost, which is a gap of up to this. Tables' outliers leave fewer.
 _CODERS_GAP, _TABLES_GAP = 0.15, 0.3
 # Over a rehearsal, dense layers have an evenness of about 0.35, and tables of 0.15.
-_TABLES_EVENNESS = 0.22
+_TABLES_EVENNESS, _TABLES_SHARE = 0.22, 2 / 3
 # A falling rate makes any loss this steep. One that has yet to level off may become the second.
 _LEAST_STEEPNESS, _UNSEEN_STEEPNESS = 0.2, 1.0
 # The most that a final loss rose by, over the gap times the steepness.
@@ -48,7 +48,10 @@ class Rehearsal:
         matrices = [at for at, it in enumerate(shapes) if len(it) > 1 and sizes[at] >= _SMALLEST]
         spread = np.linspace(0, len(matrices) - 1, min(len(matrices), _TENSORS - 1)).round()
         chosen = sorted({int(sizes.argmax()), *(matrices[int(at)] for at in spread)})
-        random = np.random.default_rng(0)
+        # The largest stands for itself, and the others for all the rest.
+        shares, largest = sizes[chosen] / sizes.sum(), sizes[chosen].argmax()
+        self._shares = shares * (1 - shares[largest]) / (shares.sum() - shares[largest] or 1)
+        self._shares[largest], random = shares[largest], np.random.default_rng(0)
         count = min(_VALUES // len(chosen), sizes.max())
         drawn = random.integers(sizes[chosen, None], size=(len(chosen), count))
         self._picks = ((sizes.cumsum() - sizes)[chosen, None] + np.sort(drawn)).ravel()
@@ -90,7 +93,7 @@ class Rehearsal:
             self._steps[step] = sample.astype(float)
         if step % STEPS == 0 and len(self._steps) >= STEPS - _MISSING:
             samples = np.stack([*self._steps.values()])
-            gap = max(_SWING * _swing(samples), _TABLES_GAP * _are_tables(samples))
+            gap = max(_SWING * _swing(samples), _TABLES_GAP * _are_tables(samples, self._shares))
             passes = _harm(gap, curve, streams) <= self._tolerance * (_SLACK if streams else 1)
             # A loss often pauses in a warm-up, so a job begins only on a second pass in a row.
             self.passed_on = pods * (passes and (streams or self._has_passed))
@@ -105,11 +108,12 @@ def _harm(gap: float, curve: LossCurve, streams: bool) -> float:
 
 
 @np.errstate(all="ignore")
-def _are_tables(gradients: NDArray[np.float64]) -> bool:
-    """Whether the usual value gets its energy in a few of the steps."""
-    squares = np.square(gradients / np.abs(gradients).max(axis=0))
-    evenness = squares.mean(axis=0) ** 2 / np.square(squares).mean(axis=0)
-    return bool(gradients.any() and np.nanmean(evenness) < _TABLES_EVENNESS)
+def _are_tables(gradients: NDArray[np.float64], shares: NDArray[np.float64]) -> bool:
+    """Whether most of the model gets its energy in bursts. `shares` are the sampled tensors'."""
+    squares = np.square(gradients).reshape(len(gradients), len(shares), -1)
+    energies = squares.mean(axis=0)
+    evenness = np.nansum(energies**3 / np.square(squares).mean(axis=0), 1) / energies.sum(axis=1)
+    return bool(shares @ (evenness < _TABLES_EVENNESS) > _TABLES_SHARE)
 
 
 @np.errstate(all="ignore")
