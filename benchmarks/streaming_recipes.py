@@ -133,6 +133,16 @@ class Offset(Tables):
         return super().forward(pairs) + self.bias
 
 
+class Headed(Tables):
+    def __init__(self):
+        super().__init__((1000, 1500), 16, 0.05)
+        self.head = dense(32, 32, 32, 1)
+
+    def forward(self, pairs):
+        rows = torch.cat([self.users[pairs[:, 0]], self.items[pairs[:, 1]]], 1)
+        return super().forward(pairs) + self.head(rows)[:, 0]
+
+
 def clip_each(model):
     for weights in model.parameters():
         nn.utils.clip_grad_norm_(weights, 0.05)
@@ -298,6 +308,7 @@ add("default-rmsprop", rank_four_ratings, **rated, optimizer=optim.RMSprop, lear
 short = rated | {"optimizer": partial(optim.Adam, betas=(0.5, 0.999)), "learning_rate": 0.04}
 add("penalised-ratings", rank_four_ratings, **short | {"loss": penalised})
 add("offset-ratings", rank_four_ratings, **short | {"model": Offset})
+add("headed-ratings", rank_four_ratings, **short | {"model": Headed})
 heavy_ball = tail | {"optimizer": partial(optim.SGD, momentum=0.9), "learning_rate": 0.5}
 add("clipped-tensors", **heavy_ball, edit=clip_each)
 add("dropped-values", **heavy_ball, edit=drop_large_values)

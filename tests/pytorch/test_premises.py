@@ -110,6 +110,8 @@ SCALINGS = {
         clip_grad_norm_(weights, 3),
     ),
     "by the maximum": lambda weights: clip_grad_norm_(weights, 1, torch.inf),
+    "a fixed mask": lambda weights: weights[0].grad[:, :4].zero_(),
+    "a mask of large values": lambda weights: weights[0].grad.mul_(weights[0].grad.abs() < 0.5),
 }
 
 
@@ -124,7 +126,8 @@ def test_only_a_clip_by_something_that_the_pods_do_not_share_ends_streaming(way)
         made.job._learner.updater.before_update = lambda: SCALINGS[way]([model.weight])
         return made
 
-    assert doubts_after(100, script) == (Doubt.OTHER_CLIP,) * (way == "by the maximum")
+    is_unshared = way in ("by the maximum", "a mask of large values")
+    assert doubts_after(100, script) == (Doubt.OTHER_CLIP,) * is_unshared
 
 
 @pytest.mark.parametrize("idle", ["none", "zeros", "for good"])

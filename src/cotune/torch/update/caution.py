@@ -90,21 +90,24 @@ class GradientEdits:
         # Of the last steps, the script's factors and the norms that those left.
         self._scalings: deque[tuple[float, float]] = deque(maxlen=_SCALINGS)
         self._odd_share = 0.0
+        # The sampled places that the script last zeroed, and whether it has now kept one of them.
+        self._zeroed: dict[Tensor, Tensor] = {}
+        self._mask_has_moved = False
 
     @property
     def are_seen(self) -> bool:
         return self.has_turned or self._is_uneven
 
     def clips_otherwise(self, norm: float) -> bool:
-        """After a step that showed the script that `norm`. Whether its factor is too often neither
-        steady nor a clip's of the norm, and so depends on more than streaming pods share."""
+        """After a step that showed the script that `norm`. Whether its mask too often moves, or its
+        factor is neither steady nor a clip's of the norm. Those depend on more than pods share."""
         if self._multiples:
             now = (factor := min(self._multiples)), factor * norm
             known = (zip(now, each, strict=True) for each in ((1.0, math.nan), *self._scalings))
             is_odd = not any(math.isclose(*it, rel_tol=_ALIKE) for each in known for it in each)
-            self._odd_share += (is_odd - self._odd_share) / _ODD_STEPS
+            self._odd_share += ((is_odd or self._mask_has_moved) - self._odd_share) / _ODD_STEPS
             self._scalings.append(now)
-            self._multiples = []
+            self._multiples, self._mask_has_moved = [], False
         return self._odd_share > _ODD_SHARE
 
     def sample(self, weights: Sequence[Tensor]) -> None:
@@ -131,15 +134,19 @@ class GradientEdits:
     def compare(self, weights: Sequence[Tensor]) -> None:
         for weight in weights if self._given else ():
             if (given := self._given.pop(weight, None)) is not None and weight.grad is not None:
-                self._judge(given, _sample(weight.grad))
+                self._judge(weight, given, _sample(weight.grad))
                 del self._unstepped[weight]
         if multiples := self._multiples:
             self._is_uneven |= max(multiples) > _UNEVEN_SCALING * min(multiples)
             self._multiples = [min(multiples), max(multiples)]
 
-    def _judge(self, given: Tensor, now: Tensor) -> None:
-        given = given * (now != 0)
-        if energy := float(given @ given):
+    def _judge(self, weight: Tensor, whole: Tensor, now: Tensor) -> None:
+        given = whole * (now != 0)
+        if (zeroed := self._zeroed.pop(weight, None)) is not None:
+            self._mask_has_moved |= bool(now[zeroed].any())
+        if (energy := float(given @ given)) < (1 - _EDITED_SHARE) * float(whole @ whole):
+            self._zeroed[weight] = given != whole
+        if energy:
             multiple = float(given @ now) / energy
             self.has_turned |= multiple**2 * energy < (1 - _EDITED_SHARE) * float(now @ now)
             self._multiples.append(abs(multiple))
