@@ -75,3 +75,17 @@ Whether a model that is prepared in the loop teaches or only evaluates cannot be
 - Letting a script fetch a step's batches first still left it 1e-3 from stock. Once the last batch is fetched, stock's `accumulate` updates for each batch in hand. The job now splits that step too.
 - A script that replaces its kept iterator closes the old one only after the code that ends the epoch. That passed for leaving the loop, so a relaunch would have run the code twice.
 - A test of a repeated second loader differed from stock with no fault at all. Stock ends a step wherever the loader that was opened last ends, even in mid-accumulation. The job does not follow that.
+
+## What a tester then found
+
+Each was a relaunch that ended wrongly, and exited with 0.
+
+| the script | what happened | now |
+| --- | --- | --- |
+| loops `while step < limit`, and then loads its best state | with no step left, that load passed for a resume and loaded nothing. The last epoch's closing code was left out too | it loads; and the omission is refused |
+| counts from `place.step` up to `epochs * len(loader)` | on twice the workers it ended after 2.5 of 4 epochs | `fitted_schedule` is asked for |
+| registers its rank's sum of losses | all ranks got one rank's | each saves its own copy, up to 64 KiB. Treating all as `state` would make every kill cost the steps since the checkpoint |
+| lowers its rate after `resume()` | that was taken back | refused, unless `epoch_sets_rate` |
+| draws the epoch's data as it opens it | it drew other data, and a weight ended 0.18 off. 0.5.1 was exact | it gets the generators from before the last closing code, and their hashes at the first batch show whether that was right. If not, it is refused |
+
+The last check also refuses a harmless draw, such as a first evaluation's. Nothing marks where the opening code begins.

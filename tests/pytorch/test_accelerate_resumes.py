@@ -2,6 +2,7 @@
 
 import logging
 import os
+import random
 import signal
 import time
 from contextlib import nullcontext
@@ -82,12 +83,14 @@ def train(habits, folder, fault=(None, None), is_stock=False):
     NEVER_FREED.append(model)
     scheduler, counter.batches, counter.loss = ExponentialLR(optimizer, 0.8), 0, 0.0
     accelerator.register_for_checkpointing(counter, *[scheduler] * ("unsaved" not in habits))
+    random.seed(0)
     told = {"epoch_sets_rate": "says that epochs decay" in habits}
     if "loads" in habits:
         place = Place(*own_place(accelerator, habits, folder, counter))
         place = resume(accelerator) if "also resumes" in habits else place
     else:
         place = Place() if "does not resume" in habits else resume(accelerator, **told)
+    torch.rand(int("draws first" in habits))
     if "lowers the rate" in habits:
         optimizer.param_groups[0]["lr"] /= 10
     kept, trained = (cycle if "cycles" in habits else for_ever)(second), 0
@@ -96,6 +99,7 @@ def train(habits, folder, fault=(None, None), is_stock=False):
         counter.loss = 0.0
         optimizer.param_groups[0]["lr"] *= 0.5 if "says that epochs decay" in habits else 1
         bare[1].bias.data.mul_(0.9)
+        gain = random.random() if "draws a gain" in habits else 1
         first = 0 if "from batch 0" in habits else place.first_batch(epoch)
         batches = accelerator.skip_first_batches(loader, first) if first else loader
         if "zips" in habits:
@@ -109,7 +113,7 @@ def train(habits, folder, fault=(None, None), is_stock=False):
             if "warms up" in habits:
                 optimizer.param_groups[0]["lr"] = (1 + epoch * BATCHES + number) / 200
             with accelerator.accumulate(model):
-                loss = cross_entropy(model(inputs), labels)
+                loss = cross_entropy(model(gain * inputs), labels)
                 counter.batches, counter.loss = counter.batches + 1, counter.loss + 1
                 counter.loss += accelerator.process_index
                 if fault == ("abort", counter.batches):
@@ -178,11 +182,11 @@ def runs(issue_ticket, tmp_path):
 @pytest.mark.parametrize(
     ("habits", "at", "left"),
     [
-        (["zips", "warms up"], 12, 12),
+        (["zips", "warms up", "draws a gain"], 12, 12),
         (["zips"], "end 1", 8),
         (["zips first"], 20, 4),
         (["repeats", "says that epochs decay"], 14, 10),
-        (["islice"], 2, 16),
+        (["islice", "draws a gain"], 2, 16),
         (["islice"], "end 0", 12),
     ],
     ids=str,
@@ -208,6 +212,7 @@ def test_a_relaunch_that_is_not_at_its_place_is_refused_and_loses_nothing(runs):
     runs.refuse(["from epoch 0"], "begins at epoch 0")
     runs.refuse(["from batch 0"], "must say where it begins")
     runs.refuse(["lowers the rate"], "epoch_sets_rate")
+    runs.refuse(["draws first"], "other random numbers")
     assert runs.end_as_stock([]) == 12
 
 

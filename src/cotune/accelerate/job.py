@@ -10,6 +10,7 @@ from cotune.accelerate.copies import RanksObjects, StateCopy
 from cotune.accelerate.data import shuffles, unprepare
 from cotune.accelerate.epochs import Epochs
 from cotune.accelerate.modes import Modes
+from cotune.accelerate.openings import Openings
 from cotune.accelerate.other_loaders import OtherLoaders
 from cotune.accelerate.place import Marker, OldPart
 from cotune.torch.adapter import TrainerAdapter, refuse
@@ -41,6 +42,7 @@ class AcceleratorJob(TrainerAdapter):
         own: dict[str, Any] = {"place": self.marker, "epochs": self.epochs, "modes": self.modes}
         own |= {"other loaders": others, "variables": self.old_parts[0]}
         own["registered"] = RanksObjects(self, self.registered)
+        own["openings"] = self.openings = Openings()
         given = {"iid_data": shuffles(prepared), **options}
         super().__init__(
             model,

@@ -145,6 +145,8 @@ class Loop:
             refuse(
                 what, True, "the loop has one place. Leave out that load_state, or call it first"
             )
+        if not resume:
+            job.openings.end(self._passes)
         if resume and resume.goes_on_to_next_epoch(skipped):
             self._passes += 1
             self._come_back(job, skipped)
@@ -154,7 +156,7 @@ class Loop:
             self._stay(job)
             resume.put_back()
             self._require_place(job, resume, skipped)
-            resume.require_known_rate()
+            resume.require_same_opening()
             is_over = resume.skips_rest()
             if not (is_over or job.marker.word == "closed"):
                 job.marker.say("")
@@ -248,6 +250,7 @@ class Loop:
             job.take_snapshot()
         self._hold(job)
         self._away.enter_context(job.drawing_on())
+        job.openings.begin()
 
     def _hold(self, job: AcceleratorJob) -> None:
         """What the script now does is in no checkpoint until a further step is done."""
@@ -375,6 +378,7 @@ class Loop:
             self._running.enter_context(job.begin_training(hooks_lag=lambda: True))
             self._running.enter_context(joined.pop_all())
         at_exit(self._finish_at_exit)
+        job.openings.begin()
         if job.progress.step:
             self._await_script(job)
         return job

@@ -53,7 +53,7 @@ class Resume:
         self.place = Place(marker.epoch, batch, variables, step)
         # The code that opens the epoch runs again, and must not count twice.
         self._copy = job.copy_state(without=job.new_objects)
-        self._has_undone_rate = False
+        self._has_undone_rate = self._has_drawn = False
         self._data = job.data.state_dict()
         job.others.resume()
         if variables and job.rank == 0:
@@ -64,6 +64,7 @@ class Resume:
             raise InputError(f"after_break must be one of {get_args(AfterBreak)}")
         refuse("resume() after load_state", self._folder, _BOTH)
         self.is_told, self.after_break, self._epoch_sets_rate = True, after_break, epoch_sets_rate
+        self._job.openings.begin_again(self.place.epoch)
         return self.place
 
     @property
@@ -119,6 +120,8 @@ class Resume:
         )
 
     def put_back(self) -> None:
+        is_inside = self.is_told and not self.is_owed_an_end
+        self._has_drawn = is_inside and self._job.openings.has_drawn_others(self.place.epoch)
         if self._job.marker.word == "past":
             self._job.marker.say("closed")
         else:
@@ -130,7 +133,7 @@ class Resume:
         for part in self._job.old_parts:  # Later checkpoints lack them.
             part.load_state_dict(None)
 
-    def require_known_rate(self) -> None:
+    def require_same_opening(self) -> None:
         new = [it for it in self._job.new_objects.values() if isinstance(it, LRScheduler)]
         if any(it.last_epoch == 0 for it in new):
             raise InputError(
@@ -142,6 +145,12 @@ class Resume:
                 "the rate, or another option of the optimizer, has changed since the resume. If "
                 "the code that opens an epoch does that, call resume(epoch_sets_rate=True), and "
                 "the job takes it back. To train on at another rate, set it before each step"
+            )
+        if any(gather_object([self._has_drawn])):
+            raise InputError(
+                "since resume(), the script has drawn other random numbers than when it first "
+                "opened this epoch. Draw an epoch's data from a generator that you seed by the "
+                "epoch, and put other draws, as a first evaluation's, in torch.random.fork_rng()"
             )
 
     def skips_rest(self) -> bool:
