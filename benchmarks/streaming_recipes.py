@@ -134,9 +134,9 @@ class Offset(Tables):
 
 
 class Headed(Tables):
-    def __init__(self):
+    def __init__(self, width=32):
         super().__init__((1000, 1500), 16, 0.05)
-        self.head = dense(32, 32, 32, 1)
+        self.head = dense(32, width, width, 1)
 
     def forward(self, pairs):
         rows = torch.cat([self.users[pairs[:, 0]], self.items[pairs[:, 1]]], 1)
@@ -320,3 +320,7 @@ add(
     prepare=reset_moments,
     learning_rate=0.005,
 )
+# These have shaped no fix. Their tables are three fifths of their weights.
+wide = short | {"model": partial(Headed, 144), "learning_rate": 0.03}
+add("wide-head", rank_four_ratings, **wide)
+add("wide-head-adam", rank_four_ratings, **wide | {"optimizer": optim.Adam})
