@@ -136,6 +136,7 @@ def test_a_store_whose_name_means_loopback_takes_shards_on_every_address(
     monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: [(socket.AF_INET, (named, 0))])
     monkeypatch.setattr(s3_port.web, "TCPSite", site := Mock(return_value=AsyncMock()))
     monkeypatch.setattr(s3_port, "context", Mock())
+    monkeypatch.setattr(s3_port, "issue", Mock())
     asyncio.run(run())
 
 

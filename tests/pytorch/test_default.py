@@ -14,6 +14,7 @@ from cotune.cluster import create_cluster
 from cotune.codecs.streaming import Stream
 from cotune.core.configuration import SAFE_BITS, Setting
 from cotune.core.harm import Doubt
+from cotune.core.jobs import JobSpec
 from cotune.core.terms import Limits
 from cotune.torch import Job, Resumable, Session
 from cotune.worker.core import bit_rate
@@ -119,6 +120,7 @@ def bits_of_each_step(kind):
     strain = [1e-3, 1e3][int(os.environ["RANK"])]
     bit_rate.BitRate.observe = lambda rate, *_: setattr(rate, "strain", strain)
     Limits.heeded = frozenset({Doubt.EDITS})  # So that it streams at once, with no rehearsal.
+    JobSpec.streams_unguarded = False  # And under Muon too.
     torch.manual_seed(0)
     model, steps, code = nn.Linear(512, 512, bias=False), [], Stream.code
 

@@ -64,11 +64,11 @@ class Signs(torch.optim.Optimizer):
         super().__init__(parameters, {"lr": 1e-3})
 
 
-@pytest.mark.parametrize(("pods", "bits"), [(2, 0.5), (3, 1), (4, 16)])
-def test_an_optimizer_that_is_not_pytorchs_own_needs_more_bits(monkeypatch, pods, bits):
+@pytest.mark.parametrize("pods", [2, 3, 4])
+def test_a_tolerance_streams_no_optimizer_whose_moments_are_unknown(monkeypatch, pods):
+    assert opening(0.9, 5.0, pods).streams
     monkeypatch.setattr(torch.optim, "AdamW", Signs)
-    setting = opening(0.9, 5.0, pods)
-    assert (setting.bits, setting.streams) == (bits, pods <= 3)
+    assert opening(0.9, 5.0, pods) == Setting(16, 1)
 
 
 def test_the_owners_limits_bound_or_forbid_streaming_at_the_opening_too():
