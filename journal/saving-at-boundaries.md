@@ -40,6 +40,8 @@ A snapshot is the bytes of a checkpoint's shards (`torch/boundary.py`), which th
 
 - A script that draws after `step_done()` without `fork_rng`, and outlasts the wait, resumes with other random numbers. The search of the heap had made that exact for draws that were already made. The job warns, and `evaluate` is exact.
 - A step with no snapshot is redone if the script's next step outlasts the grace in native code, or under a handler of the script's own.
+- A trainer's relaunch repeats all of the step's hooks, where 0.5.1 began with the one that was cut short. Each counts once in the saved state, but may log twice, and the check against Hugging Face's trainer now expects that.
+  Lightning then wrote its checkpoint again as `-v1`, so it may now replace a file of the same step and weights (`lightning/rewriting.py`).
 - The long wait after `step_done()` leaves the save less time to outlive a fault. Of 400 patient schedules in the explorer, two left only a stash, and one of those, seed 9100017, was saved by 0.5.1. Neither lost a step.
   The 4 s were chosen with a known script in view, whose evaluation takes 20 s, so that script is no evidence for them.
 

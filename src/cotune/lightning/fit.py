@@ -15,6 +15,7 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 from cotune.core.errors import InputError
 from cotune.lightning.loaders import LoaderStates, Unopened, as_one, in_whole_steps
 from cotune.lightning.meeting import Meeting
+from cotune.lightning.rewriting import rewriting_checkpoints
 from cotune.lightning.set_epoch import LoggedCalls, leave_to_hooks
 from cotune.lightning.signals import terminated
 from cotune.lightning.steps import StepLoop
@@ -216,6 +217,8 @@ class FitLoop(_FitLoop):
         )
         self.held.enter_context(self.tallies.running())
         self.held.enter_context(job.around_updates(steps.before_update, bool))
+        if trainer_state.was_restored:
+            self.held.enter_context(rewriting_checkpoints(trainer))
         steps.meeting = Meeting(job.workers if job.has_group else 1)
         sharing = job.begin_training(lambda: not (trainer_state.is_frozen or steps.is_resumable))
         with sharing, signals.ending_all(job), self.held:

@@ -278,7 +278,11 @@ def _check_against_unbroken(script, first, second, stock):
         assert ended == list(range(1, len(ended) + 1))
         assert len(ended) >= stock[-1][1]["global_step"]
         return assert_same(*([("end", {"epoch": it[-1][1]["epoch"]})] for it in (second, stock)))
-    assert_same(_milestones(first + second), _milestones(stock))
+    first, second, stock = map(_milestones, (first, second, stock))
+    if script["break"] == "signal":
+        # The save is from before that step's first hook, so all of its hooks come again.
+        first = [it for it in first if it[1]["global_step"] < first[-1][1]["global_step"]]
+    assert_same(first + second, stock)
 
 
 def _milestones(trace):
