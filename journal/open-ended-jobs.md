@@ -74,19 +74,22 @@ not show the second cause. `tests/pytorch/test_small_fleet.py` runs live jobs fo
 
 ## The forty-job fleet
 
-Live training of the unseen models on 32 cores, at seed 131, which was fixed beforehand. These are all the runs. Compute alone was timed once, at 124.6 s, and serves both spines.
-[The figures](../docs/figures.md#the-forty-job-fleet) have the other columns.
+Live training of the unseen models on 32 cores. Seeds 131 and 137 were each fixed beforehand, and these are all the runs. Compute alone was timed once for each, at 124.6 and 125.4 s.
+At seed 137 the two commits took turns twice; a third turn was dropped for lack of time.
 
-| over compute | usual spine | scarce spine |
-| --- | --- | --- |
-| 0.4.0, seed 100 | 1.14, 1.25 | |
-| 0.5.0, seed 100, on other machines | 0.84, 0.80, 0.85 | 1.01 |
-| 0.5.1 | did not finish in 720 s a job | |
-| bf788ae1 | 0.94, on a busy host | 1.47 |
-| 82c7af6e | 0.89 | 1.45 |
+| over compute | seed | usual spine | its worst job | scarce spine |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 100 | 1.14, 1.25 | 1.61, 1.62 | |
+| 0.5.0, on other machines | 100 | 0.84, 0.80, 0.85 | 1.25, 1.22 | 1.01 |
+| 0.5.1 | 100 | did not finish in 720 s a job | | |
+| bf788ae1 | 131 | 0.94, on a busy host | 1.55 | 1.47 |
+| 82c7af6e | 131 | 0.89 | 1.39 | 1.45 |
+| 82c7af6e | 137 | 0.93, 0.92 | 1.37, 1.56 | |
+| 95fbde5a, with shared moments and one clip | 137 | 0.84, 0.84 | 1.22, 1.22 | not run |
 
-No job stalled. In every run the four `mixer-cloth` jobs left streaming and summed at a larger batch; in emulation, that model raised the doubt about uneven clips near step 150.
+Before 95fbde5a, in every run the four `mixer-cloth` jobs left streaming and summed at a larger batch; in emulation, that model raised the doubt about uneven clips near step 150.
 On the scarce spine they took three times their compute, and most other jobs waited for about a fifth of theirs. My guess is that their sums crowd the link, and so cause much of the gap to 0.5.0.
-That doubt has since gone, and the fleet has not been run without it.
+Without that doubt every job streamed throughout, and `mixer-cloth` fell from 1.3 times its compute to 0.8. Jobs needed 0.76 of DDP's batches, for 0.81 before.
+Their updates took 10% of their compute, for 8% before, and their waits for the spine 1%, for 5 or 6%.
 
 The demo finished all four jobs in three runs of three at those commits, in 92, 109 and 77 s on six busy cores. With shared moments it took 79, 76 and 81 s.
