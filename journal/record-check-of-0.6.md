@@ -58,7 +58,7 @@ For `evaluate` we added one load and one check. The function overwrites the weig
 5. Two launches waited together. The later one was given a generation, and the earlier one's request then evicted it. No step was lost. With the replicas paused, the later launch lost in 3 of 5 jobs, and in 1 of 5 on 0.5.1.
 6. The job `coded` took about 120 steps, and never left 32 bits. So this run says little of coded sums.
 7. A job began at a ceiling of 100 kB/s, which cannot rise until a round commits. Its state then took about 9 s to send, and [each fault began that anew](bugs/a-states-transfer-began-anew.md). It went on 11 s after the last fault.
-8. Rank 0 was pre-empted in the last evaluation, and its replacement started a second before the others finished without it. It was still waiting for them after 38 s, though the ledger read `finished`. We did not try this on 0.5.1.
+8. Rank 0 was pre-empted in the last evaluation, and its replacement started a second before the others finished without it. It was still waiting for them after 38 s, though the ledger read `finished`. A new rank 0 waits for others to call it, and none does. A script for this showed it once on main, and once on 0.5.1.
 9. Each of a lead's first three steps met an evaluation of 80 s. It took that for a usual step, so `status` gave no reason for the next one.
 
 ## Still open
