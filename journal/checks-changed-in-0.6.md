@@ -63,3 +63,34 @@ The deleted test of the first miss would have failed. A job that finished behind
 
 The other changed expectations follow the documented rules: they keep jobs that were deleted before, or say goodbye where a kill stood for an exit. A killed job's neighbour now gets 50 of a cap of 100, where it got all.
 That is [a chosen cost](goodbyes.md), but no test showed that it compounds. Each kill with a relaunch on other machines halves the rate again: 4.8, 2.5, 1.25 and 0.58 steps a second in live training under a cap. Later jobs on the killed launch's machines now free its half.
+
+## The other changes
+
+Their authors listed these, and only the first had a second reader. Tests that went with their code are not listed.
+
+| check | change |
+| --- | --- |
+| Hugging Face's hooks against stock's | after a signal, the last step's hooks must come again, and their first coming is not compared. The contract has narrowed so |
+| `test_kept_steps`, `test_session`, `test_aborted_writes`, `test_returning_handlers`, `test_ways_out`, `test_sharded_trainers` | **weaker:** some scripts gained a `step_done()`, a `fork_rng` or a shorter sleep, by the upgrade step. One case of drawing in an evaluation is gone, and so is one assertion on settling |
+| what follows `step_done()` | two expected failures pass only as ported to `evaluate`. The unported note keeps one, and the unported draws have only a test of the warning |
+| the explorer | a hung model has a snapshot, and one mutant's seed went from 0 to 83. Seeds 7301006 and 7301801 now pass, perhaps only by timing |
+| Accelerate's tests | every script calls `resume()`. Seven expected failures went with the catching up |
+| schedules | resizes pass `fitted_schedule`. "Another function is refused" became "one that gives another rate for the last step" |
+| a stiff model under a pin | **weaker:** the expected failure is no longer strict, as it stands at 1.0102 for a limit of 1.01 |
+| documented memory; shared factors | **weaker:** both turn a pin's opening bits off. With them, memory is 13.1 copies for that test's 12.6 |
+| the matched rate | two expected failures pass. Adamax is given 20%, and the others 10% |
+| an unknown optimizer under a tolerance | it must now sum, where it had to take more bits. The test of Muon's factors lifts that bar, and asserts what it did |
+| `curves.json` | the streamed curve is new. The summed ones are unchanged |
+| `explain` | the terms that it must state are those that were given |
+
+## Earlier bugs' scripts
+
+Only those near each change were run, and not on the last build. These no longer exit 0 as they are:
+
+| script | why |
+| --- | --- |
+| `connectors/*`, four of 17 | they do not resume, and are refused at the relaunch. Ported, they pass |
+| `retention_forgets_newer_job --explain` | it expects 50 cancels to delete another job |
+| `old_jobs_never_save` | not run: it needs nodes of 0.4.0 beside these, which are now refused |
+
+`cases/accelerate_loop`, `cases/second_stage` and `crew/signal_during_handover` fail as they do on 0.5.1.
