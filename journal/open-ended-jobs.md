@@ -86,6 +86,7 @@ At seed 137 the two commits took turns twice; a third turn was dropped for lack 
 | 82c7af6e | 131 | 0.89 | 1.39 | 1.45 |
 | 82c7af6e | 137 | 0.93, 0.92 | 1.37, 1.56 | |
 | 95fbde5a, with shared moments and one clip | 137 | 0.84, 0.84 | 1.22, 1.22 | not run |
+| c7ecdbd0, on a machine with other work | 137 | not run | | about 1.12: 140.3 s, over the compute above |
 
 Before 95fbde5a, in every run the four `mixer-cloth` jobs left streaming and summed at a larger batch; in emulation, that model raised the doubt about uneven clips near step 150.
 On the scarce spine they took three times their compute, and most other jobs waited for about a fifth of theirs. My guess is that their sums crowd the link, and so cause much of the gap to 0.5.0.
