@@ -90,6 +90,7 @@ Only those near each change were run, and not on the last build. These no longer
 | script | why |
 | --- | --- |
 | `connectors/*`, four of 17 | they do not resume, and are refused at the relaunch. Ported, they pass |
+| `cases/full_disks` | it signals a job whose last save, after `stop()`, is being refused. The relaunch has that step, but now completes the stop, and the script expects a further step. To forget the stop would let an early stop train on |
 | `retention_forgets_newer_job --explain` | it expects 50 cancels to delete another job |
 | `old_jobs_never_save` | not run: it needs nodes of 0.4.0 beside these, which are now refused |
 
