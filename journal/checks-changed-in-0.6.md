@@ -90,8 +90,8 @@ Only those near each change were run, and not on the last build. These no longer
 | script | why |
 | --- | --- |
 | `connectors/*`, four of 17 | they do not resume, and are refused at the relaunch. Ported, they pass |
-| `cases/full_disks` | it signals a job whose last save, after `stop()`, is being refused. The relaunch has that step, but now completes the stop, and the script expects a further step. To forget the stop would let an early stop train on |
+| `cases/full_disks` | it signals a job whose last save, after `stop()`, is being refused. The relaunch has that step, but now completes the stop, and the script expects a further step. To forget the stop would let an early stop train on. With one more launch it passes, though the launch that completed the stop then seems to have taken a step, which is not traced |
 | `retention_forgets_newer_job --explain` | it expects 50 cancels to delete another job |
 | `old_jobs_never_save` | not run: it needs nodes of 0.4.0 beside these, which are now refused |
 
-`cases/accelerate_loop`, `cases/second_stage` and `crew/signal_during_handover` fail as they do on 0.5.1.
+`crew/signal_during_handover` and the cases `accelerate_loop`, `default_on_slow_link`, `resized_stream` and `second_stage` fail as they do on 0.5.1.
