@@ -37,6 +37,9 @@ For `evaluate` we added one load and one check. The function overwrites the weig
 | 60105 | bb47ba7b | full grants, and launches beside a cut-off one, by a second rig | 13 | 1,255 | passed. Its operator had no job to pin, and so forked none either |
 | 60106 | bb47ba7b | 44 short jobs | 79 | 2,895 | passed |
 | 60108 | 836d95ab | `evaluate`, slow steps | 86 | 1,848 | 1 step done again (4); a replacement lingered (8) |
+| 60198 | 352df6e7 | streamed | 62 | 3,105 | 12 momenta (1) |
+| 60197 | 352df6e7 | `evaluate`, slow steps | 63 | 1,060 | passed |
+| 60199 | 352df6e7 | summed, coded and streamed | 76 | 2,893 | passed |
 
 | the explorer's first seed | commit | schedules | breaches |
 | --- | --- | --- | --- |
