@@ -113,3 +113,8 @@ The manual's figures are of 68b738c, but for one run of the fleet at 59c9463, wh
 - A tolerance gains nothing on a whole share of the spine, and a factor of 2 on an eighth or on four pods.
 - BatchNorm's buffers set a floor under the bytes. With `tolerance=1` on an eighth of the spine, a step of `ctc-speech` took 300 ms,
   for 35 ms of compute.
+
+## A void comparison of 0.5.1 and 352df6e7
+
+With `tolerance=0.02`, on the unseen models at seed 141, three runs of each were given 200 s. All six passed that limit and printed nothing, so they show nothing of either.
+The limit came from the jobs' mean time of about 100 s, which leaves out the start and the slowest job. Allow 450 s.
