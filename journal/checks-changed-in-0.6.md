@@ -73,7 +73,7 @@ Their authors listed these, and only the first had a second reader. Tests that w
 | Hugging Face's hooks against stock's | after a signal, the last step's hooks must come again, and their first coming is not compared. The contract has narrowed so |
 | `test_kept_steps`, `test_session`, `test_aborted_writes`, `test_returning_handlers`, `test_ways_out`, `test_sharded_trainers` | **weaker:** some scripts gained a `step_done()`, a `fork_rng` or a shorter sleep, by the upgrade step. One case of drawing in an evaluation is gone, and so is one assertion on settling |
 | what follows `step_done()` | two expected failures pass only as ported to `evaluate`. The unported note keeps one, and the unported draws have only a test of the warning |
-| the explorer | a hung model has a snapshot, and one mutant's seed went from 0 to 83. Seeds 7301006 and 7301801 now pass, perhaps only by timing |
+| the explorer | **weaker:** every evaluating or hung model now has a snapshot, so a busy script with none is not explored. Also, one mutant's seed went from 0 to 83. Seeds 7301006 and 7301801 now pass, perhaps only by timing |
 | Accelerate's tests | every script calls `resume()`. Seven expected failures went with the catching up |
 | schedules | resizes pass `fitted_schedule`. "Another function is refused" became "one that gives another rate for the last step" |
 | a stiff model under a pin | **weaker:** the expected failure is no longer strict, as it stands at 1.0102 for a limit of 1.01 |
