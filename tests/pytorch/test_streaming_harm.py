@@ -140,7 +140,6 @@ def test_a_stiff_model_keeps_its_pace_under_a_pin():
     assert loss(TOLERATED) < 1.01 * loss(SUMMED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rehearsal shows coding's harm")
 def test_a_regression_at_a_high_rate_ends_within_two_percent_on_four_pods():
     def loss_of(model, rows):
         return huber_loss(model(inputs[rows]), goals[rows], reduction="sum"), len(rows)

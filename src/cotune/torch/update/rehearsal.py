@@ -25,10 +25,10 @@ _VALUES, _TENSORS, _SMALLEST = 1024, 16, 256
 _SWING = 2.0
 # A job with fewer steps left does not begin.
 _FEWEST_LEFT = 64
-# No sample shows what few bits cost, which is a gap of up to this. Tables' outliers leave fewer.
+# No sample shows what few bits cost, which on two pods is a gap of up to this. Tables cost more.
 _CODERS_GAP, _TABLES_GAP = 0.15, 0.3
 # Over a rehearsal, dense layers have an evenness of about 0.35, and tables of 0.15.
-_TABLES_EVENNESS, _TABLES_SHARE = 0.22, 2 / 3
+_TABLES_EVENNESS, _TABLES_SHARE = 0.22, 1 / 4
 # A falling rate makes any loss this steep. One that has yet to level off may become the second.
 _LEAST_STEEPNESS, _UNSEEN_STEEPNESS = 0.2, 1.0
 # The most that a final loss rose by, over the gap times the steepness.
@@ -94,22 +94,23 @@ class Rehearsal:
         if step % STEPS == 0 and len(self._steps) >= STEPS - _MISSING:
             samples = np.stack([*self._steps.values()])
             gap = max(_SWING * _swing(samples), _TABLES_GAP * _are_tables(samples, self._shares))
-            passes = _harm(gap, curve, streams) <= self._tolerance * (_SLACK if streams else 1)
+            harm = _harm(gap, pods, curve, streams)
+            passes = harm <= self._tolerance * (_SLACK if streams else 1)
             # A loss often pauses in a warm-up, so a job begins only on a second pass in a row.
             self.passed_on = pods * (passes and (streams or self._has_passed))
             self._has_passed = passes
 
 
-def _harm(gap: float, curve: LossCurve, streams: bool) -> float:
+def _harm(gap: float, pods: int, curve: LossCurve, streams: bool) -> float:
     steepness = max(curve.steepness, _LEAST_STEEPNESS)
     has_levelled = streams or curve.earlier_fall >= steepness
     unseen = 0.0 if has_levelled else _UNSEEN_STEEPNESS
-    return _HARM * max(max(gap, _CODERS_GAP) * steepness, gap * unseen)
+    return _HARM * max(max(gap, _CODERS_GAP * pods / 2) * steepness, gap * unseen)
 
 
 @np.errstate(all="ignore")
 def _are_tables(gradients: NDArray[np.float64], shares: NDArray[np.float64]) -> bool:
-    """Whether most of the model gets its energy in bursts. `shares` are the sampled tensors'."""
+    """Whether much of the model gets its energy in bursts. `shares` are the sampled tensors'."""
     squares = np.square(gradients).reshape(len(gradients), len(shares), -1)
     energies = squares.mean(axis=0)
     evenness = np.nansum(energies**3 / np.square(squares).mean(axis=0), 1) / energies.sum(axis=1)
