@@ -13,7 +13,7 @@ import torch
 from torch import nn, optim
 
 from cotune.core.errors import InputError
-from cotune.storage.checkpoints.weights import model_file
+from cotune.storage.checkpoints.weights import model_files
 from cotune.torch import Job
 from cotune.torch.checkpoint import own_state, snapshots
 from cotune.torch.checkpoint.own_state import OWN_EXTRA_BYTES
@@ -185,7 +185,7 @@ def test_what_is_saved_in_several_shards_by_several_ranks_comes_back_equal(monke
             saved = before[rank if name == "own" else 0][name]
             assert_same(part.state_dict(), saved.state_dict())
     plain = worker(monkeypatch, seed, 0, False)[1]["model"]
-    plain.load_state_dict(safetensors.torch.load(model_file(shards)))
+    plain.load_state_dict(safetensors.torch.load(model_files(shards)["model.safetensors"]))
     assert_same(plain.state_dict(), before[0]["model"].state_dict())
 
 

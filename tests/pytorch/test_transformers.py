@@ -369,9 +369,15 @@ def check_a_larger_accumulation_keeps_the_owners_steps_and_misses_no_evaluation(
 
 def check_plain_pytorch_loads_an_export_with_tied_weights(ranks, cotune, tmp_path, case):
     cotune("export", f"hf-{case}", tmp_path / case)
-    model = model_for(case)
-    model.load_state_dict(safetensors.torch.load_file(tmp_path / case / "model.safetensors"))
+    cotune("export", f"hf-{case}", alone := tmp_path / f"{case} alone", "--weights-only")
+    files = {it.name for it in (tmp_path / case).iterdir() if it.suffix != ".shard"}
+    assert {it.name for it in alone.iterdir()} == files
+    model = type(model_for("tokens" if case == "lora" else case)).from_pretrained(alone)
     assert (weights(model) == ranks[0][case]["weights"]).all()
+    if case != "lora":
+        model = model_for(case)
+        model.load_state_dict(safetensors.torch.load_file(tmp_path / case / "model.safetensors"))
+        assert (weights(model) == ranks[0][case]["weights"]).all()
 
 
 def check_an_export_resumes_with_the_cluster_switched_off(ranks, tmp_path):

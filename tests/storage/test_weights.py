@@ -3,7 +3,13 @@ import safetensors.torch
 import torch
 
 from cotune.core.errors import CotuneError
-from cotune.storage.checkpoints.weights import HEADER, as_safetensors, model_file
+from cotune.storage.checkpoints.weights import (
+    HEADER,
+    PRETRAINED,
+    Pretrained,
+    as_safetensors,
+    model_files,
+)
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.pod_shards import Pods, PodShards
 
@@ -14,7 +20,7 @@ from cotune.torch.checkpoint.pod_shards import Pods, PodShards
 def test_a_foreign_header_gets_an_error_for_people(header):
     shard = as_safetensors({HEADER: {"dtype": "U8", "shape": [len(header)], "data": header}})
     with pytest.raises(CotuneError, match="header cannot be made out"):
-        model_file([shard])
+        model_files([shard])
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
@@ -29,6 +35,16 @@ def test_unsettled_pods_give_the_weights_that_a_load_would(dtype, has_average):
         saver.unlanded = lambda move=move: {weight: move}
         shards.append(b"".join(saver.pack(7, {})))
     tree = {"parts": {"model": model}} | ({"latest": {1: weight + 1}} if has_average else {})
-    found = safetensors.torch.load(model_file([snapshots.pack(tree | saver.header(tree)), *shards]))
+    found = safetensors.torch.load(
+        model_files([snapshots.pack(tree | saver.header(tree)), *shards])["model.safetensors"]
+    )
     saver.land([{1: move} for move in moves], tree.get("latest"))
     torch.testing.assert_close(found, model, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("name", ["../up", "/root", "a/../../up", "0.shard", "a\n", ""])
+def test_a_job_cannot_name_a_file_outside_its_export(name):
+    packed = Pretrained({name: b"text"}).pack()
+    shard = as_safetensors({PRETRAINED: {"dtype": "U8", "shape": [len(packed)], "data": packed}})
+    with pytest.raises(CotuneError, match="cannot be made out"):
+        model_files([shard])

@@ -202,15 +202,19 @@ def export(
         typer.Option(min=0, max=_MAX_STEP, help="A kept checkpoint.", show_default="the newest"),
     ] = None,
     earlier: _Earlier = 0,
+    weights_only: Annotated[
+        bool, typer.Option("--weights-only", help="Leave out what only a resume needs.")
+    ] = False,
     folder: ClusterOption = None,
     json: JsonFlag = False,
 ) -> None:
-    """Download a kept checkpoint, from which a script can resume with no cluster."""
+    """Download a kept checkpoint, to load its model or to resume with no cluster."""
     import asyncio
 
     from cotune.cluster import find_cluster, jobs
 
-    manifest = asyncio.run(jobs.export(find_cluster(folder), job, step, destination, earlier))
+    cluster = find_cluster(folder)
+    manifest = asyncio.run(jobs.export(cluster, job, step, destination, earlier, weights_only))
     result = {"job": job, "step": manifest.own_step, "round": manifest.step}
     result["folder"] = str(destination)
     text = f"Wrote step {manifest.own_step} of {job} to {destination}"

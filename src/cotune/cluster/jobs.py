@@ -29,7 +29,7 @@ from cotune.core.messages import OPERATOR
 from cotune.core.tickets import read_ticket
 from cotune.storage.checkpoints.failures import NoCopy
 from cotune.storage.checkpoints.store import PATIENCE_S, Store
-from cotune.storage.checkpoints.weights import MODEL_FILE, model_file
+from cotune.storage.checkpoints.weights import model_files
 
 # Long enough for a failover. With no leader, the nodes' health is what the operator needs to see.
 _STATUS_PATIENCE_S = 3.0
@@ -154,7 +154,12 @@ async def fork(
 
 
 async def export(
-    cluster: Cluster, job: str, step: int | None, destination: Path, earlier: int = 0
+    cluster: Cluster,
+    job: str,
+    step: int | None,
+    destination: Path,
+    earlier: int = 0,
+    weights_only: bool = False,
 ) -> Located:
     """The folder appears whole, or not at all. It is on the disk when this returns."""
     try:
@@ -171,9 +176,16 @@ async def export(
             async with _copying(cluster, job, manifest):
                 for index, shard in enumerate(manifest.shards):
                     (whole / f"{index}.shard").write_bytes(await store.get(shard))
-            if model := model_file(path.read_bytes() for path in whole.iterdir()):
-                (whole / MODEL_FILE).write_bytes(model)
-            for path in (*whole.iterdir(), whole):
+            shards = [*whole.iterdir()]
+            files = model_files(map(Path.read_bytes, shards))
+            if weights_only and not files:
+                raise InputError(f"the checkpoints of job {job!r} hold no model's weights")
+            for path in shards if weights_only else ():
+                path.unlink()
+            for name, content in files.items():
+                (whole / name).parent.mkdir(parents=True, exist_ok=True)
+                (whole / name).write_bytes(content)
+            for path in (*whole.rglob("*"), whole):
                 sync(path)
             whole.rename(destination)
         for folder in destination.parents:

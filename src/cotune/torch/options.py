@@ -70,6 +70,7 @@ class Options:
     checkpoint_every: float = 600.0
     quorum: float = QUORUM
     resume: str | Path | None = None
+    tokenizer: Any = None
     stage: str | None = None
     keep: Collection[str] = ()
     fitted_schedule: bool | None = None

@@ -55,7 +55,7 @@ class Trainer(transformers.Trainer):
             refuse("FSDP", getattr(given, "fsdp", None), WHOLE_MODEL)
         seal_own_groups()
         super().__init__(*args, **kwargs)
-        self._job_options = DEFAULTS | dict(cotune or {})
+        self._job_options = DEFAULTS | {"tokenizer": self.processing_class} | dict(cotune or {})
         self.remove_callback(_RefuseStockTrainer)
 
     def log(self, logs: dict[str, float], *args: Any, **kwargs: Any) -> None:

@@ -1,11 +1,13 @@
-"""A checkpoint's model as one safetensors file, for programs that know nothing of cotune."""
+"""A checkpoint's model as safetensors files, for programs that know nothing of cotune."""
 
 import json
 import re
+import zlib
 from collections.abc import Iterable, Mapping
 from math import prod
-from typing import Any
+from typing import Annotated, Any
 
+import msgspec
 import numpy as np
 import safetensors
 
@@ -15,6 +17,8 @@ MODEL_FILE = "model.safetensors"
 MODEL_PREFIX = "parts.model."
 HEADER = "header"
 OWN = "own/"
+PRETRAINED = "pretrained"
+_PRETRAINED_BYTES = 1_000_000_000
 # In a shard's metadata. Shards fit together only if it is the same in all that have it.
 LAYOUT = "layout"
 # That of PyTorch's own memory. A kernel's rounding may depend on it.
@@ -32,13 +36,27 @@ _TYPE_NAMES |= {f"int{bits}": f"I{bits}" for bits in (8, 16, 32, 64)}
 _TYPE_NAMES |= {f"float{bits}": f"F{bits}" for bits in (16, 32, 64)}
 
 
+# A job chose it, so it may neither leave the export's folder nor pass for a shard.
+_FileName = Annotated[str, msgspec.Meta(pattern=r"\A(\w[\w. -]*/)*\w[\w. -]*(?<!\.shard)\Z")]
+
+
+class Pretrained(msgspec.Struct, frozen=True):
+    """The files that `from_pretrained` reads. For those of weights: each name, and the model's."""
+
+    files: dict[_FileName, bytes] = {}
+    weights: dict[_FileName, dict[str, str]] = {}
+
+    def pack(self) -> bytes:
+        return zlib.compress(msgspec.msgpack.encode(self), 1)
+
+
 def uncompiled_name(name: str) -> str:
     """`torch.compile` wraps a module, and so adds a step to the path of all that is in it."""
     return ".".join(part for part in name.split(".") if part != "_orig_mod")
 
 
-def model_file(shards: Iterable[bytes]) -> bytes | None:
-    """None if the shards name no tensor of a model, as those of replays do not."""
+def model_files(shards: Iterable[bytes]) -> dict[str, bytes]:
+    """Empty if the shards name no tensor of a model, as those of replays do not."""
     try:
         tensors = {
             name: tensor
@@ -46,34 +64,53 @@ def model_file(shards: Iterable[bytes]) -> bytes | None:
             for name, tensor in safetensors.deserialize(shard)  # type: ignore[no-untyped-call]
             if name.startswith(MODEL_PREFIX)
             or name.isdigit()
-            or name == HEADER
+            or name in (HEADER, PRETRAINED)
             or _PIECE.match(name)
             or _MOVE.fullmatch(name)
         }
     except safetensors.SafetensorError:
-        return None
+        return {}
     try:
-        return _model_file(tensors)
-    except (ValueError, LookupError, TypeError, AttributeError, RecursionError) as error:
+        told = Pretrained()
+        if packed := tensors.pop(PRETRAINED, None):
+            plain = zlib.decompressobj().decompress(packed["data"], _PRETRAINED_BYTES)
+            told = msgspec.msgpack.decode(plain, type=Pretrained)
+        if not (model := _model(tensors)):
+            return {}
+        if any(old not in model for names in told.weights.values() for old in names.values()):
+            told = Pretrained()  # The script has changed its model's form since it began.
+        weights = {
+            file: {new: model[old] for new, old in names.items()}
+            for file, names in told.weights.items()
+        }
+        weights.setdefault(MODEL_FILE, model)
+        return told.files | {file: as_safetensors(its) for file, its in weights.items()}
+    except (
+        ValueError,
+        LookupError,
+        TypeError,
+        AttributeError,
+        RecursionError,
+        zlib.error,
+    ) as error:
         raise CotuneError(f"the checkpoint's header cannot be made out: {error!r:.200}") from error
 
 
-def _model_file(tensors: dict[str, Any]) -> bytes | None:
+def _model(tensors: dict[str, Any]) -> dict[str, Any]:
     header = tensors.pop(HEADER, None)
     state = json.loads(bytes(header["data"]))["state"] if header else {}
     tensors = _settled(tensors, dict(_items_of(state).get(UNSETTLED, {}).get("dict", ())))
     if table := _items_of(state).get(SLICES):
         sharded = _items_of(_items_of(table)["tensors"])
         if sharded and not any(map(_PIECE.match, tensors)):
-            return None
+            return {}
         tensors = _joined(tensors, sharded)
     if any(map(str.isdigit, tensors)) and header:
         model = _model_of_format_1(state, tensors)
     else:
         model = {name.removeprefix(MODEL_PREFIX): tensor for name, tensor in tensors.items()}
         model |= _empty_and_complex(state, model)
-    model = {uncompiled_name(name): tensor for name, tensor in model.items()}
-    return as_safetensors(model) if model else None
+    return {uncompiled_name(name): tensor for name, tensor in model.items()}
 
 
 def _settled(tensors: Mapping[str, Any], numbers: Mapping[str, int]) -> dict[str, Any]:

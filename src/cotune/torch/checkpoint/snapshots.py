@@ -36,7 +36,7 @@ from cotune.storage.checkpoints.weights import (
     MODEL_PREFIX,
     OWN,
     SLICES,
-    model_file,
+    model_files,
     safetensors_parts,
 )
 from cotune.storage.checkpoints.wholeness import POD, pod_of
@@ -303,18 +303,19 @@ def write_folder(
         raise InputError(f"{folder} holds a checkpoint in several shards; choose another folder")
     by_owner = {f"rank-{rank}": own} | {f"pod-{pod}": its for pod, its in of_pods.items()}
     partial = folder / f"{rank}-{os.getpid()}.partial"
-    model = model_file([shared]) or b""
+    files = model_files([shared]) or {MODEL_FILE: b""}
     for path, content in (
         *((folder / f"{owner}-step-{step}.shard", its) for owner, its in by_owner.items()),
         (folder / "0.shard", shared),
-        (folder / MODEL_FILE, model),
+        *((folder / name, its) for name, its in files.items()),
     ):
+        path.parent.mkdir(parents=True, exist_ok=True)
         with partial.open("wb") as file:
             file.write(content)
             file.flush()
             os.fsync(file.fileno())
         partial.replace(path)
-        _sync(folder)  # Or a power cut could keep a later file without an earlier one.
+        _sync(path.parent)  # Or a power cut could keep a later file without an earlier one.
     for made in missing:
         _sync(made.parent)
     for owner in by_owner if of_pods else (*by_owner, "pod-*"):

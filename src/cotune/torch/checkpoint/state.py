@@ -12,6 +12,7 @@ from torch import Tensor
 
 from cotune.collective import cores
 from cotune.core.errors import InputError
+from cotune.storage.checkpoints.weights import PRETRAINED
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.average import Average
 from cotune.torch.checkpoint.compiled import named_like
@@ -36,7 +37,7 @@ from cotune.torch.checkpoint.replicas import OWN_NAME
 from cotune.torch.checkpoint.slices import Slices
 from cotune.torch.checkpoint.spikes import SpikeDetector
 from cotune.torch.checkpoint.stale_copies import refusing_stale_copies
-from cotune.torch.checkpoint.trees import with_factories
+from cotune.torch.checkpoint.trees import as_tensor, with_factories
 from cotune.torch.tensors.hashes import Hashed, Spread
 from cotune.torch.update.second_pass import SecondPass
 from cotune.torch.update.several import members
@@ -163,6 +164,7 @@ class TrainingState:
         buffers: PassingBuffers,
         keep: Collection[str] = (),
         slices: Slices | None = None,
+        pretrained: bytes = b"",
     ) -> None:
         if clash := extra.keys() & RESERVED:
             raise InputError(
@@ -211,6 +213,7 @@ class TrainingState:
         self.origin: snapshots.Spilled | None = None
         self.stage = recipe.stages[-1] if recipe.stages else None
         self.slices = slices or Slices(())
+        self._for_exports = {PRETRAINED: as_tensor(pretrained)} if pretrained else {}
         self._buffers: Stateful = buffers
         self._recipe, self._parameters = recipe, weights
         self._admit_buffers, self.confirm_recipe = buffers.admit, recipe.confirm
@@ -262,7 +265,7 @@ class TrainingState:
         tree = self._tree() | self.average.tree() | ({"stream": stream} if stream else {})
         tree |= (self.pod_shards.header(tree) if apart else {}) | self.slices.header(tree)
         if 0 in wanted:
-            tree["digests"] = self.extra.digests()
+            tree |= {"digests": self.extra.digests(), **self._for_exports}
         return snapshots.parts(tree, wanted, shards)
 
     def too_large(self) -> dict[str, int]:

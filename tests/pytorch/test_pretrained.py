@@ -1,0 +1,146 @@
+"""An export of a Hugging Face model opens in a process that knows nothing of cotune."""
+
+import subprocess
+import sys
+
+import lightning
+import peft
+import pytest
+import tokenizers
+import torch
+import transformers
+
+from cotune.accelerate import Accelerator
+from cotune.lightning import Trainer as LightningTrainer
+from cotune.torch import Job
+from cotune.transformers import Trainer
+from tests.pytorch import hosting
+from tests.pytorch.test_transformers import GPT2, texts
+
+LORA = {"task_type": "CAUSAL_LM", "fan_in_fan_out": True}
+ADAPTERS = {
+    "lora": peft.LoraConfig(**LORA),
+    "dora": peft.LoraConfig(**LORA, use_dora=True, trainable_token_indices=[1, 2]),
+    "head": peft.LoraConfig(**LORA | {"task_type": "SEQ_CLS"}),
+}
+LOADER = """
+import pathlib, shutil, sys, peft, torch, transformers
+for case in pathlib.Path(sys.argv[1]).glob("*.logits"):
+    folder, expected = next(case.with_suffix("").rglob("config.json")).parent, torch.load(case)
+    Model = transformers.AutoModelForCausalLM
+    if case.stem == "head":
+        Model = transformers.AutoModelForSequenceClassification
+    tokens = transformers.AutoTokenizer.from_pretrained(folder)("b a c", return_tensors="pt")
+    model, problems = Model.from_pretrained(folder, output_loading_info=True)
+    assert not any(problems.values()), (case, problems)
+    models = [model]
+    if (folder / "adapter_config.json").exists():
+        base = case.with_suffix(".base")
+        models.append(peft.PeftModel.from_pretrained(Model.from_pretrained(base), folder))
+        shutil.copy(base / "config.json", folder)
+        models.append(Model.from_pretrained(folder))
+    else:
+        assert model.lm_head.weight is model.transformer.wte.weight
+    for each in models:
+        torch.testing.assert_close(each(tokens.input_ids).logits, expected, msg=str(case))
+    print(case.stem)
+assert "cotune" not in sys.modules
+"""
+
+
+def tokenizer():
+    words = tokenizers.Tokenizer(tokenizers.models.WordLevel({"?": 0, "a": 1, "b": 2, "c": 3}, "?"))
+    words.pre_tokenizer = tokenizers.pre_tokenizers.Whitespace()
+    return transformers.PreTrainedTokenizerFast(
+        tokenizer_object=words, pad_token="?", bos_token="?", eos_token="?"
+    )
+
+
+def loader():
+    return torch.utils.data.DataLoader(texts(8), 4)
+
+
+def by_trainer(model, folder, classes=False):
+    given = {"use_cpu": True, "learning_rate": 0.1, "save_strategy": "no", "max_steps": 2}
+    arguments = transformers.TrainingArguments(folder.with_suffix(".out"), **given)
+    trainer = Trainer(model, arguments, None, texts(16, classes), processing_class=tokenizer())
+    trainer.train()
+    trainer.job.export(folder)
+
+
+def by_job(model, folder):
+    optimizer = torch.optim.Adam(model.parameters(), 0.1)
+    job = Job(torch.compile(model), optimizer, loader(), epochs=1, tokenizer=tokenizer())
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(**batch).loss, count=1)
+        step.commit()
+    job.export(folder)
+
+
+def by_accelerate(model, folder):
+    accelerator = Accelerator(cpu=True, cotune={"tokenizer": tokenizer()})
+    optimizer = torch.optim.Adam(model.parameters(), 0.1)
+    model, optimizer, batches = accelerator.prepare(model, optimizer, loader())
+    for batch in batches:
+        accelerator.backward(model(**batch).loss)
+        optimizer.step()
+        optimizer.zero_grad()
+    accelerator.end_training()
+    accelerator.job.export(folder)
+
+
+class Wrapper(lightning.LightningModule):
+    def training_step(self, batch):
+        return self.inner(**batch).loss
+
+    def configure_optimizers(self):
+        return torch.optim.Adam(self.parameters(), 0.1)
+
+
+def by_lightning(model, folder):
+    quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
+    trainer = LightningTrainer(max_epochs=1, cotune={"tokenizer": tokenizer()}, **quiet)
+    (module := Wrapper()).inner = model
+    trainer.fit(module, loader())
+    trainer.job.export(folder)
+
+
+CASES = {
+    "whole": by_trainer,
+    "lora": by_trainer,
+    "head": lambda model, folder: by_trainer(model, folder, classes=True),
+    "dora": by_job,
+    "added": by_job,
+    "accelerate": by_accelerate,
+    "lightning": by_lightning,
+}
+
+
+def test_plain_transformers_and_peft_load_what_was_trained(tmp_path):
+    for case, train in CASES.items():
+        transformers.set_seed(0)
+        kind = "GPT2ForSequenceClassification" if case == "head" else "GPT2LMHeadModel"
+        model = getattr(transformers, kind)(transformers.GPT2Config(**GPT2))
+        model.save_pretrained(tmp_path / f"{case}.base")
+        before = model.eval()(tokens := torch.tensor([[2, 1, 3]])).logits
+        if case == "added":
+            model.add_adapter(peft.LoraConfig(**LORA))
+        elif case in ADAPTERS:
+            model = peft.get_peft_model(model, ADAPTERS[case])
+        with hosting.ticket(tmp_path):
+            train(model.train(), tmp_path / case)
+        torch.save(after := model.eval()(tokens).logits, tmp_path / f"{case}.logits")
+        assert not torch.allclose(before, after, atol=1e-3)
+    command = [sys.executable, "-c", LOADER, tmp_path]
+    loaded = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True)
+    assert sorted(loaded.stdout.split()) == sorted(CASES)
+
+
+def test_an_adapter_that_peft_computes_gets_no_config_and_still_trains(tmp_path, caplog):
+    prompt = peft.PromptTuningConfig(task_type="CAUSAL_LM", num_virtual_tokens=2)
+    base = transformers.GPT2LMHeadModel(transformers.GPT2Config(**GPT2))
+    by_job(peft.get_peft_model(base, prompt), tmp_path)
+    assert "from_pretrained will not open" in caplog.text
+    with pytest.raises(ValueError, match=r"config\.json"):
+        transformers.AutoModel.from_pretrained(tmp_path)
