@@ -187,8 +187,8 @@ class Rig:
         keys = {"key": name.encode(), "credentials": issue(SECRET, JOB + name)}
         return Ticket(job=name, **keys, controllers=self.replicas, control_interval=INTERVAL)
 
-    async def start(self, name="job"):
-        job = LiveJob(self.ticket(name))
+    async def start(self, name="job", **spec):
+        job = LiveJob(self.ticket(name), **spec)
         job.task = self.spawn(job.run())
         await until(lambda: job.step > 2)
         return job

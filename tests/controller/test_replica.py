@@ -1,6 +1,7 @@
 """A replica's ports: failover as leads see it, and callers that misbehave."""
 
 import asyncio
+import json
 import re
 from pathlib import Path
 
@@ -276,17 +277,30 @@ async def test_the_live_report_shows_names_as_text_and_each_decision(monkeypatch
 
 
 @synchronous
-async def test_every_metric_that_an_alert_reads_is_served():
-    rules = (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text()
+async def test_every_metric_that_an_alert_or_the_dashboard_reads_is_served():
+    deploy = Path(__file__).parents[2] / "deploy"
+    rules = (deploy / "alerts.yml").read_text()
+    dashboard = json.loads((deploy / "grafana.json").read_text())
+    queries = [target["expr"] for panel in dashboard["panels"] for target in panel["targets"]]
+    queries.append(dashboard["templating"]["list"][1]["query"])
     async with Rig() as rig:
-        await rig.start('odd "name"\\')
+        await rig.start('odd "name"\\', owner='a "team"\\\n')
         await until(lambda: has_current(rig))
+        await until(lambda: has_usage(rig))
         _, text = await get(rig, "/metrics")
     served = set(re.findall(r"^(?:# TYPE )?(\w+)", text, re.MULTILINE))
     served |= {family.name for family in NodeMetrics(cluster=None).collect()}
     assert set(re.findall(r"\b(?:cotune|process)_\w+", rules)) <= served
+    for query in queries:
+        assert (names := set(re.findall(r"\b(?!label_values)[a-z]+_\w+", query))), query
+        assert names <= served
+    assert float(text.partition(r'cotune_owner_worker_seconds{owner="a \"team\"\\\n"}')[2].split()[0])
     assert r'cotune_job_bits{name="odd \"name\"\\"} 32.0' in text
     assert r'cotune_job_streaming{name="odd \"name\"\\"} 0.0' in text
+
+
+async def has_usage(rig):
+    return (await rig.status()).usage
 
 
 async def has_current(rig):

@@ -16,9 +16,9 @@ import torch
 from torch.utils.data import DataLoader
 
 from cotune.cluster import find_cluster
-from cotune.cluster.jobs import operator
+from cotune.cluster.jobs import operator, overview
 from cotune.controller.requests import FindCheckpoint
-from cotune.core.configuration import LANDINGS
+from cotune.core.configuration import LANDINGS, Setting
 from cotune.core.entries import Manifest
 from cotune.core.tickets import read_ticket
 from cotune.history.check import check
@@ -324,3 +324,58 @@ def test_each_sample_counts_once_through_switches_and_lost_workers(cotune, tmp_p
     for generation in (each for each in entered if 1 < each <= last_whole):
         before = [m.step for m in measurements(tmp_path) if m.generation < generation]
         assert entered[generation] >= max(before)
+
+
+def count_under_terms(folder):
+    model = Counts()
+    model.matrix = torch.nn.Parameter(torch.zeros(16, 16))
+    loader = DataLoader(range(SAMPLES), 2, shuffle=True, collate_fn=list)
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+    job = Job(model, optimizer, loader, max_steps=10**6, max_accumulation=4)
+    outcomes = Counter()
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch) + model.matrix.sum(), count=len(batch))
+        outcomes[step.commit().outcome] += 1
+        if (folder / "stop").exists():
+            job.stop()
+        time.sleep(0.005)
+    return weights(model), outcomes
+
+
+def test_terms_reach_every_worker_of_a_running_job_and_lose_no_step(
+    cotune, cluster_folder, tmp_path
+):
+    def await_next(where):
+        since = max(m.step for m in measurements(tmp_path))
+        await_steps(tmp_path, lambda m: m.step > since and where(m), count=5)
+
+    options = "--owner", "vision", "--default", "min_bits=16"
+    cotune("ticket", "termed", "--out", tmp_path / "issued", *options)
+    pair = Launcher(tmp_path, "cotune", ticket=read_ticket(tmp_path / "issued"))
+    workers = [pair.start(rank, count_under_terms, tmp_path) for rank in (0, 1)]
+    streamed = "--bits", 0.5, "--accumulation", 1, "--landing", "split"
+    try:
+        steps = await_steps(tmp_path, lambda m: True, count=40)
+        assert all(m.signals.rehearsed_pods is None for m in steps)
+        for refused in ("pin", "termed", *streamed), ("terms", "termed", "max_accumulation=8"):
+            with pytest.raises(subprocess.CalledProcessError):
+                cotune(*refused)
+        cotune("terms", "termed", "tolerance=0.05", "min_bits=0.5")
+        await_next(lambda m: m.signals.rehearsed_pods is not None)
+        cotune("pin", "termed", *streamed)
+        await_next(lambda m: m.setting.kind.pods_differ)
+        cotune("terms", "termed", "tolerance=0", "min_bits=32", "max_accumulation=1")
+        await_next(lambda m: m.setting == Setting(32, 1))
+        (tmp_path / "stop").touch()
+        (first, outcomes), (second, _) = (worker.result() for worker in workers)
+    finally:
+        for worker in workers:
+            worker.kill()
+    assert (first == second).all()
+    assert not outcomes["aborted"]
+    assert check(read_history(tmp_path / "history")).violations == []
+    usage = asyncio.run(overview(find_cluster(cluster_folder))).fleet.usage["vision"]
+    steps = measurements(tmp_path)
+    assert usage.worker_s >= 2 * sum(m.step_s for m in steps) - 1e-6
+    assert usage.spine_bytes == sum(it.sent_bytes for m in steps for it in m.transfers)

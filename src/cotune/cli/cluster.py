@@ -112,6 +112,11 @@ def ticket(
     s3_key: Annotated[
         Path | None, typer.Option(help="With your own S3 service: a file with the job's key.")
     ] = None,
+    owner: Annotated[str, typer.Option(help="The person or team whose use it counts as.")] = "",
+    default: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME=VALUE", help="As for `terms`, where the script gives none."),
+    ] = None,
 ) -> None:
     """Issue a job's credentials, for the file that $COTUNE_TICKET names."""
     import asyncio
@@ -119,11 +124,13 @@ def ticket(
     from cotune.cluster import admin, find_cluster, issue_ticket
     from cotune.cluster.files import write_private
     from cotune.cluster.model import read_s3_key
+    from cotune.core.overrides import Overrides
 
-    key = read_s3_key(s3_key) if s3_key else None
+    key, terms = read_s3_key(s3_key) if s3_key else None, Overrides.parse(default or ())
     cluster = find_cluster(folder)
     asyncio.run(admin.require_running(cluster))
-    text = msgspec.json.encode(asyncio.run(issue_ticket(cluster, job, key)))
+    issued = asyncio.run(issue_ticket(cluster, job, key, owner=owner, defaults=terms))
+    text = msgspec.json.encode(issued)
     if out is None:
         return print(text.decode())
     try:

@@ -113,6 +113,28 @@ def weigh(
 
 
 @app.command()
+def terms(
+    job: JobName,
+    words: Annotated[
+        list[str] | None,
+        typer.Argument(metavar="NAME=VALUE...", help="tolerance, max_accumulation or min_bits."),
+    ] = None,
+    reset: Annotated[bool, typer.Option("--reset", help="First drop any earlier ones.")] = False,
+    folder: ClusterOption = None,
+    json: JsonFlag = False,
+) -> None:
+    """Change what a running job may trade for speed. What its script says is a limit."""
+    from cotune.controller.core.work import Override
+    from cotune.core.overrides import Overrides
+
+    given = Overrides.parse(words or ())
+    if not (given.given or reset):
+        raise InputError("give terms, such as tolerance=0.05, or --reset; `explain` shows a job's")
+    _save(folder, Override(job, given, reset))
+    _tell({"job": job, "terms": given}, f"Saved. {job} takes them up after its next step.", json)
+
+
+@app.command()
 def cancel(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """Stop a job for good. Its checkpoints are kept."""
     from cotune.controller.core.work import Cancel

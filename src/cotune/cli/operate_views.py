@@ -10,8 +10,9 @@ from cotune.cli.output import console, printable
 from cotune.cluster.jobs import Overview
 from cotune.controller.core.status import ENDED, Choice, Explanation, JobStatus, LinkStatus, Steps
 from cotune.core.entries import OF_CHECKPOINTS
+from cotune.core.jobs import as_typed
 from cotune.history.report import savings
-from cotune.history.report.formats import count, duration, rate
+from cotune.history.report.formats import count, duration, rate, size
 
 _SHOWN_STEPS, _SHOWN_NEWEST_STEPS = 40, 10
 _SHOWN_ENTRIES = 15
@@ -45,6 +46,12 @@ def show_overview(overview: Overview) -> None:
                 f"{rate(held)} of pod {link.pod}'s link is stranded: a silent launch of {name} may "
                 f"still use it. If its machines are dead, run `cotune release {name}`."
             )
+    if any(fleet.usage):
+        used = sorted(fleet.usage.items())
+        rows = [
+            (who or "-", f"{it.worker_s / 3600:,.2f}", size(it.spine_bytes)) for who, it in used
+        ]
+        _table(("owner", "worker-hours", "over the spine"), rows)
     ended = [job for job in fleet.jobs if job.state in ENDED]
     ended.sort(key=lambda job: job.state not in ("failed", "missed"))
     hidden = {job.name for job in ended[_SHOWN_ENDED:]}
@@ -154,6 +161,9 @@ def _notes(job: JobStatus) -> str:
         job.state == "failed" and job.failure,
         job.state == "missed" and f"short of its target loss of {_number(job.target_loss)}",
         (still := job.standstill) and f"no step for {still.seconds:.0f} s, as {still.why}",
+        job.owner and f"owner {job.owner}",
+        job.overrides.given and f"given {as_typed(job.overrides.given)}",
+        job.has_new_terms and job.state not in ENDED and "its terms are about to change",
         job.weight != 1 and f"weight {job.weight:g}",
         job.mode != "full" and job.mode,
         job.advised and (would := savings.forecast(job.totals)) and f"tuning would save {would}",

@@ -4,6 +4,8 @@ import asyncio
 import time
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from cotune.cluster.calls import (
     Excuse,
     NodeReport,
@@ -24,7 +26,8 @@ from cotune.cluster.status import (
 from cotune.cluster.store.membership import saved_members, with_saved_stores
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.messages import JOB
-from cotune.core.tickets import Ticket
+from cotune.core.overrides import NO_OVERRIDES, Overrides
+from cotune.core.tickets import FORMAT_WITH_TERMS, TICKET_FORMAT, Ticket
 from cotune.storage.checkpoints import Store, StoreError
 
 MAX_JOB_NAME = 100
@@ -68,13 +71,19 @@ async def wait_until_serving(cluster: Cluster, node: Node, timeout: float) -> No
 
 
 async def issue_ticket(
-    cluster: Cluster, job: str, s3_key: S3Key | None = None, timeout: float = _TICKET_TIMEOUT_S
+    cluster: Cluster,
+    job: str,
+    s3_key: S3Key | None = None,
+    timeout: float = _TICKET_TIMEOUT_S,
+    owner: str = "",
+    defaults: Overrides = NO_OVERRIDES,
 ) -> Ticket:
     """Issuing a job's ticket again gives the same ticket.
 
     With the user's own S3 service, `s3_key` is the job's own key there.
     """
     check_job_name(job)
+    check_job_name(owner or job, "an owner's")
     cluster = await with_running_stores(cluster)
     if job in await revoked_jobs(cluster):
         raise InputError(
@@ -97,13 +106,14 @@ async def issue_ticket(
             await Store(cluster.store_access(job, s3_key), patience=0).check()
         except StoreError as error:
             raise InputError(f"a trial of the S3 key {s3_key.key_id} failed: {error}") from None
-    return cluster.ticket(job, s3_key)
+    form = FORMAT_WITH_TERMS if defaults.given else TICKET_FORMAT
+    return replace(cluster.ticket(job, s3_key), format=form, owner=owner, defaults=defaults)
 
 
-def check_job_name(job: str) -> None:
+def check_job_name(job: str, whose: str = "a job's") -> None:
     if not 0 < len(job) <= MAX_JOB_NAME or not job.isprintable() or job != job.strip():
         raise InputError(
-            f"a job's name is 1 to {MAX_JOB_NAME} printable characters, with no space at either"
+            f"{whose} name is 1 to {MAX_JOB_NAME} printable characters, with no space at either"
             f" end; {job!r:.120} is not"
         )
 

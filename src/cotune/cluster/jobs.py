@@ -135,7 +135,8 @@ async def fork(
     if name in {*fleet.archived, *(job.name for job in fleet.jobs if job.state != "forking")}:
         raise InputError(f"there is already a job named {name!r}; choose another with --name")
     ticket_path = ticket_path or Path(f"{quote(name, safe='')}.ticket.json")
-    ticket = await issue_ticket(cluster, name, s3_key)
+    owner = next((job.owner for job in fleet.jobs if job.name == source), "")
+    ticket = await issue_ticket(cluster, name, s3_key, owner=owner)
     if ticket_path.exists() and read_ticket(ticket_path).job != name:
         raise InputError(f"{ticket_path} is the ticket of another job")
     try:

@@ -8,7 +8,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from cotune.controller.core.status import ENDED, FleetStatus, JobStatus, LinkStatus
-from cotune.core.accounts import Totals
+from cotune.core.accounts import Totals, Usage
 from cotune.core.configuration import Configuration
 
 Subject = TypeVar("Subject")
@@ -44,6 +44,10 @@ _TOTALS_GAUGES: dict[str, tuple[str, Callable[[Totals], float | None]]] = {
     "forecast_seconds": ("The same, in time", lambda totals: totals.forecast_s),
     "sent_bits": ("For each value of a packed or coded sum", lambda totals: totals.sent_bits),
     "added_noise_ratio": ("Its error's variance over a value's", lambda totals: totals.added_noise),
+}
+_OWNER_GAUGES: dict[str, tuple[str, Callable[[Usage], float]]] = {
+    "worker_seconds": ("Used by its jobs, ended ones too", lambda usage: usage.worker_s),
+    "spine_bytes": ("Sent by those in their steps", lambda usage: usage.spine_bytes),
 }
 _LINK_GAUGES: dict[str, tuple[str, Callable[[LinkStatus], float | None]]] = {
     "capacity_bytes_per_second": ("Capacity each way", lambda link: link.capacity),
@@ -86,6 +90,7 @@ class Metrics(Collector):
             yield GaugeMetricFamily("cotune_frozen", "1 while tuning is frozen", fleet.frozen)
             yield from _job_metrics(fleet)
             yield from _totals("fleet", "policy", {fleet.policy: fleet.totals})
+            yield from _gauges("owner", "owner", _OWNER_GAUGES, fleet.usage)
             links = {str(link.pod): link for link in fleet.links}
             yield from _gauges("link", "pod", _LINK_GAUGES, links)
 

@@ -5,7 +5,7 @@ setting. The twin meets the same links and the same other jobs, second for secon
 batches that its setting needs. Whichever is behind is taken to go on at its mean pace so far.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from math import isclose, isfinite
 from typing import NamedTuple
 
@@ -104,6 +104,21 @@ def fleet_totals(jobs: Iterable[tuple[Totals, int]]) -> Totals:
         for name, value in asdict(totals).items():
             sums[name] += value if name.endswith("_bytes") else value * workers
     return Totals(**sums)
+
+
+class Usage(Struct, frozen=True):
+    """Of every step that was made, those that a restart has undone too."""
+
+    worker_s: float = 0.0
+    spine_bytes: float = 0.0
+
+
+def total_usage(parts: Iterable[Mapping[str, Usage]]) -> dict[str, Usage]:
+    sums: dict[str, Usage] = {}
+    for owner, its in (item for part in parts for item in part.items()):
+        had = sums.get(owner, Usage())
+        sums[owner] = Usage(had.worker_s + its.worker_s, had.spine_bytes + its.spine_bytes)
+    return sums
 
 
 class Race(Struct, array_like=True):
@@ -223,6 +238,8 @@ class Account(Struct, omit_defaults=True):
     lead_clock: LeadClock | None = None
     # The generations that began only to change its setting.
     switches: int = 0
+    # By owner, as a relaunch may bring another's ticket.
+    usage: dict[str, Usage] = {}
 
     def __post_init__(self) -> None:
         race, forecast = self.race, self.forecast
@@ -235,6 +252,20 @@ class Account(Struct, omit_defaults=True):
     def advised(self) -> Setting | None:
         """For a job that is not tuned: the setting that it would last have been given."""
         return self.quote.tuned.setting if self.quote and self.quote.is_forecast else None
+
+    def by_owner(self, workers: int) -> dict[str, Usage]:
+        """What 0.5.1 has counted is nobody's."""
+        if self.usage or not self.totals.seconds:
+            return self.usage
+        return {"": Usage(self.totals.seconds * workers, self.totals.sent_bytes)}
+
+    def charge(self, step: Measurement, owner: str, workers: int) -> None:
+        """Before `add`. The time between two launches is not charged."""
+        if (step.generation, step.step) > self.position:
+            follows = self.position == (step.generation, step.step - 1)
+            seconds = max(step.step_s, follows * (step.since_s or 0.0))
+            used = Usage(seconds * workers, sum([it.sent_bytes for it in step.transfers]))
+            self.usage = total_usage([self.by_owner(workers), {owner: used}])
 
     def add(self, step: Measurement, ended_at: float, settles: bool = True) -> None:
         """A step may be given twice, as after a failover, and counts once.

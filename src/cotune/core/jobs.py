@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable
 from functools import reduce
 from math import inf
-from typing import Literal
+from typing import Any, Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -17,6 +17,7 @@ from cotune.core.configuration import (
     Warrant,
 )
 from cotune.core.harm import MILD_BITS, USUAL_TOLERANCE, Doubt, Terms
+from cotune.core.overrides import NO_OVERRIDES, Overrides
 from cotune.core.tickets import near_pods
 
 Mode = Literal["observe", "rate-only", "full"]
@@ -112,6 +113,13 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     heeded: tuple[str, ...] = ()
     # The limits that its owner gave, as they are typed. Workers of 0.5.1 do not say.
     given: str | None = None
+    # The script's `Limits`, if its workers can follow other terms. Those of 0.5.1 cannot.
+    limits: dict[str, Any] | None = None
+    # From its ticket.
+    owner: str = ""
+    defaults: Overrides = NO_OVERRIDES
+    # The operator's, under which the rest was decided.
+    overrides: Overrides = NO_OVERRIDES
 
     @property
     def workers(self) -> int:
@@ -137,6 +145,11 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     @property
     def may_stream(self) -> bool:
         return any(setting.kind.pods_differ for setting in self.offered)
+
+    @property
+    def needs_rehearsal(self) -> bool:
+        can_stream = self.may_stream and self.iid_data and self.terms.allowance > 0
+        return self.finite and can_stream and self.mode == "full" and Doubt.REHEARSAL in self.heeded
 
     @property
     def is_open_ended(self) -> bool:

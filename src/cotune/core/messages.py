@@ -18,6 +18,7 @@ from cotune.core.configuration import Position, Reason
 from cotune.core.entries import Ending, Entry, LossCause, Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
+from cotune.core.overrides import NO_OVERRIDES, Overrides
 from cotune.core.tickets import Address
 
 ORIGIN: Position = (0, 0)
@@ -212,6 +213,9 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     room_for: frozenset[int] | None = None
     # By token, a door of each silent launch, of any job, that had a machine of this generation.
     silent_doors: tuple[tuple[int, Address], ...] = ()
+    # The operator's terms for the newest generation; and its number, if they have changed since.
+    overrides: Overrides = NO_OVERRIDES
+    outdated: int = 0
 
 
 class Vacant(Struct, frozen=True, tag=True):

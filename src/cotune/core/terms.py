@@ -3,14 +3,17 @@
 The training library and the simulator both call `decide_terms`, so they cannot disagree.
 """
 
-from dataclasses import dataclass
-from typing import Literal
+import json
+from dataclasses import asdict, dataclass
+from typing import Any, Literal
 
+from msgspec import convert
 from msgspec.structs import replace
 
 from cotune.core.configuration import FULL_BITS, HALF_BITS, SAFE_BITS, Setting
 from cotune.core.harm import CAUTIOUS_BY_DEFAULT, MILD_BITS, USUAL_TOLERANCE, Doubt
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, JobSpec, as_typed
+from cotune.core.overrides import Overrides
 
 # The loss that a target is of. The script judges a held-out one.
 Target = Literal["none", "training", "held-out"]
@@ -35,6 +38,39 @@ class Limits:
     tolerance: float | None = None
     extra_training: float | None = None
     average_weights: bool = True
+    # Its `lr` has not been said to follow only its argument, so it might lag at a larger batch.
+    may_count_steps: bool = False
+
+    @classmethod
+    def of(cls, spec: JobSpec) -> "Limits":
+        """The script's; else the operator's or the ticket's, as far as the script leaves room."""
+        said = asdict(own := convert(spec.limits, cls))
+        given = {name: it for name, it in spec.defaults.given.items() if said[name] is None}
+        for name, value in (*given.items(), *spec.overrides.given.items()):
+            said |= {} if own.objection(name, value, spec.default) else {name: value}
+        return cls(**said)
+
+    @property
+    def plain(self) -> dict[str, Any]:
+        """For `JobSpec.limits`. numpy's float is no type that a controller reads."""
+        return dict(json.loads(json.dumps(asdict(self))))
+
+    def objection(self, name: str, value: float, own: Setting) -> str:
+        """Why nobody but the script may give this term."""
+        said = getattr(self, name)
+        if self.is_pinned:
+            return "its script has a pin"
+        if said is not None and (value < said if name.startswith("min_") else value > said):
+            return f"its script says {as_typed({name: said})}, which is a limit"
+        if name == "min_bits" and said is None and value < HALF_BITS and self.tolerance == 0:
+            return "its script says tolerance=0, which is a limit"
+        if name == "max_accumulation":
+            largest = said or max(DEFAULT_MAX_ACCUMULATION, own.accumulation)
+            if not own.accumulation <= value <= largest:
+                return f"its script runs at accumulations from {own.accumulation} to {largest}"
+            if self.may_count_steps and value > own.accumulation:
+                return "its script's lr may count steps, and it does not pass stateful_schedule"
+        return ""
 
     @property
     def typed(self) -> str:
@@ -114,6 +150,19 @@ def decide_terms(spec: JobSpec, limits: Limits) -> JobSpec:
     )
     harmless = (each for each in spec.offered if _is_harmless(each, spec, limits))
     return replace(spec, harmless=tuple(harmless))
+
+
+def under(spec: JobSpec, overrides: Overrides) -> JobSpec:
+    """A spec as its workers made it, with its ticket's terms and these of an operator.
+
+    The controller, the lead and every worker call this as a generation begins.
+    """
+    if spec.limits is None or not (overrides.given or spec.defaults.given):
+        return spec
+    new = replace(spec, overrides=overrides, doubts=())
+    new = decide_terms(new, Limits.of(new))
+    new = replace(new, rehearses=new.needs_rehearsal).after(spec)
+    return new.placed(spec.pod_sizes) if spec.pod_sizes else new
 
 
 def _tolerance(limits: Limits) -> float:

@@ -13,9 +13,11 @@ import msgspec
 from msgspec import Struct
 
 from cotune.core.errors import InputError
+from cotune.core.overrides import NO_OVERRIDES, Overrides
 from cotune.core.text import read_text
 
-TICKET_FORMAT = 2
+# 0.5.1 would pass over a ticket's terms, so one that has any is of a format that it refuses.
+TICKET_FORMAT, FORMAT_WITH_TERMS = 2, 3
 MAX_TICKET_BYTES = 8_000_000
 # In place of the pod of a store that could be anywhere, and so is across the spine from all.
 ELSEWHERE = -1
@@ -88,6 +90,10 @@ class Ticket(Struct, frozen=True, kw_only=True):
     dscp: int = 0
     # Workers listen on a port in this inclusive range; None lets the kernel choose.
     ports: tuple[int, int] | None = None
+    # The person or team under which its use is counted.
+    owner: str = ""
+    # For the terms that its script does not give.
+    defaults: Overrides = NO_OVERRIDES
 
     @property
     def queue_s(self) -> float:
@@ -133,7 +139,7 @@ def read_ticket(path: Path) -> Ticket:
         raise InputError(f"cannot read the ticket: {error}") from None
     except msgspec.DecodeError as error:
         raise InputError(f"{path} is not a ticket from `cotune ticket`: {error}") from None
-    if ticket.format != TICKET_FORMAT:
+    if ticket.format not in (TICKET_FORMAT, FORMAT_WITH_TERMS):
         raise InputError(
             f"{path} has ticket format {ticket.format}, and this reads {TICKET_FORMAT}; issue it"
             f" again with `cotune ticket {shlex.quote(ticket.job)}`"

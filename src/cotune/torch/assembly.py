@@ -10,7 +10,7 @@ from torch.optim import Optimizer
 
 from cotune.collective.costs import rung_costs
 from cotune.core.errors import InputError
-from cotune.core.harm import IID_ADVICE, Doubt
+from cotune.core.harm import IID_ADVICE
 from cotune.core.jobs import JobSpec
 from cotune.core.terms import Limits, decide_terms
 from cotune.torch.checkpoint.optimizer_part import OptimizerPart
@@ -40,7 +40,6 @@ from cotune.torch.update.optimizers import (
     safe_bound,
     step_may_whiten,
 )
-from cotune.torch.update.rehearsal import Rehearsal
 from cotune.torch.update.several import GroupOptions, members
 from cotune.torch.update.target_watch import TargetWatch
 from cotune.torch.update.updater import Updater
@@ -168,22 +167,18 @@ def make_spec(
         step_whitens=step_may_whiten(optimizer),
         safe_bound=safe_bound(optimizer),
         target_is_held_out=options.held_out_target is not None,
+        limits=limits.plain,
     )
     spec = decide_terms(spec, limits)
-    learner.state.average.is_wanted, learner.could_code = spec.averages, limits.opens_coder
+    learner.state.average.is_wanted = spec.averages
     if limits.is_pinned:
         learner.pinned_bits = own.bits * (spec.length or math.inf)
-    if options.mode == "full":  # One worker can stray only by its batch.
-        heeded = limits.heeded if launch.workers > 1 else limits.heeded & {Doubt.STALLED}
-        learner.updater.premises.heeded = heeded
     if target is not None and limits.watches_target:
         learner.state.own["target watch"] = learner.target_watch = TargetWatch(target)
     learner.updater.may_pass_again = spec.is_open_ended
     if pod or share_memory(gradients.parameters) or have_extremes(gradients.parameters):
         spec = spec.as_one_model()
-    can_stream = spec.may_stream and spec.iid_data and spec.terms.allowance
-    if spec.finite and can_stream and learner.updater.premises.minds(Doubt.REHEARSAL):
-        learner.rehearsal = Rehearsal(gradients.shapes, spec.terms.allowance, spec.length)
+    learner.heed(spec)
     has_terms = codes and (options.tolerance or options.extra_training)
     allowed = filter(spec.terms._replace(pods=2).allow, spec.offered)
     would_stream = has_terms and any(each.kind.pods_differ for each in allowed)

@@ -17,7 +17,9 @@ from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.errors import InputError
 from cotune.core.gradients import Floats
 from cotune.core.harm import Doubt, Terms
+from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Signals
+from cotune.core.terms import Limits
 from cotune.torch.budget import StepBudget
 from cotune.torch.checkpoint.optimizer_part import OptimizerPart
 from cotune.torch.checkpoint.replicas import OWN_NAME, OptimizerReplica
@@ -335,6 +337,18 @@ class Learner(Generic[Batch]):
         word = Offer({}, offer.next_opening).pack() if gives_order else b""
         load = self.resizer.load
         return Contribution(tally.pack(), finite, compute_s, offered, load=load, leads_word=word)
+
+    def heed(self, spec: JobSpec) -> None:
+        """Keeps the checks that the job's terms call for. All workers change them at one step."""
+        limits, is_spread = Limits.of(spec), self.workers > 1
+        self.could_code, self.rehearsal = limits.opens_coder, None
+        if spec.mode == "full":  # One worker can stray only by its batch.
+            heeded = limits.heeded if is_spread else limits.heeded & {Doubt.STALLED}
+            self.updater.premises.heeded = heeded
+        if is_spread and spec.needs_rehearsal:
+            self.rehearsal = Rehearsal(self.gradients.shapes, spec.terms.allowance, spec.length)
+        if self.terms.extra_training:
+            self.terms = spec.terms
 
     @property
     def _pods(self) -> Sequence[int]:

@@ -123,10 +123,14 @@ class Options:
     def has_budget(self) -> bool:
         return bool(self.epochs or self.max_samples or self.max_steps)
 
+    @property
+    def _lr_may_lag(self) -> bool:
+        return self.has_budget and self.stateful_schedule is None
+
     def require_word_on_lr(self) -> None:
         """An `lr` that counts steps would fall behind the budget at a larger batch."""
         is_tuned = (self.max_accumulation or self.max_global_batch) and not self.pin
-        if is_tuned and self.has_budget and self.stateful_schedule is None:
+        if is_tuned and self._lr_may_lag:
             raise InputError(
                 "the batch may change, so the job must know what lr follows. Pass "
                 "stateful_schedule=False if only its argument, or True if also a count of your own"
@@ -137,7 +141,7 @@ class Options:
         ends = self.target_loss, self.max_samples, self.epochs
         return Goal(*ends, self.stop_at_target, self.max_steps)
 
-    def limits(self, global_micro_batch: int | None, rate: Trend) -> Limits:
+    def limits(self, global_micro_batch: int | None, rate: Trend, has_lr: bool = False) -> Limits:
         """Given a step's samples at accumulation 1, where the loader tells."""
         largest = self.max_accumulation
         if self.max_global_batch is not None:
@@ -161,6 +165,7 @@ class Options:
             tolerance=self.tolerance,
             extra_training=self.extra_training,
             average_weights=self.average_weights,
+            may_count_steps=has_lr and self._lr_may_lag,
         )
 
     def length(

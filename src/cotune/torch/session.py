@@ -133,7 +133,7 @@ class Session(Generic[Batch]):
         recipe = Recipe(self.rates, opened.identity, self.rank, self.workers, options.stage)
         self._learner = learner = make_learner(script, opened, recipe)
         self.data, self.gradients, self.buffers = opened.source, learner.gradients, learner.buffers
-        self._limits = options.limits(global_micro_batch, self.rates.trend)
+        self._limits = options.limits(global_micro_batch, self.rates.trend, bool(self.rates.lr))
         name = ticket.job if ticket else ""
         self._spec = make_spec(script, learner, recipe, self._limits, name, opened)
         if options.extra_training:
@@ -464,7 +464,9 @@ class Session(Generic[Batch]):
             self._spec = self._spec.as_one_model()
         may_edit = (self.script_steps or self.is_hosted) and self._limits.gives_no_word
         caution = {"opens_as_written": may_edit, "rehearses": bool(learner.rehearsal)}
-        self._spec = msgspec.structs.replace(self._spec, **caution)
+        ticket = self._placement.ticket
+        given = {"owner": ticket.owner, "defaults": ticket.defaults}
+        self._spec = msgspec.structs.replace(self._spec, **caution, **given)
         saving = self.launch.grace_s, self.boundary, self.holding
         return Tuned(learner, self._placement, self._spec, *saving, self._pod, self.peers)
 

@@ -57,7 +57,7 @@ async def run_worker(
     CONTROL_TRAFFIC.set(ControlTraffic())
     randomness, tasks = random.SystemRandom(), Tasks()
     agreed = (spec.name, spec.gradient_bytes, trainer.shapes, trainer.shards, trainer.elastic)
-    launch = _version("cotune"), placement.extras, trainer.settings()
+    launch = _version("cotune"), placement.extras, trainer.settings(), spec.defaults
     fingerprint = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((*launch, *agreed)))
     process = randomness.getrandbits(63)
     hello = Hello(placement.rank, process, placement.workers, fingerprint, pod=placement.pod)

@@ -16,6 +16,7 @@ from cotune.core.errors import WeightsDiffer
 from cotune.core.kinds import STREAMED, SUMMED, StepKind
 from cotune.core.labels import Kind
 from cotune.core.messages import ORIGIN
+from cotune.core.terms import under
 from cotune.core.tickets import Address
 from cotune.history.events import GenerationEntered, InPod, RoundApplied
 from cotune.transport.control_traffic import CONTROL_TRAFFIC
@@ -163,7 +164,8 @@ class Generation:
         self._holdings.neighbours = (plan.vote_parent(rank), *plan.vote_children(rank))
         self._rounds.join(start, plan, lead.decide if lead else None)
         self._pod.join(start, lead.decide if lead else None)
-        self._streaming.join(plan)
+        self._spec = under(self._context.spec, start.overrides)
+        self._streaming.join(plan, self._spec)
         self._shards = Shards(
             self._context, plan, start, self._rounds.exchange.pacer, uploader, parts
         )
@@ -379,9 +381,8 @@ class Generation:
         self._assign(Orders())
 
     def _assign(self, orders: Orders) -> Assignment:
-        assignment = Assignment(
-            self._plan.ranks, orders.quotas, self._plan.pod_of, orders.sizes, self._is_latecomer
-        )
+        work = self._plan.ranks, orders.quotas, self._plan.pod_of, orders.sizes
+        assignment = Assignment(*work, self._is_latecomer, self._spec)
         self._trainer.assign(assignment)
         return assignment
 
@@ -402,7 +403,7 @@ class Generation:
             pacer, ranks, pods = self._rounds.exchange.pacer, tuple(giver_first), self._plan.pod_of
             self._digest = await self._opening.take_up(start, shards, pacer, self._catch_up)
             self._holds_state = True
-            self._trainer.assign(Assignment(ranks, pods=pods, is_latecomer=self._is_latecomer))
+            self._trainer.assign(Assignment(ranks, (), pods, (), self._is_latecomer, self._spec))
             offer = await sharing.offer_start() if sharing and not start.saving else None
 
         self._loads_nothing, busy = self._script.may_stay_away(start), None

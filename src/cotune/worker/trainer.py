@@ -11,6 +11,7 @@ from cotune.core.configuration import Configuration
 from cotune.core.errors import CotuneError
 from cotune.core.gradients import Floats
 from cotune.core.harm import Doubt
+from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement, Signals, Transfer
 from cotune.transport.pacer import Pacer
 from cotune.worker.core.quotas import landing_shares, pod_shares, share_out
@@ -61,6 +62,8 @@ class Assignment(Struct, frozen=True):
     sizes: tuple[int, ...] = ()
     # This process came after another had trained.
     is_latecomer: bool = False
+    # Under this generation's terms.
+    spec: JobSpec | None = None
 
     def quota(self, rank: int, accumulation: int) -> int:
         return self.quotas[rank] if self.quotas else accumulation

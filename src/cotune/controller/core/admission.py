@@ -3,12 +3,14 @@
 from collections.abc import Container
 from math import inf
 
+from msgspec import ValidationError, convert
 from msgspec.structs import astuple
 
 from cotune.core.configuration import Setting
 from cotune.core.jobs import MAX_WEIGHT, JobSpec
 from cotune.core.measurements import Measurement
 from cotune.core.messages import MAX_DOORS, MAX_TEXT, MEASUREMENTS_PER_REPORT, Report
+from cotune.core.terms import Limits
 
 MAX_LIVE_JOBS = 4096
 MAX_OFFERED = 1024
@@ -56,8 +58,14 @@ def spec_fault(job: str, spec: JobSpec, pods: Container[int]) -> str | None:
         return "a job's target loss must be a finite number"
     if not (0 <= spec.tolerance <= 1 and 0 <= spec.extra_training <= 1):
         return "a job's tolerance and extra training are shares, from 0 to 1"
-    if len(spec.family or "") > MAX_TEXT:
-        return f"a family's name has at most {MAX_TEXT} characters"
+    if max(len(spec.family or ""), len(spec.owner)) > MAX_TEXT:
+        return f"the name of a family or an owner has at most {MAX_TEXT} characters"
+    try:
+        limits = convert(spec.limits or {}, Limits)
+    except ValidationError:
+        return "its limits cannot be made out"
+    if not all(0 <= (it or 0) <= 1 for it in (limits.tolerance, limits.extra_training)):
+        return "its limits are out of range"
     return None
 
 

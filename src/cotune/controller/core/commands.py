@@ -3,19 +3,31 @@
 from collections.abc import Iterable
 from difflib import get_close_matches
 
+from msgspec import convert
 from msgspec.structs import replace
 
 from cotune.controller.core.admission import weight_fault
 from cotune.controller.core.job import Job
 from cotune.controller.core.records import JobRecord
-from cotune.controller.core.work import Adopt, Cancel, Pin, Release, Reserve, Seed, Weigh
+from cotune.controller.core.work import (
+    Adopt,
+    Cancel,
+    JobCommand,
+    Override,
+    Pin,
+    Release,
+    Reserve,
+    Seed,
+    Weigh,
+)
 from cotune.core.configuration import Setting
 from cotune.core.errors import InputError
+from cotune.core.jobs import as_typed
+from cotune.core.overrides import NO_OVERRIDES, Overrides
+from cotune.core.terms import Limits
 
 
-def apply_command(
-    now: float, job: Job, command: Pin | Weigh | Cancel | Release | Reserve | Seed | Adopt
-) -> None:
+def apply_command(now: float, job: Job, command: JobCommand) -> None:
     """Raises `InputError`, having changed nothing, if the command cannot be obeyed."""
     match command:
         case Reserve():
@@ -62,7 +74,11 @@ def apply_command(
             _require_live(job)
             if weight is not None and (fault := weight_fault(weight)):
                 raise InputError(fault)
-            job.weigh(weight)
+            job.weight = weight
+        case Override(terms=terms, resets=resets):
+            _require_live(job)
+            _require_room(job, terms)
+            job.overrides = replace(NO_OVERRIDES if resets else job.overrides, **terms.given)
 
 
 def require_at_rest(job: Job, is_owing: bool) -> None:
@@ -103,6 +119,17 @@ def _require_live(job: Job) -> None:
     # A launcher may be about to start a failed job again.
     if not job.live and job.outcome != "failed":
         raise InputError(f"job {job.name!r} has ended")
+
+
+def _require_room(job: Job, terms: Overrides) -> None:
+    spec = job.latest.spec
+    assert spec
+    for name, value in terms.given.items():
+        why = "its workers run cotune 0.5.1, or a replay, and cannot change their terms"
+        if spec.limits is not None:
+            why = convert(spec.limits, Limits).objection(name, value, spec.default)
+        if why:
+            raise InputError(f"job {job.name!r} cannot have {as_typed({name: value})}, as {why}")
 
 
 def _require_offered(job: Job, setting: Setting) -> None:

@@ -40,12 +40,13 @@ from cotune.controller.core.work import (
     Work,
 )
 from cotune.controller.core.writer import Writer
-from cotune.core.accounts import Totals, fleet_totals
+from cotune.core.accounts import Totals, Usage, fleet_totals, total_usage
 from cotune.core.configuration import Reason
 from cotune.core.errors import InputError
 from cotune.core.jobs import FleetSpec
 from cotune.core.measurements import LinkSample
 from cotune.core.messages import LEDGER_BEHIND, REPORT_GAP, GenerationRequest, Report, Update
+from cotune.core.terms import under
 from cotune.core.transactions import Outcome
 from cotune.tuning.policy import Policy
 
@@ -114,6 +115,12 @@ class Controller:
         present = [(job.books.account.totals, spec.workers) for job, spec in specs if spec]
         return fleet_totals([*present, (self._retention.totals(), 1)])
 
+    def usage(self) -> dict[str, Usage]:
+        """By owner, of every job that there has ever been."""
+        accounts = ((job.books.account, job.latest.spec) for job in self.jobs.values())
+        present = [account.by_owner(spec.workers) for account, spec in accounts if spec]
+        return total_usage([*present, *self._retention.usages()])
+
     def find(self, now: float, name: str) -> Job | None:
         """The job, which is brought back from the archive if it is there."""
         job = self.jobs.get(name)
@@ -171,7 +178,7 @@ class Controller:
         has_news = report.joining or (saved.entry and report.witnessed < saved.entry.number)
         # A launch that is back from silence must hear at once that its other half is gone.
         is_due = saved.cancelled or evicted or has_news or saved.rations.share < saved.rations.due
-        if is_due:
+        if is_due or job.has_new_terms:
             work.append(self._send(job))
         if owes or job.request:
             self._owing[job] = None
@@ -362,7 +369,7 @@ class Controller:
                 " up; see `cotune status`, and try again"
             )
         del self.jobs[name]
-        self._retention.forget(name, job.latest)
+        self._retention.forget(name, job.with_account(job.latest))
 
     def _named(self, now: float, name: str, findings: Findings) -> Job:
         """Blank if only the store knows it."""
@@ -441,11 +448,14 @@ class Controller:
         fault = spec_fault(job.name, request.spec, self.links.specs) or absence
         if not (fault or request.holds or request.live):  # Those must be able to save.
             fault = self.links.refusal(job, request.spec)
+            if job.overrides.given and request.spec.limits is None:
+                fault = "cotune 0.5.1 cannot follow its terms; upgrade, or see `cotune terms`"
         if not job.live and len(self.jobs) > MAX_LIVE_JOBS + WHOLE_ENDED_JOBS:
             fault = f"the cluster already has {MAX_LIVE_JOBS} jobs"
         if fault:
             return Reason("refused", fault)
-        job.requested(replace(request, spec=request.spec.after(job.latest.spec)))
+        spec = under(request.spec, job.overrides).after(job.latest.spec)
+        job.requested(replace(request, spec=spec))
         self._launching.add(job)
         return None
 

@@ -39,6 +39,7 @@ from cotune.core.messages import (
     Standstill,
     Update,
 )
+from cotune.core.overrides import NO_OVERRIDES
 from cotune.tuning.policy import Decision, JobView
 
 # An end is then written for a job whose lead has said goodbye, and that nobody has launched again.
@@ -76,7 +77,7 @@ class Job:
         # These go into the next record. Nothing undoes `cancelled`.
         self.confirmed = record.confirmed
         self.proven = record.proven
-        self.pinned, self.weight = record.pinned, record.weight
+        self.pinned, self.weight, self.overrides = record.pinned, record.weight, record.overrides
         self.cancelled = record.cancelled
         self.lapsed, self._last_words = record.lapsed, record.last_words
         self._silent_s = record.silent_s
@@ -207,6 +208,11 @@ class Job:
         return None if newest and confirmed and confirmed.version == newest.version else newest
 
     @property
+    def has_new_terms(self) -> bool:
+        spec = self.saved.spec
+        return bool(spec and spec.limits and spec.overrides != self.saved.overrides)
+
+    @property
     def running(self) -> bool:
         return self.in_touch and self.ended_generation < self.generation and not self.request
 
@@ -332,6 +338,8 @@ class Job:
             awaited=self._awaited if evicts else None,
             handovers=saved.carried if saved.entry and saved.entry.kind == "generation" else (),
             restores=saved.restores,
+            overrides=saved.spec.overrides if saved.spec else NO_OVERRIDES,
+            outdated=saved.generation * self.has_new_terms,
         )
 
     def answer_inquiry(self) -> Update:
@@ -352,6 +360,8 @@ class Job:
                 self.concluded = None
         if position > self.trace.position:
             self.saved_trace.add(measurement, ended_at)
+            if spec := self.latest.spec:
+                self.books.account.charge(measurement, spec.owner, spec.workers)
             self.books.add(measurement, ended_at, self.newest, self.latest.checkpoints)
             self.spoilage.observe(measurement)
             if measurement.signals.learning_rate is not None:
@@ -528,9 +538,6 @@ class Job:
     def pin(self, setting: Setting | None) -> None:
         self.pinned = setting
 
-    def weigh(self, weight: float | None) -> None:
-        self.weight = weight
-
     def cancel(self) -> None:
         self.cancelled, self.rations = True, Rations(self.rations.share)
         self._ask(None)
@@ -599,6 +606,7 @@ class Job:
             )
             self.lapsed, self.concluded = record.lapsed, record.concluded
             self.rations, self.weight = record.rations, record.weight
+            self.overrides = record.overrides
             self.cancelled |= record.cancelled
             if (theirs := self.findings.record) and theirs.account:
                 self.books.account = theirs.account
@@ -638,6 +646,7 @@ class Job:
             proven=self.proven,
             pinned=self.pinned,
             weight=self.weight,
+            overrides=self.overrides,
             cancelled=self.cancelled,
             lapsed=self.lapsed,
             last_words=self._last_words,

@@ -25,11 +25,12 @@ import msgspec
 from msgspec import Struct
 
 from cotune.controller.core.lease import Lapse, Rations
-from cotune.core.accounts import Account
+from cotune.core.accounts import Account, Usage
 from cotune.core.configuration import Configuration, Position, Setting
 from cotune.core.entries import END_LOST, Ending, Entry, Manifest
 from cotune.core.errors import CotuneError
 from cotune.core.jobs import JobSpec
+from cotune.core.overrides import NO_OVERRIDES, Overrides
 from cotune.core.tickets import Address
 
 FORMAT = 1
@@ -77,6 +78,8 @@ class FleetRecord(Struct, frozen=True):
     forgotten: tuple[int, ...] = ()
     # Of the uncollected. Releases up to 0.3.0 noted only their names.
     dooms: tuple[Doom, ...] = ()
+    # Of all the jobs that have been forgotten.
+    usage: dict[str, Usage] = {}
 
 
 class Memory(Struct, frozen=True):
@@ -134,6 +137,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     went_back: int = 0
     # The operator's, in place of the owner's.
     weight: float | None = None
+    overrides: Overrides = NO_OVERRIDES
     # The generation and clock in the last report of a lead that has exited.
     last_words: tuple[int, float] = (0, 0.0)
     # How often its workers have lost steps with its state, so that a generation began behind.
@@ -171,6 +175,11 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         """Whether the rounds since it, up to `last`, made no step. Needs its account."""
         odometer = (self.account or Account()).odometer
         return odometer.stood_at(self.own_step(checkpoint), checkpoint.step + 1, last)
+
+    @property
+    def usage(self) -> dict[str, Usage]:
+        """Needs its account."""
+        return self.account.by_owner(self.spec.workers) if self.account and self.spec else {}
 
     @property
     def is_stopped(self) -> bool:

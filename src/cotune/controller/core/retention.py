@@ -22,7 +22,7 @@ from cotune.controller.core.findings import Findings
 from cotune.controller.core.job import Job
 from cotune.controller.core.records import Doom, FleetRecord, JobRecord
 from cotune.controller.core.work import Collect
-from cotune.core.accounts import Totals, fleet_totals
+from cotune.core.accounts import Totals, Usage, fleet_totals, total_usage
 from cotune.core.jobs import FleetSpec
 
 WHOLE_ENDED_JOBS = 50
@@ -68,6 +68,8 @@ class Retention:
         self._retry_at = -inf
         # Of the archive, once it has been asked for.
         self._totals: Totals | None = None
+        self._usages: dict[str, dict[str, Usage]] = {}
+        self._forgotten_usage = fleet.usage
 
     def refusal(self, job: Job) -> str | None:
         """A launch that expects to resume must not start afresh."""
@@ -98,6 +100,7 @@ class Retention:
         self.uncollected[name] = Doom.of(name, record)
         self.forgotten.append(xxh3_64_intdigest(name.encode()))
         self._unwritten.append(name)
+        self._forgotten_usage = total_usage([self._forgotten_usage, record.usage])
 
     def release(self, name: str) -> None:
         """Nothing more is to be deleted under this name."""
@@ -116,6 +119,7 @@ class Retention:
             uncollected=tuple(self.uncollected),
             forgotten=tuple(self.forgotten),
             dooms=tuple(filter(None, self.uncollected.values())),
+            usage=self._forgotten_usage,
         )
 
     def revive(self, name: str, now: float, fleet: FleetSpec) -> Job | None:
@@ -129,11 +133,17 @@ class Retention:
             self._totals = fleet_totals(_account(self._record(name)) for name in self.archive)
         return self._totals
 
+    def usages(self) -> list[dict[str, Usage]]:
+        """Of the archived jobs, and of the forgotten."""
+        self._usages |= {it: self._record(it).usage for it in self.archive.keys() - self._usages}
+        return [self._forgotten_usage, *self._usages.values()]
+
     def _take(self, name: str) -> JobRecord:
         """Out of the archive."""
         record = self._record(name)
         del self.archive[name]
         self._closed.pop(name, None)
+        self._usages.pop(name, None)
         if self._totals:
             self._totals = self._totals.without(fleet_totals([_account(record)]))
         return record

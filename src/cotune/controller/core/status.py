@@ -15,12 +15,13 @@ from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.trace import Span
-from cotune.core.accounts import Account, Hold, Totals, is_overdue
+from cotune.core.accounts import Account, Hold, Totals, Usage, is_overdue
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.entries import OF_CHECKPOINTS, Entry, EntryKind, JobOutcome, Manifest
 from cotune.core.jobs import Mode
 from cotune.core.messages import Standstill
 from cotune.core.odometer import Odometer, in_own_steps
+from cotune.core.overrides import NO_OVERRIDES, Overrides
 from cotune.tuning.policy import Assessment
 
 JobState = Literal[
@@ -80,6 +81,10 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     has_hung_up: bool = False
     # If so, `loss` is of other data than its target.
     target_is_held_out: bool = False
+    owner: str = ""
+    # The operator's terms, and whether the job has yet to take them up.
+    overrides: Overrides = NO_OVERRIDES
+    has_new_terms: bool = False
 
 
 class LinkStatus(Struct, frozen=True, kw_only=True):
@@ -105,6 +110,8 @@ class FleetStatus(Struct, frozen=True, kw_only=True):
     archived: tuple[str, ...]
     # Of all jobs, archived ones too. Times count once for each worker.
     totals: Totals
+    # By owner, of deleted jobs too.
+    usage: dict[str, Usage] = {}
 
 
 class Choice(Struct, frozen=True):
@@ -177,6 +184,7 @@ def fleet_status(controller: Controller, now: float) -> FleetStatus:
         links=tuple(_link_status(links, pod, users[pod], now) for pod in links.specs),
         archived=tuple(controller.archived),
         totals=controller.totals(),
+        usage=controller.usage(),
     )
 
 
@@ -214,6 +222,9 @@ def job_status(job: Job, now: float) -> JobStatus:
         weight=job.weight_for(spec),
         has_hung_up=job.live and job.lapsed == "silent" and job.lease.has_hung_up,
         target_is_held_out=bool(spec and spec.target_is_held_out),
+        owner=spec.owner if spec else "",
+        overrides=job.saved.overrides,
+        has_new_terms=job.has_new_terms,
     )
 
 

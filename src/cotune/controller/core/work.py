@@ -8,6 +8,7 @@ from cotune.controller.core.records import JobRecord
 from cotune.core.configuration import Setting
 from cotune.core.entries import Manifest
 from cotune.core.messages import Report, Update
+from cotune.core.overrides import Overrides
 from cotune.core.transactions import Transaction
 
 
@@ -23,6 +24,14 @@ class Weigh(Struct, frozen=True, tag=True):
 
     job: str
     weight: float | None
+
+
+class Override(Struct, frozen=True, tag=True):
+    """Give a job these terms, besides any earlier ones unless it `resets`."""
+
+    job: str
+    terms: Overrides
+    resets: bool = False
 
 
 class Cancel(Struct, frozen=True, tag=True):
@@ -67,7 +76,8 @@ class Adopt(Struct, frozen=True, tag=True):
     step: int | None = None
 
 
-Command: TypeAlias = Pin | Weigh | Cancel | Release | Delete | Freeze | Reserve | Seed | Adopt
+JobCommand: TypeAlias = Pin | Weigh | Override | Cancel | Release | Reserve | Seed | Adopt
+Command: TypeAlias = JobCommand | Delete | Freeze
 
 
 class Send(Struct, frozen=True):

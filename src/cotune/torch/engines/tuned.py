@@ -87,6 +87,7 @@ class Tuned(Engine):
         )
         learner.batches.keeps_marks, RateLimiter.current = True, trainer.limiter
         self._requests, self._streamed = trainer.requests, trainer.streamed
+        self._terms = spec.given
         self._unserved: Request | None = None
         self._computing: Compute | None = None
         # Of the weights that the script was given last. A streamed step takes only a glimpse.
@@ -171,6 +172,9 @@ class Tuned(Engine):
                     assert isinstance(request, Compute)
                     self._trainer.note_start_if_needed()
                     self._computing, self._learner.assignment = request, request.assignment
+                    if (spec := request.assignment.spec) and spec.given != self._terms:
+                        self._terms = spec.given
+                        self._learner.heed(spec)
                     self._reach(Phase.ASKED)  # A restore may have moved the step.
                     self._signs_at_top = self._few.signs_of_writes()
                     self._given_at = time.monotonic()

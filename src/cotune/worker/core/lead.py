@@ -34,6 +34,7 @@ from cotune.core.messages import (
     Standstill,
     Update,
 )
+from cotune.core.terms import under
 from cotune.core.tickets import Address
 from cotune.worker.core.backlog import Backlog
 from cotune.worker.core.lead_work import (
@@ -45,6 +46,7 @@ from cotune.worker.core.lead_work import (
     Evicted,
     Knock,
     Listed,
+    NewTerms,
     Refused,
     Regroup,
     Work,
@@ -445,6 +447,8 @@ class Lead:
             self._room_for = update.room_for
         if entry and (known is None or entry.number > known.number):
             work += self._witness(now, entry, update)
+        if self._phase == "running" and update.outdated == self._generation:
+            work.append(NewTerms())
         if update.resend:
             work += self.connected(now)
         if self._request and update.evicted:
@@ -526,9 +530,11 @@ class Lead:
             self._left = max(self._left, generation)
         if self._request:
             if token == self._request.token:
+                self._spec = under(self._request.spec, update.overrides)
                 if not self._request.only_saves and (why := self._objection(entry.configuration)):
                     return work + self._stop(why)
-                work.append(replace(self._begin(now, entry), handovers=update.handovers))
+                begin = self._begin(now, entry)
+                work.append(replace(begin, handovers=update.handovers, overrides=update.overrides))
             else:
                 work += self._follow_ledger(now)
             return work + self._report(now)

@@ -8,6 +8,7 @@ from cotune.core.configuration import Configuration, Grant, Position, Reason
 from cotune.core.entries import GivenUp, Manifest
 from cotune.core.jobs import StartCause
 from cotune.core.messages import Report
+from cotune.core.overrides import NO_OVERRIDES, Overrides
 from cotune.core.tickets import Address
 
 
@@ -23,6 +24,7 @@ class Begin(Struct, frozen=True):
     upload: Position | None = None
     # As in `Update`.
     handovers: tuple[tuple[int, Position], ...] = ()
+    overrides: Overrides = NO_OVERRIDES
 
 
 class Regroup(Struct, frozen=True):
@@ -30,6 +32,10 @@ class Regroup(Struct, frozen=True):
 
     cause: StartCause
     why: str
+
+
+class NewTerms(Struct, frozen=True):
+    """End the generation after its next commit, as only a new one takes other terms."""
 
 
 class Cut(Struct, frozen=True):
@@ -88,6 +94,7 @@ Work: TypeAlias = (
     Report
     | Begin
     | Regroup
+    | NewTerms
     | Cut
     | Knock
     | Evicted

@@ -212,6 +212,7 @@ class Rendezvous:
                 is_latecomer=rank in late,
                 beginning=self.beginning,
                 has_rank_state=self._inventory.has_rank_state,
+                overrides=begin.overrides,
             )
 
         return {rank: start(rank) for rank in self.participants}

@@ -10,6 +10,7 @@ from cotune.codecs.interface import Usage
 from cotune.core.configuration import Configuration, Grant, Packing, Position, Stamp
 from cotune.core.entries import Manifest, Shard
 from cotune.core.measurements import Measurement, Transfer
+from cotune.core.overrides import NO_OVERRIDES, Overrides
 from cotune.core.tickets import Address
 
 
@@ -635,6 +636,7 @@ class Start(Message, frozen=True):
     beginning: Beginning | None = None
     # As its lead knows it. A script may pass `state` on some ranks only.
     has_rank_state: bool = False
+    overrides: Overrides = NO_OVERRIDES
 
     @property
     def progress(self) -> Position:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from cotune.codecs.streaming import FACTORED_SHARE, Piece
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Stamp
+from cotune.core.jobs import JobSpec
 from cotune.core.labels import Kind
 from cotune.core.measurements import Transfer
 from cotune.worker.context import Context
@@ -55,9 +56,9 @@ class Streaming:
         # The last step's time without its wait for the spine, and when it ended.
         self._own_s, self._committed_at = 0.0, rounds.clock()
 
-    def join(self, plan: Plan) -> None:
+    def join(self, plan: Plan, spec: JobSpec) -> None:
         pod, self._plan = plan.pod(self._rank), plan
-        self._least_bits = self._context.spec.placed(Counter(plan.pod_of)).least_fitting_bits
+        self._least_bits = spec.placed(Counter(plan.pod_of)).least_fitting_bits
         self._shards = tuple(n for n in range(plan.shards) if pod.owner(n) == self._rank)
 
     async def step(

@@ -13,6 +13,7 @@ from cotune.core.entries import Ending, Manifest, outcome_of
 from cotune.core.jobs import StartCause
 from cotune.core.measurements import Measurement
 from cotune.core.messages import ORIGIN, Report
+from cotune.core.terms import under
 from cotune.history.events import CheckpointAcknowledged, RecipeDeclared, Regrouped
 from cotune.transport import Channel
 from cotune.worker.abilities import follows
@@ -444,7 +445,8 @@ class JobLead:
         elif carried and carried.in_doubt:
             self._lead.doubt()
         self._health.begin(self._lead.checkpoint_step)
-        recipe = rendezvous.spec.default, rendezvous.spec.harmless, rendezvous.spec.finite
+        spec = under(rendezvous.spec, begin.overrides)
+        recipe = spec.default, spec.harmless, spec.finite
         self._recorder.record(RecipeDeclared, generation, *recipe, rendezvous.launch)
         if generation > 1:
             self._recorder.record(
@@ -526,6 +528,8 @@ class JobLead:
                     self._course.regroup("undone", why)
                 case ledger_side.Regroup(cause, why) if self._roster.running:
                     self._end_generation(cause, why)
+                case ledger_side.NewTerms() if self.running and not self.saving:
+                    self._course.regroup("rejoined", "an operator has changed the job's terms")
                 case ledger_side.Cut(version, grant):
                     self._cut = Cut(version, grant)
                     if self._relay_cut and self._roster.running:
