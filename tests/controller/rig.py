@@ -87,8 +87,9 @@ class MemoryLedger:
 class LiveJob:
     """A lead whose steps take no work."""
 
-    def __init__(self, ticket):
+    def __init__(self, ticket, **spec):
         self.name, self.lead = ticket.job, Lead(ticket.control_interval)
+        self.spec = spec_of(self.name, **spec)
         self.uplink = Uplink.of_job(
             ticket,
             lambda: self.do(self.lead.connected(time.monotonic())),
@@ -109,9 +110,7 @@ class LiveJob:
 
     async def run(self):
         calling = asyncio.create_task(self.uplink.run())
-        self.do(
-            self.lead.request_generation(time.monotonic(), spec_of(self.name), "first", id(self))
-        )
+        self.do(self.lead.request_generation(time.monotonic(), self.spec, "first", id(self)))
         try:
             while not self.stopped:
                 await asyncio.sleep(0.02)

@@ -10,10 +10,18 @@ from playwright.async_api import Error, expect
 from cotune.cluster import create_cluster
 from cotune.controller import web
 from cotune.controller.core.work import Cancel, Freeze, Pin
-from tests.controller.core.world import FAST, fleet_of
+from cotune.core.configuration import Setting
+from tests.controller.core.world import FAST, SAFE, fleet_of
 from tests.controller.rig import PATIENCE_S, SECRET, Rig, synchronous, until
 from tests.controller.test_replica import get
-from tests.history.browser import PHONE, install_authority, needs_browser, shown_jobs, tab
+from tests.history.browser import (
+    PHONE,
+    drawn_kinds,
+    install_authority,
+    needs_browser,
+    shown_jobs,
+    tab,
+)
 
 expect.set_options(timeout=1000 * PATIENCE_S)
 
@@ -82,6 +90,18 @@ async def test_with_no_leader_a_link_to_a_job_does_not_deny_it():
         await page.goto(f"{web.origin(rig.web[1])}/#job=lm")
         await expect(page.locator("#age")).to_contain_text("Looking for the leader")
         assert await page.is_hidden("#no-match")
+
+
+@needs_browser
+@synchronous
+async def test_a_change_of_kind_shows_in_the_bands_and_the_decisions():
+    async with Rig() as rig, viewer_of(rig, 0) as page:
+        await rig.start(offered=(SAFE, streamed := Setting(0.5, 1, landing="split")))
+        await page.goto(web.origin(rig.web[0]))
+        await rig.operator.command(Pin("job", streamed))
+        await expect(page.locator("#timeline g title").last).to_contain_text("streamed")
+        assert await drawn_kinds(page) == ["summed", "streamed"]
+        assert {*await page.locator("td.kind").all_text_contents()} == {"summed", "streamed"}
 
 
 @needs_browser

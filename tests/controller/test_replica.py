@@ -294,7 +294,9 @@ async def test_every_metric_that_an_alert_or_the_dashboard_reads_is_served():
     for query in queries:
         assert (names := set(re.findall(r"\b(?!label_values)[a-z]+_\w+", query))), query
         assert names <= served
-    assert float(text.partition(r'cotune_owner_worker_seconds{owner="a \"team\"\\\n"}')[2].split()[0])
+    assert float(
+        text.partition(r'cotune_owner_worker_seconds{owner="a \"team\"\\\n"}')[2].split()[0]
+    )
     assert r'cotune_job_bits{name="odd \"name\"\\"} 32.0' in text
     assert r'cotune_job_streaming{name="odd \"name\"\\"} 0.0' in text
 

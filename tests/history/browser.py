@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import shutil
+from itertools import groupby
 
 import pytest
 from playwright.async_api import async_playwright
@@ -49,3 +50,16 @@ def install_authority(home, pem):
     nss.CERT_DestroyCertificate(certificate)
     nss.PK11_FreeSlot(slot)
     assert nss.NSS_Shutdown() == 0
+
+
+async def drawn_kinds(page):
+    """Of each stretch of steps: the name that the legend gives to its top band's colour."""
+    script = """all => all.map(band => {
+        const keys = document.querySelectorAll('#timeline .heading .key');
+        const { fill } = getComputedStyle(band);
+        const key = [...keys].find(it => getComputedStyle(it.firstChild).backgroundColor == fill);
+        return [key.textContent, band.previousSibling.textContent.split(':')[0]];
+    })"""
+    pairs = await page.locator("#timeline [data-job] g rect:first-of-type").evaluate_all(script)
+    assert all(by_colour == by_title for by_colour, by_title in pairs)
+    return [name for name, _ in groupby(name for name, _ in pairs)]

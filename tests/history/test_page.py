@@ -12,6 +12,7 @@ from typer.testing import CliRunner
 from cotune.cli.main import app
 from cotune.core.accounts import Hold
 from cotune.core.configuration import Setting
+from cotune.core.kinds import KINDS
 from cotune.history import events as ev
 from cotune.history.files import read_history
 from cotune.history.report import page as pages
@@ -24,7 +25,7 @@ from cotune.history.results.holds import Episodes
 from cotune.lab.simulator.comparison import run_policy
 from cotune.lab.simulator.simulation import simulate
 from tests.controller.rig import synchronous
-from tests.history.browser import PHONE, needs_browser, shown_jobs, tab
+from tests.history.browser import PHONE, drawn_kinds, needs_browser, shown_jobs, tab
 from tests.lab.scenario.samples import JOB, background, fault, sample, write
 
 MARKUP = "<img src=x onerror=\"document.title='ran'\"></script>&amp;{{7*7}}"
@@ -265,6 +266,23 @@ def test_every_job_keeps_some_decisions_and_streaming_is_shown(report, monkeypat
     assert rows == [first.configuration.job, *["late"] * 10]
     assert page.texts.count("0.77") == page.texts.count("split") == 1
     assert page.texts.count(str(streamed.setting)) == 10
+
+
+@needs_browser
+@synchronous
+async def test_every_kind_of_step_is_drawn_and_named(report, tmp_path):
+    content = content_of(read_history(report.parent))
+    job, settings = content.jobs[0], [Setting(32, 1), Setting(0.5, 1, landing="split")]
+    assert [it.kind for it in settings] == [*KINDS]
+    each_s = (content.ended - content.began) / len(settings)
+    steps = [
+        StepPoint(content.began + n * each_s, each_s, it, 1) for n, it in enumerate(settings, 1)
+    ]
+    content = replace(content, jobs=[replace(job, steps=steps)], totals=None)
+    (path := tmp_path / "kinds.html").write_text(render(content))
+    async with tab(viewport=PHONE) as page:
+        await page.goto(path.as_uri())
+        assert await drawn_kinds(page) == [it.name for it in KINDS]
 
 
 @needs_browser

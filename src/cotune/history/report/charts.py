@@ -79,7 +79,7 @@ class Charts:
         return [self._zero + each for each in range(first, end, step)]
 
     def bands(self, setting: Setting) -> list[str]:
-        return [shades[getattr(setting, knob.field)] for knob, shades in self.colours.items()]
+        return [shades[knob.read(setting)] for knob, shades in self.colours.items()]
 
     def link_areas(self, points: Sequence[LinkPoint]) -> LinkAreas:
         if not points:

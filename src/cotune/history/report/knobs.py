@@ -1,13 +1,14 @@
 """How the report draws a setting: a band for each of its knobs. `str(setting)` is its text."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from cotune.core.configuration import LANDINGS, Setting
+from cotune.core.kinds import KINDS
 
 
 class Knob(NamedTuple):
-    field: str
+    read: Callable[[Setting], float]
     label: str
     # The hue of the lightest shade and of the darkest, in degrees. Darker means fewer bytes.
     hues: tuple[float, float]
@@ -22,9 +23,10 @@ class Knob(NamedTuple):
 
 
 KNOBS = (
-    Knob("step_bits", "bits", (175, 275), darker_is_lower=True),
-    Knob("accumulation", "accumulation", (100, 30)),
-    Knob("lateness", "streaming", (350, 310), unused=0, names=("off", *LANDINGS)),
+    Knob(lambda it: KINDS.index(it.kind), "kind", (60, 20), names=tuple(it.name for it in KINDS)),
+    Knob(lambda it: it.step_bits, "bits", (175, 275), darker_is_lower=True),
+    Knob(lambda it: it.accumulation, "accumulation", (100, 30)),
+    Knob(lambda it: it.lateness, "streaming", (350, 310), unused=0, names=("off", *LANDINGS)),
 )
 
 
@@ -32,7 +34,7 @@ def colours(settings: Iterable[Setting]) -> dict[Knob, dict[float, str]]:
     """For each knob in use, shades from light to dark, evenly spaced to the eye."""
     settings, found = set(settings), {}
     for knob in KNOBS:
-        values = {getattr(each, knob.field) for each in settings}
+        values = {*map(knob.read, settings)}
         if values - {knob.unused}:
             found[knob] = {
                 value: _shade(knob, index / (len(values) - 1) if len(values) > 1 else 0.5)
