@@ -22,10 +22,7 @@ def check_command(
     verdict = check(read_history(folder))
     if not (verdict.violations or any(verdict.evidence.values())):
         raise InputError(f"the history in {folder} holds nothing to check: no job ran in it")
-    if json:
-        print_json(verdict)
-    else:
-        print_verdict(verdict)
+    print_json(verdict) if json else print_verdict(verdict)
     raise typer.Exit(1 if verdict.violations else 0)
 
 

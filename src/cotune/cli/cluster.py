@@ -1,5 +1,6 @@
 """Commands that make, start, stop and repair a cluster."""
 
+import asyncio
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -8,6 +9,7 @@ import typer
 
 from cotune.cli.output import console, progress_console
 from cotune.core.errors import InputError
+from cotune.core.overrides import Overrides
 
 if TYPE_CHECKING:
     from cotune.cluster import Cluster, Node
@@ -22,6 +24,9 @@ ClusterOption = Annotated[
         "--cluster", help="The cluster's folder.", show_default="$COTUNE_CLUSTER, else ~/.cotune"
     ),
 ]
+S3KeyOption = Annotated[
+    Path | None, typer.Option(help="With your own S3 service: a file with the job's key.")
+]
 
 
 @app.command()
@@ -35,8 +40,6 @@ def up(
     ] = False,
 ) -> None:
     """Run this machine's nodes until Ctrl-C. With no cluster file, make a cluster on loopback."""
-    import asyncio
-
     from cotune.cluster import launcher
     from cotune.cluster.admin import NotReady
     from cotune.cluster.folder import find_or_create_cluster, found_ledger
@@ -109,9 +112,7 @@ def ticket(
     out: Annotated[
         Path | None, typer.Option(help="A file that only you can read.", show_default="print it")
     ] = None,
-    s3_key: Annotated[
-        Path | None, typer.Option(help="With your own S3 service: a file with the job's key.")
-    ] = None,
+    s3_key: S3KeyOption = None,
     owner: Annotated[str, typer.Option(help="The person or team whose use it counts as.")] = "",
     default: Annotated[
         list[str] | None,
@@ -119,12 +120,9 @@ def ticket(
     ] = None,
 ) -> None:
     """Issue a job's credentials, for the file that $COTUNE_TICKET names."""
-    import asyncio
-
     from cotune.cluster import admin, find_cluster, issue_ticket
     from cotune.cluster.files import write_private
     from cotune.cluster.model import read_s3_key
-    from cotune.core.overrides import Overrides
 
     key, terms = read_s3_key(s3_key) if s3_key else None, Overrides.parse(default or ())
     cluster = find_cluster(folder)
@@ -142,8 +140,6 @@ def ticket(
 @app.command()
 def revoke(job: str, folder: ClusterOption = None) -> None:
     """End a job's ticket for good, and stop the job. Its checkpoints stay."""
-    import asyncio
-
     from cotune.cluster import find_cluster, jobs
 
     cluster = find_cluster(folder)
@@ -162,8 +158,6 @@ def rotate(
     ] = None,
 ) -> None:
     """Change a stopped cluster's secret, which ends every ticket. Its data stays."""
-    import asyncio
-
     from cotune.cluster import admin, find_cluster
     from cotune.cluster.folder import SECRET_NAME, change_secret
     from cotune.cluster.store.membership import with_saved_stores
@@ -183,8 +177,6 @@ def override(
     folder: ClusterOption = None,
 ) -> None:
     """Go on without nodes that safety waits for. What only they hold is lost."""
-    import asyncio
-
     from cotune.cluster import admin, find_cluster
     from cotune.cluster.status import with_running_stores
 
@@ -204,8 +196,6 @@ def add_store(
     start: Annotated[bool, typer.Option(help="Or leave that to a service manager.")] = True,
 ) -> None:
     """Add a store node on this machine to a running cluster. Jobs use it from their next save."""
-    import asyncio
-
     from cotune.cluster import admin, find_cluster, launcher, scaling
     from cotune.cluster.tasks import race
 
@@ -224,8 +214,6 @@ def drain(
     lost: Annotated[bool, typer.Option("--lost", help="Its machine is gone for good.")] = False,
 ) -> None:
     """Move a store node's checkpoints to the others, and take it out of the cluster."""
-    import asyncio
-
     from cotune.cluster import find_cluster, scaling
 
     asyncio.run(scaling.drain(find_cluster(folder), name, lost, _say))
@@ -235,8 +223,6 @@ def drain(
 @app.command()
 def backup(file: Path, folder: ClusterOption = None) -> None:
     """Copy the ledger to a file, while the cluster runs."""
-    import asyncio
-
     from cotune.cluster import find_cluster
     from cotune.cluster.backup import back_up
 
@@ -255,8 +241,6 @@ def restore(
     ] = None,
 ) -> None:
     """Put a backup on this machine's stopped replica. The ledger then restarts from it."""
-    import asyncio
-
     from cotune.cluster import backup, find_cluster
     from cotune.cluster.launcher import local_nodes
 

@@ -4,7 +4,8 @@ import sys
 from pathlib import Path
 
 from cotune.cli.output import console
-from cotune.cli.run import conclude, default_folder, play
+from cotune.cli.run import conclude, play
+from cotune.cli.simulate import default_folder
 from cotune.core.errors import CotuneError
 from cotune.lab.scenario.loading import load
 from cotune.lab.simulator.comparison import run_policy

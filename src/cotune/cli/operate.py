@@ -1,22 +1,26 @@
 """Commands that inspect and steer the jobs of a running cluster."""
 
+import asyncio
 import re
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import Annotated, Literal
 
 import typer
 
-from cotune.cli.cluster import ClusterOption
+from cotune.cli.cluster import ClusterOption, S3KeyOption
 from cotune.cli.output import JsonFlag, console, print_json
+from cotune.controller.core import work
 from cotune.core.errors import InputError
-
-if TYPE_CHECKING:
-    from cotune.controller.core.work import Command
+from cotune.core.overrides import Overrides
 
 app = typer.Typer(rich_help_panel="Inspect and steer jobs")
 
 JobName = Annotated[str, typer.Argument(metavar="JOB")]
 _MAX_STEP = 10**15
+_KeptStep = Annotated[
+    int | None,
+    typer.Option(min=0, max=_MAX_STEP, help="A kept checkpoint.", show_default="the newest"),
+]
 _Earlier = Annotated[
     int, typer.Option(min=0, metavar="N", help="If several stages have that step, skip the last N.")
 ]
@@ -26,8 +30,6 @@ _UNACKNOWLEDGED = "\nIt is whole, but no record says that it was acknowledged, s
 @app.command()
 def status(folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """Show nodes, links and jobs. Exits 1 if no controller leads."""
-    import asyncio
-
     from cotune.cli import operate_views
     from cotune.cluster import find_cluster, jobs
 
@@ -47,8 +49,6 @@ def explain(
     json: JsonFlag = False,
 ) -> None:
     """Show what holds a job back, what would help, what it saved, and what was chosen and why."""
-    import asyncio
-
     from cotune.cli import operate_views
     from cotune.cluster import find_cluster, jobs
     from cotune.controller.core.status import Explanation
@@ -76,8 +76,6 @@ def pin(
     json: JsonFlag = False,
 ) -> None:
     """Hold a job at one setting. Its send rate is still tuned."""
-    import asyncio
-
     from cotune.cluster import find_cluster, jobs
 
     setting = asyncio.run(
@@ -91,9 +89,7 @@ def pin(
 @app.command()
 def unpin(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """Hand a pinned job back to the tuner."""
-    from cotune.controller.core.work import Pin
-
-    _save(folder, Pin(job, None))
+    _save(folder, work.Pin(job, None))
     _tell({"job": job, "pinned": None}, f"{job} is not pinned.", json)
 
 
@@ -105,9 +101,7 @@ def weigh(
     json: JsonFlag = False,
 ) -> None:
     """Set how much a job's time counts beside other jobs', whatever its owner gave."""
-    from cotune.controller.core.work import Weigh
-
-    _save(folder, Weigh(job, weight))
+    _save(folder, work.Weigh(job, weight))
     words = f"{job} has weight {weight:g}." if weight else f"{job} has its owner's weight."
     _tell({"job": job, "weight": weight}, words, json)
 
@@ -124,40 +118,31 @@ def terms(
     json: JsonFlag = False,
 ) -> None:
     """Change what a running job may trade for speed. What its script says is a limit."""
-    from cotune.controller.core.work import Override
-    from cotune.core.overrides import Overrides
-
     given = Overrides.parse(words or ())
     if not (given.given or reset):
         raise InputError("give terms, such as tolerance=0.05, or --reset; `explain` shows a job's")
-    _save(folder, Override(job, given, reset))
+    _save(folder, work.Override(job, given, reset))
     _tell({"job": job, "terms": given}, f"Saved. {job} takes them up after its next step.", json)
 
 
 @app.command()
 def cancel(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """Stop a job for good. Its checkpoints are kept."""
-    from cotune.controller.core.work import Cancel
-
-    _save(folder, Cancel(job))
+    _save(folder, work.Cancel(job))
     _tell({"job": job, "cancelled": True}, f"Cancelled {job}.", json)
 
 
 @app.command()
 def release(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """Free the capacity that a job's silent launches hold. First make sure that they are dead."""
-    from cotune.controller.core.work import Release
-
-    _save(folder, Release(job))
+    _save(folder, work.Release(job))
     _tell({"job": job, "released": True}, f"Freed what any silent launch of {job} held.", json)
 
 
 @app.command()
 def delete(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """Delete an ended job's checkpoints and records, for good. Export first."""
-    from cotune.controller.core.work import Delete
-
-    _save(folder, Delete(job))
+    _save(folder, work.Delete(job))
     words = f"Deleted {job}. The store frees its checkpoints in the background."
     _tell({"job": job, "deleted": True}, words, json)
 
@@ -165,28 +150,21 @@ def delete(job: JobName, folder: ClusterOption = None, json: JsonFlag = False) -
 @app.command()
 def freeze(folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """Stop all tuning, and end any trial. Pins, restarts and checkpoints go on."""
-    from cotune.controller.core.work import Freeze
-
-    _save(folder, Freeze(True))
+    _save(folder, work.Freeze(True))
     _tell({"frozen": True}, "Tuning is frozen until `cotune unfreeze`.", json)
 
 
 @app.command()
 def unfreeze(folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """Resume tuning."""
-    from cotune.controller.core.work import Freeze
-
-    _save(folder, Freeze(False))
+    _save(folder, work.Freeze(False))
     _tell({"frozen": False}, "Tuning goes on.", json)
 
 
 @app.command()
 def fork(
     job: JobName,
-    from_step: Annotated[
-        int | None,
-        typer.Option(min=0, max=_MAX_STEP, help="A kept checkpoint.", show_default="the newest"),
-    ] = None,
+    from_step: _KeptStep = None,
     earlier: _Earlier = 0,
     name: Annotated[
         str | None, typer.Option(help="The new job's name.", show_default="JOB-from-STEP")
@@ -194,15 +172,11 @@ def fork(
     out: Annotated[
         Path | None, typer.Option(help="For its ticket.", show_default="NAME.ticket.json")
     ] = None,
-    s3_key: Annotated[
-        Path | None, typer.Option(help="With your own S3 service: a file with the new job's key.")
-    ] = None,
+    s3_key: S3KeyOption = None,
     folder: ClusterOption = None,
     json: JsonFlag = False,
 ) -> None:
     """Make a new job that begins from one of a job's kept checkpoints."""
-    import asyncio
-
     from cotune.cluster import find_cluster, jobs
     from cotune.cluster.model import read_s3_key
 
@@ -219,10 +193,7 @@ def fork(
 def export(
     job: JobName,
     destination: Annotated[Path, typer.Argument(metavar="DIR", help="A new folder.")],
-    step: Annotated[
-        int | None,
-        typer.Option(min=0, max=_MAX_STEP, help="A kept checkpoint.", show_default="the newest"),
-    ] = None,
+    step: _KeptStep = None,
     earlier: _Earlier = 0,
     weights_only: Annotated[
         bool, typer.Option("--weights-only", help="Leave out what only a resume needs.")
@@ -231,8 +202,6 @@ def export(
     json: JsonFlag = False,
 ) -> None:
     """Download a kept checkpoint, to load its model or to resume with no cluster."""
-    import asyncio
-
     from cotune.cluster import find_cluster, jobs
 
     cluster = find_cluster(folder)
@@ -260,8 +229,6 @@ def adopt(
     json: JsonFlag = False,
 ) -> None:
     """After restoring the ledger from a backup: accept what the job's lead or the store holds."""
-    import asyncio
-
     from cotune.cluster import find_cluster, jobs
 
     saved = asyncio.run(jobs.adopt(find_cluster(folder), job, step))
@@ -273,8 +240,6 @@ def adopt(
 @app.command()
 def viewer(folder: ClusterOption = None, json: JsonFlag = False) -> None:
     """Print the addresses and read-only password of the live report and the metrics."""
-    import asyncio
-
     from cotune.cluster import find_cluster, health
     from cotune.controller.web import VIEWER, origin, viewer_password
 
@@ -304,9 +269,7 @@ def parse_steps(text: str) -> tuple[int, int]:
     return first, last
 
 
-def _save(folder: Path | None, command: "Command") -> None:
-    import asyncio
-
+def _save(folder: Path | None, command: work.Command) -> None:
     from cotune.cluster import find_cluster, jobs
 
     asyncio.run(jobs.operator(find_cluster(folder)).command(command))

@@ -1,7 +1,6 @@
 """cotune run: play a scenario live, with real processes, sockets, disks and emulated links."""
 
 import sys
-import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -9,7 +8,7 @@ import typer
 
 from cotune.cli.check import print_verdict
 from cotune.cli.output import JsonFlag, console, print_json, progress_console
-from cotune.cli.simulate import PolicyName, ScenarioPath, Seed
+from cotune.cli.simulate import PolicyName, ScenarioPath, Seed, default_folder
 from cotune.cli.summary import print_results
 from cotune.core.errors import InputError
 
@@ -60,10 +59,6 @@ def run(
         raise typer.Exit(0 if clean else 1)
     outcome = conclude(out, as_json)
     raise typer.Exit(0 if clean and not outcome.violations else 1)
-
-
-def default_folder(scenario: Path) -> Path:
-    return Path("runs", f"{scenario.stem}-{time.strftime('%Y%m%d-%H%M%S')}")
 
 
 def play(

@@ -42,10 +42,7 @@ def simulate(
     from cotune.lab.simulator.comparison import run_policy
 
     results = run_policy(load(path, seed), policy, out)
-    if as_json:
-        print_json(results)
-    else:
-        print_results(results)
+    print_json(results) if as_json else print_results(results)
     raise typer.Exit(1 if results.violations else 0)
 
 
@@ -76,7 +73,7 @@ def compare(
     rivals = policy or [each for each in comparison.POLICIES if not (live and each in FORETOLD)]
     policies = list(dict.fromkeys(["joint", *rivals]))
     comparison.check_names(scenario, policies)
-    folder = out or Path("runs", f"{path.stem}-{time.strftime('%Y%m%d-%H%M%S')}")
+    folder = out or default_folder(path)
     if live:
         options = [f"--seed={scenario.seed}", *([f"--scale={scale}"] if scale else [])]
         runs = {each: _run_live(path, each, folder, options) for each in policies}
@@ -95,6 +92,10 @@ def compare(
     for each in failed:
         progress_console.print(" ".join([f"The run of {each} failed.", *results[each].notes]))
     raise typer.Exit(1 if failed or any(each.violations for each in results.values()) else 0)
+
+
+def default_folder(scenario: Path) -> Path:
+    return Path("runs", f"{scenario.stem}-{time.strftime('%Y%m%d-%H%M%S')}")
 
 
 def _run_live(path: Path, policy: str, folder: Path, options: list[str]) -> "tuple[Results, int]":
