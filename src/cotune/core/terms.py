@@ -48,6 +48,9 @@ class Limits:
         given = {name: it for name, it in spec.defaults.given.items() if said[name] is None}
         for name, value in (*given.items(), *spec.overrides.given.items()):
             said |= {} if own.objection(name, value, spec.default) else {name: value}
+        if own.tolerance != 0 == said["tolerance"] and said["min_bits"] is not None:
+            # Beside no tolerance, a floor would open the coarse sums that any tolerance bars.
+            said["min_bits"] = max(said["min_bits"], SAFE_BITS)
         return cls(**said)
 
     @property

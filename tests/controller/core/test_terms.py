@@ -196,3 +196,13 @@ def test_use_goes_on_from_an_account_of_the_last_release_and_counts_a_step_once(
         account.charge(replace(step, since_s=3.0), "vision", 4)
         account.add(step, 0.0)
     assert account.by_owner(4) == {"": Usage(40, 7), "vision": Usage(12, 200)}
+
+
+@pytest.mark.parametrize("said", [{}, {"tolerance": 0.06}, {"tolerance": 0.06, "min_bits": 0.5}])
+@pytest.mark.parametrize("min_bits", [None, 0.5, 4])
+def test_a_lower_tolerance_never_opens_a_setting(said, min_bits):
+    spec = spec_of("job", **script(**said))
+    wide, narrow, none = (
+        {*under(spec, Overrides(it, min_bits=min_bits)).harmless} for it in (0.06, 0.01, 0)
+    )
+    assert wide >= narrow >= none
