@@ -137,6 +137,12 @@ def test_plain_transformers_and_peft_load_what_was_trained(tmp_path):
     assert sorted(loaded.stdout.split()) == sorted(CASES)
 
 
+def test_a_model_whose_path_is_no_file_name_still_exports_its_weights(tmp_path):
+    model = torch.nn.ModuleDict({"a:b": transformers.GPT2Model(transformers.GPT2Config(**GPT2))})
+    Job(model, torch.optim.Adam(model.parameters()), loader(), epochs=1).export(tmp_path)
+    assert [it.name for it in tmp_path.iterdir() if it.suffix != ".shard"] == ["model.safetensors"]
+
+
 def test_an_adapter_that_peft_computes_gets_no_config_and_still_trains(tmp_path, caplog):
     prompt = peft.PromptTuningConfig(task_type="CAUSAL_LM", num_virtual_tokens=2)
     base = transformers.GPT2LMHeadModel(transformers.GPT2Config(**GPT2))

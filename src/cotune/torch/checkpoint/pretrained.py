@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from msgspec import convert
 from torch import nn
 
 from cotune.storage.checkpoints.weights import MODEL_FILE, Pretrained, uncompiled_name
@@ -22,23 +23,27 @@ _log = logging.getLogger(__name__)
 
 def describe(model: nn.Module, tokenizer: Any) -> bytes:
     """Empty if it has no such model. One that is a part of it gets a folder named by its path."""
+    try:
+        return _describe(models, tokenizer) if (models := dict(_outermost(model))) else b""
+    except Exception as error:  # That is no reason not to train.
+        _log.warning("from_pretrained will not open this job's exports: %r", error)
+        return b""
+
+
+def _describe(models: dict[str, Any], tokenizer: Any) -> bytes:
     weights: dict[str, dict[str, str]] = {}
     with tempfile.TemporaryDirectory() as root:
-        for path, each in _outermost(model):
+        for path, each in models.items():
             prefix = path and f"{path}."
-            try:
-                files = _save(each, tokenizer, Path(root, path))
-            except Exception as error:  # That is no reason not to train.
-                _log.warning("from_pretrained will not open this job's exports: %r", error)
-                return b""
-            for file, names in files.items():
+            for file, names in _save(each, tokenizer, Path(root, path)).items():
                 weights[str(Path(path, file))] = {
                     uncompiled_name(new): prefix + uncompiled_name(old)
                     for new, old in names.items()
                 }
         saved = filter(Path.is_file, Path(root).rglob("*"))
         texts = {str(it.relative_to(root)): it.read_bytes() for it in saved}
-    return Pretrained(texts, weights).pack() if weights else b""
+    # A name that an export would refuse must not get into a checkpoint.
+    return convert({"files": texts, "weights": weights}, Pretrained).pack()
 
 
 def _outermost(module: nn.Module, path: str = "") -> Iterator[tuple[str, Any]]:
