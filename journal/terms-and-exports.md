@@ -1,0 +1,25 @@
+# Terms that an operator gives, and exports that transformers opens
+
+## A LoRA export gave a random model
+
+A user copied the base's `config.json` into a LoRA export, and `from_pretrained` gave a loss of 11.2 against 1.29. `model.safetensors` had PEFT's names, which transformers passes over.
+
+| option | what happens |
+| --- | --- |
+| keep that file, and add only the adapter's files | as `save_model` does, but a copied config still gives a random model, and a base that the script changed is lost |
+| keep it, and point `transformers_weights` at a second copy of the base | a third copy of the weights on disk, and a copied config undoes it |
+| **put the base in `model.safetensors`, under its own names** | right in each of those cases. Wrapping by hand and calling `load_state_dict` now fails with an error |
+
+Only the last was built. On a one-layer GPT-2 after 122 steps, the export and `save_model` both give a loss of 1.96824, and the base 6.13.
+
+An operator's machine may lack PyTorch, so the workers describe the folder once, as the job starts: its small files, and each weight's name. That goes in every checkpoint's first shard.
+
+A wrong guess: that PEFT's own names suit transformers' loader. In transformers 5.27 it passes over DoRA's magnitudes unless their names end in `.weight`. PEFT reads both.
+
+## Terms
+
+Narrowing the settings in the controller alone would have been a few lines. It cannot widen them, which is what advice asks for: the lead refuses what its own spec forbids, and a tolerance turns on
+rehearsals, whose samples change the size of every worker's tally. A streaming worker also picks its own bits, down to its spec's floor. So all workers must change at one step, and a new generation already gives that.
+The controller, the lead and each worker call the same function, `under`, on the spec that the script gave. The price is one regroup, which loses no step.
+
+A wrong guess: that a lower tolerance can only close settings. A script's `tolerance=0, min_bits=0.5` means that the floor alone decides, so an operator's `tolerance=0` opened coarse sums that 0.06 had barred. The floor now rises to the safe bits in that case.
