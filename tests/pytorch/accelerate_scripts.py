@@ -119,11 +119,13 @@ def script(options, habits, folder, epochs=4, stop=None):
     accelerator.register_for_checkpointing(counter, *filter(None, [by_epoch, by_step]))
     if "loads" in habits:
         accelerator.load_state(folder / "state")
-    place = resume(accelerator, **{"after_break": "next batch"} if "goes on" in habits else {})
+    said = (f"next {it}" for it in ("batch", "epoch") if f"goes on by {it}" in habits)
+    place = resume(accelerator, after_break=next(said, None))
     found["resumed at"] = place.step
     for epoch in range(place.epoch, epochs):
         wrapped.train()
-        for number, (inputs, labels, rows) in enumerate(loader, place.first_batch(epoch) + 1):
+        batches = rest(accelerator, loader, place, epoch)
+        for number, (inputs, labels, rows) in enumerate(batches, place.first_batch(epoch) + 1):
             if f"leaves at {counter.steps}" in habits:
                 break
             if stop in (f"error {counter.steps}", f"error {counter.steps} on {rank}"):

@@ -43,7 +43,7 @@ def launch(runs, *arguments):
 def test_a_relaunch_ends_as_stock(runs, first, habits, stop, is_saved):
     launch(runs, first, BUDGET, habits, runs.files, 4, stop)
     is_asked = "ends at 10" in habits  # It may have been that epoch's end.
-    assert runs.ends_as_stock(BUDGET, ["goes on"] * is_asked)["resumed at"] or not is_saved
+    assert runs.ends_as_stock(BUDGET, ["goes on by batch"] * is_asked)["resumed at"] or not is_saved
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,7 @@ from tests.pytorch.launching import Launcher
 
 pytest.importorskip("accelerate")
 
-from tests.pytorch.accelerate_scripts import script, without_accumulate
+from tests.pytorch.accelerate_scripts import script, tidy, without_accumulate
 
 BUDGET = {"epochs": 4}
 
@@ -70,7 +70,7 @@ def test_an_unbroken_job_has_stocks_rows_and_first_weights(runs, habits):
         (BUDGET, ["by step"], 6),
         ({}, ["breaks at 4", "seeds by rank"], 4),
         (BUDGET, ["breaks at 4"], "evaluation 1"),
-        (BUDGET, ["breaks at 4"], 2),
+        (BUDGET, ["breaks at 4", "goes on by epoch"], 2),
     ],
     ids=str,
 )
@@ -85,7 +85,7 @@ def test_a_signal_changes_nothing(runs, options, habits, stop):
         (["merges"], []),
         (["averages"], []),
         (["casts"], []),
-        (["ends at 5"], ["ends at 10", "goes on"]),
+        (["ends at 5"], ["ends at 10", "goes on by batch"]),
         (["breaks at 4"], ["breaks at 4"]),
     ],
     ids=str,
@@ -105,6 +105,13 @@ def test_a_launch_that_ended_by_a_break_is_asked_how_to_go_on(runs):
     runs.run({}, ["ends at 5"])
     with pytest.raises(RuntimeError, match=r"InputError.*after_break="):
         runs.run({}, ["ends at 5"])
+
+
+def test_so_is_one_that_a_signal_ended_as_it_may_have_caught_an_error(runs):
+    runs.stop({}, ["breaks at 4"], "evaluation 0")
+    for _ in range(2):
+        with pytest.raises(RuntimeError, match=r"InputError.*after_break="):
+            runs.launcher.run(tidy, {}, [], runs.files)
 
 
 def test_a_break_between_micro_batches_drops_their_step(runs, issue_ticket, tmp_path):

@@ -110,10 +110,14 @@ def test_it_draws_what_stocks_does(issue_ticket, tmp_path, habits, workers, stop
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it draws at other moments")
-@pytest.mark.parametrize("habit", ["jitters", "reads inside"])
-def test_so_it_does_between_the_scripts_own_draws(tmp_path, habit):
-    [ours, _] = Launcher(tmp_path, "cotune").run(read, [habit])
-    assert ours[1][0] == Launcher(tmp_path, "ddp").run(read, [habit], None, True)[0][1][0]
+def test_so_it_does_between_the_scripts_own_draws(tmp_path):
+    [ours, _] = Launcher(tmp_path, "cotune").run(read, ["jitters"])
+    assert ours[1][0] == Launcher(tmp_path, "ddp").run(read, ["jitters"], None, True)[0][1][0]
+
+
+def test_training_on_after_a_reading_inside_the_epoch_is_refused(tmp_path):
+    with pytest.raises(RuntimeError, match=r"InputError.*prepare a second loader"):
+        Launcher(tmp_path, "cotune", 1).run(read, ["reads inside"])
 
 
 def rows_of(batches):

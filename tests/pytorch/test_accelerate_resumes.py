@@ -69,8 +69,10 @@ def train(habits, folder, fault=(None, None), is_stock=False):
     """On two workers, an epoch has four steps. A fault is at a batch or an epoch's end."""
     signal.signal(signal.SIGHUP, lambda *_: None)
     handlers = [DistributedDataParallelKwargs(broadcast_buffers=True)] * ("broadcasts" in habits)
+    opens = ["model", "objects"] * ("hides its opening" not in habits)
+    options = {"epoch_changes": opens + ["optimizer"] * ("says that epochs decay" in habits)}
     accelerator = make_accelerator(
-        None if is_stock else {}, gradient_accumulation_steps=2, kwargs_handlers=handlers
+        None if is_stock else options, gradient_accumulation_steps=2, kwargs_handlers=handlers
     )
     bare, counter = classifier(dropout=0.1), Counter()
     bare.insert(0, torch.nn.BatchNorm1d(8, affine=False))
@@ -84,12 +86,12 @@ def train(habits, folder, fault=(None, None), is_stock=False):
     scheduler, counter.batches, counter.loss = ExponentialLR(optimizer, 0.8), 0, 0.0
     accelerator.register_for_checkpointing(counter, *[scheduler] * ("unsaved" not in habits))
     random.seed(0)
-    told = {"epoch_sets_rate": "says that epochs decay" in habits}
     if "loads" in habits:
         place = Place(*own_place(accelerator, habits, folder, counter))
         place = resume(accelerator) if "also resumes" in habits else place
     else:
-        place = Place() if "does not resume" in habits else resume(accelerator, **told)
+        told = "next epoch" if "islice" in habits else None
+        place = Place() if "does not resume" in habits else resume(accelerator, after_break=told)
     torch.rand(int("draws first" in habits))
     if "lowers the rate" in habits:
         optimizer.param_groups[0]["lr"] /= 10
@@ -101,6 +103,7 @@ def train(habits, folder, fault=(None, None), is_stock=False):
         bare[1].bias.data.mul_(0.9)
         gain = random.random() if "draws a gain" in habits else 1
         first = 0 if "from batch 0" in habits else place.first_batch(epoch)
+        first = 0 if "ignores the answer" in habits else first
         batches = accelerator.skip_first_batches(loader, first) if first else loader
         if "zips" in habits:
             batches = ((x + x2, y) for (x, y), (x2, _) in zip(batches, second, strict=False))
@@ -211,7 +214,9 @@ def test_a_relaunch_that_is_not_at_its_place_is_refused_and_loses_nothing(runs):
     runs.refuse(["does not resume"], "does not resume")
     runs.refuse(["from epoch 0"], "begins at epoch 0")
     runs.refuse(["from batch 0"], "must say where it begins")
-    runs.refuse(["lowers the rate"], "epoch_sets_rate")
+    runs.refuse(["ignores the answer"], "skips 0 batches")
+    runs.refuse(["lowers the rate"], "the optimizer changed.*epoch_changes")
+    runs.refuse(["hides its opening"], "the model and the objects changed")
     runs.refuse(["draws first"], "other random numbers")
     assert runs.end_as_stock([]) == 12
 
@@ -321,7 +326,7 @@ def test_a_resized_job_is_asked_which_steps_the_script_counts(issue_ticket, tmp_
 
 def weigh_by_labels(accumulates, stop=None, is_stock=False, epochs=3):
     """It fetches a step's batches first. Under `accumulate`, stock steps for each of the last."""
-    options = None if is_stock else {"pin": (32, 3)}
+    options = None if is_stock else {"pin": (32, 3), "epoch_changes": ["model"]}
     accelerator = make_accelerator(options, gradient_accumulation_steps=3)
     optimizer = torch.optim.SGD((model := classifier()).parameters(), 0.1)
     parts = model, optimizer, points(72 if accumulates else 64), ExponentialLR(optimizer, 0.9)

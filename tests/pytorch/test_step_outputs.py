@@ -1,6 +1,7 @@
 """Lightning's manual has a module gather its steps' outputs in a list, for the epoch's end."""
 
 from collections import defaultdict
+from types import SimpleNamespace
 
 import lightning.pytorch as pl
 import pytest
@@ -8,6 +9,7 @@ import torch
 from torch.utils.data import DataLoader
 
 from cotune.lightning import Trainer
+from cotune.lightning.step_outputs import StepOutputs
 from tests.pytorch import hosting
 from tests.pytorch.test_lightning_like_stock import Module
 from tests.pytorch.test_trainer_relaunches import ROWS, fit, twice  # noqa: F401
@@ -45,21 +47,30 @@ def test_a_relaunch_ends_the_epoch_with_all_of_its_outputs(twice, at):  # noqa: 
     assert ours.history == [*range(at[1], 16)]
 
 
-def test_an_aborted_steps_outputs_are_taken_back(tmp_path):
+@pytest.mark.parametrize(("saves_before", "aborts"), [(None, 4), (3, 6), (6, 11)])
+def test_an_aborted_steps_outputs_are_taken_back(tmp_path, saves_before, aborts):
     at = "on_before_backward", 0
-    with hosting.ticket(tmp_path), hosting.aborting(None, aborts=4):
+    with hosting.ticket(tmp_path), hosting.aborting(saves_before, aborts):
         ours = launch(None, at)
     assert ours.ends == launch(None, at, pl.Trainer).ends
 
 
-def test_only_the_latest_of_large_outputs_come_back(twice, caplog):  # noqa: F811
-    at = "on_validation_epoch_end", 8
-    ours = twice(lambda leaves: launch(leaves, at, width=10_000))
-    assert ours.ends[0][0] == launch(None, at, pl.Trainer).ends[0][0][-2:]
-    assert ours.ends[0][1] == [6, 7]  # The other list still pairs with it.
-    assert "not as in an unbroken run" in caplog.text
+def test_lists_that_do_not_all_fit_begin_empty(twice, caplog):  # noqa: F811
+    ours = twice(lambda leaves: launch(leaves, ("on_before_backward", 7), width=10_000))
+    assert ours.ends[0][1] == [7] and len(ours.ends[0][0]) == 1
+    assert "begin empty" in caplog.text
+
+
+@pytest.mark.parametrize(("saved_by", "others_have_theirs"), [(1, True), (0, False)])
+def test_so_do_all_ranks_lists_if_one_was_given_anothers(saved_by, others_have_theirs):
+    strategy = SimpleNamespace(reduce_boolean_decision=lambda own: own and others_have_theirs)
+    given = {"callbacks": [], "lightning_module": Gathering(), "strategy": strategy}
+    trainer = SimpleNamespace(global_rank=0, world_size=2, **given)
+    lists = [["module.losses", None, [0.5]]]
+    StepOutputs(trainer).restore({"lists": lists, "place": [saved_by, 2], "is whole": True})
+    assert trainer.lightning_module.losses == []
 
 
 def test_a_hook_that_fails_for_want_of_outputs_is_told_why(twice):  # noqa: F811
-    with pytest.raises(RuntimeError, match="let it pass over an empty one"):
+    with pytest.raises(KeyError, match="let it pass over an empty one"):
         twice(lambda leaves: launch(leaves, ("on_validation_epoch_end", 8), width=100_000))

@@ -31,7 +31,7 @@ _ONE_MODEL = "a job has one model. Give each training a launch of its own"
 
 
 class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
-    """`cotune` holds options of `Session`, such as `{"epochs": 3}`."""
+    """`cotune` holds options of `Session`, such as `{"epochs": 3}`, and `epoch_changes`."""
 
     def __init__(self, *args: Any, cotune: Mapping[str, Any] | None = None, **kwargs: Any) -> None:
         self._loop = Loop(self, DEFAULTS | dict(cotune or {})) if is_asked_for() else None
@@ -49,13 +49,12 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
         """From `resume` or the first training batch on, if there is a ticket."""
         return self._loop.job if self._loop else None
 
-    def resume(self, after_break: AfterBreak | None = None, epoch_sets_rate: bool = False) -> Place:
+    def resume(self, after_break: AfterBreak | None = None) -> Place:
         """Loads the job's checkpoint into all that is prepared or registered. Call it on all ranks.
 
         `after_break` says how to go on if the last launch left an epoch by a `break`.
-        `epoch_sets_rate` if the code that opens an epoch changes the optimizer's options.
         """
-        return self._loop.resume(after_break, epoch_sets_rate) if self._loop else Place()
+        return self._loop.resume(after_break) if self._loop else Place()
 
     def prepare_model(
         self, model: Any, device_placement: bool | None = None, evaluation_mode: bool = False
@@ -118,7 +117,7 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
             raise CotuneError(
                 "call accelerator.backward once for each batch of the first prepared loader"
             )
-        loop.require_no_late_part()
+        loop.require_repeatable()
         loop.steps.backward(loss)
 
     def save_state(self, *args: Any, **kwargs: Any) -> Any:

@@ -1,6 +1,7 @@
 """Keeps what a script can change, so that the job can put it back."""
 
 from collections.abc import Collection, Mapping
+from itertools import starmap
 from typing import Any
 
 from torch import Tensor, nn
@@ -13,6 +14,7 @@ from cotune.torch.holding import copied, is_same
 from cotune.torch.pass_writes import put_back
 from cotune.torch.tensors.memory import are_equal
 
+KINDS = "model", "optimizer", "objects"
 # In a rank's own part of a checkpoint.
 _ROOM_BYTES = 64 * 1024
 
@@ -29,9 +31,14 @@ class StateCopy:
         self._options = [copied(_options(group)) for group in self._groups()]
         self._states = [(it, copied(it.state_dict())) for it in (*optimizers, *objects)]
 
-    @property
-    def has_other_options(self) -> bool:
-        return not is_same(self._options, [*map(_options, self._groups())])
+    def changes(self) -> set[str]:
+        """Of the `KINDS`."""
+        is_kept = all(starmap(are_equal, self._weights.items()))
+        found = set() if is_kept and all(starmap(is_same, self._buffer_pairs())) else {"model"}
+        for each, old in self._states:
+            if not is_same(old, each.state_dict()):
+                found.add("optimizer" if each in self._optimizers else "objects")
+        return found
 
     def drop_unchanged(self) -> None:
         """Of the weights and states. The job may then move those, as when pods settle."""
@@ -40,15 +47,17 @@ class StateCopy:
 
     def put_back(self) -> None:
         put_back(self._weights)
-        for name, buffer in self._model.named_buffers():
-            if name in self._buffers and buffer.shape == self._buffers[name].shape:
-                put_back({buffer: self._buffers[name]})
+        put_back(dict(self._buffer_pairs()))
         # In place, as a load would replace the groups, which the script may hold.
         for group, options in zip(self._groups(), self._options, strict=True):
             group.update(options)
         for each, state in self._states:
             if not is_same(state, each.state_dict()):
                 each.load_state_dict(state)
+
+    def _buffer_pairs(self) -> list[tuple[Tensor, Tensor]]:
+        pairs = ((it, self._buffers.get(name)) for name, it in self._model.named_buffers())
+        return [(it, old) for it, old in pairs if old is not None and old.shape == it.shape]
 
     def _groups(self) -> list[dict[str, Any]]:
         return [group for it in self._optimizers for group in it.param_groups]

@@ -4,7 +4,7 @@ import logging
 import math
 import os
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from types import SimpleNamespace
@@ -14,6 +14,7 @@ import accelerate
 import torch
 from accelerate.utils import gather_object
 
+from cotune.accelerate.copies import KINDS
 from cotune.accelerate.data import follow_accelerate, share_generators, unprepare
 from cotune.accelerate.folders import Folder
 from cotune.accelerate.job import AcceleratorJob
@@ -32,7 +33,7 @@ from cotune.torch.tools import at_exit, swapped
 _BUDGETS = {"epochs", "max_steps", "max_samples"}
 _SAY_END = "say where the loop ends, as in Accelerator(cotune={'epochs': 3}) or {'max_steps': 900}"
 _EMPTY_PASSES = 100_000
-_KINDS = "_models", "_optimizers", "_schedulers", "_custom_objects"
+_PREPARED = "_models", "_optimizers", "_schedulers", "_custom_objects"
 
 _log = logging.getLogger(__name__)
 
@@ -41,7 +42,10 @@ class Loop:
     steps: Steps
 
     def __init__(self, accelerator: Any, options: Mapping[str, Any]) -> None:
-        self._accelerator, self._options = accelerator, options
+        self._accelerator, self._options = accelerator, {**options}
+        self._epoch_changes = self._options.pop("epoch_changes", ())
+        if not (isinstance(self._epoch_changes, Collection) and {*self._epoch_changes} <= {*KINDS}):
+            raise InputError(f"epoch_changes must be a list of some of {KINDS}")
         for name in "max_accumulation", "max_global_batch", "extra_training":
             is_blind = options.get(name) and _BUDGETS.isdisjoint(options)
             refuse(f"{name} with no budget", is_blind, _SAY_END)
@@ -63,13 +67,14 @@ class Loop:
         # The snapshot of `step_done`, if the loop was left after that.
         self._done: Snapshot | None = None
         self._parts: set[int] = set()
+        self._has_read_inside = False
 
-    def resume(self, after_break: AfterBreak | None, epoch_sets_rate: bool) -> Place:
+    def resume(self, after_break: AfterBreak | None) -> Place:
         refuse("resume in the loop", self.has_begun, "call it before the first training batch")
         if not (self.loader is not None and self._accelerator._optimizers):
             raise InputError("prepare the model, its optimizer and the loader before resume()")
         self._resumes = bool(self.job or self._start())
-        return self._resume.tell(after_break, epoch_sets_rate) if self._resume else self._place
+        return self._resume.tell(after_break) if self._resume else self._place
 
     def load_state(self, path: Path, load: Callable[[], object]) -> None:
         """`load` is the stock way. The job goes on from the later of its checkpoint and that."""
@@ -113,6 +118,7 @@ class Loop:
 
     def read(self, as_stock: Reading, skipped: int) -> Iterator[Any]:
         if not torch.is_grad_enabled():
+            self._has_read_inside |= not self._is_away
             return as_stock()
         batches, self._reading = self._epoch(as_stock, skipped), self._reading + 1
         # An `islice` with no batch left asks for none.
@@ -156,7 +162,7 @@ class Loop:
             self._stay(job)
             resume.put_back()
             self._require_place(job, resume, skipped)
-            resume.require_same_opening()
+            resume.require_same_opening(self._epoch_changes)
             is_over = resume.skips_rest()
             if not (is_over or job.marker.word == "closed"):
                 job.marker.say("")
@@ -197,13 +203,15 @@ class Loop:
             words = "a relaunch will be refused, unless it calls load_state or resume(). %s"
             _log.warning(words, HOW)
 
-    def require_no_late_part(self) -> None:
+    def require_repeatable(self) -> None:
         why = "a relaunch would lack it. Do so before the loop, and before you resume"
         late = "training on after a model, optimizer, scheduler or object was added"
         refuse(late, not self._parts >= self._parts_now(), why)
+        why = "that draws from its shuffle. To evaluate there, prepare a second loader of its data"
+        refuse("training on after the loader was read in its own epoch", self._has_read_inside, why)
 
     def _parts_now(self) -> set[int]:
-        return {id(it) for kind in _KINDS for it in getattr(self._accelerator, kind)}
+        return {id(it) for kind in _PREPARED for it in getattr(self._accelerator, kind)}
 
     def _pass(self, job: AcceleratorJob, epoch: int, is_over: bool) -> Iterator[Any]:
         self._is_away = False
@@ -321,8 +329,8 @@ class Loop:
                 self._after_error(job)
                 if not job.boundary.snapshot:
                     self._running.__exit__(*sys.exc_info())
-            elif job.marker.word == "left":
-                job.marker.say("")
+            else:
+                self._unsay_break(job)
         self._finish_for_good()
 
     def _finish_for_good(self) -> None:
@@ -340,9 +348,7 @@ class Loop:
             if self._resume and (why := self._resume.refusal(None, False)):
                 raise InputError(why)
             self.steps.end_update()
-            if job.marker.word == "left":
-                job.marker.say("ended")
-            elif not (self._is_away or self.steps.open_step or job.progress.position):
+            if not (self._is_away or self.steps.open_step or job.progress.position):
                 job.marker.say("past")  # The script has kept its iterator.
             if self.steps.open_step:  # Apart from the save, so that the copy follows a settling.
                 with job.holding.to_the_end():
@@ -399,11 +405,15 @@ class Loop:
 
     def _after_error(self, job: AcceleratorJob) -> None:
         """The job then saves only what it can trust."""
-        if job.marker.word == "left":
-            job.marker.say("")
+        self._unsay_break(job)
         if self._may_be_torn and self._is_away:
             job.holding.release()
             job.boundary.snapshot = self._done
+
+    def _unsay_break(self, job: AcceleratorJob) -> None:
+        """An error has left the loop. One before a relaunch's first reading tells nothing."""
+        if job.marker.word == "left" and not self._resume:
+            job.marker.say("")
 
     def _finish_at_exit(self) -> None:
         if self.job and (hasattr(sys, "last_value") or self.steps.unstepped):

@@ -7,7 +7,7 @@ from typing import Any, Literal
 from cotune.core.errors import InputError
 from cotune.torch.adapter import TrainerAdapter
 
-Word = Literal["", "left", "ended", "past", "closed"]
+Word = Literal["", "left", "past", "closed"]
 
 
 @dataclass
@@ -57,7 +57,7 @@ class Marker:
     One at an epoch's end is from before the code that closes the epoch, unless it is "past"
     that, or is "closed": past the code that opens the next one too.
     One in mid-epoch is from inside the loop over batches, unless the script has "left" that just
-    after a step, or has left it and then "ended".
+    after a step.
     """
 
     job: TrainerAdapter
@@ -93,7 +93,7 @@ class Marker:
         is_spent = goal.met(progress) or (progress.finished and has_budget)
         saved = saved or {"word": "" if is_spent else "closed"}
         self.batches, self.cut_at = saved.get("batches", 0), saved.get("cut at", 0)
-        self.say(saved["word"])
+        self.say("left" if saved["word"] == "ended" else saved["word"])
 
 
 class OldPart:

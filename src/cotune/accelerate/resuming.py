@@ -4,6 +4,7 @@ journal/accelerate-resumes.md has the reasons.
 """
 
 import logging
+from collections.abc import Collection
 from pathlib import Path
 from typing import Literal, get_args
 
@@ -33,14 +34,12 @@ class Resume:
         self._job, self._folder = job, folder
         marker, progress = job.marker, job.progress
         # The script has called `resume`; or `load_state`, with a folder that the job is past.
-        self.is_told = self._epoch_sets_rate = False
+        self.is_told = False
         self.stale: Folder | None = None
         self.after_break: AfterBreak | None = None
         self.loaded_since: Path | None = None
         self._is_at_end = marker.epoch < progress.epoch
-        words = gather_object([marker.word])
-        self._has_left = {*words} <= {"left", "ended"} and not self._is_at_end
-        self._has_ended = self._has_left and "ended" in words
+        self._has_left = all(gather_object([marker.word == "left"])) and not self._is_at_end
         batch = job.epochs.skipped(marker.epoch) + job.batches_done
         if self._is_at_end:
             was_cut = marker.batches and marker.batches == marker.cut_at
@@ -53,17 +52,18 @@ class Resume:
         self.place = Place(marker.epoch, batch, variables, step)
         # The code that opens the epoch runs again, and must not count twice.
         self._copy = job.copy_state(without=job.new_objects)
-        self._has_undone_rate = self._has_drawn = False
+        self._undone: set[str] = set()
+        self._has_drawn = False
         self._data = job.data.state_dict()
         job.others.resume()
         if variables and job.rank == 0:
             _log.warning("the checkpoint's %s is only in `place.variables`", ", ".join(variables))
 
-    def tell(self, after_break: AfterBreak | None, epoch_sets_rate: bool) -> Place:
+    def tell(self, after_break: AfterBreak | None) -> Place:
         if after_break not in (None, *get_args(AfterBreak)):
             raise InputError(f"after_break must be one of {get_args(AfterBreak)}")
         refuse("resume() after load_state", self._folder, _BOTH)
-        self.is_told, self.after_break, self._epoch_sets_rate = True, after_break, epoch_sets_rate
+        self.is_told, self.after_break = True, after_break
         self._job.openings.begin_again(self.place.epoch)
         return self.place
 
@@ -101,14 +101,13 @@ class Resume:
                     "checkpoint is from before. Test your limit after that code, and open the "
                     "loader even if no batch is left"
                 )
-            if skipped not in (None, 0, place.batch, job.epochs.skipped(place.epoch)):
-                return f"the loop skips {skipped} batches, but the checkpoint is of {at}"
-            is_asked = skipped is None or place.was_asked or place.batch == skipped != 0
-            return "" if is_asked else f"the loop must say where it begins, at {at}. {HOW}"
-        if self._folder:
+            if skipped == 0 and not place.was_asked:
+                return f"the loop must say where it begins, at {at}. {HOW}"
+        if self.has_place:
             if skipped in (None, place.batch) or (is_stateful and not skipped):
                 return ""
-            return f"the loop skips {skipped} batches, but {self._folder.path} is of {at}. {HOW}"
+            source = self._folder.path if self._folder else "the checkpoint"
+            return f"the loop skips {skipped} batches, but {source} is of {at}. {HOW}"
         if not self.stale:
             return f"the job's checkpoint is of {at}, but the script does not resume. {HOW}"
         # Only an object that the job has loaded can have told the script of another batch.
@@ -125,7 +124,7 @@ class Resume:
         if self._job.marker.word == "past":
             self._job.marker.say("closed")
         else:
-            self._has_undone_rate = self._copy.has_other_options
+            self._undone = self._copy.changes()
             self._copy.put_back()
         self._job.data.load_state_dict(self._data)
         self._job.modes.take_up()
@@ -133,18 +132,20 @@ class Resume:
         for part in self._job.old_parts:  # Later checkpoints lack them.
             part.load_state_dict(None)
 
-    def require_same_opening(self) -> None:
+    def require_same_opening(self, epoch_changes: Collection[str]) -> None:
         new = [it for it in self._job.new_objects.values() if isinstance(it, LRScheduler)]
         if any(it.last_epoch == 0 for it in new):
             raise InputError(
                 "the checkpoint lacks a scheduler that is now registered: after resume(), step it "
                 "as often as the earlier launches did"
             )
-        if any(gather_object([self._has_undone_rate and not (self._epoch_sets_rate or new)])):
+        undone = {*gather_object([*self._undone])} - {*["optimizer"] * bool(new)}
+        if unexplained := sorted(undone - {*epoch_changes}):
             raise InputError(
-                "the rate, or another option of the optimizer, has changed since the resume. If "
-                "the code that opens an epoch does that, call resume(epoch_sets_rate=True), and "
-                "the job takes it back. To train on at another rate, set it before each step"
+                f"the {' and the '.join(unexplained)} changed after the resume. If the code that "
+                "opens an epoch does that, as by zeroing a sum, pass cotune={'epoch_changes': "
+                f"{sorted({*undone, *epoch_changes})}}}, and the job takes it back. Make a change "
+                "that is to last inside the loop over batches"
             )
         if any(gather_object([self._has_drawn])):
             raise InputError(
@@ -160,12 +161,10 @@ class Resume:
             return False
         if self.after_break:
             return self.after_break == "next epoch"
-        if not self._has_ended or self.place.batch == job.marker.cut_at:
-            return True
-        if self.is_told:
+        if self.place.batch != job.marker.cut_at and (self.is_told or self.stale):
             raise InputError(
                 f"the last launch left epoch {self.place.epoch} after {self.place.batch} batches, "
-                'and ended. Call resume(after_break="next batch") to train on the rest of it, or '
-                'resume(after_break="next epoch") if that epoch is over'
+                'by a break or an error. Call resume(after_break="next batch") to train on the '
+                'rest of it, or resume(after_break="next epoch") if that epoch is over'
             )
-        return False
+        return True

@@ -6,7 +6,8 @@ step, so its relaunch may go straight to a hook that reads them.
 
 import logging
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from itertools import accumulate
 from operator import is_
 from typing import Any
 
@@ -40,7 +41,8 @@ class StepOutputs:
     def now(self) -> dict[str, Any]:
         held = {name: _lists(it) for name, it in self._attributes() if name in self._watched}
         lists = [[name, key, [*it]] for name in held for key, it in held[name].items() if it]
-        return {"lists": lists, "place": self._place, "is whole": not self._lacks_some}
+        at = [self._trainer.fit_loop.open_epoch, *(len(it) for *_, it in lists)]
+        return {"lists": lists, "place": self._place, "is whole": not self._lacks_some, "at": at}
 
     def take_back(self, noted: Mapping[str, Any]) -> None:
         """To what `now` gave, as an aborted step's outputs come again."""
@@ -50,13 +52,33 @@ class StepOutputs:
                 held[:] = before.get((name, key), ())
 
     def restore(self, saved: Mapping[str, Any] | None) -> None:
-        """As a launch begins inside an epoch. Up to 0.5.1 they were not saved."""
-        self._lacks_some = not (saved and saved["is whole"])
-        if not saved:
+        """As a launch begins inside an epoch: every rank gets all of its own, or none gets any."""
+        if self._trainer.strategy.reduce_boolean_decision(self._is_own(saved)):
+            self._restored = [(it, [*it]) for it in self._fill(saved)]
+        else:
+            self._go_without(saved)
+
+    def go_back(self, saved: Mapping[str, Any]) -> None:
+        """The running job has loaded a checkpoint, so later steps' outputs come again."""
+        if saved.get("at") == self.now()["at"]:
             return
-        if self._lacks_some or (saved["lists"] and saved["place"] != self._place):
-            _log.warning("this epoch's lists of step outputs are not as in an unbroken run")
-        owners = self._owners()
+        self.take_back({"lists": ()})
+        if self._is_own(saved):
+            self._fill(saved)
+        else:
+            self._go_without(saved)
+
+    def _is_own(self, saved: Any) -> bool:
+        """Up to 0.5.1 they were not saved. After a kill or a resize, they are another rank's."""
+        return bool(saved and saved["is whole"] and saved["place"] == self._place)
+
+    def _go_without(self, saved: Any) -> None:
+        self._lacks_some = True
+        if saved and (saved["lists"] or not saved["is whole"]):
+            _log.warning("lists of step outputs begin empty in mid-epoch, as under stock")
+
+    def _fill(self, saved: Any) -> list[list[Any]]:
+        owners, filled = self._owners(), []
         for name, key, outputs in saved["lists"]:
             owner, _, attribute = name.rpartition(".")
             if owner not in owners:
@@ -68,7 +90,8 @@ class StepOutputs:
             if held == []:  # Otherwise the script has restored it.
                 held += outputs
                 self._watched.add(name)
-                self._restored.append((held, [*held]))
+                filled.append(held)
+        return filled
 
     @contextmanager
     def explained(self) -> Iterator[None]:
@@ -78,8 +101,8 @@ class StepOutputs:
         except Exception as error:
             if self._lacks_some:
                 error.add_note(
-                    "The job has resumed inside this epoch, and its checkpoint lacks some steps' "
-                    "outputs. If this hook reads a list of those, let it pass over an empty one."
+                    "The job has resumed inside this epoch, without its earlier steps' outputs. "
+                    "If this hook reads a list of those, let it pass over an empty one."
                 )
             raise
 
@@ -103,16 +126,16 @@ class StepOutputs:
 
 
 def fitting(outputs: Mapping[str, Any]) -> dict[str, Any]:
-    """For a checkpoint: of each list, the latest outputs that its share of the room can hold."""
-    room = ROOM_BYTES / (len(outputs["lists"]) or 1)
-    latest = [(name, key, len(its), _latest(its, room)) for name, key, its in outputs["lists"]]
-    # Lists of one length may be read in pairs, as predictions and targets are.
-    counts: dict[int, int] = {}
-    for *_, length, kept in latest:
-        counts[length] = min(counts.get(length, length), len(kept))
-    lists = [[name, key, kept[len(kept) - counts[length] :]] for name, key, length, kept in latest]
-    is_whole = all(length == count for length, count in counts.items())
-    return {**outputs, "lists": lists, "is whole": outputs["is whole"] and is_whole}
+    """For a checkpoint: all of the lists, or none."""
+    leaves = (it for *_, its in outputs["lists"] for each in its for it in tree_leaves(each))
+    sizes = accumulate(getattr(it, "nbytes", 1) for it in leaves)
+    if all(size <= ROOM_BYTES for size in sizes):  # So that nothing large is copied.
+        lists = [[name, key, _stacked(its)] for name, key, its in outputs["lists"]]
+        with suppress(InputError):
+            snapshots.check_storable({"lists": lists})
+            if len(snapshots.pack({"lists": lists})) <= ROOM_BYTES:
+                return {**outputs, "lists": lists}
+    return {**outputs, "lists": [], "is whole": False}
 
 
 def _lists(value: Any) -> Mapping[Any, list[Any]]:
@@ -120,24 +143,6 @@ def _lists(value: Any) -> Mapping[Any, list[Any]]:
     if isinstance(value, list):
         return {None: value}
     return {key: it for key, it in value.items() if type(it) is list and type(key) in (str, int)}
-
-
-def _latest(outputs: Any, room: float) -> Any:
-    count, size = 0, 0
-    for each in reversed(outputs):  # So that nothing large is copied.
-        if (size := size + sum(getattr(it, "nbytes", 1) for it in tree_leaves(each))) > room:
-            break
-        count += 1
-    while count:
-        kept = _stacked([*outputs[-count:]])
-        try:
-            snapshots.check_storable({"outputs": kept})
-        except InputError:
-            break
-        if len(snapshots.pack({"outputs": kept})) <= room:
-            return kept
-        count //= 2
-    return []
 
 
 def _stacked(outputs: list[Any]) -> Any:

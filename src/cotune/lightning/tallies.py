@@ -213,6 +213,7 @@ class Tallies:
             _log.warning(words, ", ".join(saved["left out"]))
         self._noted = saved and saved | {"marks": []}
         if self._has_begun:
+            self.outputs.go_back((saved or {}).get("outputs") or {})
             self.take_back()
 
     def _now(self, is_whole: bool = True) -> Sums:
