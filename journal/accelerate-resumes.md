@@ -12,10 +12,12 @@ Now no past is run. The script says where it begins, and the job checks that.
 | option | verdict |
 | --- | --- |
 | `resume()` returns the place, and the script is believed | A loop that forgets `first_batch` counts its batches from 0, silently. |
-| The script must also ask for `first_batch(epoch)`, or skip just that many | Chosen. The call shows the epoch too, so `range(epochs)` is caught. It costs a plain loop one needless call. A script that asks and then ignores the answer is not caught. |
+| The script must also ask for `first_batch(epoch)`, or skip just that many | Built first. The call shows the epoch too, so `range(epochs)` is caught. A script that asked and then ignored the answer was not. |
+| The script must skip just that many, and ask if that is 0 | Chosen. It removed a case from the check. |
 
-The code that opens an epoch runs again in a relaunch. It may zero a registered sum, or shrink a weight. So the state is copied at `resume()` and put back at the first batch. That also takes back a change that was meant, such as a lower rate.
-Nothing tells the two apart, and an unbroken run has neither.
+The code that opens an epoch runs again in a relaunch. It may zero a registered sum, or shrink a weight. So the state is copied at `resume()` and put back at the first batch. That would also take back a change that was meant, such as a lower rate.
+Nothing tells the two apart, so any change is refused until `epoch_changes` names its kind. It is an option of the accelerator, since a script that calls `load_state` needs it too.
+Comparing with the values at the epoch's first batch would spare a zeroed sum that refusal, but would take a meant reset for the opening's.
 
 ## Scripts that resume by `load_state`
 
@@ -42,10 +44,9 @@ A generator cannot tell a `break` from an error, nor an epoch's limit from the e
 | --- | --- |
 | with a step open | begins that step again, so the script decides again. No guess is needed |
 | after a step, on some ranks only, or by a known error | goes on in that epoch |
-| after a step on all ranks, and a signal followed | gives no batch, and the closing code runs |
-| after a step on all ranks, and the training ended | asks for `after_break`, unless an earlier epoch was cut at the same batch |
+| after a step on all ranks | asks for `after_break`, unless an earlier epoch was cut at the same batch |
 
-An error that is caught on all ranks, between an update and the next batch, still passes for a `break`.
+At first, a signal that followed was taken as proof of a `break`. An error that all ranks had caught then cost the rest of its epoch, silently.
 
 ## Aborted steps
 
@@ -85,7 +86,7 @@ Each was a relaunch that ended wrongly, and exited with 0.
 | loops `while step < limit`, and then loads its best state | with no step left, that load passed for a resume and loaded nothing. The last epoch's closing code was left out too | it loads; and the omission is refused |
 | counts from `place.step` up to `epochs * len(loader)` | on twice the workers it ended after 2.5 of 4 epochs | `fitted_schedule` is asked for |
 | registers its rank's sum of losses | all ranks got one rank's | each saves its own copy, up to 64 KiB. Treating all as `state` would make every kill cost the steps since the checkpoint |
-| lowers its rate after `resume()` | that was taken back | refused, unless `epoch_sets_rate` |
+| lowers its rate after `resume()` | that was taken back | refused, unless `epoch_changes` names the optimizer |
 | draws the epoch's data as it opens it | it drew other data, and a weight ended 0.18 off. 0.5.1 was exact | it gets the generators from before the last closing code, and their hashes at the first batch show whether that was right. If not, it is refused |
 
 The last check also refuses a harmless draw, such as a first evaluation's. Nothing marks where the opening code begins.

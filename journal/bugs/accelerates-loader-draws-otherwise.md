@@ -14,9 +14,8 @@ A stateful loader with processes also draws its first order as it is prepared, b
 
 Cost: one more small broadcast for each epoch. It was not measured.
 
-Still open, each with a test that is expected to fail. Neither repeats or omits a row, and no fix was built:
+Training on after a reading in the middle of a trained epoch is refused, and the error asks for a second loader. The job's order has a copy of the sampler's generator to itself, which is what keeps a new rank's order like the others'.
 
-- A reading in the middle of a trained epoch. The job's order has a copy of the sampler's generator to itself, which is what keeps a new rank's order like the others'.
-- Stock loads each batch one ahead, so a dataset's draws from a global generator fall elsewhere among dropout's. A checkpoint would have to hold that batch.
+One limit has a test that is expected to fail. Stock loads each batch one ahead, so a dataset's draws from a global generator fall elsewhere among dropout's. A checkpoint would have to hold that batch. No row is repeated or omitted.
 
 Tests: `test_the_loaders_other_uses_draw_what_stocks_do`, and `test_it_draws_what_stocks_does`.
