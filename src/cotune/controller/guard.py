@@ -8,7 +8,7 @@ import structlog
 from cotune.core.configuration import Reason, Setting
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
-from cotune.tuning.grants import EqualGrants
+from cotune.tuning.grants import FairGrants
 from cotune.tuning.policy import Assessment, Decision, JobView, Policy
 
 _log = structlog.get_logger()
@@ -41,7 +41,7 @@ class GuardedPolicy:
         if decision := self._try(self._policy.start, now, job, cause, step, jobs):
             return decision
         spec = self._specs[job]
-        grant = EqualGrants(self._fleet, self._specs.values()).of(spec)
+        grant = FairGrants(self._fleet, self._specs.values()).of(spec)
         reason = Reason("policy-failed", "the job's own setting, as the policy failed to choose")
         return Decision(job, spec.default, grant, reason)
 

@@ -52,6 +52,7 @@ SILENCE_S = 3 * HEARTBEAT_S
 # A lead that has heard no leader for this long, though there may be one, halves its rate. That
 # leaves the other half of its grant to a launch that takes its place. See journal/leases.md.
 CUT_OFF_S = 2.25 * HEARTBEAT_S
+HALF = 0.5
 
 
 class GenerationRequest(Struct, frozen=True):
@@ -160,6 +161,8 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     winding_down_s: float = WINDING_DOWN_S
     # Pods that are new to the job, and whose workers wait to join it.
     joining: frozenset[int] = frozenset()
+    # As in `Update`. It does not rise until the lead has seen a later entry than `witnessed`.
+    kept: float = HALF
 
 
 class Launches(Struct, frozen=True):
@@ -193,6 +196,8 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     doors: tuple[Address, ...] = ()
     # Of the grant, that this launch may use. The rest is left to earlier ones that fell silent.
     share: float = 1.0
+    # Of that share, what it keeps when it is cut off. Less than half, if others have fallen silent.
+    kept: float = HALF
     # The capacity of the job's links, unless one has a cap. A ceiling as high is never halved.
     capacity: float = inf
     # Of the job that has the name, if any has.
@@ -211,6 +216,8 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     restores: int = 0
     # A report's `joining`, once the caps have room for those. None: there is no need to ask.
     room_for: frozenset[int] | None = None
+    # Other jobs wait for its ceiling to fall. With no round left, it must begin a generation.
+    makes_way: bool = False
     # By token, a door of each silent launch, of any job, that had a machine of this generation.
     silent_doors: tuple[tuple[int, Address], ...] = ()
     # The operator's terms for the newest generation; and its number, if they have changed since.

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 from cotune.core.configuration import Reason, Setting
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
-from cotune.tuning.grants import EqualGrants, is_stale
+from cotune.tuning.grants import FairGrants, is_stale
 from cotune.tuning.policy import Assessment, Decision, JobView
 
 
@@ -44,7 +44,7 @@ class FixedPolicy:
         self, now: float, job: str, cause: StartCause, step: int, jobs: Mapping[str, JobView]
     ) -> Decision:
         pinned = jobs[job].pinned if job in jobs else None
-        grant = EqualGrants(self._fleet, self._specs.values()).of(self._specs[job])
+        grant = FairGrants(self._fleet, self._specs.values()).of(self._specs[job])
         setting = pinned or self._settings[job]
         return Decision(
             job, setting, grant, Reason("fixed", f"fixed at {setting}"), warrant="rival"
@@ -57,7 +57,7 @@ class FixedPolicy:
         pass
 
     def plan(self, now: float, jobs: Mapping[str, JobView]) -> Sequence[Decision]:
-        grants = EqualGrants(self._fleet, self._specs.values())
+        grants = FairGrants(self._fleet, self._specs.values())
         decisions = []
         for name, view in jobs.items():
             if not view.changeable:
@@ -67,7 +67,7 @@ class FixedPolicy:
                 reason = Reason("fixed", f"fixed at {setting}")
                 decisions.append(Decision(name, setting, grant, reason, warrant="rival"))
             elif is_stale(view.current.grant, grant):
-                reason = Reason("share", "the number of jobs on its links changed")
+                reason = Reason("share", "the jobs that share its links changed")
                 decisions.append(Decision(name, setting, grant, reason, warrant="rival"))
         return decisions
 

@@ -6,13 +6,15 @@ from msgspec.structs import replace
 from cotune.collective.core.plan import Plan
 from cotune.controller.core.lease import HOLDING_BACK_S, LOST_LEAD_S
 from cotune.controller.core.status import fleet_status
+from cotune.controller.core.work import Weigh
 from cotune.core.configuration import Grant
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.tickets import ELSEWHERE
-from cotune.tuning.grants import EqualGrants
+from cotune.tuning.grants import FairGrants
+from cotune.tuning.policies import make_policy
 from cotune.worker.core.send_rate import control_allowance, paced_grant
 from tests.controller.core.test_leases import run
-from tests.controller.core.world import CAPACITY, SAFE, World, fleet_of, spec_of
+from tests.controller.core.world import CAPACITY, FAST, SAFE, World, fleet_of, spec_of
 
 TINY_CAP = CAPACITY / 10_000
 
@@ -47,7 +49,7 @@ def test_jobs_in_other_pods_share_the_cap_on_the_stores_link():
     run(world, 6)
     assert ceilings(*jobs) == [50, 50]
     assert fleet_status(world.controller, world.now).links[0].granted == 100
-    assert EqualGrants(world.fleet, [job.spec for job in jobs]).of(jobs[0].spec).ceiling == 50
+    assert FairGrants(world.fleet, [job.spec for job in jobs]).of(jobs[0].spec).ceiling == 50
 
 
 def test_a_stale_monitor_lets_a_relaunch_start_at_the_ceiling_that_it_had():
@@ -153,3 +155,40 @@ def test_that_share_goes_to_no_launch_until_they_must_have_held_back(name, worke
     assert not following.configuration
     run(world, 2, stepping=False)
     assert following.configuration.grant.ceiling == (100 if name == "job" else 50)
+
+
+@pytest.mark.parametrize("policy", ["untuned", "joint"])
+def test_a_cap_is_split_by_the_owners_weights_and_then_by_the_operators(policy):
+    fleet = fleet_of(cap=100, policy=policy)
+    world = World(fleet, make_policy=lambda: make_policy(policy, fleet))
+    jobs = world.start("a"), world.submit("b", weight=3)
+    run(world, 10)
+    assert ceilings(*jobs) == pytest.approx([25, 75], rel=0.01)
+    world.command(Weigh("a", 12))
+    run(world, 10)
+    assert ceilings(*jobs) == pytest.approx([80, 20], rel=0.01)
+
+
+def test_no_weight_leaves_another_job_less_than_its_pings_need():
+    fleet = replace(fleet_of(cap=100), control_rate=1)
+    light, heavy = spec_of("a", weight=0.001), spec_of("b", weight=1000)
+    grants, least = FairGrants(fleet, [light, heavy]), fleet.least_ceiling(light)
+    assert least > 1
+    shares = [grants.of(each).ceiling for each in (light, heavy)]
+    assert shares == pytest.approx([least, 100 - least], rel=1e-4)
+
+
+@pytest.mark.parametrize("has_pending_version", [False, True])
+def test_a_job_with_no_round_left_makes_way_once_by_a_generation(has_pending_version):
+    saving = (world := World(fleet_of(cap=100))).start("saving")
+    if has_pending_version:
+        world.wish(saving, FAST)
+        world.tick()
+        world.settle()
+    waiting = world.submit("waiting")
+    for second in range(60):
+        run(world, 1, stepping=False)
+        if saving.lead.must_make_way(world.now):
+            saving.request("rejoined", after=saving.lead.generation)
+        assert not waiting.configuration if second < 10 else waiting.configuration or second < 20
+    assert ceilings(saving, waiting) == [50, 50] and saving.lead.generation == 2

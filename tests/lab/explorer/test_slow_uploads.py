@@ -6,6 +6,7 @@ from itertools import product
 import pytest
 
 from cotune.history.events import CheckpointAcknowledged, Regrouped
+from cotune.worker.core.lead import Lead
 from rigs.explorer.cluster import Store
 from rigs.explorer.schedule import judge
 from tests.lab.explorer.test_stories import calm, entered, finish, kill_all, no_trials  # noqa: F401
@@ -91,3 +92,12 @@ def test_a_fault_in_a_restore_costs_no_shard_that_has_arrived(monkeypatch):
     world.at(10, world.kill, 3, 0.5)
     finish(world)
     assert asked.count(asked[0]) == 1 < asked.count(asked[-1])
+
+
+def test_a_job_that_makes_way_during_its_last_save_still_ends_well(monkeypatch):
+    monkeypatch.setattr(Lead, "must_make_way", lambda lead, _: lead.generation == 1)
+    world = calm(steps=10, checkpoint_every=600)
+    world.cluster.upload_s = 20
+    finish(world)
+    assert entered(world) == [0, 10]
+    assert [each.step for each in world.of(CheckpointAcknowledged)] == [10]

@@ -178,7 +178,7 @@ class Controller:
         has_news = report.joining or (saved.entry and report.witnessed < saved.entry.number)
         # A launch that is back from silence must hear at once that its other half is gone.
         is_due = saved.cancelled or evicted or has_news or saved.rations.share < saved.rations.due
-        if is_due or job.has_new_terms:
+        if is_due or job.has_new_terms or self.links.awaits_cut_of(job):
             work.append(self._send(job))
         if owes or job.request:
             self._owing[job] = None
@@ -353,7 +353,9 @@ class Controller:
         update = replace(job.update(resend, refusal), capacity=capacity, life=life)
         gap = min(max(REPORT_GAP, self.tuner.planned / _REPORTS_AN_INTERVAL), 1.0)
         job.progress.reports_every(gap * self.fleet.control_interval)
-        return Send(job.name, replace(update, report_gap=gap, room_for=self.links.room_for(job)))
+        links = self.links
+        update = replace(update, kept=job.may_keep(links.kept(job)), room_for=links.room_for(job))
+        return Send(job.name, replace(update, report_gap=gap, makes_way=links.awaits_cut_of(job)))
 
     def _delete(self, now: float, name: str, findings: Findings) -> None:
         job = self.find(now, name)

@@ -31,6 +31,7 @@ from cotune.core.entries import END_LOST, EXITED, Ending, JobOutcome, Manifest
 from cotune.core.jobs import FleetSpec, JobSpec
 from cotune.core.measurements import Measurement
 from cotune.core.messages import (
+    HALF,
     LONGEST_WINDING_DOWN_S,
     ORIGIN,
     GenerationRequest,
@@ -104,6 +105,8 @@ class Job:
         self.has_waiters = False
         # As in `Report`.
         self.joining = frozenset[int]()
+        # Its newest launch has been told to keep no more of its rate when it is cut off.
+        self._kept = HALF
         self.ended_generation = 0
         # Set when the newest one's own lead says so, unless it was only to save.
         self.winds_down_until, self._has_rounds = -inf, True
@@ -311,8 +314,9 @@ class Job:
     def view(self, frozen: bool) -> JobView:
         spec, newest, confirmed = self.latest.spec, self.newest, self.confirmed
         assert spec and newest
+        weight = self.weight_for(spec)
         return JobView(
-            spec,
+            spec if weight == spec.weight else replace(spec, weight=weight),
             confirmed or newest,
             self.pending if confirmed else None,
             self.changeable and not frozen,
@@ -409,6 +413,8 @@ class Job:
             return self.must_save
         self.in_touch = self.surveyed = True
         self.joining = report.joining
+        if report.witnessed == self.number and 0 < report.kept <= HALF:
+            self._kept = report.kept
         self.unbook(newest.generation)
         if report.announced >= self.progress.announced:
             self.progress.reached(now, report.announced)
@@ -462,12 +468,19 @@ class Job:
         self._has_silent_door = unanswered == self.generation
 
     def fell_silent(self) -> None:
-        """Its newest launch is dead, or sends at half its rate."""
+        """Its newest launch is dead, or sends at half its rate or less."""
         assert self.latest.spec
         pods = tuple(self.latest.spec.pod_sizes)
         rest = self.rations.share, pods, self.latest.token or 0, self.latest.doors
-        self.rations = self.rations.with_silent(SilentLaunch(self.generation, self.granted, *rest))
+        launch = SilentLaunch(self.generation, self.granted, *rest)
+        self.rations = self.rations.with_silent(launch, self._kept)
         self.lapsed, self.must_save = "silent", True
+
+    def may_keep(self, kept: float) -> float:
+        """What to tell its lead. One that is silent is booked at what it was told before."""
+        kept = kept if self.holds_share else self._kept
+        self._kept = max(self._kept, kept)
+        return kept
 
     def widen(self) -> None:
         self.rations, self.must_save = self.rations.widened(), True
@@ -620,7 +633,7 @@ class Job:
         if self.confirmed and self.confirmed.version == configuration.version:
             # It keeps the version, but others may have taken some of its ceiling.
             self.confirmed = replace(self.confirmed, grant=configuration.grant)
-        self.winds_down_until = -inf
+        self.winds_down_until, self._kept = -inf, HALF
         self._has_rounds = not (self.request and self.request.only_saves)
         if self.latest.end_is_unknown and not (self.is_stopped or success_in(self.ending)):
             self.concluded = END_LOST

@@ -7,17 +7,16 @@ from math import inf, isfinite
 from msgspec.structs import replace
 
 from cotune.controller.core.job import Job
-from cotune.controller.core.lease import HOLDING_BACK_S, LOST_LEAD_S
+from cotune.controller.core.lease import HOLDING_BACK_S, LOST_LEAD_S, kept_beside
 from cotune.core.configuration import Grant
 from cotune.core.jobs import FleetSpec, JobSpec
 from cotune.core.measurements import LinkSample
-from cotune.core.messages import GenerationRequest
+from cotune.core.messages import HALF, GenerationRequest
+from cotune.tuning.grants import LOWEST_CEILING, Claims
 
 # A monitor that has been silent for this many control intervals is stale.
 STALE_INTERVALS = 3
-# No ceiling is below this share of its link or its cap, so that every round ends.
-LOWEST_CEILING = 1e-4
-# A job starts as soon as this part of its equal share of a cap is free, and grows from there.
+# A job starts as soon as this part of its fair share of a cap is free, and grows from there.
 _STARTING_ROOM = 0.25
 # Sums of ceilings carry rounding errors.
 _ROUNDING = 1e-9
@@ -32,13 +31,15 @@ class _Use:
     # The part of that which no cut can reach.
     stranded: dict[Job, float] = field(default_factory=dict)
     # Those that are due a share of the rest; and of them, those that have yet to get it.
-    sharing: dict[Job, None] = field(default_factory=dict)
+    sharing: dict[Job, tuple[float, float]] = field(default_factory=dict)
     waiting: set[Job] = field(default_factory=set)
+    claims: Claims = field(default_factory=Claims)
 
     def forget(self, job: Job) -> None:
         self.total -= self.booked.pop(job, 0.0)
         self.stranded.pop(job, None)
-        self.sharing.pop(job, None)
+        if claim := self.sharing.pop(job, None):
+            self.claims.count(*claim, -1)
         self.waiting.discard(job)
 
 
@@ -63,7 +64,7 @@ class Links:
     def count(self, job: Job) -> None:
         """Call whenever a job may have come to hold more. What it gives up can wait a recount."""
         asked = self._links_used(job.request.spec) if job.request else self._wanted(job)
-        held = self._held(job)
+        held, spec = self._held(job), _spec_of(job)
         for pod, use in self._use.items():
             use.forget(job)
             if booked := self.booked(job, pod):
@@ -71,8 +72,9 @@ class Links:
                 use.total += booked
             if stranded := self.stranded(job, pod):
                 use.stranded[job] = stranded
-            if pod in held or pod in asked:
-                use.sharing[job] = None
+            if spec and (pod in held or pod in asked):
+                claim = use.sharing[job] = job.weight_for(spec), self._fleet.least_ceiling(spec)
+                use.claims.count(*claim, 1)
             if pod in asked or (pod in held and _is_short(job)):
                 use.waiting.add(job)
 
@@ -92,6 +94,14 @@ class Links:
         silent = job.rations.silent
         return sum(it.ceiling * it.share for it in silent if pod in self._used(it.pods))
 
+    def kept(self, job: Job) -> float:
+        """As in `Update`. It leaves room for pings."""
+        if not (job.granted and (spec := job.latest.spec)):
+            return HALF
+        caps = (sum(self._use[it].stranded.values()) / self.caps[it] for it in self._capped(spec))
+        pings = self._fleet.least_ceiling(spec) / (job.granted * job.rations.due)
+        return min(max(kept_beside(max([1 - job.rations.due, *caps])), pings), HALF)
+
     def capacity(self, spec: JobSpec) -> float:
         known = [self.specs[pod].capacity for pod in spec.pod_sizes if pod in self.specs]
         return min(known, default=inf)
@@ -103,10 +113,9 @@ class Links:
     def refusal(self, job: Job, spec: JobSpec) -> str | None:
         """Why a job may not come to share a cap: some job's pings would pass its equal part."""
         for pod in sorted(self._capped(spec) - self._held(job)):
-            others = (it for it in self._use[pod].sharing if it is not job)
-            specs = [spec, *(it.request.spec if it.request else it.latest.spec for it in others)]
-            least = max(self._fleet.least_ceiling(each) for each in specs if each)
-            if (share := self.caps[pod] / len(specs)) < least:
+            others = [its for it, (_, its) in self._use[pod].sharing.items() if it is not job]
+            least = max([self._fleet.least_ceiling(spec), *others])
+            if (share := self.caps[pod] / (len(others) + 1)) < least:
                 return (
                     f"with this job, the fleet_cap of pod {pod} would leave each {share / 125:.0f}"
                     f" kb/s, and pings need a grant of {least / 125:.0f} kb/s; raise that cap"
@@ -136,6 +145,8 @@ class Links:
     def carried(self, now: float, grant: Grant, job: Job, spec: JobSpec) -> Grant:
         """The grant of a version that a new generation keeps. Others may have taken its room."""
         ceiling = _covering(grant, self._most_stranded(job, spec))
+        if not (job.request and job.request.only_saves):
+            ceiling = min(ceiling, self._cut(job))
         return self.bounded(now, replace(grant, ceiling=ceiling), job, spec).lowered(ceiling)
 
     def room(self, job: Job, spec: JobSpec) -> float:
@@ -146,7 +157,7 @@ class Links:
             free = self.caps[pod] - (use.total - use.booked.get(job, 0.0)) - self.stranded(job, pod)
             # What is freed for a job that waits must not be taken by another.
             if use.waiting and not (job.request or job in use.waiting):
-                free = min(free, self._share(pod))
+                free = min(free, self._share(pod, job))
             room = min(room, free + self.stranded(job, pod))
         return room
 
@@ -184,14 +195,14 @@ class Links:
         if job.pending:  # It can be no higher than that.
             asked = min(asked, job.pending.grant.ceiling)
         stranded = self._most_stranded(job, spec)
-        fair, least = self._fair(spec), self._fleet.least_ceiling(spec)
+        fair, least = self._fair(job, spec), self._fleet.least_ceiling(spec)
         enough = stranded + max(_STARTING_ROOM * min(fair, asked), min(fair, least))
         return grant.ceiling > stranded and self._fits(max(grant.ceiling, enough), job, spec)
 
     def room_for(self, job: Job) -> frozenset[int] | None:
         """As in `Update`."""
         for pod in self._wanted(job):
-            if self.caps[pod] - self._use[pod].total < _STARTING_ROOM * self._share(pod):
+            if self.caps[pod] - self._use[pod].total < _STARTING_ROOM * self._share(pod, job):
                 return frozenset()
         return job.joining if self.caps else None
 
@@ -210,18 +221,26 @@ class Links:
 
         A grant that leaves room for a launch that has since stopped is due again, at its ceiling.
         """
-        sharing = (job for use in self._use.values() for job in use.sharing)
-        cuts = {job: job.granted for job in sharing if self._leaves_too_much(job)}
-        for pod, use in self._use.items():
-            is_awaited = any(job.opening or not job.request for job in use.waiting)
-            if is_awaited or self._is_passed(pod):
-                share = self._share(pod)
-                for job in use.sharing:
-                    fair = share + self.stranded(job, pod)
-                    is_over = job.changeable and job.granted > fair * (1 + _ROUNDING)
-                    if is_over and pod not in self._wanted(job):
-                        cuts[job] = min(fair, cuts.get(job, inf))
-        return cuts
+        sharing = {job: None for use in self._use.values() for job in use.sharing if job.changeable}
+        due = (job for job in sharing if self._is_over(job) or self._leaves_too_much(job))
+        return {job: min(job.granted, self._cut(job)) for job in due}
+
+    def awaits_cut_of(self, job: Job) -> bool:
+        """Whether others wait for room that only its next round, or generation, can free."""
+        return bool(self.caps and job.pending) and self._is_over(job)
+
+    def _is_over(self, job: Job) -> bool:
+        return job.granted > self._cut(job) * (1 + _ROUNDING)
+
+    def _cut(self, job: Job) -> float:
+        """Its fair ceiling, on those of its links where others wait or the cap is passed."""
+        pods = (pod for pod in self._held(job) & self.caps.keys() if self._is_crowded(pod, job))
+        return min((self._share(pod, job) + self.stranded(job, pod) for pod in pods), default=inf)
+
+    def _is_crowded(self, pod: int, job: Job) -> bool:
+        waiting = self._use[pod].waiting
+        is_awaited = any(not it.request or (it.opening and it is not job) for it in waiting)
+        return is_awaited or self._is_passed(pod)
 
     def _is_passed(self, pod: int) -> bool:
         return self._use[pod].total > self.caps[pod] * (1 + _ROUNDING)
@@ -259,7 +278,7 @@ class Links:
         if not job.rations.silent:
             return 0.0
         theirs = max(it.ceiling for it in job.rations.silent)
-        return min(theirs, self._most_stranded(job, spec) + self._fair(spec))
+        return min(theirs, self._most_stranded(job, spec) + self._fair(job, spec))
 
     def _most_stranded(self, job: Job, spec: JobSpec) -> float:
         """On any link of a launch. Without a cap, its ceiling stays level with theirs."""
@@ -271,15 +290,20 @@ class Links:
         spec, left = job.latest.spec, job.newest.grant.stranded if job.newest else 0.0
         return bool(left and spec and job.changeable and left > self._most_stranded(job, spec))
 
-    def _fair(self, spec: JobSpec) -> float:
-        """An equal share of what no silent launch holds of each cap."""
-        return min(map(self._share, self._capped(spec)), default=inf)
+    def _fair(self, job: Job, spec: JobSpec) -> float:
+        """Its share of what no silent launch holds of each cap."""
+        return min((self._share(pod, job) for pod in self._capped(spec)), default=inf)
 
-    def _share(self, pod: int) -> float:
+    def _share(self, pod: int, job: Job) -> float:
         cap, use = self.caps[pod], self._use[pod]
         left = cap - sum(use.stranded.values())
         # No cut can keep a cap that was set below what is stranded, so none starves a job for it.
-        return (left if left > cap * _ROUNDING else cap) / max(1, len(use.sharing))
+        left = left if left > cap * _ROUNDING else cap
+        return use.claims.part(left, job.weight_for(_spec_of(job)))
+
+
+def _spec_of(job: Job) -> JobSpec | None:
+    return job.request.spec if job.request else job.latest.spec
 
 
 def _is_short(job: Job) -> bool:

@@ -16,11 +16,11 @@ from cotune.controller.core.turns import Turns
 from cotune.core.configuration import Reason
 from cotune.core.jobs import FleetSpec, JobSpec
 from cotune.core.messages import GenerationRequest, Report
-from cotune.tuning.grants import GRANT_TOLERANCE, EqualGrants, is_stale
+from cotune.tuning.grants import GRANT_TOLERANCE, FairGrants, is_stale
 from cotune.tuning.planning.damping import most_moves
 from cotune.tuning.policy import Decision, JobView, Policy
 
-_OBSERVED = Reason("share", "the number of jobs on its links changed")
+_OBSERVED = Reason("share", "the jobs that share its links changed")
 _CAPPED = Reason("fleet-cap", "the link's cap on the fleet must hold all of its jobs")
 
 
@@ -140,7 +140,7 @@ class Tuner:
         return decision if switches(newest, decision) else None
 
     def _overrule(self, now: float, views: Mapping[str, JobView], moved: Counter[int]) -> None:
-        equal = EqualGrants(self._fleet, (view.spec for view in views.values()))
+        equal = FairGrants(self._fleet, (view.spec for view in views.values()))
         for name, view in views.items():
             job = self._jobs[name]
             observed = view.changeable and view.spec.mode == "observe"

@@ -6,7 +6,7 @@ from typing import Protocol
 from cotune.core.configuration import Configuration, Grant, Reason, Setting
 from cotune.core.jobs import FleetSpec, JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
-from cotune.tuning.grants import EqualGrants, is_stale
+from cotune.tuning.grants import FairGrants, is_stale
 from cotune.tuning.policy import Assessment, Decision, JobView
 
 
@@ -70,7 +70,7 @@ class PerJobPolicy:
     ) -> Decision:
         tuner = self._tuners[job]
         tuner.restart(cause)
-        grant = EqualGrants(self._fleet, self._specs.values()).of(self._specs[job])
+        grant = FairGrants(self._fleet, self._specs.values()).of(self._specs[job])
         reason = Reason("start", f"starts at {tuner.setting}")
         return Decision(job, tuner.setting, grant, reason, warrant="rival")
 
@@ -81,7 +81,7 @@ class PerJobPolicy:
         self._congestion.observe(sample)
 
     def plan(self, now: float, jobs: Mapping[str, JobView]) -> Sequence[Decision]:
-        grants = EqualGrants(self._fleet, self._specs.values())
+        grants = FairGrants(self._fleet, self._specs.values())
         decisions = []
         for name, view in jobs.items():
             if view.changeable:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from cotune.core.configuration import Grant, Reason, Setting
 from cotune.core.jobs import FleetSpec
 from cotune.tuning.arrays import Reals
-from cotune.tuning.grants import GRANT_TOLERANCE, EqualGrants, is_stale
+from cotune.tuning.grants import GRANT_TOLERANCE, FairGrants, is_stale
 from cotune.tuning.learning.belief import Belief
 from cotune.tuning.planning.damping import MoveBudget
 from cotune.tuning.planning.planner import Planner
@@ -29,7 +29,7 @@ _HIGHEST = 16.0
 class Granter:
     def __init__(self, fleet: FleetSpec, ranked: bool) -> None:
         self._ranked = ranked
-        self.shares = EqualGrants(fleet, ())
+        self.shares = FairGrants(fleet, ())
 
     def decisions(
         self,
@@ -100,7 +100,7 @@ def _kept(setting: Setting) -> Reason:
 
 def _explain(held: Grant, grant: Grant) -> Reason:
     if grant.priority == held.priority:
-        return Reason("share", "the number of jobs on its links changed")
+        return Reason("share", "the jobs that share its links changed")
     if grant.priority < held.priority:
         return Reason("priority", "it gives way more on a busy link: others lose more by waiting")
     return Reason("priority", "it gives way less on a busy link: it loses more by waiting")

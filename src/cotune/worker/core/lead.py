@@ -22,6 +22,7 @@ from cotune.core.entries import Ending, Entry, LossCause, Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
 from cotune.core.messages import (
+    HALF,
     KEEPALIVE_S,
     LEDGER_BEHIND,
     MAX_TEXT,
@@ -63,6 +64,7 @@ HEALTHY_STEPS = 3
 # A group that has missed a generation gives absent ranks this long to bring its steps. They may
 # first have to find that their own lead is silent.
 LATER_STEPS_AWAITED_S = 15.0
+_LAST_SAVE_AWAITED_S = 10.0
 REPLACED = Reason("fenced", "another lead has begun to start this job, and takes its place")
 
 
@@ -112,8 +114,9 @@ class Lead:
         # As in `Report` and `Update`; and the pods of its last generation.
         self._joining = self._pods = frozenset[int]()
         self._room_for: frozenset[int] | None = None
+        self._in_the_way_since = inf
         self._share, self._capacity, self._unanswered = 1.0, inf, 0
-        self._hurried, self._trusted_from = False, 0
+        self._hurried, self._trusted_from, self._kept = False, 0, HALF
         self._snapshots, self._restores = Snapshots(0.0, 0, HEALTHY_STEPS), 0
 
     @property
@@ -231,7 +234,7 @@ class Lead:
         """Of its grant, that the job may use. A launch may begin beside one that is cut off."""
         versions = filter(None, (self._in_force, self._taken))
         is_capped = any(each.grant.ceiling < self._capacity for each in versions)
-        return self._share / 2 if is_cut_off and is_capped else self._share
+        return self._share * self._kept if is_cut_off and is_capped else self._share
 
     def knows_later(self, generation: int) -> bool:
         """Whether another lead has begun one since."""
@@ -382,6 +385,10 @@ class Lead:
         is_last = self._hurried or self._phase == "finished"
         return self._report(now) if self._snapshots.publish(is_last) else []
 
+    def must_make_way(self, now: float) -> bool:
+        """If it has no round left. Its last save then begins again, so a short one is let end."""
+        return now - self._in_the_way_since >= _LAST_SAVE_AWAITED_S
+
     def drop_snapshot(self) -> None:
         self._snapshots.drop()
 
@@ -443,8 +450,10 @@ class Lead:
         entry, known = update.entry, self._entry
         if entry and entry.number >= self._witnessed:
             self._share, self._capacity = update.share, update.capacity
+            self._kept = min(update.kept, self._kept if entry.number == self._witnessed else HALF)
             self._report_gap = update.report_gap
             self._room_for = update.room_for
+            self._in_the_way_since = min(now, self._in_the_way_since) if update.makes_way else inf
         if entry and (known is None or entry.number > known.number):
             work += self._witness(now, entry, update)
         if self._phase == "running" and update.outdated == self._generation:
@@ -667,6 +676,7 @@ class Lead:
                     standstill=self._standstill,
                     winding_down_s=self._winding_down_s,
                     joining=self._joining,
+                    kept=self._kept,
                 )
             )
         self._unanswered = 0

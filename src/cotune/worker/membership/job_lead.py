@@ -359,7 +359,11 @@ class JobLead:
         if self._fetching and not (self._shutdown.save_can_wait or self.holds_up_save):
             return self._end_generation("pre-empted", "the save cannot wait for ranks that lag")
         if course.is_trained and not (roster.leaving or roster.joiners or self.lacks_ranks):
-            return  # Its last step is being saved already.
+            # Its last step is being saved already, so no round will show that a cut is in force.
+            is_storing = course.state == "storing" and self._uploads.is_awaited
+            if is_storing and self._lead.must_make_way(self._clock()):
+                self._end_generation("rejoined", "other jobs wait for a part of its grant")
+            return
         if self.saving or self._launch.is_closed:
             return
         if roster.is_asked_to_save:
