@@ -57,6 +57,13 @@ groups:
         annotations:
           summary: "{{ $labels.name }} has restarted {{ $value }} times in half an hour."
 
+      - alert: CotuneSavesRefused
+        expr: max by (name) (cotune_job_saves_refused) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The store refuses the checkpoints of {{ $labels.name }}, which stops after an hour of that.
+
       - alert: CotuneCheckpointsLate
         expr: >
           max by (name) (changes(cotune_job_checkpoint_step[1h])) == 0

@@ -1,6 +1,7 @@
 """What differs from one machine to the next: its programs, its names, and how it saves files."""
 
 import asyncio
+import contextlib
 import re
 import socket
 import tomllib
@@ -9,14 +10,17 @@ from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
-from cotune.cluster import create_cluster, programs
+from cotune.cluster import create_cluster, ledger_supervisor, programs
+from cotune.cluster.calls import GetReport
 from cotune.cluster.children import running
 from cotune.cluster.model import read_s3_key
 from cotune.cluster.programs import ensure_programs, etcd_programs
 from cotune.cluster.store import s3_port
 from cotune.core.errors import CotuneError, InputError
 from cotune.core.tickets import Address, Ticket, read_ticket
+from cotune.storage import rejoin
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
 
@@ -79,33 +83,41 @@ def test_an_etcd_that_is_passed_over_is_named_with_the_line_that_takes_it(
 
 
 @pytest.mark.parametrize("host", ["127.0.0.1", "192.0.2.1"])
-def test_the_old_etcd_is_fetched_only_for_replicas_on_loopback(
-    install, capsys, monkeypatch, tmp_path, host
-):
+def test_the_old_etcd_is_fetched_only_for_loopback(install, monkeypatch, tmp_path, host):
     monkeypatch.setattr(programs, "_prefix", lambda: tmp_path / "cache")
     monkeypatch.setattr(programs, "install", fetch := AsyncMock())
     replicas = [Address("localhost", 1), Address(host, 1)]
-    if is_exposed := host != "127.0.0.1":
+    if host != "127.0.0.1":
         with pytest.raises(CotuneError, match=f"security fixes for use at {host}"):
             asyncio.run(ensure_programs("3.4", replicas))
         assert not fetch.called
         asyncio.run(ensure_programs("3.4"))  # As an earlier release has done.
     asyncio.run(ensure_programs("3.4", replicas))
     assert fetch.call_count == 1
-    assert ("lacks security fixes" in capsys.readouterr().err) == is_exposed
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/the-fetched-etcd-is-old.md"
+@pytest.mark.parametrize(
+    ("machine", "on_path", "starts"),
+    [("another", "3.4.16", False), ("another", "3.4.23", True), ("", "3.4.16", True)],
 )
-def test_nor_does_a_copy_that_was_fetched_for_loopback_serve_other_hosts(
-    install, monkeypatch, tmp_path
+def test_nor_does_a_copy_that_was_fetched_for_loopback_serve_other_machines(
+    install, monkeypatch, tmp_path, machine, on_path, starts
 ):
-    monkeypatch.setattr(programs, "_prefix", lambda: tmp_path / "cache")
-    monkeypatch.setattr(programs, "install", AsyncMock())
-    asyncio.run(ensure_programs("3.4", [Address("127.0.0.1", 1)]))
-    with pytest.raises(CotuneError, match="security fixes"):
-        asyncio.run(ensure_programs("3.4", [Address("192.0.2.1", 1)]))
+    install(on_path)
+    cluster = create_cluster(tmp_path / "cluster")
+
+    async def await_turn():
+        supervisor = ledger_supervisor.LedgerSupervisor(cluster, 0)
+        own = await supervisor.answer(GetReport())
+        assert own.machine
+        reports = AsyncMock(return_value=[own, own, replace(own, machine=machine)])
+        monkeypatch.setattr(ledger_supervisor, "gather_reports", reports)
+        monkeypatch.setattr(rejoin, "decide", lambda *_: rejoin.Join(1, 1))
+        return await supervisor._await_turn()
+
+    refusal = pytest.raises(CotuneError, match="security fixes for use between machines")
+    with contextlib.nullcontext() if starts else refusal:
+        assert asyncio.run(await_turn()) == rejoin.Join(1, 1)
 
 
 @pytest.mark.xfail(strict=True, reason="conda-forge has no etcd later than 3.4.16")

@@ -51,6 +51,7 @@ TROUBLES = [
     ({'cotune_job_standstill_seconds{name="a",cause="script"}': "0+60x900"}, []),
     ({'cotune_job_standstill_seconds{name="a",cause="store"}': "0+60x900"}, ["JobWaiting"]),
     ({'cotune_job_generation{name="a"}': "0+1x900"}, ["JobRestarting"]),
+    ({'cotune_job_saves_refused{name="a"}': "1x900"}, ["SavesRefused"]),
     ({'cotune_job_checkpoint_step{name="a"}': "7x900"}, ["CheckpointsLate"]),
     ({'cotune_link_monitor_stale{pod="0"}': "1x900"}, ["MonitorStale"]),
     ({'cotune_node_serving{node="controller:0"}': "0x900"}, ["NodeDown"]),

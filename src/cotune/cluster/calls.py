@@ -60,6 +60,8 @@ class NodeReport(Struct, frozen=True, kw_only=True):
     needs: tuple[int, ...] = ()
     ledger: rejoin.Standing | None = None
     etcd_cluster: int = 0
+    # A replica's, as in `this_machine`. Those of 0.5.1 do not say.
+    machine: str = ""
     # A store node that has caught up with every other since it started, and whose objects are safe.
     healed: bool = False
     # Of its objects: those with no whole copy, those with too few, and all.

@@ -27,6 +27,7 @@ from cotune.cluster.copies import LedgerCopies
 from cotune.cluster.etcd import Etcd, await_snapshot
 from cotune.cluster.joining import POLL_S, Joining
 from cotune.cluster.model import Cluster, Node
+from cotune.cluster.programs import require_sound_etcd, this_machine
 from cotune.cluster.tasks import race
 from cotune.controller.core.records import ERA
 from cotune.core.backoff import pauses
@@ -100,7 +101,7 @@ class LedgerSupervisor:
             _log.warning("overridden", replicas=request.numbers)
             self._excused = (*self._still_excused, *request.numbers)
             self._excused_until = time.monotonic() + _OVERRIDE_LASTS_S
-        return self._describe()
+        return msgspec.structs.replace(self._describe(), machine=this_machine())
 
     @property
     def _still_excused(self) -> tuple[int, ...]:
@@ -115,6 +116,8 @@ class LedgerSupervisor:
                     self._promise(epoch)
                     self._claim = epoch if claim else None
                 case rejoin.Seed() | rejoin.Join():
+                    machines = (it.machine for it in self._reports if isinstance(it, NodeReport))
+                    require_sound_etcd(self._cluster.file.etcd, machines)
                     return decision
                 case _:
                     await asyncio.sleep(_CHECK_S if self._wait.why != "others" else POLL_S)

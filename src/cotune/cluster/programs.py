@@ -12,7 +12,8 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -55,25 +56,36 @@ def clean_environment() -> dict[str, str]:
 
 async def ensure_programs(series: str = FETCHED_ETCD, replicas: Sequence[Address] = ()) -> None:
     """Safe to call from several processes at once."""
-    needed = etcd_programs(series)
+    etcd_programs(series)
     if shutil.which("etcd") and not _etcd_on_path(series):
         print(_passed_over(series), file=sys.stderr)
-    if not Path(needed.server).is_relative_to(_prefix()):
+    if _etcd_on_path(series) or _marker().exists():
         return
     if exposed := [each.host for each in replicas if not is_loopback(each.host)]:
-        why = f"{_lacking(series)}, and {_PACKAGES[0]} lacks security fixes for use at {exposed[0]}"
-        # To refuse one that is already here would stop a cluster in the middle of its upgrade.
-        if not _marker().exists():
-            raise CotuneError(f"{why}, so it is not fetched. {_INSTALL}")
-        print(f"{why}. {_INSTALL}", file=sys.stderr)
-    if _marker().exists():
-        return
+        raise _unsafe(series, f"at {exposed[0]}")
     _prefix().mkdir(parents=True, exist_ok=True)
     with _marker().with_suffix(".lock").open("w") as lock:
         await asyncio.to_thread(fcntl.flock, lock, fcntl.LOCK_EX)
         if not _marker().exists():
             await _fetch(series)
             _marker().touch()
+
+
+@cache
+def this_machine() -> str:
+    """Its namespaces and containers share this."""
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+
+
+def require_sound_etcd(series: str, machines: Iterable[str]) -> None:
+    """The fetched one serves only replicas that are all on this machine."""
+    if set(machines) - {"", this_machine()} and not _etcd_on_path(series):
+        raise _unsafe(series, "between machines")
+
+
+def _unsafe(series: str, where: str) -> CotuneError:
+    why = f"{_lacking(series)}, and {_PACKAGES[0]} lacks security fixes for use {where}"
+    return CotuneError(f"{why}. {_INSTALL}")
 
 
 async def install(packages: Sequence[str], prefix: Path) -> None:

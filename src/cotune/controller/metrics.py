@@ -22,6 +22,7 @@ _JOB_GAUGES: dict[str, tuple[str, Callable[[JobStatus], float | None]]] = {
     "loss": ("Mean loss of the last few steps", lambda job: job.loss),
     "diverged": ("1 if the last loss was not a number", lambda job: job.diverged),
     "pending": ("1 while a saved version has had no round", lambda job: job.pending is not None),
+    "saves_refused": ("1 if the store refused its last save", lambda job: job.saves_refused),
     "checkpoint_step": ("Newest acknowledged step", lambda job: (0, *job.checkpoints)[-1]),
 }
 _CONFIGURATION_GAUGES: dict[str, tuple[str, Callable[[Configuration], float]]] = {

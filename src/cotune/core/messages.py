@@ -156,6 +156,8 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     needs_room: bool = False
     # The snapshot that was refused.
     room_for: Position | None = None
+    # The store has answered, and taken none of its snapshots since it refused one.
+    is_refused: bool = False
     standstill: Standstill | None = None
     # For how long its gateways may send on, once it has left a generation.
     winding_down_s: float = WINDING_DOWN_S

@@ -21,7 +21,7 @@ from rigs.explorer.cluster import Restless, Store
 from rigs.explorer.network import CONTROLLER, STORE
 from rigs.explorer.schedule import Faults, judge
 from rigs.explorer.world import World
-from rigs.toy import toy_spec
+from rigs.toy import JOB, toy_spec
 
 
 def calm(steps=30, seed=0, **options):
@@ -206,14 +206,35 @@ def test_a_new_rank_0_prefers_the_process_that_has_trained_to_a_spare(quorum, ba
     assert world.workers[1].returned and 0 not in entered(world)[1:]
 
 
-def test_a_job_stops_at_the_first_upload_that_is_refused_for_good(monkeypatch):
-    async def refuse(*_):
-        raise StoreRefused("403 Forbidden")
+def refuse_puts(monkeypatch, world, is_refused):
+    async def put(*arguments, put=Store.put):
+        if is_refused(world.loop.time()):
+            raise StoreRefused("403 Forbidden")
+        return await put(*arguments)
 
-    monkeypatch.setattr(Store, "put", refuse)
-    world = calm(steps=1000, checkpoint_every=1.0)
-    assert world.run(deadline=60)
-    assert all("is not saved, nor can any be: 403" in str(each.error) for each in world.workers)
+    monkeypatch.setattr(Store, "put", put)
+    monkeypatch.setattr("cotune.worker.core.lead.REFUSALS_BORNE_S", 60)
+
+
+def test_a_job_trains_on_through_refusals_which_the_leader_knows_of_while_they_last(monkeypatch):
+    """They add up to more than the limit, and the last of them meet its last step."""
+    world, flags = calm(steps=80, step_s=1, checkpoint_every=16), []
+    refuse_puts(monkeypatch, world, lambda now: not (50 < now < 75 or now > 135))
+    for at in (45, 74, 100):
+        world.at(at, lambda: flags.append(world.cluster.leader.controller.jobs[JOB].is_refused))
+    assert world.run(deadline=300) and all(worker.returned for worker in world.ranks.values())
+    assert flags == [True, False, True] and entered(world) == [0]
+    first, *_, last = world.of(CheckpointAcknowledged)
+    assert first.at < 65 and last.step == 80 and last.at > 135
+
+
+def test_at_the_limit_of_refusals_it_stashes_its_step_and_fails(monkeypatch):
+    world = calm(steps=1000, step_s=1, checkpoint_every=8)
+    refuse_puts(monkeypatch, world, lambda _: True)
+    assert world.run(deadline=90) and world.loop.time() > 60
+    assert all("refused its saves for an hour: 403" in str(each.error) for each in world.workers)
+    last = max(each.stamp.step for each in world.of(RoundApplied))
+    assert last in {label.state.position[1] for disk in world.disks.values() for label in disk}
 
 
 def test_a_job_whose_end_no_controller_acknowledged_fails():

@@ -104,7 +104,7 @@ class Job:
         # A lead that is connected speaks for workers that wait to go on.
         self.has_waiters = False
         # As in `Report`.
-        self.joining = frozenset[int]()
+        self.joining, self.is_refused = frozenset[int](), False
         # Its newest launch has been told to keep no more of its rate when it is cut off.
         self._kept = HALF
         self.ended_generation = 0
@@ -412,7 +412,7 @@ class Job:
         ):
             return self.must_save
         self.in_touch = self.surveyed = True
-        self.joining = report.joining
+        self.joining, self.is_refused = report.joining, report.is_refused
         if report.witnessed == self.number and 0 < report.kept <= HALF:
             self._kept = report.kept
         self.unbook(newest.generation)

@@ -79,6 +79,8 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     weight: float = 1.0
     # Its lead's connection has closed with no goodbye, as at a kill.
     has_hung_up: bool = False
+    # The store refused its last save, and it trains on.
+    saves_refused: bool = False
     # If so, `loss` is of other data than its target.
     target_is_held_out: bool = False
     owner: str = ""
@@ -220,6 +222,7 @@ def job_status(job: Job, now: float) -> JobStatus:
         dropped_distances=job.books.account.dropped_distances,
         standstill=job.standstill(now) or _held_start(job, now),
         weight=job.weight_for(spec),
+        saves_refused=job.live and job.is_refused,
         has_hung_up=job.live and job.lapsed == "silent" and job.lease.has_hung_up,
         target_is_held_out=bool(spec and spec.target_is_held_out),
         owner=spec.owner if spec else "",

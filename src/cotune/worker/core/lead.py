@@ -65,6 +65,8 @@ HEALTHY_STEPS = 3
 # first have to find that their own lead is silent.
 LATER_STEPS_AWAITED_S = 15.0
 _LAST_SAVE_AWAITED_S = 10.0
+# A job stashes its step and fails, once the store has refused its saves for so long.
+REFUSALS_BORNE_S = 3600.0
 REPLACED = Reason("fenced", "another lead has begun to start this job, and takes its place")
 
 
@@ -114,7 +116,7 @@ class Lead:
         # As in `Report` and `Update`; and the pods of its last generation.
         self._joining = self._pods = frozenset[int]()
         self._room_for: frozenset[int] | None = None
-        self._in_the_way_since = inf
+        self._in_the_way_since = self._refused_since = inf
         self._share, self._capacity, self._unanswered = 1.0, inf, 0
         self._hurried, self._trusted_from, self._kept = False, 0, HALF
         self._snapshots, self._restores = Snapshots(0.0, 0, HEALTHY_STEPS), 0
@@ -382,12 +384,19 @@ class Lead:
         if self._ending and self._ending.outcome == "failed":  # Its weights may have gone bad.
             return []
         self._snapshots.uploaded(manifest, now)
+        self._refused_since = inf if manifest else self._refused_since
         is_last = self._hurried or self._phase == "finished"
         return self._report(now) if self._snapshots.publish(is_last) else []
 
     def must_make_way(self, now: float) -> bool:
         """If it has no round left. Its last save then begins again, so a short one is let end."""
         return now - self._in_the_way_since >= _LAST_SAVE_AWAITED_S
+
+    def refused(self, now: float) -> bool:
+        """The store would not take a snapshot. Return whether it is time to give up."""
+        self._refused_since = min(now, self._refused_since)
+        self._snapshots.retry_soon()
+        return now - self._refused_since >= REFUSALS_BORNE_S
 
     def drop_snapshot(self) -> None:
         self._snapshots.drop()
@@ -677,6 +686,7 @@ class Lead:
                     winding_down_s=self._winding_down_s,
                     joining=self._joining,
                     kept=self._kept,
+                    is_refused=self._refused_since < inf,
                 )
             )
         self._unanswered = 0

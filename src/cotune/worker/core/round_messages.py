@@ -479,6 +479,8 @@ class Uploaded(Message, frozen=True):
     needs_grant: bool = False
     # As in `Manifest`.
     is_crossing: bool = False
+    # It failed as the store answers, and will not take it.
+    is_refused: bool = False
 
 
 class Finished(Message, frozen=True):

@@ -9,6 +9,8 @@ from cotune.core.measurements import Signals
 SHORTEST_INTERVAL_S, _LEAST_COSTS_APART = 30.0, 10
 # Bytes a second, until a snapshot has been timed.
 _ASSUMED_RATE = 5e8
+# Of `checkpoint_every`, after a refusal.
+_RETRY_WAIT = 0.25
 
 
 def is_in_doubt(signals: Signals, skipped: bool, was_in_doubt: bool) -> bool:
@@ -86,6 +88,9 @@ class Snapshots:
     def skip_wait(self) -> None:
         if not self.is_under_way:
             self._wait = 0.0
+
+    def retry_soon(self) -> None:
+        self._wait = _RETRY_WAIT
 
     def due(self, now: float, step: int, every: float) -> bool:
         """If so, it counts as uploading."""

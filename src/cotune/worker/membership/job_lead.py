@@ -486,11 +486,14 @@ class JobLead:
                 self._perform(self._lead.uploaded(self._clock(), manifest))
             case Uploaded(step=step, error=error) if step == self._last_step:
                 return self._shutdown.end_unsaved(Stop(self._unsaved(step, error)))
-            case Uploaded(step=step, error=error):
+            case Uploaded(step=step, error=error, is_refused=is_refused):
                 _log.error("%s", self._unsaved(step, error))
                 self._perform(self._lead.uploaded(self._clock(), None))
                 if self.saving:
                     return self._shutdown.release(None)
+                if is_refused and self._lead.refused(self._clock()):
+                    why = f"the store has refused its saves for an hour: {error}"
+                    return self._shutdown.wind_up(Stop(self._unsaved(step, why)))
         is_stored = self._course.state == "storing" and not self._uploads.is_awaited
         if is_stored and self._launch.allows("close"):
             self._launch.on("close")

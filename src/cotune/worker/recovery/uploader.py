@@ -207,11 +207,7 @@ class Uploader:
                     self._send(Uploaded(*snapshot, 0, None, needs_room=True))
                 # No gateway could make another worker's slice.
                 is_for_gateways = isinstance(error, NeedsGrant) and not self._has_slices
-                if (
-                    is_for_gateways
-                    or isinstance(error, StoreRefused)
-                    or self._clock() >= self._retries_until
-                ):
+                if is_for_gateways or self._clock() >= self._retries_until:
                     raise
                 _log.warning("the last step is not saved yet: %s", error)
             await asyncio.sleep(next(waits))
@@ -242,13 +238,10 @@ class Uploader:
             finally:
                 for each in uploads:
                     each.cancel()
-        except StoreRefused as error:
-            raise StoreRefused(
-                f"step {snapshot[1]} is not saved, nor can any be: {error}"
-            ) from None
         except StoreError as error:
             index, self._failed = min(self._unfinished & shards.keys(), default=0), snapshot
             await self._store().discard(snapshot)
             self._unfinished -= shards.keys()
-            needs_grant = isinstance(error, NeedsGrant)
-            self.report(Uploaded(*snapshot, index, None, str(error), needs_grant=needs_grant))
+            failure = Uploaded(*snapshot, index, None, str(error))
+            needs_grant, is_refused = isinstance(error, NeedsGrant), isinstance(error, StoreRefused)
+            self.report(replace(failure, needs_grant=needs_grant, is_refused=is_refused))
