@@ -1,6 +1,6 @@
 # The etcd that is fetched lacks later security fixes
 
-Ids: K45, later K2. State: narrowed. It is fetched only for replicas on loopback, but a copy that is already there still runs between hosts, with a warning.
+Ids: K45, later K2. State: narrowed. It is fetched only for replicas on loopback, and a replica does not start that copy if another is on another machine.
 
 A model noted this from etcd's releases. With no etcd on `PATH`, 3.4.16 is fetched from conda-forge, and serves between hosts too.
 
@@ -16,4 +16,8 @@ Fetching Debian's package by its hash was weighed last. Its archive drops a file
 leave every new host with no cluster, and an unpinned fetch needs apt and Debian's keys. It is built for Debian's C library. And 3.4.23 is
 itself years behind, so it would not end the bug. etcd's own releases cannot be reached from where this is built, so that fetch could not be tested.
 
-Tests: `test_the_old_etcd_is_fetched_only_for_replicas_on_loopback`; and `test_the_fetched_etcd_is_one_that_would_be_taken_from_path`, in tests/cluster/test_machines.py, expected to fail.
+A node cannot tell by itself, but replicas can tell each other. Each now reports its kernel's boot id, and one that has only the fetched etcd does not seed or join a ledger if it hears of another.
+Namespaces of one machine still run it. Any 3.4 from 3.4.22 on, such as Debian 12's, opens the same disks and joins the same ledger, so an upgrade stays one node at a time.
+Replicas of 0.5.1 name no machine, so the first one to be upgraded runs the old etcd until it next starts. A running member is never stopped for this, which could cost the quorum.
+
+Tests: `test_the_old_etcd_is_fetched_only_for_loopback`, `test_nor_does_a_copy_that_was_fetched_for_loopback_serve_other_machines`; and `test_the_fetched_etcd_is_one_that_would_be_taken_from_path`, in tests/cluster/test_machines.py, expected to fail.

@@ -23,6 +23,7 @@ from cotune.cluster.store.membership import Membership
 from cotune.cluster.store.node import StoreNode
 from cotune.cluster.tasks import race, until_told_to_stop
 from cotune.cluster.upgrading import Upgrade
+from cotune.controller.heap import keep_trimmed
 from cotune.controller.logs import configure_logs
 from cotune.core.errors import CotuneError
 from cotune.core.messages import MONITOR
@@ -86,7 +87,7 @@ async def _supervise(cluster: Cluster, node: Node, place: Place) -> None:
         )
 
     with contextlib.closing(await answer_calls(cluster, node, answer, divert, register)):
-        work = [supervisor.run(), register.run()]
+        work = [supervisor.run(), register.run(), keep_trimmed()]
         if upgrade:
             known, rest = lru_cache(1)(cluster.with_stores), (node.number, register, upgrade)
             work.append(_keep_replica(lambda: known(membership.members), *rest))

@@ -1,4 +1,4 @@
-"""When a replica collects garbage, and returns memory. See journal/replica-memory.md."""
+"""When a node collects garbage, and returns memory. See journal/replica-memory.md."""
 
 import asyncio
 import ctypes
@@ -18,6 +18,7 @@ def collect_seldom() -> None:
 async def keep_trimmed() -> None:
     """Unasked, glibc returns only the top of a heap, so each burst would stay resident."""
     trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
-    while trim:
+    while True:
         await asyncio.sleep(_TRIM_EVERY_S)
-        trim(ctypes.c_size_t(0))
+        if trim:
+            trim(ctypes.c_size_t(0))

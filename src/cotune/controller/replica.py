@@ -12,7 +12,7 @@ from prometheus_client.registry import Collector
 from cotune.controller.challenger import Challenger
 from cotune.controller.collector import Stores
 from cotune.controller.core.status import FleetStatus, fleet_status
-from cotune.controller.heap import collect_seldom, keep_trimmed
+from cotune.controller.heap import collect_seldom
 from cotune.controller.leader import Leader, now
 from cotune.controller.metrics import Metrics
 from cotune.controller.suspects import Suspects
@@ -102,7 +102,6 @@ class _Replica:
             stack.push_async_callback(ledger.close)
             _log.info("standing_by", listen=str(plan.listen))
             stack.callback(asyncio.create_task(self._switchboard.run()).cancel)
-            stack.callback(asyncio.create_task(keep_trimmed()).cancel)
             challenger = Challenger(self._switchboard, plan.replicas, issue(plan.secret, OPERATOR))
             stack.callback(challenger.close)
             while True:

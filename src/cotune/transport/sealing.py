@@ -4,12 +4,12 @@
 number, so none can be changed, dropped, repeated or moved.
 """
 
+import mmap
 import struct
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from itertools import groupby
 
-import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
@@ -45,8 +45,8 @@ def _ciphers(key: bytes) -> Iterator[tuple[AESGCM, bytes]]:
 
 
 def _memory(size: int) -> memoryview:
-    """Its pages cost nothing until they are used."""
-    return np.empty(size, np.uint8).data
+    """Its pages cost nothing until they are used. On the heap they would be huge, and stay."""
+    return memoryview(mmap.mmap(-1, size, mmap.MAP_PRIVATE) if size else bytearray())
 
 
 class Sealer:

@@ -1,5 +1,6 @@
 """What a failing disk or a careless hand leaves on one node costs at most that node's copy."""
 
+import asyncio
 import os
 from itertools import permutations
 from unittest import mock
@@ -61,3 +62,15 @@ def test_damage_that_reads_as_deep_nesting_stops_no_node(tmp_path):
     with mock.patch.object(garage_disk, "_Trees") as trees:
         trees().items.return_value = [(b"key", b"\x91" * 100_000)]
         assert not garage_disk.GarageDisk(tmp_path).catalog().is_readable
+
+
+def test_a_deleted_jobs_folder_goes_without_a_restart_unless_it_has_just_changed(tmp_path):
+    (disk := Disk(tmp_path)).load()
+    empty, fresh, used = folders = [disk.data / f"job-{each * 32}" for each in "abc"]
+    for folder in folders:
+        folder.mkdir()
+    (used / "object").touch()
+    for folder in empty, used:
+        os.utime(folder, (0, 0))
+    asyncio.run(disk.remove_empty_folders())
+    assert sorted(disk.data.glob("job-*")) == [fresh, used]

@@ -13,10 +13,12 @@ import os
 import secrets
 import shutil
 import struct
+import threading
 import time
 from collections import Counter, defaultdict, deque
 from collections.abc import AsyncGenerator, AsyncIterator, Iterator, Mapping
 from itertools import islice
+from math import inf
 from pathlib import Path
 
 import msgspec
@@ -36,7 +38,7 @@ _TOMBSTONE = struct.Struct(f"<{KEY_ID_BYTES + STAMP_BYTES}sq")
 # For records, tombstones and logs.
 _MOST_KEPT_BYTES, _KEPT_PART = 128 << 20, 20
 _CHANGES_KEPT = 100_000
-_LONGEST_LISTING_S = 60.0
+_LONGEST_LISTING_S = _EMPTY_FOLDER_KEPT_S = 60.0
 # These say nothing of a copy. File systems report damage in many ways, such as EUCLEAN.
 _PASSING = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EAGAIN, errno.EINTR, errno.ETIMEDOUT
 _OF_THE_NETWORK = None, errno.EHOSTUNREACH, errno.ENETUNREACH, errno.ENETDOWN, errno.ENOTCONN
@@ -71,6 +73,8 @@ class Disk:
         # Of those that came out of Garage's files, by digest.
         self._moved: dict[str, dict[bytes, Object]] = defaultdict(dict)
         self._synced_folders: set[Path] = set()
+        # Or an empty folder could be removed just as an object is moved into it.
+        self._folders = threading.Lock()
         self._given_up: deque[tuple[float, Object]] = deque()
 
     def load(self) -> None:
@@ -92,9 +96,18 @@ class Disk:
                 self._note(described)
         for folder in (*self.data.glob("job-*"), self.data):
             sync(folder)  # A crash may have come between a rename and its sync.
+        self._remove_empty_folders(inf)
+
+    async def remove_empty_folders(self) -> None:
+        """Not one that has just changed, which may be about to be synced."""
+        await on_disk(self._remove_empty_folders, time.time() - _EMPTY_FOLDER_KEPT_S)
+
+    def _remove_empty_folders(self, changed_before: float) -> None:
         for folder in self.data.glob("job-*"):
-            with contextlib.suppress(OSError):
-                folder.rmdir()
+            with self._folders, contextlib.suppress(OSError):
+                if folder.stat().st_mtime < changed_before:
+                    folder.rmdir()
+                    self._synced_folders.discard(folder)
 
     @property
     def free_bytes(self) -> int:
@@ -192,11 +205,12 @@ class Disk:
         path = self._path(described)
 
         def rename() -> None:
-            if path.parent not in self._synced_folders or not path.parent.exists():
-                make_folder(path.parent)
-                sync(self.data)
-                self._synced_folders.add(path.parent)
-            draft.replace(path)
+            with self._folders:
+                if path.parent not in self._synced_folders or not path.parent.exists():
+                    make_folder(path.parent)
+                    sync(self.data)
+                    self._synced_folders.add(path.parent)
+                draft.replace(path)
             sync(path.parent)
 
         await on_disk(rename)
@@ -343,6 +357,8 @@ class Disk:
     def _forget(self, its: bytes) -> None:
         if described := self.held.pop(its, None):
             del self._buckets[described.bucket][its]
+            if not self._buckets[described.bucket]:
+                del self._buckets[described.bucket]
             self._moved.get(described.digest, {}).pop(its, None)
             self.arrived_at.pop(its, None)
             self.held_bytes -= described.size

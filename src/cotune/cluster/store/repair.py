@@ -265,6 +265,7 @@ class Repair:
             began = time.monotonic()
             await self._disk.check_names()
             await self._disk.save_deletions()
+            await self._disk.remove_empty_folders()
             await self._transfers.drop_unused_preseeds()
             if self._peers.is_healed and not self._peers.absent:
                 await self._disk.forget_deletions(time.time() - _TOMBSTONES_KEPT_S)
