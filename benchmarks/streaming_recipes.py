@@ -1,6 +1,6 @@
 """Recipes written against streaming's shared moments and clip, from a reading of the code.
 
-    python benchmarks/streaming_harm.py train runs/harm.jsonl
+    python benchmarks/final_loss.py train runs/ends.jsonl wide-head --way tolerance --way pinned
 
 journal/breaking-one-moment.md has the results.
 """

@@ -119,7 +119,7 @@ def bits_of_each_step(kind):
     """What the pod was asked to stream, and what it sent. Only rank 1 finds the link short."""
     strain = [1e-3, 1e3][int(os.environ["RANK"])]
     bit_rate.BitRate.observe = lambda rate, *_: setattr(rate, "strain", strain)
-    Limits.heeded = frozenset({Doubt.EDITS})  # So that it streams at once, with no rehearsal.
+    Limits.heeded = frozenset({Doubt.EDITS})  # So that it streams at once, with no exact start.
     JobSpec.streams_unguarded = False  # And under Muon too.
     torch.manual_seed(0)
     model, steps, code = nn.Linear(512, 512, bias=False), [], Stream.code

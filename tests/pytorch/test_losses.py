@@ -332,7 +332,7 @@ def test_a_job_trains_on_if_the_scripts_own_handler_returns(cotune, tmp_path):
 
 def diverge_once_coded(folder, bits):
     rollback_schedule.COPY_EVERY_S = 0.2
-    Limits.heeded = frozenset({Doubt.EDITS})  # A failed rehearsal would add a generation.
+    Limits.heeded = frozenset({Doubt.EDITS})  # Its drift could add a generation.
     model = Line(4096)
     job = Job(model, torch.optim.SGD(model.parameters(), 1e-6), [1] * 5000, min_bits=bits, epochs=1)
     coded, spoiled, last = 0, False, 0

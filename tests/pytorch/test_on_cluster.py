@@ -357,12 +357,12 @@ def test_terms_reach_every_worker_of_a_running_job_and_lose_no_step(
     streamed = "--bits", 0.5, "--accumulation", 1, "--landing", "split"
     try:
         steps = await_steps(tmp_path, lambda m: True, count=40)
-        assert all(m.signals.rehearsed_pods is None for m in steps)
+        assert all(m.signals.cleared_pods is None for m in steps)
         for refused in ("pin", "termed", *streamed), ("terms", "termed", "max_accumulation=8"):
             with pytest.raises(subprocess.CalledProcessError):
                 cotune(*refused)
         cotune("terms", "termed", "tolerance=0.05", "min_bits=0.5")
-        await_next(lambda m: m.signals.rehearsed_pods is not None)
+        await_next(lambda m: m.signals.cleared_pods is not None)
         cotune("pin", "termed", *streamed)
         await_next(lambda m: m.setting.kind.pods_differ)
         cotune("terms", "termed", "tolerance=0", "min_bits=32", "max_accumulation=1")

@@ -20,15 +20,7 @@ TOLERATED, STEPS, ROWS, HELD_OUT = Setting(0.35, 1, landing="split"), 400, 60_00
 
 
 def as_tuned(job, steps, setting=TOLERATED):
-    """It streams whenever its lead lets it. A change takes two steps to land."""
-    coming, lead = [SUMMED] * 2, job.pods[0].learner
-
-    def obey(_):
-        has_passed = job.signals.rehearsed_pods or not lead.rehearsal
-        coming.append(setting if has_passed and not lead.updater.premises.doubts else SUMMED)
-        job.setting = coming.pop(0)
-
-    return trained(job, steps, obey)
+    return trained(job, steps, lambda _: job.follow_lead(setting))
 
 
 def excess(make_model, loss_of, **word):

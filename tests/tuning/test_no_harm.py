@@ -209,41 +209,49 @@ def test_a_tolerance_of_0_forbids_streaming_whatever_else_allows_it(word):
 
 @pytest.mark.parametrize("crossing_s", [CONGESTED_S, 100 * CONGESTED_S])
 def test_a_job_that_waits_to_stream_does_not_take_the_bold_form_instead(crossing_s):
-    run = Run(replace(declared(epochs=50, min_bits=0.35), rehearses=True), crossing_s)
+    run = Run(replace(declared(epochs=50, min_bits=0.35), minds_drift=True), crossing_s)
     assert not any(each.streams or each.form == "bold" for each in run.train(40))
-    run.seen = {"rehearsed_pods": 2}
+    run.seen = {"cleared_pods": 2}
     assert run.train(40)[-1].streams
+
+
+def test_a_job_sums_once_the_bits_that_it_buys_make_that_faster():
+    run = Run(replace(declared(epochs=50, tolerance=0.02), minds_drift=True), CONGESTED_S)
+    run.seen = {"cleared_pods": 2, "bought_bits": 0.1}
+    assert run.train(40)[-1].streams
+    run.seen = {"cleared_pods": 2, "bought_bits": 100.0}
+    assert not run.train(40)[-1].streams
 
 
 @pytest.mark.parametrize("passed_on", [(2, 1), (1,), (2, 0, 1)], ids=str)
 def test_a_pass_on_all_pods_holds_while_those_that_are_left_pass(passed_on):
-    run = Run(replace(declared(epochs=50, tolerance=0.02), rehearses=True), CONGESTED_S)
+    run = Run(replace(declared(epochs=50, tolerance=0.02), minds_drift=True), CONGESTED_S)
     for pods in passed_on:
-        run.seen = {"rehearsed_pods": pods}
+        run.seen = {"cleared_pods": pods}
         last = run.train(20)[-1]
     assert last.streams == (passed_on == (2, 1))
 
 
 @pytest.mark.parametrize("tolerance", [0.02, 0.05, 0.1])
 def test_a_pass_outlasts_no_relaunch_with_a_lower_tolerance(tolerance):
-    run = Run(replace(declared(epochs=50, tolerance=0.05), rehearses=True), 4.0)
-    run.seen = {"rehearsed_pods": 2}
+    run = Run(replace(declared(epochs=50, tolerance=0.05), minds_drift=True), 4.0)
+    run.seen = {"cleared_pods": 2}
     assert run.train(20)[-1].streams
     run.steps, run.seen = [], {}
-    run.job.spec = replace(declared(epochs=50, tolerance=tolerance), rehearses=True)
+    run.job.spec = replace(declared(epochs=50, tolerance=tolerance), minds_drift=True)
     run.job.request("pre-empted", after=1)
     run.world.settle()
     assert {each.streams for each in run.train(20)} == {tolerance >= 0.05}
 
 
 @pytest.mark.parametrize("crossing_s", [CONGESTED_S, 100 * CONGESTED_S])
-def test_no_rehearsal_leads_a_job_to_where_a_relative_diverged(crossing_s):
-    spec = replace(declared(epochs=50, tolerance=0.02, family="sweep"), rehearses=True)
+def test_no_clearance_leads_a_job_to_where_a_relative_diverged(crossing_s):
+    spec = replace(declared(epochs=50, tolerance=0.02, family="sweep"), minds_drift=True)
     run, fewest = Run(spec, crossing_s), []
     for name in "abc":
         run.steps, run.seen = [], {}
         run.train(32)
-        run.seen = {"rehearsed_pods": 2}
+        run.seen = {"cleared_pods": 2}
         fewest.append(min(each.bits for each in run.train(16) if each.streams))
         if fewest[-1] < 0.5:
             run.job.request("diverged", run.job.configuration.generation)

@@ -22,7 +22,7 @@ IID_ADVICE = (
 # Of a tolerance, what the harm that has been measured may take up.
 _MARGIN = 0.875
 # Streaming has been shown harmless on so many pods, and has been measured on so many.
-_HARMLESS_PODS, MEASURED_PODS = 4, 8
+_HARMLESS_PODS, _MEASURED_PODS = 4, 8
 # The share of extra data that lowers a final loss by a share of itself.
 _DATA_PER_LOSS = 5.0
 # Lion was harmed this many times more than any of PyTorch's own optimizers.
@@ -37,8 +37,7 @@ class Doubt(StrEnum):
     OTHER_CLIP = "its script clips by something other than the gradient's norm"
     IDLE_TENSORS = "some of its tensors have a gradient only now and then"
     SWINGING_STATISTICS = "each step upsets its running statistics"
-    REHEARSAL = "a rehearsal shows that streaming could cost more than its tolerance"
-    RISEN_LOSS = "its loss has risen since it began to stream"
+    DRIFT = "its pods drift further apart than its tolerance allows, at any bits"
     STALLED = "it has stopped nearing its held-out target"
 
 
@@ -96,7 +95,7 @@ class Terms(NamedTuple):
         if self.is_doubted or not (setting.kind.pods_differ and has_terms):
             return False
         are_wide = self.tolerance > USUAL_TOLERANCE or self.extra_training > 0
-        most_pods = MEASURED_PODS if are_wide else _HARMLESS_PODS
+        most_pods = _MEASURED_PODS if are_wide else _HARMLESS_PODS
         # With nothing on time, a stiff model can collapse.
         is_measured = self.pods <= most_pods and setting.parts()[0] > 0
         return is_measured and self.shortfall(setting) <= self.extra_training

@@ -5,7 +5,7 @@ from functools import reduce
 from math import inf
 from typing import Any, Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from cotune.core.configuration import (
@@ -106,8 +106,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     averages: bool = False
     # Only its first steps can show whether its script bears any rounding, so it opens as written.
     opens_as_written: bool = False
-    # It cannot make up for harm, so it streams only once its lead says that a rehearsal has passed.
-    rehearses: bool = False
+    # It cannot make up for harm, so it streams only once its lead says so. Ledgers hold this name.
+    minds_drift: bool = field(default=False, name="rehearses")
     # Each `Doubt` that it has raised; and all that its owner's options do not overrule.
     doubts: tuple[str, ...] = ()
     heeded: tuple[str, ...] = ()
@@ -147,9 +147,9 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         return any(setting.kind.pods_differ for setting in self.offered)
 
     @property
-    def needs_rehearsal(self) -> bool:
+    def must_mind_drift(self) -> bool:
         can_stream = self.may_stream and self.iid_data and self.terms.allowance > 0
-        return self.finite and can_stream and self.mode == "full" and Doubt.REHEARSAL in self.heeded
+        return self.finite and can_stream and self.mode == "full" and Doubt.DRIFT in self.heeded
 
     @property
     def is_open_ended(self) -> bool:

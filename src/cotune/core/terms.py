@@ -164,7 +164,7 @@ def under(spec: JobSpec, overrides: Overrides) -> JobSpec:
         return spec
     new = replace(spec, overrides=overrides, doubts=())
     new = decide_terms(new, Limits.of(new))
-    new = replace(new, rehearses=new.needs_rehearsal).after(spec)
+    new = replace(new, minds_drift=new.must_mind_drift).after(spec)
     return new.placed(spec.pod_sizes) if spec.pod_sizes else new
 
 

@@ -14,8 +14,8 @@ import torch
 
 from cotune.collective.core.statistics import contributors
 from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.drift import EXACT_STEPS
 from cotune.core.errors import InputError
-from cotune.core.gradients import Floats
 from cotune.core.harm import Doubt, Terms
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Signals
@@ -41,7 +41,6 @@ from cotune.torch.update.caution import (
 )
 from cotune.torch.update.churn import Churn
 from cotune.torch.update.loss_scale import LossScale
-from cotune.torch.update.rehearsal import Rehearsal
 from cotune.torch.update.second_pass import BEGINS
 from cotune.torch.update.statistics import Statistics
 from cotune.torch.update.tally import Tally, digits_agree, spread
@@ -116,7 +115,9 @@ class Learner(Generic[Batch]):
     could_code: bool = False
     # If it is pinned: the bits that this allows a value, over all of its steps.
     pinned_bits: float | None = None
-    rehearsal: Rehearsal | None = None
+    # The harm that its drift is held to, if it minds that; and this launch's applied steps.
+    allowance: float = 0.0
+    _applied_steps: int = 0
     target_watch: TargetWatch | None = None
     statistics: Statistics = field(init=False)
     _churn: Churn = field(init=False)
@@ -176,6 +177,10 @@ class Learner(Generic[Batch]):
         progress, pinned = self.state.progress, self.pinned_bits
         by_loss = noise_share(progress) if pinned is None else pinned_share(progress, pinned)
         return min(by_loss, churn_share(progress.churn, self._churn.untold))
+
+    @property
+    def bought_bits(self) -> float:
+        return self.state.progress.drift.bought_bits if self.allowance else 0.0
 
     @property
     def has_ended(self) -> bool:
@@ -328,9 +333,6 @@ class Learner(Generic[Batch]):
             edits=np.array([self.updater.edits.has_turned], np.float32),
             used=self.gradients.used,
         )
-        if self.rehearsal:
-            sample = self.rehearsal.sample(self.gradients.own, step, len(self.pod_shares))
-            tally = msgspec.structs.replace(tally, rehearsal=sample)
         offered = offer.pack() if micro_batches else None
         # A busy rank gives the buffers, but the next epoch's order is still the lead's.
         gives_order = self.leads and not micro_batches and self.batches.is_used_up
@@ -341,12 +343,11 @@ class Learner(Generic[Batch]):
     def heed(self, spec: JobSpec) -> None:
         """Keeps the checks that the job's terms call for. All workers change them at one step."""
         limits, is_spread = Limits.of(spec), self.workers > 1
-        self.could_code, self.rehearsal = limits.opens_coder, None
+        self.could_code = limits.opens_coder
         if spec.mode == "full":  # One worker can stray only by its batch.
             heeded = limits.heeded if is_spread else limits.heeded & {Doubt.STALLED}
             self.updater.premises.heeded = heeded
-        if is_spread and spec.needs_rehearsal:
-            self.rehearsal = Rehearsal(self.gradients.shapes, spec.terms.allowance, spec.length)
+        self.allowance = spec.terms.allowance * (is_spread and spec.must_mind_drift)
         if self.terms.extra_training:
             self.terms = spec.terms
 
@@ -359,16 +360,7 @@ class Learner(Generic[Batch]):
         return pod_shares(self.assignment.participants, self.assignment.quotas, self._pods)
 
     def read(self, commit: Commit, setting: Setting) -> tuple[Tally, Offer]:
-        parameters = len(self.gradients.parameters)
-        return Tally.unpack(commit.tally, setting, parameters), Offer.of(commit)
-
-    def rehearse(self, samples: Floats, count: float, setting: Setting) -> None:
-        """Given the sum of all workers' `samples` of the step under way, if it has any."""
-        if self.rehearsal and self.leads and len(samples) and count:
-            progress, streams = self.state.progress, setting.kind.pods_differ
-            given = samples / np.float32(count), len(self.pod_shares), progress.loss_curve
-            self.rehearsal.observe(progress.step + 1, *given, streams)
-            self.updater.premises.note(Doubt.REHEARSAL, streams and self.rehearsal.passed_on == 0)
+        return Tally.unpack(commit.tally, setting), Offer.of(commit)
 
     def apply(self, commit: Commit, setting: Setting) -> Updating[tuple[StepResult, Signals]]:
         """Moves the model by the sum of all workers' gradients, or skips the step."""
@@ -391,7 +383,6 @@ class Learner(Generic[Batch]):
             self.updater.lookahead.watch(tally.norm_sketch)
             with self.replica.over_update(), self._churn.over_update(minds_churn):
                 result = yield from self.updater.update(self.state.progress, tally, result)
-            self.rehearse(tally.rehearsal, tally.count, setting)
         if tally.reached and average.kept("average"):  # It was judged just before the pods united.
             average.show("average")
             offer.buffers = {}
@@ -481,10 +472,9 @@ class Learner(Generic[Batch]):
             progress.rate_batch = float(self.updater.ramped(progress, setting))
             smooth_loss(progress, result.loss, tally.micro_batches / self.workers)
             note_step(progress, result.loss, result.grad_norm)
-            progress.loss_curve.add(progress.step, result.loss)
-            if self.rehearsal:
-                has_risen = self.rehearsal.sees_rise(result.loss, setting.kind.pods_differ)
-                self.updater.premises.note(Doubt.RISEN_LOSS, has_risen)
+            self._applied_steps += 1
+            if not setting.kind.pods_differ:
+                progress.drift.rest(progress.step)
             clipped = min(result.grad_norm, self.updater.max_grad_norm or math.inf)
             progress.spikes.observe(result.loss, result.lr, clipped)
             self._look_for_outliers(tally)
@@ -545,7 +535,7 @@ class Learner(Generic[Batch]):
             loss = tally.loss / tally.count if routine else None
             return Signals(loss, own_steps=own_steps, ends_sound=self._ends_sound(result, tally))
         held_out_loss, self.held_out_loss = self.held_out_loss, None
-        place = self.state.progress.own_steps, result.setting.kind.pods_differ
+        is_cleared = self.allowance and self._applied_steps >= EXACT_STEPS
         return Signals(
             loss=result.loss,
             noise_scale=self.state.progress.noise_scale,
@@ -554,7 +544,8 @@ class Learner(Generic[Batch]):
             rate_has_fallen=self.state.progress.rate_has_fallen,
             counts_steps=self.state.progress.counts_steps,
             held_out_loss=held_out_loss,
-            rehearsed_pods=self.rehearsal.verdict(*place) if self.rehearsal else None,
+            cleared_pods=len(set(self._pods)) if is_cleared else None,
+            bought_bits=self.bought_bits,
         )
 
     def _ends_sound(self, result: StepResult, tally: Tally) -> bool:

@@ -450,7 +450,6 @@ class Session(Generic[Batch]):
         if self._placement is None and self.workers > 1:
             if not self.launch.disabled and self.rank == 0:
                 warnings.warn("COTUNE_TICKET is not set: training on plain DDP", stacklevel=5)
-            learner.rehearsal = None
             return OnDDP(learner, default, self.model, self.launch, self._pod)
         stack.enter_context(learner.gradients.collected_during_backward())
         if self._placement is None:
@@ -463,7 +462,7 @@ class Session(Generic[Batch]):
         if not may_stream(optimizer):
             self._spec = self._spec.as_one_model()
         may_edit = (self.script_steps or self.is_hosted) and self._limits.gives_no_word
-        caution = {"opens_as_written": may_edit, "rehearses": bool(learner.rehearsal)}
+        caution = {"opens_as_written": may_edit, "minds_drift": bool(learner.allowance)}
         ticket = self._placement.ticket
         given = {"owner": ticket.owner, "defaults": ticket.defaults}
         self._spec = msgspec.structs.replace(self._spec, **caution, **given)

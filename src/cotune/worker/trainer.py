@@ -157,6 +157,8 @@ class Sending(Struct, frozen=True):
     factors: bool = False
     # The bits only stand for a limit on harm, so fewer are sent where factors do as well.
     spares: bool = False
+    # No drift adds to the bits.
+    is_pinned: bool = False
 
 
 class Arrivals(Struct, frozen=True):

@@ -55,7 +55,7 @@ def test_a_term_allows_what_it_would_in_the_script(said, term):
         assert {*getattr(given, name)} == {*typed[name]}
     for name in "tolerance", "finite", "fixed_batch", "heeded", "given":
         assert getattr(given, name) == typed[name]
-    assert given.rehearses == (term.get("tolerance") == 0.06)
+    assert given.minds_drift == (term.get("tolerance") == 0.06)
 
 
 @pytest.mark.parametrize("is_frozen", [False, True])

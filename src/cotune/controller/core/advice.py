@@ -51,8 +51,8 @@ def why_not(spec: JobSpec, setting: Setting, recent: Sequence[Measurement]) -> s
     if _upsets_count(spec, setting, recent):
         return "its script sets the rate by a count of steps, so the batch must stay"
     if not spec.needs_evidence(setting):
-        if spec.rehearses and setting.kind.pods_differ and not _has_rehearsed(recent[-1]):
-            return "no rehearsal shows that streaming would stay within its tolerance"
+        if spec.minds_drift and setting.kind.pods_differ and not _is_cleared(recent[-1]):
+            return "its lead has yet to let it stream, as its first steps must be exact"
         return "its gain is too small, too unsure or too costly to other jobs"
     if cause := _bar(spec, setting):
         return f"only a pin allows it, as {cause}"
@@ -110,8 +110,8 @@ def terms_of(spec: JobSpec) -> str:
         terms[0] += f" ({as_typed(to_stream)} would let it stream)"
     if spec.streams_unguarded and spec.may_stream:
         terms.append("no streaming, as its pods cannot keep its optimizer's moments alike")
-    elif spec.rehearses and spec.may_stream and not spec.doubts:
-        terms.append("streaming only while its rehearsals pass")
+    elif spec.minds_drift and spec.may_stream and not spec.doubts:
+        terms.append("streaming only while its drift keeps to its budget")
     if spec.target_is_held_out:
         terms.append(f"held_out_target={spec.target_loss:g}")
     for doubt in spec.doubts:
@@ -129,8 +129,8 @@ def _bar(spec: JobSpec, setting: Setting) -> str:
     return next((it.value for it in heeded if not allowed.doubted(it).harmless), "")
 
 
-def _has_rehearsed(step: Measurement) -> bool:
-    return step.setting.kind.pods_differ or bool(step.signals.rehearsed_pods)
+def _is_cleared(step: Measurement) -> bool:
+    return step.setting.kind.pods_differ or bool(step.signals.cleared_pods)
 
 
 def _upsets_count(spec: JobSpec, setting: Setting, recent: Sequence[Measurement]) -> bool:

@@ -35,8 +35,8 @@ def why_empty(job: Job, opening: Decision, spec: JobSpec, has_diverged: bool) ->
     if not spec.permits(pending.setting, pending.warrant):
         return f"the job's options forbid {pending.setting}"
     streams_unpinned = pending.setting.kind.pods_differ and pending.warrant != "pin"
-    if spec.rehearses and streams_unpinned and not opening.setting.kind.pods_differ:
-        return f"the job may have yet to rehearse {pending.setting}"
+    if spec.minds_drift and streams_unpinned and not opening.setting.kind.pods_differ:
+        return f"the job may have yet to take its exact steps before {pending.setting}"
     last = job.confirmed.setting if has_diverged and job.confirmed else None
     if pending.setting in (last, *opening.diverged) and pending.setting != opening.setting:
         return f"the job has diverged at {pending.setting}"

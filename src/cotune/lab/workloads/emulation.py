@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from cotune.codecs.interface import Usage
 from cotune.codecs.streaming import Piece, shard_count
-from cotune.core.configuration import Setting
+from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.kinds import STREAMED, SUMMED
 from cotune.core.measurements import Signals
 from cotune.lab.workloads.emulated_spine import EmulatedSpine
@@ -114,7 +114,7 @@ class EmulatedJob:
         self._late: list[Piece] | None = None
         self._shares = dict.fromkeys(range(pods), 1 / pods)
         # What the lead would report of the last step.
-        self.signals = Signals(None)
+        self.signals, self._allowed = Signals(None), [False] * 2
         with first.turn():
             offer = first.learner.offer_start() or b""
         for pod in self.pods:
@@ -138,13 +138,17 @@ class EmulatedJob:
         self._rate_share = applied.rate_share
         return result
 
+    def follow_lead(self, streamed: Setting) -> None:
+        """Before each step: streams whenever a tuner on a short link could, two steps late."""
+        lead = self.pods[0].learner
+        is_cleared = self.signals.cleared_pods or not lead.allowance
+        self._allowed.append(bool(is_cleared) and not lead.updater.premises.doubts)
+        self.setting = streamed if self._allowed.pop(0) else Setting(FULL_BITS, 1)
+
     def finish(self) -> None:
         """Gives streaming pods the mean of their weights, as the end of a job does."""
         if self._late is not None:
-            rests = (
-                pod.streamed.send_rest(replace(pod.sending(SETTLING_BITS), spares=self.spares))
-                for pod in self.pods
-            )
+            rests = (pod.streamed.send_rest(pod.sending(SETTLING_BITS)) for pod in self.pods)
             arrivals, self._late = Arrivals([*chain(*rests)], self._shares), []
             for pod in self.pods:
                 pod.streamed.settle(arrivals)

@@ -11,12 +11,12 @@ import msgspec
 from torch import Tensor
 
 from cotune.collective import cores
+from cotune.core.drift import Drift
 from cotune.core.errors import InputError
 from cotune.storage.checkpoints.weights import PRETRAINED
 from cotune.torch.checkpoint import snapshots
 from cotune.torch.checkpoint.average import Average
 from cotune.torch.checkpoint.compiled import named_like
-from cotune.torch.checkpoint.loss_curve import LossCurve
 from cotune.torch.checkpoint.own_notes import own_notes, with_own_notes
 from cotune.torch.checkpoint.own_state import (
     LATER_PARTS,
@@ -116,7 +116,7 @@ class Progress(msgspec.Struct):
     # Checkpoints hold it under this name.
     spikes: SpikeDetector = msgspec.field(default_factory=SpikeDetector, name="calm")
     gradient_baseline: Baseline = msgspec.field(default_factory=Baseline)
-    loss_curve: LossCurve = msgspec.field(default_factory=LossCurve)
+    drift: Drift = msgspec.field(default_factory=Drift)
     second_pass: SecondPass = msgspec.field(default_factory=SecondPass)
 
     @property

@@ -24,7 +24,7 @@ from cotune.torch.update.tally import (
 )
 from cotune.torch.update.updater import StepResult
 
-_UPDATE = struct.Struct("<2d2fdf")
+_UPDATE = struct.Struct("<2d2fdfdf")
 _SUMMARY_AT = _UPDATE.size // 4
 _COUNTS_AT = _SUMMARY_AT + SUMMARY_BYTES // 4
 _SKETCH_AT = _COUNTS_AT + COUNTS
@@ -44,6 +44,9 @@ class Update(NamedTuple):
     written: float = 0.0
     # The script must be shown the latest weights, and not their average.
     needs_latest: float = 0.0
+    # From `PodWeights.read_drift`.
+    rise: float = 0.0
+    spread: float = 0.0
     # These are not told, as every pod knows them.
     lr: float = math.nan
     lr_factor: float = math.nan
@@ -65,15 +68,8 @@ class Extra(NamedTuple):
     distances: dict[int, bytes]
     # Its script has turned the gradient.
     has_edits: bool = False
-    # From `rehearsed`.
-    rehearsal: bytes = b""
     # For `TensorNoise`.
     sample: bytes = b""
-
-
-def rehearsed(tally: Tally) -> bytes:
-    """The pod's sample, cut to 16 bits a value."""
-    return bytes((tally.rehearsal.view(np.uint32) >> 16).astype(np.uint16))
 
 
 def written_in_pod(tally: Tally, workers: int) -> float:
@@ -89,7 +85,7 @@ def pack(
 ) -> Floats:
     """In the type of a tally."""
     sketch = last.sketch[: _sketch_length(step)]
-    parts = _UPDATE.pack(*update[:6]), summary, tally.counts().data, sketch.data, last.sample.data
+    parts = _UPDATE.pack(*update[:8]), summary, tally.counts().data, sketch.data, last.sample.data
     packed = msgspec.msgpack.encode(extra) if any(extra) else b""
     rest = packed, bytes(-len(packed) % 4), np.float32(len(packed)).tobytes()
     return np.frombuffer(b"".join(parts + rest), np.float32)
@@ -114,6 +110,8 @@ class Heard:
         self.needs_one_model = any(update.needs_one_model for update in updates.values())
         self.needs_latest = any(update.needs_latest for update in updates.values())
         self.dropped = sum(bool(update.has_dropped) for update in updates.values())
+        self.rise = sum(update.rise for update in updates.values())
+        self.spread = sum(update.spread for update in updates.values()) / len(updates)
         # A pod that could not take the step leaves it to the others.
         self._norms = {pod: update.grad_norm for pod, update in updates.items() if update.applied}
         self.is_applied = bool(self._norms)
@@ -130,13 +128,6 @@ class Heard:
         are_alike = len(written) == 1 and _DIFFERING not in written
         # As a rank has used a buffer that DDP would have replaced with the lead's.
         self.is_void = bool(self.tally.micro_batches) and not are_alike
-
-    @property
-    def rehearsal(self) -> Floats:
-        """As in the tally of a sum."""
-        halves = (np.frombuffer(it.rehearsal, np.uint16) for it in self.extras.values())
-        samples = [(it.astype(np.uint32) << 16).view(np.float32) for it in halves if len(it)]
-        return np.sum(samples, axis=0) if samples else _NO_SKETCH[:0]
 
     @property
     def _norm(self) -> float:

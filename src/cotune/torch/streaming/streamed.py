@@ -183,7 +183,10 @@ class Streamed:
             return self._take_back(result, ends=True)
         if heard.is_void:
             return self._take_back(result)
-        learner.rehearse(heard.rehearsal, tally.count, setting)
+        if learner.allowance and tally.count and not arrivals.non_finite_ranks:
+            means = heard.rise / tally.count, tally.loss / tally.count, heard.spread
+            (drift := learner.state.progress.drift).observe(*means, learner.allowance)
+            learner.updater.premises.note(Doubt.DRIFT, drift.has_run_out)
         learner.updater.premises.note(
             Doubt.EDITS, any(it.has_edits for it in heard.extras.values())
         )
@@ -554,9 +557,12 @@ class Streamed:
     ) -> Updating[Update]:
         learner = self._learner
         result = learner.skipped_step(setting, commit.non_finite_ranks)
+        drift = 0.0, 0.0
         if tally.count > 0:  # A job may end with an empty round.
             self._bounded = None
         if tally.count > 0 and not commit.non_finite_ranks:
+            if learner.allowance:
+                drift = self._started().read_drift(learner.gradients, result.step)
             heard = {pod: Summary.unpack(it) for pod, it in sorted(commit.summaries.items())}
             result = yield from self._apply(tally, result, heard)
         self._is_written |= self._frozen.digest() != self._frozen_digest
@@ -569,7 +575,7 @@ class Streamed:
         needs_latest = learner.state.progress.rate_has_fallen or bool(learner.buffers.dynamic)
         needs_latest |= not self._average.is_wanted
         written = pod_reports.written_in_pod(tally, workers)
-        return Update(*told, written, needs_latest, result.lr, result.lr_factor)
+        return Update(*told, written, needs_latest, *drift, result.lr, result.lr_factor)
 
     def _divisor(self, tally: Tally, heard: Mapping[int, Summary]) -> float:
         learner, counts = self._learner, self._counters.counts
@@ -637,6 +643,7 @@ class Streamed:
 
     def _code(self, sending: Sending, gradient: Floats | None, seed: int) -> list[Piece]:
         on_time, late, shards = sending.on_time_bits, sending.late_bits, self._stream.shards
+        on_time += 0.0 if sending.is_pinned else self._learner.bought_bits
         made = self._matching if gradient is not None else None
 
         def code(shard: int) -> list[Piece]:
@@ -684,9 +691,8 @@ class Streamed:
     ) -> Contribution:
         # The first offer wins, so a pod that did not step makes none.
         opening = {} if update.applied else offer.next_opening
-        rehearsed = pod_reports.rehearsed(tally)
         sample = self._matching.sample if self._matching and update.applied else b""
-        extra = pod_reports.Extra(opening, distances, bool(tally.edits.any()), rehearsed, sample)
+        extra = pod_reports.Extra(opening, distances, bool(tally.edits.any()), sample)
         told = update, summary, tally, self._last_readings, extra
         packed = pod_reports.pack(self._step + 1, *told)
         is_finite, offered = not math.isinf(update.grad_norm), update.applied

@@ -8,8 +8,10 @@ The workers of a machine can `share` them. Each change is then a phase that fill
 `cotune.torch.sharding` explains.
 """
 
+import math
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from functools import partial
+from functools import cached_property, partial
+from itertools import accumulate
 
 import numpy as np
 import torch
@@ -22,12 +24,15 @@ from cotune.core.gradients import Floats
 from cotune.torch.sharding.group import MachineGroup
 from cotune.torch.tensors import hashes
 from cotune.torch.tensors.flat import Copy, copy_tensors
+from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.mapped import Mapped
 
 # A mask of this size did no harm at a decay of 0.1. Ten times it raised the loss by 0.8%.
 _LARGEST = 1e4
 # So many values stay in the cache over a few passes.
 _CHUNK = 1 << 16
+# Of the values that a step's drift is read from.
+_MOST_READ = 1 << 22
 
 
 class PodWeights:
@@ -108,6 +113,31 @@ class PodWeights:
 
     def own_digest(self) -> int:
         return hashes.digest([self.own.values.view(np.uint8).data], self.spread)
+
+    @np.errstate(all="ignore")
+    def read_drift(self, gradients: Gradients, step: int) -> tuple[float, float]:
+        """The pod's summed gradient times its distance, and that distance's square over the
+        weights'. A large model's chunks take turns."""
+        own, agreed, shared = self.own.values, self.agreed.values, gradients.shared
+        turns, rise, spread = math.ceil(len(gradients.local) / _MOST_READ), 0.0, 0.0
+        for at, there, size in self._chunks[step % turns :: turns]:
+            part = shared.take(np.arange(at, at + size)) if shared else gradients.total[at:][:size]
+            distance = own[there : there + size] - (weights := agreed[there : there + size])
+            rise += float(part @ distance)
+            if square := float(distance @ distance):
+                spread += size * square / max(float(weights @ weights), square)
+        return turns * rise, turns * spread / len(gradients.local)
+
+    @cached_property
+    def _chunks(self) -> list[tuple[int, int, int]]:
+        """Where each starts in a gradient and in a `Copy`, and its size."""
+        sizes = self._packing.sizes.tolist()
+        tensors = zip(accumulate([0, *sizes]), self._packing.starts.tolist(), sizes, strict=False)
+        return [
+            (at + done, there + done, min(size - done, _CHUNK))
+            for at, there, size in tensors
+            for done in range(0, size, _CHUNK)
+        ]
 
     def held_whole(self) -> Tensor:
         """What the model holds, laid out as a `Copy`."""

@@ -55,8 +55,6 @@ class Tally(Struct, frozen=True):
     edits: Floats = _NONE
     # For each parameter, how many workers used it.
     used: Floats = _NONE
-    # From `Rehearsal.sample`.
-    rehearsal: Floats = _NONE
 
     def counts(self) -> Floats:
         """What streaming pods tell each other at every step."""
@@ -67,15 +65,11 @@ class Tally(Struct, frozen=True):
     def pack(self) -> Floats:
         votes = self.replica, self.written, self.order
         vectors = self.sketch, self.norm_sketch, *votes, self.churn, self.edits
-        return np.concatenate(
-            [self.counts(), *vectors, self.used, self.rehearsal], dtype=np.float32
-        )
+        return np.concatenate([self.counts(), *vectors, self.used], dtype=np.float32)
 
     @classmethod
-    def unpack(cls, values: Floats, setting: Setting, parameters: int = 0) -> "Tally":
-        """Only the last two fields depend on the number of `parameters`."""
-        scalars, *vectors, rest = map(values.__getitem__, _spans(sketch_length(setting)))
-        vectors += rest[:parameters], rest[parameters:]
+    def unpack(cls, values: Floats, setting: Setting) -> "Tally":
+        scalars, *vectors = map(values.__getitem__, _spans(sketch_length(setting)))
         return cls(*scalars.tolist(), *vectors)
 
 

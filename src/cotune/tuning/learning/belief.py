@@ -106,10 +106,12 @@ class Belief:
 
     def observe(self, step: Measurement) -> None:
         memory, index = self.memory, self.grid.index.get(step.setting)
-        if (pods := step.signals.rehearsed_pods) is not None:
-            pods = pods and max(pods, memory.rehearsed_pods)  # An absent pod cannot rehearse.
-            self._unseen += pods != memory.rehearsed_pods
-            memory.rehearsed_pods, memory.rehearsed_allowance = pods, self.spec.terms.allowance
+        if (pods := step.signals.cleared_pods) is not None:
+            pods = pods and max(pods, memory.cleared_pods)  # A pod may be absent.
+            self._unseen += pods != memory.cleared_pods
+            memory.cleared_pods, memory.cleared_allowance = pods, self.spec.terms.allowance
+        self._unseen += abs(step.signals.bought_bits - memory.bought_bits) / step.setting.bits
+        memory.bought_bits = step.signals.bought_bits
         if index is None:
             # An operator's pin. It is not ours to choose or to time, but it may be to blame.
             self.family.news += self._observer.observe(step, step.setting.accumulation)
@@ -138,8 +140,8 @@ class Belief:
     def restart(self, cause: StartCause, step: int, given: Configuration | None) -> Failure | None:
         """The job goes back to `step`. Returns what that counts against, if anything."""
         failure = self.hazards.restarted(cause, given)
-        if self.spec.terms.allowance < self.memory.rehearsed_allowance:
-            self.memory.rehearsed_pods = 0
+        if self.spec.terms.allowance < self.memory.cleared_allowance:
+            self.memory.cleared_pods = 0
         self._observer.rewind(step)
         self._alarms = -1
         return failure
@@ -157,6 +159,8 @@ class Belief:
 
         progress_left = self._progress_left()
         own_s, hidden_s, sent_bytes = self.timing.predict(grid, self.spec)
+        # What a job buys against its drift crosses on time, at any streamed setting.
+        bought = grid.sends_weights * self.memory.bought_bits / grid.bits
         bars = np.maximum(self.hazards.ruled_out(), self.trials.barred())
         streams = bool(grid.pods_differ[present])
         steps_left = progress_left / self._progress_made[present]
@@ -173,8 +177,8 @@ class Belief:
             switching=reunion,
             own_s=own_s,
             hidden_s=hidden_s,
-            sent_bytes=sent_bytes * self.planned_share,
-            exposed=grid.on_time,
+            sent_bytes=sent_bytes * (self.planned_share + bought),
+            exposed=(grid.on_time + bought) / (1 + bought),
             recipe=self.default,
             recipe_work_s=0.0 if streams else self.timing.work_s(grid.accumulation)[self.default],
             ruled_out=bars + _UNAFFORDABLE * self._unaffordable(),
@@ -209,10 +213,11 @@ class Belief:
         enough to show that its final loss would be within the promise."""
         barred = self._other_batch & (self.spec.fixed_batch or self._signals.counts_steps)
         has_fallen = self.memory.trace.is_cooling or self._signals.rate_has_fallen
-        if self.spec.rehearses and self.memory.rehearsed_pods < len(self.spec.pod_sizes):
-            # The bold form would take streaming's place, and most models bear it worse.
-            is_bold = np.array([each.form == "bold" for each in self.grid.settings])
-            barred = barred | self.grid.pods_differ | is_bold & self.spec.may_stream
+        if self.spec.minds_drift and self.spec.may_stream:
+            # The bold form would take streaming's place, and nothing measures its harm.
+            barred = barred | np.array([each.form == "bold" for each in self.grid.settings])
+            if self.memory.cleared_pods < len(self.spec.pod_sizes):
+                barred = barred | self.grid.pods_differ
         if not self.spec.iid_data:
             barred = barred | self.grid.pods_differ & self.trials.can_hurt
         return np.asarray(barred | self.trials.can_hurt & (self.spec.finite or has_fallen))

@@ -46,10 +46,12 @@ class JobMemory(Struct, array_like=True):
     held_out_gap: Mean = field(default_factory=Mean)
     # Under which all but the failures were measured. Empty in the memory of 0.5.0.
     recipe: str = ""
-    # The most that `Signals` has named since a rehearsal last failed.
-    rehearsed_pods: int = 0
-    # The harm that those rehearsals were allowed to show. 0.5.1 did not note it.
-    rehearsed_allowance: float = math.inf
+    # The most that `Signals` has named since it last named none.
+    cleared_pods: int = 0
+    # The harm that the job was allowed then. 0.5.1 did not note it.
+    cleared_allowance: float = math.inf
+    # As its last step said.
+    bought_bits: float = 0.0
 
     def under(self, recipe: str) -> "JobMemory":
         """Another recipe or stage has another loss curve, and its steps take another time."""

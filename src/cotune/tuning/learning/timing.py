@@ -135,7 +135,8 @@ class Timing(Struct, array_like=True):
     ) -> None:
         setting, work_s = step.setting, step.step_s - parts.spine_s
         _warmly(self.streamed_s, work_s - step.compute_s - _streaming_s(spec, setting.bits))
-        on_time_s = crossing.bytes_s * setting.parts()[0] / setting.bits
+        bought = step.signals.bought_bits
+        on_time_s = crossing.bytes_s * (setting.parts()[0] + bought) / (setting.bits + bought)
         late_s = crossing.bytes_s + crossing.distance_s - work_s
         _warmly(self.slack_s[1], max(parts.spine_s - max(on_time_s, late_s), 0.0))
 

@@ -52,7 +52,7 @@ class Streaming:
         self._rate, self._least_bits = BitRate(), inf
         # The other pods' highest strain, in the last step.
         self._elsewhere = 0.0
-        self._rate_share, self._spares = 1.0, False
+        self._rate_share = 1.0
         # The last step's time without its wait for the spine, and when it ended.
         self._own_s, self._committed_at = 0.0, rounds.clock()
 
@@ -81,7 +81,8 @@ class Streaming:
         holdings.live = replace(holdings.live, apart=True, updated=batch, spread=spread)
         holdings.unlanded = Unlanded(stamp, rounds.configuration, assignment)
         parts = [(Kind.LATE if it.late else Kind.ON_TIME, it.shard, it.payload) for it in pieces]
-        parts += [(Kind.ON_TIME, shard, b"") for shard in self._shards if not sending.on_time_bits]
+        if all(it.late for it in pieces):
+            parts += [(Kind.ON_TIME, shard, b"") for shard in self._shards]
         await rounds.may_vote()
         parts += self._pod_round.ballot(stamp, digest, news, commit, self._rate.strain)
         posted = clock()
@@ -105,7 +106,7 @@ class Streaming:
             verdict.offer,
             assignment.by_pod(),
         )
-        landing = partial(self._land, arrivals, sending.on_time_bits + sending.late_bits)
+        landing = partial(self._land, arrivals, sending)
         return Decided(verdict, foreign_stamps, landing, busy_s + waited_s, vote)
 
     async def settle(self, spread: Spread) -> int:
@@ -142,24 +143,26 @@ class Streaming:
         limits = setting.step_bits, self._elsewhere, self._least_bits, floor
         fits = not is_pinned and self._least_bits < inf
         # A whitened update, such as Muon's, has full rank, so factors would spare it no bits.
-        self._spares = self._rate.is_short and not (is_pinned or fits or self._context.spec.whitens)
-        sent_share = FACTORED_SHARE if self._spares else 1.0
+        spares = self._rate.is_short and not (is_pinned or fits or self._context.spec.whitens)
+        sent_share = FACTORED_SHARE if spares else 1.0
         bits = (
             setting.pinned_bits(stamp.step) if is_pinned else self._rate.choose(*limits, sent_share)
         )
-        factors = self._spares or fits or setting.needs_factors(pods)
-        return self._sending(*setting.parts(bits, stamp.step, self._rate_share), factors)
+        factors = spares or fits or setting.needs_factors(pods)
+        sending = self._sending(*setting.parts(bits, stamp.step, self._rate_share))
+        return replace(sending, factors=factors, spares=spares, is_pinned=is_pinned)
 
-    async def _land(self, arrivals: Arrivals, sent_bits: float) -> Applied:
+    async def _land(self, arrivals: Arrivals, sending: Sending) -> Applied:
         applied = await land(self._trainer, self._context.holdings, arrivals)
         self._rate_share = applied.rate_share
         if applied.signals.rate_has_fallen:  # Harm may then last.
             self._least_bits = inf
+        sent_bits = sending.on_time_bits + sending.late_bits
+        sent_bits += 0.0 if sending.is_pinned else applied.signals.bought_bits
         return replace(applied, signals=replace(applied.signals, sent_bits=sent_bits))
 
-    def _sending(self, on_time_bits: float, late_bits: float, factors: bool = False) -> Sending:
-        coding = on_time_bits, late_bits, factors, self._spares
-        return Sending(self._pod, self._pod_round.ranks, self._shards, *coding)
+    def _sending(self, on_time_bits: float, late_bits: float) -> Sending:
+        return Sending(self._pod, self._pod_round.ranks, self._shards, on_time_bits, late_bits)
 
     async def _gather(
         self, stamp: Stamp, sends_late: bool

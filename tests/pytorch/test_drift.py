@@ -1,0 +1,136 @@
+"""A job with a tolerance begins exactly, buys bits against its drift, and sums if none will do."""
+
+from types import SimpleNamespace
+
+import pytest
+import torch
+from msgspec.structs import replace
+from torch import nn
+from torch.utils.data import DataLoader
+
+from cotune.controller.core.rules import why_empty
+from cotune.core.drift import EXACT_STEPS
+from cotune.core.harm import Doubt
+from cotune.lab.workloads.attention import Lion
+from cotune.torch import Job
+from tests.pytorch.emulating import SUMMED, Script, emulated, trained
+from tests.pytorch.test_default import slow_link  # noqa: F401
+from tests.pytorch.test_premises import run  # noqa: F401
+from tests.pytorch.test_streaming_harm import TOLERATED
+
+
+def bowl(floor=100.0, centre=1.0, rate=0.01, setting=TOLERATED, **options):
+    """Noisy gradients of a loss whose curvature is 1 in every direction."""
+
+    def script(rank):
+        random = torch.Generator().manual_seed(rank)
+
+        def loss_of(model, _):
+            offsets = model[0] - centre
+            pull = (offsets * torch.randn(64, 64, generator=random)).sum()
+            return floor + offsets.square().sum() / 2 + pull - pull.detach(), 1
+
+        model = nn.ParameterList([torch.full((64, 64), centre)])
+        given = torch.optim.SGD(model.parameters(), rate), DataLoader(range(999), shuffle=True)
+        return Script(model, *given, loss_of, **{"tolerance": 0.02, **options})
+
+    return emulated(script, setting)
+
+
+def state_of(job):
+    first, second = (pod.learner.state.progress.drift for pod in job.pods)
+    assert first == second
+    return first
+
+
+def test_the_drift_is_the_curvature_along_the_pods_distances():
+    job, seen = bowl(floor=1e4, rate=0.05), []
+    for _ in range(200):
+        job.step()
+        own, agreed = (weights := job.pods[0].streamed._weights).own.values, weights.agreed.values
+        seen.append((own - agreed) @ (own - agreed) / 1e4)
+    assert state_of(job).reading == pytest.approx(sum(seen[-32:]) / 32, rel=0.4)
+
+
+@pytest.mark.parametrize("word", [{}, {"tolerance": None, "min_bits": 0.35}], ids=list)
+def test_a_job_buys_as_many_bits_as_keep_its_drift_at_its_budget(word):
+    trained(calm := bowl(rate=0.05, **word | {"floor": 1e4}), 150)
+    trained(stiff := bowl(rate=0.05, **word), 150)
+    assert calm.signals.bought_bits == 0 and stiff.signals.bought_bits > 0.3
+    assert 0.01 < state_of(stiff).reading < 0.03
+
+
+def test_a_wider_tolerance_buys_fewer():
+    jobs = [bowl(rate=0.05, tolerance=it) for it in (0.02, 0.05)]
+    strict, wide = (trained(job, 150) and job.signals.bought_bits for job in jobs)
+    assert wide < strict / 2
+
+
+def test_distances_that_are_long_beside_the_weights_buy_bits_however_flat_the_loss():
+    trained(job := bowl(floor=1e4, centre=0.0, rate=0.05), 150)
+    assert job.signals.bought_bits > 0.3 and state_of(job).reading < 0.001
+
+
+def test_a_job_whose_bits_run_out_sums():
+    job, streams = bowl(floor=0.0, rate=1.0, setting=SUMMED, tolerance=1e-6), []
+    for _ in range(100):
+        job.follow_lead(TOLERATED)
+        streams.append(job.step().setting.streams)
+    assert job.pods[0].learner.updater.premises.doubts == (Doubt.DRIFT,)
+    assert streams.index(True) == EXACT_STEPS + 2 and not streams[-1]
+
+
+def test_a_pin_buys_none():
+    trained(job := bowl(rate=0.05, pin=(0.35, 1, "split")), 4)
+    assert job.signals.bought_bits == 0
+
+
+def test_a_new_stage_takes_no_step_under_a_version_that_the_last_was_cleared_for():
+    spec = replace(bowl().pods[0].script.job._spec, minds_drift=True)
+    job = SimpleNamespace(pending=SimpleNamespace(setting=TOLERATED, warrant=None))
+    for wanted in SUMMED, TOLERATED:
+        opening = SimpleNamespace(setting=wanted, diverged=())
+        assert bool(why_empty(job, opening, spec.placed({0: 1, 1: 1}), False)) != wanted.streams
+
+
+def test_beside_a_tolerance_min_bits_opens_nothing_worse_to_a_job_that_may_not_stream():
+    job = bowl(min_bits=0.125).pods[0].script.job
+    harmless = job._spec.placed({0: 1, 1: 1}).harmless
+    assert {it.bits for it in harmless if not it.streams} == {32, 16, 8, 5, 2.7}
+    assert min(it.bits for it in harmless) == 0.35
+
+
+@pytest.mark.parametrize("word", [{"tolerance": 0.02}, {"min_bits": 0.35}], ids=list)
+@pytest.mark.parametrize(
+    ("kind", "may_stream"),
+    [(torch.optim.NAdam, True), (torch.optim.SGD, True), (torch.optim.Muon, False), (Lion, False)],
+)
+def test_a_budget_streams_only_if_its_pods_can_keep_one_optimizers_moments(kind, may_stream, word):
+    def streams(**options):
+        given = kind(model.parameters()), DataLoader(range(9), shuffle=True)
+        spec = Job(model, *given, **options, **word)._spec.placed({0: 1, 1: 1})
+        return any(each.streams for each in spec.harmless)
+
+    model = nn.Linear(4, 4, bias=False)
+    assert (streams(max_steps=9), streams(target_loss=0.1)) == (may_stream, True)
+
+
+def fit_noise(rate):
+    torch.manual_seed(0)
+    model = nn.Linear(96, 96)
+    loader = DataLoader(torch.randn(9000, 2, 96), 16, shuffle=True)
+    optimizer, streams = torch.optim.AdamW(model.parameters(), rate), []
+    for step in (job := Job(model, optimizer, loader, max_steps=900, tolerance=0.02)).steps():
+        for batch in step:
+            step.backward((model(batch[:, 0]) - batch[:, 1]).square().sum(), count=len(batch))
+        streams.append(step.commit().setting.streams)
+        if sum(streams) > 16:
+            job.stop()
+    return streams, job._learner.bought_bits
+
+
+def test_a_job_streams_after_its_exact_start_and_a_relaunch_keeps_its_bits(run):  # noqa: F811
+    streams, bits = run("job", fit_noise, 1e-5)
+    assert streams.index(True) >= EXACT_STEPS
+    streams, later_bits = run("job", fit_noise, 1e-5)
+    assert all(streams) and later_bits < bits / 2
