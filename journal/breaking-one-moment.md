@@ -1,7 +1,7 @@
 # Breaking the shared moments
 
 [One moment](one-moment.md) let more jobs stream, and took two checks away. A model that had written none of it then read the code, and wrote recipes to harm it.
-They are in [streaming_recipes.py](../benchmarks/streaming_recipes.py), and [streaming_harm.py](../benchmarks/streaming_harm.py) runs them.
+They are in [streaming_recipes.py](../benchmarks/streaming_recipes.py), and [final_loss.py](../benchmarks/final_loss.py) runs them.
 
 Harm is percent above exact training's held-out loss, in real training on emulated pods of one worker each. Pairs of figures are for two and four pods, at 0.35 bits and 1 bit.
 Seeds 700 to 703 were fixed beforehand. One exact run on two pods serves for both.

@@ -134,7 +134,7 @@ def test_a_tickets_terms_hold_where_nobody_has_given_others():
 
 
 def test_a_wider_term_keeps_the_jobs_doubts():
-    doubted = spec_of("job", **script()).doubted(Doubt.RISEN_LOSS)
+    doubted = spec_of("job", **script()).doubted(Doubt.DRIFT)
     assert not under(doubted, Overrides(tolerance=0.06)).permits(STREAMED, None)
 
 
