@@ -89,6 +89,13 @@ Live training at 0.4.0, one run each, on a very busy machine. Seconds:
 
 Every forecast fell short. It prices a setting that has never run, with the error of one that has; that this is the cause was not confirmed. So [only its lower end is now shown](bugs/a-forecast-fell-short.md). No job was given advice, so the check of its range had no case.
 
+## One baseline
+
+The baseline was the owner's setting as cotune would run it. That was no one thing. Floats leave out a sparse gradient's zeros, which only a job that had run at 32 bits could know: one script, run twice on a capped link, put its own baseline at 305 and 556 MB.
+A pinned job was its own baseline, so the best run of a user's trial had saved nothing.
+
+A first cure withheld the claim until floats had run. It needed a signal from the workers, and missed packed sums. The baseline is now arithmetic, the whole gradient at 32 bits, and that signal is gone.
+
 ## Holding a claim against the evidence
 
 Two checks came from [a saving that read as a loss](bugs/a-saving-was-shown-as-a-loss.md) and [one that was far too large](bugs/a-saving-was-scaled-up-from-a-wait.md). Scaling the twin by the job's own miss was

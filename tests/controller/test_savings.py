@@ -16,6 +16,8 @@ from cotune.history.report.formats import duration
 from cotune.history.report.page import render
 from cotune.history.report.runs import content_of
 from cotune.history.results import results
+from cotune.lab import costs
+from cotune.lab.costs import StandIn
 from cotune.lab.scenario.model import ReplayJob
 from cotune.lab.simulator import steps
 from cotune.lab.simulator.simulation import Simulation, simulate
@@ -80,6 +82,21 @@ def test_small_crossings_that_wait_for_a_core_do_not_inflate_the_saving(
     # Even had the exact run really waited that second, in each of its rounds.
     assert tuned.least_saved_s <= tuned.saved_s <= own.seconds + 300 - tuned.seconds
     assert " to " not in savings.saved(tuned)
+
+
+@pytest.mark.parametrize("rungs", [(32,), (32, 16), (1,)], ids=["floats", "tuned", "pinned"])
+def test_like_runs_are_compared_with_one_baseline(tmp_path, monkeypatch, rungs):
+    """Floats leave out the three quarters of this gradient that are zeros."""
+    monkeypatch.setattr(StandIn, "bits_sent_at", lambda _, rung: rung / 4 if rung > 8 else rung)
+    rows = "".join(f"{bits},1,1,3\n{bits},1,300,1\n" for bits in rungs)
+    parts = {"rest": background((0, 0.75)), "recording": "bits,accumulation,step,loss\n" + rows}
+    costs._round_cost.cache_clear()
+    scenario = sample(tmp_path, **parts)
+    totals = results(simulate(scenario, "joint")).jobs[0].totals
+    costs._round_cost.cache_clear()
+    whole = 2 * scenario.jobs[0].stand_in.gradient_bytes * (totals.batches - totals.extra_batches)
+    assert totals.sent_bytes + totals.saved_bytes == pytest.approx(whole, rel=0.05)
+    assert totals.least_saved_s > 0
 
 
 def test_explain_gives_predicted_times_with_the_owners_setting_and_the_evidence(runs, capsys):

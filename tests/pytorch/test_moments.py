@@ -269,14 +269,3 @@ def test_such_an_optimizer_takes_every_step_on_three_pods(setting):
     assert all(each.applied and each.setting == setting for each in results)
     assert [pod.script.optimizer.state["k"].item() for pod in job.pods] == [100] * 3
     assert results[-1].loss < results[0].loss / 2
-
-
-@pytest.mark.parametrize(("rows", "is_sparse"), [(2, True), (256, False)])
-def test_a_streamed_step_tells_whether_a_sum_would_have_left_out_zeros(rows, is_sparse):
-    def script(rank):
-        table, batches = nn.Embedding(256, 32), [torch.arange(rows)] * 2
-        optimizer = torch.optim.Adam(table.parameters())
-        return Script(table, optimizer, batches, lambda it, row: (it(row).sum(), 1), sharded=True)
-
-    trained(job := emulated(script), 1)
-    assert job.signals.is_sparse == is_sparse

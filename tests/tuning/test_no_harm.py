@@ -370,6 +370,23 @@ def test_a_long_update_and_a_noisy_machine_do_not_pass_for_a_slow_link(speed, op
     assert run.train(30)[-1].bits < 32
 
 
+class CappedRun(NoisyRun):
+    """All of its wait is for its ceiling."""
+
+    def _measure(self, floor):
+        step = super()._measure(floor)
+        return replace(step, transfers=(replace(step.transfers[0], capped_s=step.parts.spine_s),))
+
+
+def test_a_job_does_not_go_on_waiting_for_its_ceiling_as_if_that_were_noise():
+    def exact_steps(kind):
+        run = kind(declared(epochs=50), IDLE_S)
+        run.speed, run.stalled_share, run.stall = 1.0, 1.0, 0.6
+        return run.train(40).count(Setting(32, 1))
+
+    assert exact_steps(CappedRun) <= 8 < exact_steps(NoisyRun)
+
+
 @pytest.mark.parametrize(("stalled_share", "stays"), [(0.75, True), (1.0, False)])
 @streaming_or_not
 def test_a_link_is_blamed_only_if_it_holds_up_every_round(stalled_share, stays, word):

@@ -1,5 +1,5 @@
 import pytest
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from cotune.core.configuration import Stamp
 from cotune.core.measurements import Parts
@@ -20,6 +20,11 @@ def vote(compute_s, codec_s, spine_s):
 
 
 VOTES = combine([vote(10, 1, 9), vote(14, 2, 0)])
+
+
+def test_the_vote_of_all_names_the_slowest_rank():
+    votes = [replace(vote(seconds, 0, 0), slowest=rank) for rank, seconds in enumerate((3, 9, 4))]
+    assert combine([votes[0], combine(votes[1:])]).slowest == 1
 
 
 def test_a_wait_for_a_slow_pod_is_not_blamed_on_the_spine():

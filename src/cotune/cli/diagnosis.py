@@ -10,7 +10,7 @@ from cotune.history.report.savings import at_least
 # Each part of an account that is not the script's own work, and what to do about it.
 _HINDRANCES = {
     "spine": ("waiting for gradients to cross the spine", ""),
-    "stragglers": ("waiting for its slowest worker", "Look for a slow or shared machine."),
+    "stragglers": ("waiting for its slowest worker", "No one rank is to blame."),
     "pod": ("exchanging gradients inside its pods", "A larger batch for each worker would help."),
     "coding": ("compressing gradients", "More cores or a larger batch for each worker would help."),
     "faults": ("standstills, restarts and steps done again", "The entries below show each start."),
@@ -40,6 +40,8 @@ def lines(explanation: Explanation) -> Iterator[str]:
     else:
         what, remedy = _HINDRANCES[worst]
         remedy = remedy or _why_the_spine_is_slow(explanation)
+        if worst == "stragglers" and (slow := explanation.straggler):
+            remedy = f"That is rank {slow.rank}, on {printable(slow.host) or 'an unnamed host'}."
         least = at_least(job.totals) * (worst == "faults")
         yield f"{heading}: {what}, for {least}{share:.0%} of its time. {remedy}".strip()
     if job.totals.faults_s >= _WORTH_SAYING_S:

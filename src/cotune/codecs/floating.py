@@ -12,14 +12,13 @@ from math import prod
 import msgspec
 import numpy as np
 
-from cotune.codecs.chunks import MOST_FLOATS
 from cotune.codecs.interface import Payload, Usage
 from cotune.codecs.kernels import add_up
 from cotune.codecs.lossless.packer import Packer
 from cotune.codecs.patterns import Outline, Pattern
 from cotune.codecs.spec import FP32, CodecSpec
 from cotune.core.configuration import Packing
-from cotune.core.gradients import Floats, Shapes, Values
+from cotune.core.gradients import Floats, Shapes
 
 # With more of its values live, leaving out a chunk's zeros costs more time than it saves bytes.
 MOST_PACKED_SHARE = 0.125
@@ -28,8 +27,6 @@ GLANCE_STRIDE = 1021
 # A glance at so many tells the live share to about a sixth of `MOST_PACKED_SHARE`. A shorter one is
 # believed only if it finds this share live.
 _SURE_GLANCE, _SURELY_DENSE = 256, 0.75
-# The least stretches of a gradient that are judged, and the values of each.
-_GLANCED = 64
 _LENGTH_BYTES = 4
 _PACKED = bytes(_LENGTH_BYTES)
 
@@ -139,15 +136,6 @@ class FloatCoder:
             return msgspec.msgpack.decode(told, type=_Zeros)
         except msgspec.DecodeError as error:
             raise ValueError(f"a payload has {len(payload)} bytes, not {self.size}") from error
-
-
-def is_sparse(gradient: Values) -> bool:
-    """Whether a sum of floats might leave out a tenth of it. In doubt, it might."""
-    stretches = max(_GLANCED, 2 * len(gradient) // MOST_FLOATS)
-    glance = gradient[:: len(gradient) // (stretches * _GLANCED) | 1] != 0
-    each = min(_GLANCED, len(glance))
-    live = glance[len(glance) % each :].reshape(-1, each).mean(axis=1)
-    return bool((live < 2 * MOST_PACKED_SHARE).mean() > 0.1)
 
 
 def _is_mostly_zero(values: Floats) -> bool:

@@ -37,7 +37,7 @@ _CONFIGURATION_GAUGES: dict[str, tuple[str, Callable[[Configuration], float]]] =
 }
 _TOTALS_GAUGES: dict[str, tuple[str, Callable[[Totals], float | None]]] = {
     "sent_bytes": ("Sent over the spine", lambda totals: totals.sent_bytes),
-    "saved_bytes": ("Against the owner's setting", lambda totals: totals.saved_bytes),
+    "saved_bytes": ("Against whole gradients at 32 bits", lambda totals: totals.saved_bytes),
     "saved_seconds": ("Against it; a prediction", lambda totals: totals.saved_s),
     "least_saved_seconds": ("The low end of its range", lambda totals: totals.least_saved_s),
     "most_saved_seconds": ("The high end", lambda totals: totals.most_saved_s),

@@ -1,7 +1,7 @@
-"""Where a job's time went, and what tuning saved it against its owner's own setting.
+"""Where a job's time went, and what it saved against whole gradients at 32 bits and its own batch.
 
-Times and bytes are measured. Savings are predicted, by racing the job against a twin at the other
-setting. The twin meets the same links and the same other jobs, second for second, and needs the
+Times and bytes are measured. Savings are predicted, by racing the job against a twin that sends
+those. The twin meets the same links and the same other jobs, second for second, and needs the
 batches that its setting needs. Whichever is behind is taken to go on at its mean pace so far.
 """
 
@@ -45,7 +45,7 @@ class Totals(Struct):
     sent_bytes: float = 0.0
     # The time for which the policy had a prediction. The rest counts only in `most_saved_s`.
     priced_s: float = 0.0
-    # Against the owner's setting. For the time, the twin shares its links with no other job.
+    # Against the baseline. For the time, the twin shares its links with no other job.
     saved_s: float = 0.0
     saved_bytes: float = 0.0
     # What people are told: the time with every doubt against it, and with every doubt for it.
@@ -184,6 +184,7 @@ class Advice(NamedTuple):
 
 
 class Quote(NamedTuple):
+    # The baseline; for a forecast, the owner's setting.
     own: Price
     # The setting that the job runs if it is tuned; otherwise, the one that it would be given.
     tuned: Price
@@ -196,6 +197,13 @@ class Hold(NamedTuple):
     # A `StartCause`; "retry", for a round that was done again; "paused", for one that waited for
     # a frozen worker; or "overdue", where no step has followed.
     cause: str = ""
+
+
+class Straggler(NamedTuple):
+    rank: int
+    host: str
+    # By how much the others have waited longer for it than for all other ranks together, at least.
+    lead_s: float
 
 
 class LeadClock(NamedTuple):
@@ -232,14 +240,13 @@ class Account(Struct, omit_defaults=True):
     advice: tuple[Advice, ...] = ()
     # As in `Signals`.
     dropped_distances: int = 0
-    # So the bytes that a sum sends of its gradient have been measured.
-    has_summed: bool = False
     # Of the machine that led the last step.
     lead_clock: LeadClock | None = None
     # The generations that began only to change its setting.
     switches: int = 0
     # By owner, as a relaunch may bring another's ticket.
     usage: dict[str, Usage] = {}
+    straggler: Straggler | None = None
 
     def __post_init__(self) -> None:
         race, forecast = self.race, self.forecast
@@ -300,6 +307,8 @@ class Account(Struct, omit_defaults=True):
         if not self.stay or self.stay[0] != step.setting:
             self.stay = (step.setting, self.race.least_tuned)
         self._add_parts(step, seconds)
+        if step.slowest and step.parts:
+            self._wait_for(*step.slowest, step.parts.stragglers_s)
         sent = sum([transfer.sent_bytes for transfer in step.transfers])
         # In a history of 0.2.0, a round may have made several updates.
         updates = step.setting.local_steps if step.updates is None else step.updates
@@ -310,8 +319,7 @@ class Account(Struct, omit_defaults=True):
             totals.coded_batches += batches
             totals.coded_bits += batches * bits
             totals.coded_noise += batches * (step.codec_error or 0.0)
-        self.has_summed |= not step.setting.kind.sums_in_pod and step.signals.sent_bits is None
-        if self.quote and (self.has_summed or not step.signals.is_sparse):
+        if self.quote:
             self._run(self.quote, step, seconds, sent, batches)
         if settles:
             self.settle()
@@ -335,6 +343,14 @@ class Account(Struct, omit_defaults=True):
         if self.stay and self.stay[1] < (race := self.race).least_tuned:
             race.tuned *= (1 + self.stay[1] / race.least_tuned) / 2
             race.least_tuned = self.stay[1]
+
+    def _wait_for(self, rank: int, host: str, seconds: float) -> None:
+        """Boyer and Moore's majority vote, weighted by time."""
+        last = self.straggler or Straggler(rank, host, 0.0)
+        lead_s = last.lead_s + (seconds if last[:2] == (rank, host) else -seconds)
+        self.straggler = (
+            last._replace(lead_s=lead_s) if lead_s > 0 else Straggler(rank, host, -lead_s)
+        )
 
     def _add_parts(self, step: Measurement, seconds: float) -> None:
         totals = self.totals
@@ -366,7 +382,7 @@ class Account(Struct, omit_defaults=True):
         race = self.forecast if is_forecast else self.race
         error = tuned.error_against(own, is_untried=is_forecast)
         times = seconds, running.alone_s, running.round_s
-        if tuned.setting == own.setting:
+        if tuned == own:
             race.add(seconds, *[batches] * 7, 0.0, 0.0, 0.0)
         elif is_forecast:
             twin = tuned.setting.batches * seconds / tuned.round_s

@@ -57,7 +57,7 @@ class Signals(Struct, frozen=True, array_like=True):
     unproven: bool = False
     # How often, so far, what a streaming pod had not landed could not be kept.
     dropped_distances: int = 0
-    # Of a streamed or coded step: floats would leave zeros out, and only they can show how many.
+    # Only 0.5.1 and before gave this, and nothing reads it.
     is_sparse: bool = False
     # For each value: what the bounded coder's payloads really took, or what the lead streamed.
     sent_bits: float | None = None
@@ -111,6 +111,8 @@ class Measurement(Struct, frozen=True, array_like=True):
     since_s: float | None = None
     # Since the generation's last step: the time in which the lead's process did not run.
     paused_s: float = 0.0
+    # The rank whose micro-batches ended last, and its host, if the others waited long for it.
+    slowest: tuple[int, str] | None = None
 
     @property
     def codec_error(self) -> float | None:

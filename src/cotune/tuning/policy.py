@@ -71,6 +71,8 @@ class Assessment(Struct, frozen=True):
     is_extrapolated: bool = False
     # Neither a budget nor a curve tells when the job will end, so `left_s` only ranks settings.
     is_end_unknown: bool = False
+    # No choice, but what savings are counted from: whole gradients at 32 bits, at the own batch.
+    is_baseline: bool = False
 
 
 class Policy(Protocol):
@@ -108,5 +110,6 @@ class Policy(Protocol):
     def assess(self, job: str, only: Sequence[Setting] = ()) -> Sequence[Assessment]:
         """The job's settings, the preferred one first, for `explain` and the job's account.
 
-        Given `only`, it is called often, and may leave out the evidence and all other rivals.
+        Given `only`, it is called often: it may leave out the evidence and all other rivals, and
+        ends with the baseline.
         """

@@ -88,6 +88,7 @@ def vote_of(stamp: Stamp, rank: int, own: Contribution, digest: int, report: Rep
         paces=((rank, own.pace),) if own.pace else (),
         usage=report.usage,
         leads_word=own.leads_word,
+        slowest=rank,
     )
 
 

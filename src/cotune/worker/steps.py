@@ -5,6 +5,7 @@ import contextlib
 import math
 import zlib
 from collections.abc import Awaitable, Callable
+from socket import gethostname
 
 import numpy as np
 from msgspec.structs import replace
@@ -148,7 +149,7 @@ class Generation:
     def listen(self, door: Address) -> Ports:
         in_pod = self._pod.in_pod.exchange.address
         relay, machine = self._opening.relay.listen(), self._context.find_machine()
-        return Ports(self._rounds.exchange.address, relay, door, in_pod, machine)
+        return Ports(self._rounds.exchange.address, relay, door, in_pod, machine, gethostname())
 
     def start(
         self, start: Start, lead: JobLead | None, uploader: Uploader, parts: SavedParts

@@ -10,7 +10,7 @@ from cotune.controller.core.bookkeeper import Bookkeeper
 from cotune.controller.core.status import explain, fleet_status, job_status
 from cotune.controller.live import Recent
 from cotune.core.accounts import Account, Price, Quote
-from cotune.core.configuration import Reason, Setting
+from cotune.core.configuration import Reason
 from cotune.core.measurements import Measurement, Parts, Signals, Transfer
 from cotune.core.messages import Report
 from cotune.history.report import savings
@@ -150,19 +150,6 @@ def test_a_clock_that_is_a_little_behind_hides_no_part_of_a_stop():
     assert savings.time_by_part(stop_booked(0, uptime_s=5000.0)).endswith("faults 95%")
 
 
-@pytest.mark.parametrize(("landing", "sent_bits"), [("split", None), ("", 0.1)])
-def test_no_saving_is_claimed_for_sparse_gradients_until_floats_have_shown_their_size(
-    landing, sent_bits
-):
-    streamed = TUNED._replace(setting=Setting(0.35, 1, landing=landing))
-    account = Account(quote=Quote(OWN, streamed, False))
-    sparse = Signals(1.0, is_sparse=True, sent_bits=sent_bits)
-    totals = run(account, range(1, 11), streamed, signals=sparse)
-    assert (totals.most_saved_s, totals.saved_bytes, totals.unpriced_s) == pytest.approx((0, 0, 10))
-    run(account, [11], OWN)
-    assert run(account, range(12, 22), streamed, signals=sparse).least_saved_s > 0
-
-
 def test_a_retried_round_is_a_fault():
     account = tuned()
     run(account, [1])
@@ -188,8 +175,9 @@ class Pricing(Wishful):
                 alone_s=each.alone_s,
                 sent_bytes=each.sent_bytes,
                 batches=(each.batches, each.worst_batches),
+                is_baseline=is_baseline,
             )
-            for each in (TUNED, OWN)
+            for each, is_baseline in ((TUNED, False), (OWN, False), (OWN, True))
         ]
 
 

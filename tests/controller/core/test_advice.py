@@ -30,7 +30,7 @@ class Cautious(Wishful):
 
 
 def explained(
-    capsys, parts=(0.5, 0, 0, 0, 5.4, 0.1), capped_s=0.0, ends=False, counts=False, **spec
+    capsys, parts=(0.5, 0, 0, 0, 5.4, 0.1), capped_s=0.0, ends=False, counts=False, slow=(), **spec
 ):
     world = World(make_policy=lambda: Cautious({}))
     job = world.submit(offered=tuple(ROUND_S), harmless=(CHOSEN, SAFE), **spec)
@@ -40,7 +40,8 @@ def explained(
         stamp = ("job", 1, step, 1, SAFE)
         signals = Signals(2.0, counts_steps=counts)
         world.now += 6
-        job.commit(Measurement(*stamp, 6, parts[0], 0, sent, signals, parts=Parts(*parts)))
+        more = {"parts": Parts(*parts), "slowest": (slow[step - 1], "n7") if slow else None}
+        job.commit(Measurement(*stamp, 6, parts[0], 0, sent, signals, **more))
         world.settle()
     if ends:
         job.finish()
@@ -118,6 +119,15 @@ def test_a_faster_setting_that_is_not_preferred_has_its_reason_beside_it(capsys)
 )
 def test_the_largest_wait_is_named(capsys, changes, said):
     assert said in explained(capsys, **changes)[1]
+
+
+@pytest.mark.parametrize("ends", [False, True])
+@pytest.mark.parametrize(
+    ("slow", "said"),
+    [((0, 3, 3, 3, 3), "That is rank 3, on n7."), ((0, 3, 1, 3, 2), "No one rank")],
+)
+def test_a_rank_is_named_if_most_of_the_wait_was_for_it(capsys, slow, said, ends):
+    assert said in explained(capsys, parts=(2, 3, 0, 0, 1, 0), slow=slow, ends=ends)[1]
 
 
 def test_fewer_streamed_bits_are_advised_in_the_owners_terms(capsys, monkeypatch):

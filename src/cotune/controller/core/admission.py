@@ -142,6 +142,7 @@ def _is_plausible(m: Measurement) -> bool:
     return (
         all(0 <= amount < _MAX_COUNT for amount in amounts)
         and _is_setting(m.setting)
+        and len(m.slowest[1] if m.slowest else "") <= MAX_TEXT
         and len(m.transfers) <= _MAX_PODS
         and len(m.signals.codec_errors) <= _MAX_RUNGS
     )

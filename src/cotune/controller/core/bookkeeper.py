@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from cotune.controller.core.advice import advise, price_of
 from cotune.core.accounts import Account, LeadClock, Quote
-from cotune.core.configuration import Configuration, Setting
+from cotune.core.configuration import FULL_BITS, Configuration, Setting
 from cotune.core.entries import Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
@@ -18,6 +18,8 @@ from cotune.tuning.policy import Policy
 # In a large fleet a quote lasts longer, so that the leader makes only so many a second.
 _QUOTE_LASTS_S, _QUOTES_A_SECOND = 2.0, 20
 _RECENT_STEPS = 10
+# A sum that sends less than this share of the gradient leaves out its zeros.
+_WHOLE = 0.9
 # The most by which two machines' clocks differ in pace.
 _DRIFT = 1e-3
 
@@ -61,15 +63,18 @@ class Bookkeeper:
             return
         self._quoted = (now, setting)
         assessments = policy.assess(spec.name, (spec.default, setting))
-        prices = {each.setting: price for each in assessments if (price := price_of(spec, each))}
+        prices = {(it.setting, it.is_baseline): price_of(spec, it) for it in assessments}
         is_forecast = spec.mode != "full" and setting == spec.default
-        tuned = assessments[0].setting if is_forecast and assessments else setting
-        if spec.default in prices and tuned in prices:
-            self.account.quote = Quote(prices[spec.default], prices[tuned], is_forecast)
-            # Weighing every setting is slow, so it is done ever more seldom.
-            if self.recent and (seconds := self.account.totals.seconds) > 2 * self._advised_s:
-                self._advised_s = seconds
-                self.account.advice = advise(spec, policy.assess(spec.name), self.recent)
+        plain = Setting(FULL_BITS, spec.default.accumulation)
+        own = prices.get((setting, False) if is_forecast else (plain, True))
+        tuned = prices.get((assessments[0].setting if is_forecast and own else setting, False))
+        if own and tuned:
+            is_same = tuned.setting == own.setting and tuned.sent_bytes >= _WHOLE * own.sent_bytes
+            self.account.quote = Quote(tuned if is_same else own, tuned, is_forecast)
+        # Weighing every setting is slow, so it is done ever more seldom.
+        if tuned and self.recent and (seconds := self.account.totals.seconds) > 2 * self._advised_s:
+            self._advised_s = seconds
+            self.account.advice = advise(spec, policy.assess(spec.name), self.recent)
 
     def add(
         self,
@@ -88,9 +93,8 @@ class Bookkeeper:
         own = tuple(each for each in step.signals.codec_errors if each[0] == step.setting.bits)
         self.recent.append(replace(step, signals=replace(step.signals, codec_errors=own)))
 
-    def restarts(self, now: float, cause: StartCause, had_ended: bool) -> None:
-        quote = self.account.quote
-        was_tuned = bool(quote and not quote.is_forecast and quote.tuned != quote.own)
+    def restarts(self, now: float, cause: StartCause, own: Setting, had_ended: bool) -> None:
+        was_tuned = bool(self.account.stay and self.account.stay[0] != own)
         self.account.is_setback |= cause in ("diverged", "undone") and was_tuned
         self.account.is_rest |= had_ended
         self.account.opened_at, self.account.cause = now, self.account.cause or cause

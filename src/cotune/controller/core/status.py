@@ -15,7 +15,7 @@ from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.trace import Span
-from cotune.core.accounts import Account, Hold, Totals, Usage, is_overdue
+from cotune.core.accounts import Account, Hold, Straggler, Totals, Usage, is_overdue
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.entries import OF_CHECKPOINTS, Entry, EntryKind, JobOutcome, Manifest
 from cotune.core.jobs import Mode
@@ -168,6 +168,8 @@ class Explanation(Struct, frozen=True, kw_only=True):
     frozen: bool
     # The time since its last step, if another should have been reported by now.
     overdue_s: float = 0.0
+    # The rank that most of the wait for the slowest worker in `lately` was for.
+    straggler: Straggler | None = None
 
 
 _LOSS_STEPS = 10
@@ -267,6 +269,8 @@ def explain(
         ]
     for step in recent:
         lately.add(step, 0.0)
+    lately = lately if recent and job.live else account
+    slow = lately.straggler
     transfers = [each for step in recent for each in step.transfers]
     busy_s = sum(each.busy_s for each in transfers)
     return Explanation(
@@ -277,10 +281,11 @@ def explain(
         passed_over=tuple(passed_over),
         advice=tuple(Suggestion(it.option, it.setting, it.can_hurt) for it in advice),
         terms=terms_of(job.latest.spec) if job.latest.spec else "",
-        lately=lately.totals if recent and job.live else replace(account.totals),
+        lately=replace(lately.totals),
         capped=sum(each.capped_s for each in transfers) / busy_s if busy_s else None,
         frozen=controller.tuner.frozen,
         overdue_s=now - hold.began if (hold := present_hold(job, now)) else 0.0,
+        straggler=slow if slow and slow.lead_s > lately.totals.stragglers_s / 2 else None,
     )
 
 

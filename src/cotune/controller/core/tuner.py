@@ -94,7 +94,7 @@ class Tuner:
             job.pin(None)  # Or the job would diverge again and again.
         self.has_lesson |= newest is not None
         was_left = job.lease.silence(now) > FORSAKEN_AFTER_S and not request.holds
-        job.books.restarts(now, cause, had_ended=was_left or not job.live)
+        job.books.restarts(now, cause, request.spec.default, had_ended=was_left or not job.live)
         decision = self.policy.start(now, job.name, cause, step, _Views(self._jobs, self.frozen))
         is_kept = self.frozen and cause != "diverged"
         if is_kept and newest and newest.setting not in decision.failed:

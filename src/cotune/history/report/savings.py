@@ -7,10 +7,11 @@ from cotune.core.configuration import Setting
 from cotune.history.report.formats import duration, size, worker_time
 
 ASSUMPTIONS = (
-    "Savings are estimates, as the run at the owner's setting never happened. They take the other "
-    "jobs and the links to go on as they did. A job with a target is charged the extra batches "
-    "that its settings needed; in one with none, any harm shows in the final loss instead."
+    "Savings are estimates, as the other run never happened. They take the other jobs and the "
+    "links to go on as they did. A job with a target is charged the extra batches that the tuner's "
+    "settings needed; any other harm shows in the final loss instead."
 )
+_BASELINE = "whole gradients at 32 bits"
 _NOTHING_S = 0.05
 # A share of a job's time.
 _NOTABLE = 0.05
@@ -91,7 +92,8 @@ def _lines(totals: Totals, span: Span, own: str, advised: str) -> Iterator[str]:
         share = totals.coded_batches / max(totals.batches, totals.coded_batches)
         yield f"Coded sums took {coded}" + f", in {share:.0%} of its batches" * (share < 0.99) + "."
     if time := saved(totals, span):
-        yield f"Saved against {own}, by estimate: {time}, and about {size(totals.saved_bytes)}."
+        less = size(totals.saved_bytes)
+        yield f"Saved against {_BASELINE}, by estimate: {time}, and about {less}."
     if time := forecast(totals, span):
         less = size(totals.forecast_bytes)
         yield f"Forecast against {own}: {advised} would have saved {time}, and about {less}."
@@ -99,5 +101,3 @@ def _lines(totals: Totals, span: Span, own: str, advised: str) -> Iterator[str]:
         yield f"No saving is estimated for {missed:.0%} of the time: its rounds were mispredicted."
     if (unpriced := totals.unpriced_s / totals.seconds) > _NOTABLE:
         yield f"No prediction is known for {unpriced:.0%} of the time; it may have saved nothing."
-    elif not (missed or saved(totals) or forecast(totals)):
-        yield f"Nothing was known to beat {own}."

@@ -72,7 +72,7 @@ class Streamed:
         # All pods share these, so no step may write to them. The digest is of its beginning.
         self._frozen, self._frozen_digest = Hashed(learner.gradients.frozen), 0
         parameters = learner.gradients.parameters
-        self._drops_told, self._is_sparse = 0, False
+        self._drops_told = 0
         # Whether the script's passes write to the own weights. None until a step has shown that.
         self._passes_write: bool | None = None
         self._few, self._signs = Glimpse(parameters), 0
@@ -161,7 +161,6 @@ class Streamed:
         if not update.applied:
             offer.buffers = {}
         elif learner.leads:
-            self._is_sparse = learner.statistics.is_sparse(gradients.total)
             self._judge_update(offer)
         pieces = self._code(sending, gradients.total if update.applied else None, self._step + 1)
         summary = summarise(tally, not commit.non_finite_ranks)
@@ -259,7 +258,7 @@ class Streamed:
     def _applied(self, signals: Signals) -> Applied:
         learner = self._learner
         return Applied(
-            msgspec.structs.replace(signals, is_sparse=self._is_sparse),
+            signals,
             self._compared_digest(self._will_unite),
             learner.has_ended,
             learner.reached_target,

@@ -8,14 +8,13 @@ import numpy as np
 import torch
 from torch.optim import Optimizer
 
-from cotune.codecs.floating import is_sparse
 from cotune.collective.core.statistics import BUCKETS, SKETCH_LENGTH, NoiseScale, NoiseSketch
-from cotune.core.gradients import Floats, Values
+from cotune.core.gradients import Floats
 from cotune.torch.tensors.flat import Copy
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.memory import local, to_array
 
-REWEIGH_EVERY = _GLANCE_EVERY = 16
+REWEIGH_EVERY = 16
 # Keeps a coordinate that has had almost no gradient yet from outweighing all the others.
 SMALLEST_MOMENT_SHARE = 0.01
 _NO_SKETCH = np.zeros(SKETCH_LENGTH, np.float32)
@@ -39,8 +38,7 @@ class Statistics:
         self._sketch = NoiseSketch(len(gradients.local))
         self._noise_scale = NoiseScale()
         self._weights: Floats | None = None
-        self._is_weighed = self._is_sparse = False
-        self._glances = 0
+        self._is_weighed = False
 
     def sketch(self, count: float, step: int, streams: bool) -> Floats:
         if step % REWEIGH_EVERY == 0 or not self._is_weighed:
@@ -51,13 +49,6 @@ class Statistics:
         tally = self._sketch.tally(self._gradients.own, count, step, self._weights)
         tally[BUCKETS::2] /= self._gradients.pod_shards  # A sharded pod counts as one worker.
         return tally
-
-    def is_sparse(self, gradient: Values) -> bool:
-        """That is a trait of the model, so it is seldom looked at anew."""
-        if self._glances % _GLANCE_EVERY == 0:
-            self._is_sparse = is_sparse(gradient)
-        self._glances += 1
-        return self._is_sparse
 
     def noise_scale(self, sketch: Floats) -> float | None:
         """In the units of the counts."""

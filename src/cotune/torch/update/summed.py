@@ -40,11 +40,7 @@ class Summed(NamedTuple):
         sharding = learner.updater.sharding
         redone = learner.redo_uneven(setting, is_matched)
         sharding.compare(0 if redone else before)
-        own = learner.gradients.values(learner.gradients.is_halved)  # The update may overwrite it.
-        is_sparse = bool(setting.form and learner.leads) and learner.statistics.is_sparse(own)
         result, signals = redone or (yield from learner.apply(commit, setting))
-        if is_sparse:
-            signals = replace(signals, is_sparse=True)
         share = learner.updater.clipping.take_residual_share()
         digest = learner.state.digest(sharding.spread)
         ends = learner.has_ended, learner.reached_target

@@ -14,11 +14,18 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 from msgspec import Struct, field
 
-from cotune.core.configuration import BOUNDED_RUNGS, FULL_BITS, HALF_BITS, IN_POD_BITS, in_pod_bits
+from cotune.core.configuration import (
+    BOUNDED_RUNGS,
+    FULL_BITS,
+    HALF_BITS,
+    IN_POD_BITS,
+    Setting,
+    in_pod_bits,
+)
 from cotune.core.jobs import JobSpec, RungCost
 from cotune.core.kinds import STREAMED, SUMMED
 from cotune.core.measurements import Measurement, Parts, trips_s
-from cotune.tuning.arrays import Grid, Mask, Reals
+from cotune.tuning.arrays import Grid, Mask, Reals, shared_grid
 from cotune.tuning.learning.trace import Mean
 
 _MEMORY_ROUNDS = 8
@@ -30,6 +37,8 @@ _FREE_EXCHANGE = 0.05
 _TICK_S = 0.004
 # A job waits for the exchange for so many rounds' work, within these bounds, before it blames it.
 _PATIENCE_ROUNDS, _PATIENCE_S = 8, (2.0, 20.0)
+# No busy machine explains a wait for its ceiling, so it bears none beyond this share of a round.
+_CAPPED_SHARE = 0.25
 _MOST_CODERS = 16
 # At most this share of a crossing is put down to its round trips, so that the rest has a pace.
 _MOST_DISTANCE = 0.9
@@ -120,7 +129,9 @@ class Timing(Struct, array_like=True):
                 _warmly(mean, value)
         if setting == spec.default:
             waited_s = parts.pod_s + parts.coding_s + parts.spine_s
-            self.patience = Mean(self._patience_after(step.step_s, waited_s), 1)
+            capped_s = min(max([it.capped_s for it in step.transfers], default=0.0), parts.spine_s)
+            is_capped = capped_s > _CAPPED_SHARE * step.step_s + _TICK_S
+            self.patience = Mean(self._patience_after(step.step_s, waited_s) * (not is_capped), 1)
         batches = setting.accumulation * (1 + spec.terms.make_up(setting))
         _add(self.micro_batch_s, setting.accumulation, step.compute_s / batches)
         if (own := self.micro_batch_s[setting.accumulation]).count % _STALE_ROUNDS == 0:
@@ -169,6 +180,11 @@ class Timing(Struct, array_like=True):
         # The round trips come first, and use up time in which the bytes would have hidden.
         distance_s = trips_s(sent, self.round_trip_s)
         return Times(own_s + distance_s, np.maximum(hidden_s - distance_s, 0.0), sent)
+
+    def predict_whole(self, setting: Setting, spec: JobSpec) -> Times:
+        """Of a sum that leaves out no zeros and packs nothing."""
+        times = self.predict(shared_grid((setting,)), spec)
+        return times._replace(sent_bytes=np.array([_payload_bytes(spec, setting.bits)]))
 
     def _summed(self, grid: Grid, spec: JobSpec, compute_s: Reals) -> Times:
         rungs, work_s = grid.rungs, compute_s + _or_zero(self.update_s)

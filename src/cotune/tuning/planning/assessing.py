@@ -6,11 +6,13 @@ from collections.abc import Sequence
 import numpy as np
 
 from cotune.core.accounts import UNTRIED_ERROR
-from cotune.core.configuration import Reason, Setting
+from cotune.core.configuration import FULL_BITS, Reason, Setting
+from cotune.tuning.arrays import Reals
 from cotune.tuning.learning.belief import Belief
-from cotune.tuning.planning.board import RULED_OUT, round_times
+from cotune.tuning.planning.board import RULED_OUT
 from cotune.tuning.planning.network import Network
 from cotune.tuning.planning.planner import Planner
+from cotune.tuning.planning.queueing import round_time
 from cotune.tuning.policy import Assessment
 
 
@@ -20,13 +22,20 @@ def assess(
     """By time, after the planner's choice, which also counts risk and the cost to other jobs."""
     row, grid = planner.board.row[belief.spec.name], belief.grid
     outlook, costs = planner.board.seats[row].outlook, planner.costs(row)
-    round_s = round_times(outlook, planner.congestion.pace[row])
-    left_s = outlook.progress_left * np.exp(outlook.log_rounds) * round_s
+    timing, uses = belief.memory.timing, planner.board.uses[row]
     free = planner.capacity / min(network.sender_yield, 1.0)
-    uses = planner.board.uses[row]
-    believed_s = round_times(outlook, (uses / free).max(initial=0.0))
-    least_pace = belief.memory.timing.least_pace(outlook.sent_bytes, network.proven_pace(uses))
-    alone_s = np.minimum(believed_s, round_times(outlook, least_pace))
+
+    def rounds_s(own_s: Reals, hidden_s: Reals, sent: Reals, exposed: Reals | float) -> Reals:
+        """Beside the other jobs; alone, as is believed; and alone, at best."""
+        least = timing.least_pace(sent, network.proven_pace(uses))
+        paces = planner.congestion.pace[row], (uses / free).max(initial=0.0), least
+        times = [round_time(own_s, hidden_s, pace * sent, exposed) for pace in paces]
+        return np.array([*times[:2], np.min(times, axis=0)])
+
+    round_s, _, alone_s = rounds_s(
+        outlook.own_s, outlook.hidden_s, outlook.sent_bytes, outlook.exposed
+    )
+    left_s = outlook.progress_left * np.exp(outlook.log_rounds) * round_s
     best, planned_share = int(costs.argmin()), belief.planned_share
     objections, own, shared = dict[Setting, Reason](), Counter[Setting](), Counter[Setting]()
     if only:
@@ -37,7 +46,7 @@ def assess(
             rounds = own if history.trace is belief.memory.trace else shared
             for block in history.trace.blocks:
                 rounds[block.setting] += block.rounds
-    return [
+    found = [
         Assessment(
             setting := grid.settings[index],
             float(left_s[index] / left_s[best]) if costs[index] < RULED_OUT**2 / 2 else None,
@@ -47,12 +56,28 @@ def assess(
             (float(np.exp(belief.slowdown[index])), float(np.exp(belief.worst_slowdown[index]))),
             "" if only else _evidence(own[setting], shared[setting], bool(outlook.unproven[index])),
             float(outlook.sent_bytes[index] / planned_share[index]),
-            float(min(alone_s[index], round_s[index])),
-            bool(believed_s[index] > UNTRIED_ERROR * alone_s[index]),
-            not belief.knows_end,
+            float(alone_s[index]),
+            is_end_unknown=not belief.knows_end,
         )
         for index in sorted(shown, key=lambda index: (index != best, left_s[index], index))
     ]
+    if not only:
+        return found
+    whole = timing.predict_whole(
+        plain := Setting(FULL_BITS, belief.spec.default.accumulation), belief.spec
+    )
+    crowded_s, believed_s, least_s = rounds_s(*whole, 0.0)[:, 0].tolist()
+    baseline = Assessment(
+        plain,
+        None,
+        round_s=crowded_s,
+        batches=(1.0, 1.0),
+        sent_bytes=float(whole.sent_bytes[0]),
+        alone_s=least_s,
+        is_extrapolated=believed_s > UNTRIED_ERROR * least_s,
+        is_baseline=True,
+    )
+    return [*found, baseline]
 
 
 def _evidence(own: int, shared: int, is_unproven: bool) -> str:

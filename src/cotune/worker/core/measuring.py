@@ -1,13 +1,16 @@
 """Turns the vote of all workers into the step's measurement."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
 from cotune.codecs.interface import Usage
 from cotune.core.configuration import Setting
 from cotune.core.measurements import Measurement, Parts, Signals, Transfer
-from cotune.worker.core.round_messages import Ready
+from cotune.worker.core.round_messages import Present, Ready
+
+# A shorter wait for the slowest worker, as a share of the step, is not worth its report's bytes.
+_NOTABLE_WAIT = 0.05
 
 
 def measure(
@@ -29,6 +32,13 @@ def measure(
         attempts=stamp.attempt + 1,
         parts=parts,
     )
+
+
+def with_slowest(step: Measurement, vote: Ready, ranks: Mapping[int, Present]) -> Measurement:
+    is_notable = step.parts and step.parts.stragglers_s > _NOTABLE_WAIT * step.step_s
+    if not is_notable or vote.slowest is None or vote.slowest not in ranks:
+        return step
+    return replace(step, slowest=(vote.slowest, ranks[vote.slowest].ports.host))
 
 
 def with_usage(signals: Signals, setting: Setting, usage: Usage) -> Signals:

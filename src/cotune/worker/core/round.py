@@ -14,6 +14,7 @@ Only after one can a child be ahead.
 
 from collections.abc import Callable, Sequence
 from itertools import chain
+from operator import attrgetter
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -250,4 +251,5 @@ def combine(votes: Sequence[Ready]) -> Ready:
         tuple(chain(*each.paces)),
         Usage.total([usage for usage in each.usage if usage.values]),
         max(each.leads_word),
+        max(votes, key=attrgetter("compute_s")).slowest,
     )

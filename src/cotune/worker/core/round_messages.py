@@ -52,6 +52,8 @@ class Ready(Message, frozen=True):
     usage: Usage = Usage()
     # As in `Contribution`.
     leads_word: bytes = b""
+    # The rank that took `compute_s`.
+    slowest: int | None = None
 
 
 class Objection(Message, frozen=True):
@@ -261,6 +263,8 @@ class Ports(Struct, frozen=True, array_like=True):
     in_pod: Address | None = None
     # Equal on workers that share memory; 0 if this one shares none.
     machine: int = 0
+    # Its name, for people.
+    host: str = ""
 
 
 class Spread(Struct, frozen=True, array_like=True):

@@ -23,6 +23,7 @@ from cotune.worker.core.handover import uploaders
 from cotune.worker.core.heartbeat import TICK_S, Doubt, Senses
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.life import CourseEvent
+from cotune.worker.core.measuring import with_slowest
 from cotune.worker.core.pauses import PauseDetector
 from cotune.worker.core.rendezvous import Rendezvous, newest_of
 from cotune.worker.core.round import Sequel
@@ -298,6 +299,8 @@ class JobLead:
         self._shutdown.has_veterans = True
         measurement = steering.measure(now, self._vote, setting, step_s, update_s, applied.signals)
         measurement = replace(measurement, paused_s=self._pauses.take(now, time.process_time()))
+        if rendezvous := self._convener.rendezvous:
+            measurement = with_slowest(measurement, self._vote, rendezvous.answers)
         self._recorder.measured(measurement)
         self._watchdog.step(step_s, self._vote.compute_s, setting.accumulation)
         if self._convener.rendezvous and (
