@@ -40,7 +40,10 @@ The bytecode had shown two more things:
 ## Buffers
 
 A buffer that is not persistent, that training has left alone, and that a relaunch builds otherwise is refused, unless the script passes `keep=["buffers"]`. That now covers masks and other whole numbers, which were overruled in silence,
-and a change to one of several equal buffers. Checkpoints of 0.5.0 have no hashes, and those of 0.5.1 none for whole numbers, so those buffers are still restored.
+and a change to one of several equal buffers. Checkpoints of 0.5.0 have no hashes, and those of 0.5.1 none for whole numbers, so such a buffer is refused whenever it differs, even if training moved it. That keyword is then needed once.
+
+A checkpoint from before 0.6.0 has no last call of `lr`, nor the count of samples that was its argument, so a changed function is followed. That is a limit: stock's `MultiplicativeLR`, loaded from a state that was
+saved under 0.5 a step into one of 0.9, also went on with 0.9 in silence. To ask instead would refuse every unchanged script at its upgrade.
 
 ## What stays
 

@@ -69,9 +69,8 @@ The stock figures are of single live runs with PyTorch 2.13.0, Lightning 2.6.6, 
 | [Passes that write to a trained weight](bugs/an-aborted-pass-left-its-write.md) | Stock does better. The test's model and five rows trained for two epochs under DDP with a `DistributedSampler`, which pads, and both ranks ended at 0.139314. cotune's job fails. And at a lone signal stock finished its step and saved it, where the large model gives its steps up. | Give a rank with too few batches the weights of one that made all passes. Copy a large model's weights too, or finish the step that wrote. |
 | [A cached etcd 3.4.16 serves between hosts](bugs/the-fetched-etcd-is-old.md) | A fix exists, and this is no matter of upgrades alone: `cotune up` on loopback fills the cache, and a new cluster on several hosts then only warns. Nor need a refusal stop a rolling upgrade, as Debian's 3.4.23 is of the same series. | Refuse whatever the cache holds. The testbed and the audit then need an etcd on `PATH`. |
 | [Pings pass a lowered cap](bugs/transfers-outside-the-exchange-passed-the-grant.md) | A fix exists. `Links.refusal` checks only the links that a job does not yet hold. | Make that check for a lowered cap and for a joining worker too, and stop or refuse what does not fit. Have a waiting job's roll calls back off. |
-| [A changed buffer is overruled if its checkpoint has no hash](bugs/a-changed-buffer-was-overruled.md) | Stock does better: it does not save such a buffer, and after a load the script's new value stood. And though no rule can tell an edit from training, the job need not guess. | With no hash, refuse any buffer that differs, and ask for `keep=["buffers"]` or a stage. Old jobs whose training changes such a buffer would need that keyword once. |
 
-None of those fixes removes more than it adds, so none was made here. The last entry and etcd's now have expected failures of their own.
+None of those fixes removes more than it adds, so none was made here. etcd's entry now has an expected failure of its own.
 
 By reading, a cut-off store node also still serves reads to a revoked ticket, as only puts and deletions ask first. The argument above does not cover that.
 

@@ -71,8 +71,11 @@ Their authors listed these, and only the first had a second reader. Tests that w
 | check | change |
 | --- | --- |
 | Hugging Face's hooks against stock's | after a signal, the last step's hooks must come again, and their first coming is not compared. The contract has narrowed so |
-| `test_kept_steps`, `test_session`, `test_aborted_writes`, `test_returning_handlers`, `test_ways_out`, `test_sharded_trainers` | **weaker:** some scripts gained a `step_done()`, a `fork_rng` or a shorter sleep, by the upgrade step. One case of drawing in an evaluation is gone, and so is one assertion on settling |
-| what follows `step_done()` | two expected failures pass only as ported to `evaluate`. The unported note keeps one, and the unported draws have only a test of the warning |
+| `test_kept_steps`, `test_session`, and `writing_after_a_save` in `test_aborted_writes` | a second reader found no leave for their new `step_done()` calls and shorter sleeps, as the manual's loop must lose no step. All four scripts are as in 0.5.1 again, and pass |
+| the drawing scripts of `test_aborted_writes`; what follows `step_done()` | the contract lets them be ported. `test_busy_scripts` now shows that unported ones are [refused](saving-at-boundaries.md#work-that-a-save-lacks), and its expected failure passes. **Weaker:** under Accelerate, unported draws get only a warning |
+| `test_returning_handlers` | it required a save to settle the pods under a running script, which the contract forbids. It still requires the unswapped run's weights, and that no pod's progress is dropped |
+| `test_ways_out` | the lead that fails just after its commit is back as a second case. Its step is not whole, so the other rank trains to the end, and no step is lost. The swap's test asks what the deleted save in a handler asked |
+| `test_sharded_trainers` | as strict: it reads the snapshot, which is now what a save holds |
 | the explorer | **weaker:** every evaluating or hung model now has a snapshot, so a busy script with none is not explored. Also, one mutant's seed went from 0 to 83. Seeds 7301006 and 7301801 now pass, perhaps only by timing |
 | Accelerate's tests | every script calls `resume()`. Seven expected failures went with the catching up |
 | schedules | resizes pass `fitted_schedule`. "Another function is refused" became "one that gives another rate for the last step" |
@@ -90,8 +93,9 @@ Only those near each change were run, and not on the last build. These no longer
 | script | why |
 | --- | --- |
 | `connectors/*`, four of 17 | they do not resume, and are refused at the relaunch. Ported, they pass |
-| `cases/full_disks` | it signals a job whose last save, after `stop()`, is being refused. The relaunch has that step, but now completes the stop, and the script expects a further step. To forget the stop would let an early stop train on. With one more launch it passes, though the launch that completed the stop then seems to have taken a step, which is not traced |
 | `retention_forgets_newer_job --explain` | it expects 50 cancels to delete another job |
 | `old_jobs_never_save` | not run: it needs nodes of 0.4.0 beside these, which are now refused |
 
-`crew/signal_during_handover` and the cases `accelerate_loop`, `default_on_slow_link`, `resized_stream` and `second_stage` fail as they do on 0.5.1.
+`cases/full_disks` had failed, as a stash that was taken during a stopped job's last save held the stop, and that save did not. Both now hold a pause. The "further step" of a launch that completes a stop is the empty round that ends any job, with no update.
+
+`resized_stream` and `second_stage` are refused before they train, by `data_order="any"` and by `stage`. They, `crew/signal_during_handover`, `accelerate_loop` and `default_on_slow_link` fail as they do on 0.5.1.

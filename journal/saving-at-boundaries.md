@@ -38,12 +38,28 @@ A snapshot is the bytes of a checkpoint's shards (`torch/boundary.py`), which th
 
 ## What got worse
 
-- A script that draws after `step_done()` without `fork_rng`, and outlasts the wait, resumes with other random numbers. The search of the heap had made that exact for draws that were already made. The job warns, and `evaluate` is exact.
+- A script that draws after `step_done()` without `fork_rng`, and outlasts the wait, is [refused at its relaunch](#work-that-a-save-lacks). The search of the heap had made that exact for draws that were already made.
 - A step with no snapshot is redone if the script's next step outlasts the grace in native code, or under a handler of the script's own.
 - A trainer's relaunch repeats all of the step's hooks, where 0.5.1 began with the one that was cut short. Each counts once in the saved state, but may log twice, and the check against Hugging Face's trainer now expects that.
   Lightning then wrote its checkpoint again as `-v1`, so it may now replace a file of the same step and weights (`lightning/rewriting.py`).
 - The long wait after `step_done()` leaves the save less time to outlive a fault. Of 400 patient schedules in the explorer, two left only a stash, and one of those, seed 9100017, was saved by 0.5.1. Neither lost a step.
   The 4 s were chosen with a known script in view, whose evaluation takes 20 s, so that script is no evidence for them.
+
+## Work that a save lacks
+
+A save from `step_done()`, or one that leaves a busy rank out, lacks the rest of that rank's work for the step. The relaunch had other draws, or lacked a best loss, in silence.
+Now each rank's own part says whether its work was cut short, and whether the script was ever seen to draw there or, after `step_done()`, to change its objects (`torch/checkpoint/late_work.py`).
+Once both are known of a job, from any ranks, it is refused until it passes `keep=["step"]`. That may be at the load, or at the relaunch's next evaluation.
+Draws that are under way at the signal count too, unless the script has come back from an earlier `step_done()` with none. They may be inside `fork_rng`, which nothing shows, so the job asks.
+
+To refuse every such save, or to go back to a checkpoint, would be exact in all cases. Both were rejected, as they would cost a script that keeps the contract a launch or its steps at each signal in a long evaluation.
+So `step_done()` is still believed where nothing speaks against it: if the only work of the whole run was the part that was cut off, or it writes only to weights, the optimizer or unregistered objects.
+Work that an exception cuts short is not marked either, as a generator cannot tell that from a `break`. Trainers and Accelerate get only the warning.
+
+## Why a handler still raises
+
+Elsewhere a handler only sets a flag. But a step that hangs in Python has no snapshot, and the script's thread alone can give the step before it. With the raise at two fifths of the grace taken out,
+the manual's loop saved nothing when both ranks slept in step 6, where it had saved step 5. Only a snapshot at every step could replace it, at the cost below. The handler saves nothing, and raises only where the signal would have ended the script.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A relaunch overruled a buffer that the script had changed
 
-Id: read beside session/2. State: fixed by [asking](../asking-the-script.md), but for checkpoints of 0.5.0. The test of values below is gone.
+Id: read beside session/2. State: fixed by [asking](../asking-the-script.md). The test of values below is gone.
 
 A model found it by reading, and a test then showed it. A relaunch with another `rope_theta` trained on with the old frequencies, while its configuration said otherwise.
 

@@ -280,7 +280,6 @@ def writing_after_a_save():
             (loss := model.weight.mean()).backward()
             step.record(loss)
         step.commit()
-        session.step_done()
     return model.weight.mean().item()
 
 

@@ -104,10 +104,10 @@ def test_pods_are_saved_whose_heads_are_not_done_with_the_step(launch, tmp_path)
     assert saved_steps(tmp_path) == [5]
 
 
-def noting_a_best_loss(is_passed, folder, seconds=0):
+def noting_a_best_loss(is_passed, folder, seconds=0, keep=()):
     """Rank 0 does so after an evaluation that the save waits for, or else the relaunch repeats."""
     best = Holder(1)
-    model, job = line_job([[1]] * 16, state={"own": Holder(1)}, shared={"best": best})
+    model, job = line_job([[1]] * 16, state={"own": Holder(1)}, shared={"best": best}, keep=keep)
 
     def evaluate():
         if folder:
@@ -127,12 +127,7 @@ def noting_a_best_loss(is_passed, folder, seconds=0):
     return int(best.values[0])
 
 
-_CUT_SHORT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is in no snapshot")
-
-
-@pytest.mark.parametrize(
-    ("is_passed", "seconds"), [(False, 3), (True, 600), pytest.param(False, 600, marks=_CUT_SHORT)]
-)
+@pytest.mark.parametrize(("is_passed", "seconds"), [(False, 3), (True, 600), (False, 600)])
 def test_what_an_evaluation_notes_counts_once(launch, tmp_path, is_passed, seconds):  # noqa: F811
     launch.environment["COTUNE_GRACE"] = 15
     arguments = noting_a_best_loss, is_passed, tmp_path, seconds
@@ -141,7 +136,37 @@ def test_what_an_evaluation_notes_counts_once(launch, tmp_path, is_passed, secon
     for worker in workers:
         worker.kill()
     assert saved_steps(tmp_path) == [5]
-    assert launch.run(noting_a_best_loss, is_passed, None) == [1, 1]
+    if is_passed or seconds < 15:
+        assert launch.run(noting_a_best_loss, is_passed, None) == [1, 1]
+        return
+    with pytest.raises(RuntimeError, match=r'keep=\["step"\]'):
+        launch.run(noting_a_best_loss, is_passed, None)
+    assert launch.run(noting_a_best_loss, is_passed, None, 0, ["step"]) == [0, 0]
+
+
+def drawing_late(says_done, draws_at, is_signalled=False):
+    """Rank 0 is signalled after step 5, once it has made any draw of that step."""
+    be_impatient()
+    model, job = line_job([[1]] * 16)
+    for step in job.steps():
+        for batch in step:
+            step.backward(model(batch), count=1)
+        number = step.commit().step
+        if says_done:
+            job.step_done()
+        torch.rand(int(number == draws_at and not job.rank))
+        if is_signalled and number == 5:
+            meet(job)
+            signal.raise_signal(signal.SIGTERM)
+            time.sleep(600 * (not job.rank))
+
+
+@pytest.mark.parametrize("how", [(False, 5), (True, 2), (True, 7)], ids=["cut", "before", "after"])
+def test_a_save_that_cut_short_a_script_that_draws_is_refused(launch, tmp_path, how):  # noqa: F811
+    assert run_out(launch, drawing_late, *how, True) == [-signal.SIGTERM] * 2
+    assert saved_steps(tmp_path) == [5]
+    with pytest.raises(RuntimeError, match=r'keep=\["step"\]'):
+        launch.run(drawing_late, *how)
 
 
 def in_slow_steps(stalls):

@@ -21,6 +21,7 @@ from cotune.history.check import check
 from cotune.history.files import read_history
 from cotune.storage.checkpoints import Store
 from cotune.torch import Job, Resumable, Session
+from cotune.worker.recovery.shards import Shards
 from tests.pytorch import sharded
 from tests.pytorch.killing import be_impatient, on_cluster
 from tests.pytorch.launching import Launcher
@@ -248,6 +249,25 @@ def test_a_stop_outlasts_a_signal_after_its_last_step(issue_ticket, tmp_path, pl
     assert run_out(launcher, stopping, place) == [-signal.SIGTERM] * 2
     # Once the script has come out of its loop, that stop is only a pause.
     assert [launcher.run(stopping) for _ in range(2)] == [[5, 5], [20, 20]]
+
+
+def signalled_in_the_last_save():
+    gather = Shards.gather
+
+    def stall_once(shards, *parts):
+        if not shards._trainer.is_ending:
+            return gather(shards, *parts)
+        Shards.gather = gather
+        return os.kill(os.getpid(), signal.SIGTERM)
+
+    Shards.gather = stall_once
+    stopping()
+
+
+def test_a_stop_is_a_pause_once_its_last_save_has_begun(issue_ticket, tmp_path):
+    launcher = on_cluster(issue_ticket, tmp_path, 1)
+    assert run_out(launcher, signalled_in_the_last_save) == [-signal.SIGTERM]
+    assert launcher.run(stopping) == [40]
 
 
 def evaluated_at(folder=None, **options):

@@ -38,7 +38,6 @@ def skip_and_signal(spoiled, ranks):
     model, job = line_job([[1]] * 40)
     for number, step in enumerate(job.steps(), 1):
         if number == 6:
-            job.step_done()
             meet(job)
             signal.raise_signal(signal.SIGTERM)
             time.sleep(4 if spoiled == "loss" else 50)
@@ -126,7 +125,7 @@ def take_a_long_step_while_rank_1_is_ended():
             meet(job)
             if job.rank:
                 signal.raise_signal(signal.SIGTERM)
-            time.sleep(50 * (not job.rank))
+            time.sleep(50)
         for batch in step:
             step.backward(model(batch), count=1)
         step.commit()

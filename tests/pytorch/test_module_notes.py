@@ -105,9 +105,6 @@ def test_a_relaunch_does_not_overrule_a_buffer_that_its_script_has_changed(tmp_p
     assert model.table[0] == 7
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs-or-limits.md#what-stays-a-bug"
-)
 def test_nor_does_it_if_the_checkpoint_has_no_hash_of_that_buffer(tmp_path, monkeypatch):
     with monkeypatch.context() as old_release:
         old_release.setattr(BuiltBuffers, "state_dict", lambda _: {})

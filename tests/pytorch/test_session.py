@@ -132,7 +132,7 @@ def signal_inside_a_step(done):
     if done == 9:
         wait_for_all()  # Or one's signal may end the step before the other has begun it.
         os.kill(os.getpid(), signal.SIGTERM)
-        time.sleep(1)
+        time.sleep(60)
 
 
 def signal_in_a_race(done):

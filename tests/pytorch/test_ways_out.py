@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -103,20 +104,23 @@ def test_an_exception_in_the_loop_saves_the_last_step_if_that_is_done(launch, fa
     assert launch.run(script, None, options)[0][0] == [first]
 
 
-def fail_in_the_leads_save(job, model, step):
+def fail_in_the_leads_save(failing, job, model, step):
     def run_out_of_memory(*_, **__):
         raise MemoryError
 
     if step == 5 and job.rank == 0:
         job._learner.state.own_part = run_out_of_memory
-        fail_in_the_next_step(job, model, step)
+        failing(job, model, step)
 
 
-def test_the_others_save_the_step_of_a_lead_that_fails_in_saving_it(launch, tmp_path):
+@pytest.mark.parametrize("is_whole", [True, False])
+def test_no_step_is_lost_with_a_lead_that_fails_in_saving(launch, tmp_path, is_whole):
+    """The others save a whole step. Otherwise they train to the end without it."""
+    failing = partial(fail_in_the_leads_save, fail_in_the_next_step if is_whole else fail)
     launch.environment["COTUNE_GRACE"] = 50
-    run_out(launch, script, fail_in_the_leads_save, {"state": {}})
+    run_out(launch, script, failing, {"state": {}})
     launch.environment["COTUNE_STASH"] = tmp_path / "another machine"
-    assert launch.run(script, None, {"state": {}})[0][0] == [6]
+    assert launch.run(script, None, {"state": {}})[0][:2] == ([6] * is_whole, "finished")
 
 
 def train_with_a_group_for_each_weight():

@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cotune.core.pages import PASS_THREADS, mapping
-from cotune.torch.checkpoint import snapshots
+from cotune.torch.checkpoint import late_work, snapshots
 from cotune.torch.checkpoint.state import Word
 from cotune.torch.learner import Learner
 from cotune.torch.sharding.elementwise import SCALARS
@@ -37,7 +37,11 @@ _FEW_VALUES = 80_000_000
 
 class StepBoundary:
     def __init__(self, learner: Learner[Any]) -> None:
-        self._learner = learner
+        self._learner, state = learner, learner.state
+        is_waived = learner.is_hosted or "step" in state.keeps
+        self.late_work = late = late_work.LateWork(learner.batches.drawn, is_waived)
+        state.own[late_work.NAME], state.of_all[late_work.NAME] = late, late.of_all
+        state.revise_data = lambda data: learner.batches.with_draws(data, late.drawn)
         # What the script may yet do for a step, or empty. Only a trainer knows what it has left.
         self.pending: Callable[[], str] = lambda: "end its work for that step"
         # The script has been told of a step, and has not come back for the next.
@@ -127,7 +131,7 @@ class StepBoundary:
         is_unheard = learner.asks_to_stop and not learner.has_ended
         reached: Word = "reached by latest" if learner.claims_by_latest else "reached"
         word: Word = (reached if learner.claims_target else "stopped") if is_unheard else ""
-        # A stop is only a pause, but not before the job's last save has let the script out.
+        # A stop is only a pause, but not before the script has given the job its last save.
         is_stopped = learner.has_ended and not (is_last or learner.is_hosted)
         if is_stopped and not (learner.reached_target or learner.goal.met(learner.state.progress)):
             word = "ended"

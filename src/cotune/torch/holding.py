@@ -343,11 +343,8 @@ class _InStepWrites:
             self._is_unchanged = self._mark()
         return self._are_known
 
-    def has_changed(self) -> bool:
-        return self._is_unchanged is not None and not self._is_unchanged()
-
     def is_first(self) -> bool:
-        if not self.has_changed():
+        if self._is_unchanged is None or self._is_unchanged():
             return False
         self._are_known, self._is_unchanged = True, None
         return True

@@ -31,6 +31,7 @@ from cotune.history.files import HistoryWriter
 from cotune.torch.assembly import Script, make_learner, make_spec, open_data
 from cotune.torch.boundary import StepBoundary
 from cotune.torch.checkpoint import snapshots
+from cotune.torch.checkpoint.late_work import DONE
 from cotune.torch.checkpoint.recipe import Recipe
 from cotune.torch.checkpoint.state import Progress, Stateful
 from cotune.torch.checkpoint.trees import fingerprint
@@ -38,7 +39,6 @@ from cotune.torch.engines.engine import Engine, OwesEvaluation
 from cotune.torch.engines.plain import Alone, OnDDP
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.gauges import ScalarWriter
-from cotune.torch.generators import States
 from cotune.torch.groups import interruptible_while, seal_groups
 from cotune.torch.holding import Holding
 from cotune.torch.hybrid.pod import ShardedPod
@@ -58,12 +58,6 @@ from cotune.torch.update.optimizers import may_magnify_rounding, may_stream, saf
 from cotune.torch.update.rates import Rates
 from cotune.torch.update.several import as_one
 from cotune.torch.update.updater import Goal, StepResult
-
-_LATE_DRAWS = (
-    "rank %d has drawn random numbers after `step_done()`, as opening a DataLoader does. A "
-    "relaunch from that snapshot would train with other ones. Pass your evaluation to "
-    "`job.steps(evaluate=...)`, or make it inside `torch.random.fork_rng()`"
-)
 
 _log = logging.getLogger(__name__)
 
@@ -153,14 +147,12 @@ class Session(Generic[Batch]):
         # None until the job has ended.
         self.outcome: JobOutcome | None = None
         self.holding = Holding(learner, model)
+        learner.is_hosted = self.is_hosted
         self.boundary = StepBoundary(learner)
         # Own steps between two evaluations, or 0; and those that were done as this step began.
         self._evaluates_every = self._steps_before = 0
         # It holds copies of a last step, in case the script goes on to change its model's form.
         self.holds_last_step = False
-        # The generators at `step_done`, until the script asks for a step.
-        self._drawn: States | None = None
-        self._has_warned = False
         if self.is_hosted:
             self._defer_to_host()
         if export := options.resume or launch.path("COTUNE_RESUME"):
@@ -177,7 +169,7 @@ class Session(Generic[Batch]):
 
     def _defer_to_host(self) -> None:
         learner = self._learner
-        learner.counts_skipped = learner.hooks_open_epochs = learner.is_hosted = True
+        learner.counts_skipped = learner.hooks_open_epochs = True
         learner.loss_scale.is_given_sums, self.boundary.pending = False, str
         self._spec = msgspec.structs.replace(self._spec, even_shares=True)
         self.holding.add_trainer(self.hosts_state)
@@ -224,6 +216,7 @@ class Session(Generic[Batch]):
 
     def _evaluate(self, evaluate: Callable[[], object]) -> None:
         self._take_snapshot(is_repeated=True)
+        self.boundary.late_work.end()
         self.progress.owes_evaluation = False  # First, as an export in there is not to repeat it.
         with self.drawing_on(), self._learner.state.average.shown():
             evaluate()
@@ -321,7 +314,7 @@ class Session(Generic[Batch]):
             with self.holding.to_the_end():  # No launch could load the model as it is now.
                 return self.next_step(ends)
         self.drop_copy()
-        self._warn_of_draws()
+        self.boundary.late_work.end()
         learner = self._learner
         learner.buffers.catch_up()
         while (setting := self._running.next_step()) is not None and not learner.state.refusal:
@@ -386,13 +379,8 @@ class Session(Generic[Batch]):
                 return
             self._learner.take_buffers_back()
         self._take_snapshot(is_repeated=False)
-        self._drawn = self.data.drawn() if self.boundary.is_done else None
-
-    def _warn_of_draws(self) -> None:
-        drawn, self._drawn = self._drawn, None
-        if drawn and not self._has_warned and drawn != self.data.drawn():
-            self._has_warned = True
-            _log.warning(_LATE_DRAWS, self.rank)
+        if self.boundary.is_done:  # At the top of the loop, a relaunch repeats what follows.
+            self.boundary.late_work.begin(DONE * self.boundary.is_open, self._scripts_state)
 
     def _take_snapshot(self, is_repeated: bool) -> None:
         self._learner.buffers.catch_up()

@@ -28,22 +28,24 @@ class BuiltBuffers:
         return self._first
 
     def load_state_dict(self, saved: Mapping[str, int] | None, /) -> None:
-        self._first = saved or self._own
+        self._first = self._own | dict(saved or {})  # Earlier releases hashed fewer, or none.
 
     def admit(self, first: Mapping[str, int], saved: Mapping[str, Tensor]) -> None:
-        """Before a load. It passes over any buffer that has changed since it was built."""
+        """Before a load. It passes over a buffer whose hash shows that training has changed it."""
         present, values = self._buffers(), {*first.values()}
         for name in sorted(self._built.keys() & saved.keys() & present.keys()):
             was, now, built = saved[name], present[name], self._built[name]
             firsts = {first[name]} if name in first else values
-            if built in firsts or digest(was) not in firsts or digest(now) != built:
+            if built in firsts or digest(now) != built or (its := digest(was)) == built:
+                continue
+            if its != first.get(name, its):
                 continue
             # One of another size is a cache, which is not loaded.
             if (was.shape, was.dtype) == (now.shape, now.dtype) and not _is_rounding(was, now):
                 raise InputError(
                     f"the script now builds the buffer {name} otherwise. If it is drawn at random, "
-                    'pass keep=["buffers"] to take the checkpoint\'s. If you have changed it, that '
-                    'is another recipe: undo that, or go on from its weights with stage="NAME"'
+                    'or training moves it, pass keep=["buffers"] to take the checkpoint\'s. If you '
+                    'have changed it, undo that, or go on from its weights with stage="NAME"'
                 )
 
 

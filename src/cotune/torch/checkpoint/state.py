@@ -190,12 +190,13 @@ class TrainingState:
         # This launch has loaded a checkpoint of another batch; and a function may count either's.
         self._is_resized = self._has_unknown_function = False
         names = {name.removeprefix("shared "): name for name in (*parts, *extra)}
-        self._keeps_buffers = "buffers" in keep and "buffers" not in names
-        keep = [name for name in keep if not (name == "buffers" and self._keeps_buffers)]
+        # These need no stage, and name no part.
+        self.keeps = {"buffers", "step"}.intersection(keep) - names.keys()
+        keep = [name for name in keep if name not in self.keeps]
         if unknown := set(keep) - {name for name, it in names.items() if it != "scheduler"}:
             raise InputError(
-                f"keep names {min(unknown)!r}, but takes only 'optimizer', 'scaler', 'buffers' "
-                "and the names in `state` and `shared`"
+                f"keep names {min(unknown)!r}, but takes only 'optimizer', 'scaler', 'buffers', "
+                "'step' and the names in `state` and `shared`"
             )
         # What a new stage takes from the last one's checkpoint. All else goes back to `origin`.
         self._kept = [names[name] for name in ("model", *keep)]
@@ -251,9 +252,6 @@ class TrainingState:
 
     def lend_pod_shard(self) -> list[Blob]:
         return self.pod_shards.pack(self.progress.step, self._parts["optimizer"].state_dict())
-
-    def slice(self) -> bytes:
-        return b"".join(self.lend_slice())
 
     def lend_slice(self) -> list[Blob]:
         return self.slices.pack(self._tree())
@@ -444,9 +442,9 @@ class TrainingState:
                 *(progress.own_steps, self._rank),
             )
         parts = {**self._parts, **{name: self.extra.objects[name] for name in extra}}
-        is_own = {"built", "recipe"} <= own.keys() and own["recipe"]["place"][0] == self._rank
-        if is_own and not self._keeps_buffers:
-            self._admit_buffers(own["built"], tree["buffers"])
+        is_own = "recipe" in own and own["recipe"]["place"][0] == self._rank
+        if is_own and "buffers" not in self.keeps:
+            self._admit_buffers(own.get("built"), tree.get("buffers", {}))
         # A rank that takes another's state of the same step, as when pods unite, keeps its notes.
         notes = own.get("notes"), progress.step and self._own_notes()
         buffers = with_own_notes(tree.get("buffers", {}), (progress.step, self._rank), *notes)
@@ -499,7 +497,7 @@ class TrainingState:
         with refusing_stale_copies(self._parameters, self._not_kept):
             for name in self._kept:
                 self._load(name, parts[name], saved)
-        if self._keeps_buffers:
+        if "buffers" in self.keeps:
             self._buffers.load_state_dict(tree.get("buffers", {}))
         self.pod_shards.land(unlanded, tree.get("latest"))
         self.average.load({})

@@ -26,13 +26,11 @@ class Engine:
     evaluates = False
     # The last step's passes took so long that the next ones may outlast a signal's grace.
     is_slow = False
+    # The script's thread runs the job's code, or a handler to which that has passed a signal.
+    is_in_job = False
 
     @property
     def step_is_aborted(self) -> bool:
-        return False
-
-    @property
-    def is_in_job(self) -> bool:
         return False
 
     @property

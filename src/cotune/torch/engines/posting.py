@@ -22,7 +22,6 @@ from cotune.torch.checkpoint import own_state, snapshots
 from cotune.torch.checkpoint.soundness import Soundness
 from cotune.torch.engines.matching import without_digests
 from cotune.torch.engines.start import AgreedStart
-from cotune.torch.generators import States
 from cotune.torch.kinds import by_kind
 from cotune.torch.learner import Learner
 from cotune.torch.rate_limiter import RateLimiter
@@ -138,10 +137,9 @@ class PostingTrainer(Hooks):
         # The script is computing its micro-batches. The step loop reads it.
         self.is_in_step = False
         self.has_left = self.is_serving = self.is_ending = self._is_unfinished = False
+        # The script has given the last save, which a stash or another save must then equal.
+        self._has_ended = False
         self._last_part = b""
-        # The generators as the last commit left them, until the script asks for the next step.
-        self.drawn: States = {}
-        learner.state.revise_data = lambda data: learner.batches.with_draws(data, self.drawn)
         boundary.shards, boundary.stream = self._shared_shards, self.streamed.state
         boundary.objection, self.drop_snapshot = self._objection, boundary.drop
         self._is_fetching = self._keeps_optimizer = self._stays_apart = False
@@ -304,7 +302,8 @@ class PostingTrainer(Hooks):
         if self._is_fetching:  # No `resume` has come first.
             self._learner.take_buffers_back()
         progress, self._is_unfinished = self._learner.state.progress, False
-        return progress.step, progress.own_steps, self._boundary.own_part(is_last=self.is_ending)
+        self._has_ended |= self.is_ending
+        return progress.step, progress.own_steps, self._boundary.own_part(is_last=self._has_ended)
 
     def claim_snapshot(self) -> Snapshot | None:
         return self._boundary.claim()
@@ -324,13 +323,14 @@ class PostingTrainer(Hooks):
         if snapshot and not (snapshot.is_repeated or self.has_left):
             words = "rank %d gives step %d as it was at `step_done()`, without what followed"
             _log.warning(words, self._learner.rank, self.own_step)
+        mark = partial(self._boundary.late_work.mark, has_left=self.has_left)
         if snapshot:
-            return snapshot.own_part
+            return snapshot.own_part if snapshot.is_repeated else mark(snapshot.own_part)
         why = self._boundary.doubt() or "its script is busy"
         _log.error(GIVEN_UP, self._learner.rank, self.own_step, why)
         if not self.can_be_left_out:
             raise Unsavable(why)
-        return self._last_part if self.has_left else self._unfinished_part()
+        return self._last_part if self.has_left else mark(self._unfinished_part())
 
     @property
     def can_be_left_out(self) -> bool:
@@ -433,6 +433,7 @@ class PostingTrainer(Hooks):
 
     def _load(self, shards: Sequence[Blob], is_origin: bool) -> None:
         self.drop_snapshot()
+        self._has_ended = False
         if not self._learner.updater.sharding.can_step():
             shards = list(map(snapshots.for_own_update, shards))
         # It is kept aside, as a stage that begins from this very state need not load it.

@@ -15,6 +15,7 @@ from cotune.core.errors import CotuneError, Unsound
 from cotune.core.jobs import JobSpec
 from cotune.torch import huge_pages
 from cotune.torch.boundary import StepBoundary
+from cotune.torch.checkpoint.late_work import COMMIT
 from cotune.torch.engines.engine import Engine, OwesEvaluation
 from cotune.torch.engines.matching import with_digest
 from cotune.torch.engines.posting import (
@@ -104,8 +105,6 @@ class Tuned(Engine):
         self._applied_steps, self._groups = 0, self._groups_now()
         self._grace_s, self._keeps_checkpoints = grace_s, placement.keeps_checkpoints
         self._custody, self._peers = Custody(), peers
-        # The script's thread runs the job's code, or a handler to which that has passed a signal.
-        self._is_in_job = False
         # The script's handler has returned from the signal for that loss.
         self._has_outlived_peer = False
         self._notice = notice = Notice(self._release)
@@ -151,7 +150,7 @@ class Tuned(Engine):
         self._loop.tell(lambda: self._trainer.on_backup())
 
     def next_step(self) -> Setting | None:
-        self._trainer.is_set_up, self._trainer.drawn = True, {}
+        self._trainer.is_set_up = True
         self._preemption.arm()
         if self.is_let_go:  # The script has caught what its handler raised.
             self._go_on()
@@ -224,10 +223,6 @@ class Tuned(Engine):
         return bool(self._computing and self._computing.answer.cancelled())
 
     @property
-    def is_in_job(self) -> bool:
-        return self._is_in_job
-
-    @property
     def is_let_go(self) -> bool:
         return self._custody.state == "let go"
 
@@ -292,7 +287,7 @@ class Tuned(Engine):
             if result:
                 self._require_final_weights()
                 self._boundary.open()
-                self._trainer.drawn = self._learner.batches.drawn()
+                self._boundary.late_work.begin(COMMIT)
                 self._signs = self._few.signs_of_writes()
             self._learner.state.saw_unsettled = self._streamed.owes_settling
             if result and result.applied:
@@ -363,7 +358,7 @@ class Tuned(Engine):
             self._loop.join(CLOSING_S)
             self._trainer.close()
             preemption.disarm()
-        with swapped(self, _is_in_job=isinstance(error, LeftStep)):
+        with swapped(self, is_in_job=isinstance(error, LeftStep)):
             preemption.deliver()
 
     def _fail(self, error: Exception) -> None:
@@ -405,7 +400,7 @@ class Tuned(Engine):
 
     @contextlib.contextmanager
     def _serving(self) -> Iterator[None]:
-        self._glimpse, was_in_job, self._is_in_job = None, self._is_in_job, True
+        self._glimpse, was_in_job, self.is_in_job = None, self.is_in_job, True
         self._trainer.is_serving = True
         try:
             with self._preemption.deaf_to_children():
@@ -415,7 +410,7 @@ class Tuned(Engine):
                 self._run_loop(until=lambda: True)
         finally:
             self._loop.hand_over()
-            self._is_in_job, self._trainer.is_serving = was_in_job, False
+            self.is_in_job, self._trainer.is_serving = was_in_job, False
 
     def _run_loop(self, until: Callable[[], bool]) -> None:
         """A handler of the script's could raise in the middle of the protocol, or hold it up."""
@@ -473,7 +468,7 @@ class Tuned(Engine):
 
     def _is_stuck(self) -> bool:
         """Its last step is whole, but only the script can give that, by leaving its loop."""
-        is_away = self._custody.state == "whole" and not self._is_in_job
+        is_away = self._custody.state == "whole" and not self.is_in_job
         boundary, snapshot = self._boundary, self._boundary.snapshot
         is_current = snapshot and (snapshot.is_repeated or boundary.is_done)
         return is_away and not (boundary.is_open or is_current)
@@ -484,17 +479,17 @@ class Tuned(Engine):
             raise LeftStep(128 + self._preemption.pending)
 
     def _give_up(self) -> None:
-        if not (self._is_in_job or self._boundary.snapshot):
+        if not (self.is_in_job or self._boundary.snapshot):
             self._say_unsaved(self._boundary.doubt() or "its script is busy")
-        if self._preemption.is_fatal and not self._is_in_job:  # A lead must say its goodbye.
+        if self._preemption.is_fatal and not self.is_in_job:  # A lead must say its goodbye.
             self._loop.cancel()
             self._loop.join(_GOODBYE_S)
         self._release()
 
     def _find_script(self) -> None:
         """In the handler, once the save is over: the signal takes its course where that is."""
-        if self._custody.state == "whole" and not self._is_in_job:
-            with swapped(self, _is_in_job=True):
+        if self._custody.state == "whole" and not self.is_in_job:
+            with swapped(self, is_in_job=True):
                 self._let_go()
 
     def _other_state(self) -> str:
