@@ -36,7 +36,7 @@ from cotune.lab.scenario.recording_csv import read_recording, write_recording
 from cotune.lab.workloads import trace
 from cotune.lab.workloads.catalogue import CORPUS, SET_ASIDE, WORKLOADS
 from cotune.lab.workloads.emulation import EmulatedJob
-from cotune.torch.limits import STREAMED_BITS
+from cotune.tuning.limits import STREAMED_BITS
 
 EXACT = Setting(FULL_BITS, 1)
 # The target is the loss of the exact run after this share of the owner's budget.

@@ -11,7 +11,7 @@ from cotune.core.configuration import Setting
 from cotune.lab.scenario.generator import Model
 from cotune.lab.scenario.generator.recordings import log_uniform
 from cotune.lab.scenario.recording import Row, Run
-from cotune.torch.limits import STREAMED_BITS
+from cotune.tuning.limits import STREAMED_BITS
 
 # The target lies at a progress of 1. Every function of progress is an array over this one.
 PROGRESS = 1.2 * np.linspace(0, 1, 400) ** 2

@@ -21,7 +21,7 @@ from cotune.core.configuration import FULL_BITS, Setting
 from cotune.lab.scenario.recording import Run
 from cotune.lab.scenario.recording_csv import read_recording, write_recording
 from cotune.lab.workloads import trace
-from cotune.torch.limits import STREAMED_BITS, TARGET_ONLY_BITS
+from cotune.tuning.limits import STREAMED_BITS, TARGET_ONLY_BITS
 
 from .suite import FOUND, goal_of, named, recipe, stored
 

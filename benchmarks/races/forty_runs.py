@@ -16,7 +16,7 @@ from cotune.lab.simulator.estimate import steps_to_target
 from cotune.lab.simulator.hindsight import BEST_FIXED, Entrant, entrants
 from cotune.lab.simulator.simulation import simulate
 from cotune.lab.workloads.catalogue import find
-from cotune.torch.limits import runnable
+from cotune.tuning.limits import runnable
 
 from . import arena, forty_parts
 from .contenders import checkout, name_and_options

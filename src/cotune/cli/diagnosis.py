@@ -1,10 +1,11 @@
 """What holds a job back and what would help, in plain words."""
 
 from collections.abc import Iterator
+from operator import itemgetter
 
 from cotune.cli.output import printable
-from cotune.controller.core.status import ENDED, Explanation, Suggestion
-from cotune.history.report.formats import duration, rate
+from cotune.controller.core.status import ENDED, Explanation, JobStatus, Suggestion
+from cotune.history.report.formats import count, duration, rate, worker_time
 from cotune.history.report.savings import at_least
 
 # Each part of an account that is not the script's own work, and what to do about it.
@@ -46,6 +47,7 @@ def lines(explanation: Explanation) -> Iterator[str]:
         yield f"{heading}: {what}, for {least}{share:.0%} of its time. {remedy}".strip()
     if job.totals.faults_s >= _WORTH_SAYING_S:
         yield f"Faults have cost it {at_least(job.totals)}{duration(job.totals.faults_s)} in all."
+    yield from _beside_one_pod(job)
     if job.pinned and not has_ended:
         yield f"It is pinned at {job.pinned}; `cotune unpin` lets the tuner choose."
     elif explanation.frozen and not has_ended:
@@ -55,6 +57,26 @@ def lines(explanation: Explanation) -> Iterator[str]:
     if explanation.advice:
         yield f"What may be quicker{' next time' * has_ended}, though only a run can tell:"
         yield from map(_advice_line, explanation.advice)
+        if not has_ended:
+            yield "`cotune terms` sets tolerance, min_bits or max_accumulation with no relaunch."
+
+
+def _beside_one_pod(job: JobStatus) -> Iterator[str]:
+    if not (profile := job.profile) or len(profile.pod_sizes) < 2 or not job.totals.batches:
+        return
+    steps, (compute_s, rest_s) = job.totals.batches / profile.accumulation, profile.work
+    pod, size = max(profile.pod_sizes.items(), key=itemgetter(1))
+    runs = {
+        "as it ran": (job.workers, job.totals.trained_s),
+        "with all its workers in one pod": (job.workers, steps * (compute_s + rest_s)),
+        f"on its {count(size, 'worker')} in pod {pod} alone": (
+            size,
+            steps * (compute_s * job.workers / size + rest_s),
+        ),
+    }
+    yield "The same batches take, by estimate:"
+    for how, (workers, seconds) in runs.items():
+        yield f"  {duration(seconds, 2)} and {worker_time(workers * seconds, 2)} {how}"
 
 
 def _why_the_spine_is_slow(explanation: Explanation) -> str:

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from cotune.cli import check, cluster, operate, record, report, run, simulate
+from cotune.cli import check, cluster, operate, planning, record, report, run, simulate
 from cotune.cli.output import printable
 from cotune.core.errors import CotuneError
 
@@ -35,7 +35,7 @@ def options(
     pass
 
 
-for module in (simulate, run, check, report, cluster, operate, record):
+for module in (simulate, run, check, report, cluster, operate, planning, record):
     app.add_typer(module.app)
 
 

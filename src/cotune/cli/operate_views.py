@@ -8,6 +8,7 @@ from rich.text import Text
 from cotune.cli import diagnosis
 from cotune.cli.output import console, printable
 from cotune.cluster.jobs import Overview
+from cotune.controller.core.placement import Swap
 from cotune.controller.core.status import ENDED, Choice, Explanation, JobStatus, LinkStatus, Steps
 from cotune.core.entries import OF_CHECKPOINTS
 from cotune.core.jobs import as_typed
@@ -105,6 +106,25 @@ def show_explanation(explanation: Explanation, is_range: bool = False) -> None:
         headings = ("entry", "kind", "step", "setting", "ceiling", "why")
         _table(headings, map(_entry_row, entries[-_SHOWN_ENTRIES:]))
     _show_assessments(explanation)
+
+
+def show_swaps(swaps: Sequence[Swap]) -> None:
+    if not swaps:
+        return _say("No swap of machines between running jobs would take one off the spine.")
+    rows = [
+        (
+            *(("", "", "") if it else (str(number), str(swap.workers), str(swap.restarts))),
+            move.job,
+            f"{move.from_pod} to {move.to_pod}",
+            ", ".join(f"{size} in {pod}" for pod, size in sorted(move.pod_sizes.items())),
+            duration(move.step_s),
+            duration(move.forecast_s),
+        )
+        for number, swap in enumerate(swaps, 1)
+        for it, move in enumerate(swap.moves)
+    ]
+    _table(("swap", "workers", "restarts", "job", "pod", "then has", "a step", "forecast"), rows)
+    _say("\nEach assumes those above it. Stop both jobs with SIGTERM, and launch them again.")
 
 
 def _show_assessments(explanation: Explanation) -> None:

@@ -96,7 +96,7 @@ def _grid(
     local_steps: Sequence[int],
 ) -> list[Setting]:
     from cotune.codecs.ladder import RUNGS
-    from cotune.torch.limits import STREAMED_BITS
+    from cotune.tuning.limits import STREAMED_BITS
 
     for each in bits:
         if landings and not 0 < each <= FULL_BITS:

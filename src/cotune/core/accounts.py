@@ -79,9 +79,12 @@ class Totals(Struct):
         return float(sum(astuple(self)[:8]))
 
     @property
+    def trained_s(self) -> float:
+        return self.seconds - self.faults_s - self.setbacks_s
+
+    @property
     def unpriced_s(self) -> float:
-        known_s = self.priced_s + self.contradicted_s
-        return max(self.seconds - self.faults_s - self.setbacks_s - known_s, 0.0)
+        return max(self.trained_s - self.priced_s - self.contradicted_s, 0.0)
 
     @property
     def sent_bits(self) -> float | None:
@@ -199,6 +202,14 @@ class Hold(NamedTuple):
     cause: str = ""
 
 
+class Work(NamedTuple):
+    """What a step at the owner's batch takes if nothing crosses the spine."""
+
+    compute_s: float
+    # The update, and the sum inside a pod.
+    rest_s: float
+
+
 class Straggler(NamedTuple):
     rank: int
     host: str
@@ -247,6 +258,7 @@ class Account(Struct, omit_defaults=True):
     # By owner, as a relaunch may bring another's ticket.
     usage: dict[str, Usage] = {}
     straggler: Straggler | None = None
+    work: Work | None = None
 
     def __post_init__(self) -> None:
         race, forecast = self.race, self.forecast
@@ -424,7 +436,7 @@ class Account(Struct, omit_defaults=True):
         is_switch &= self.stay is not None and self.stay[0] != first.setting
         self.switches += is_switch
         self.is_setback |= is_switch
-        trained_s = old.seconds - old.faults_s - old.setbacks_s
+        trained_s = old.trained_s
         lost_s = min(max(self.position[1] + 1 - first_step, 0) * self.step_s, trained_s)
         kept = 1 - lost_s / trained_s if lost_s > 0 else 1.0
         self.race, self.forecast = (

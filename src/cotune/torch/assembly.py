@@ -24,7 +24,6 @@ from cotune.torch.hybrid.gradients import ShardGradients
 from cotune.torch.hybrid.pod import ShardedPod, own_part_of, refuse_sharded_state
 from cotune.torch.launch import Launch
 from cotune.torch.learner import Learner
-from cotune.torch.limits import own_setting, runnable
 from cotune.torch.options import Options
 from cotune.torch.source import Batch, Data, Identity, Opened, OwnData, Sizes, Worker
 from cotune.torch.streaming.weights import have_extremes
@@ -43,6 +42,7 @@ from cotune.torch.update.optimizers import (
 from cotune.torch.update.several import GroupOptions, members
 from cotune.torch.update.target_watch import TargetWatch
 from cotune.torch.update.updater import Updater
+from cotune.tuning.limits import own_setting, runnable
 from cotune.worker.core.outliers import OutlierCheck
 
 _log = logging.getLogger(__name__)

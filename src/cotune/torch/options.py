@@ -15,9 +15,9 @@ from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, Mode
 from cotune.core.terms import Limits, Target, Trend
 from cotune.torch.checkpoint.state import Stateful
 from cotune.torch.generators import Generator
-from cotune.torch.limits import Pin, is_number, require_mode, require_positive
 from cotune.torch.update.rates import Scaling
 from cotune.torch.update.updater import Goal
+from cotune.tuning.limits import Pin, is_number, require_mode, require_positive
 from cotune.worker.core.outliers import OUTLIER_FACTOR
 from cotune.worker.placement import QUORUM
 

@@ -6,6 +6,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from cotune.core.accounts import Work
 from cotune.core.configuration import Configuration, Grant, Reason, Setting, Warrant
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import LinkSample, Measurement
@@ -73,6 +74,8 @@ class Assessment(Struct, frozen=True):
     is_end_unknown: bool = False
     # No choice, but what savings are counted from: whole gradients at 32 bits, at the own batch.
     is_baseline: bool = False
+    # Of the baseline, once the job's steps have been timed.
+    work: Work | None = None
 
 
 class Policy(Protocol):

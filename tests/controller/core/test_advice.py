@@ -9,11 +9,12 @@ from cotune.cli.operate_views import show_explanation
 from cotune.controller.core import status
 from cotune.controller.core.advice import advise, options_for, terms_of
 from cotune.controller.core.status import explain
+from cotune.core.accounts import Work
 from cotune.core.configuration import Setting
 from cotune.core.harm import Doubt
 from cotune.core.measurements import Measurement, Parts, Signals, Transfer
 from cotune.core.terms import Limits, decide_terms
-from cotune.torch.limits import runnable
+from cotune.tuning.limits import runnable
 from cotune.tuning.policy import Assessment
 from tests.controller.core.world import SAFE, Wishful, World, spec_of
 
@@ -128,6 +129,20 @@ def test_the_largest_wait_is_named(capsys, changes, said):
 )
 def test_a_rank_is_named_if_most_of_the_wait_was_for_it(capsys, slow, said, ends):
     assert said in explained(capsys, parts=(2, 3, 0, 0, 1, 0), slow=slow, ends=ends)[1]
+
+
+def test_a_job_is_compared_with_one_pod_in_time_and_worker_hours(capsys, monkeypatch):
+    assess = Cautious.assess
+
+    def with_work(*arguments):
+        return [msgspec.structs.replace(it, work=Work(0.5, 0.1)) for it in assess(*arguments)]
+
+    monkeypatch.setattr(Cautious, "assess", with_work)
+    assert (
+        "  30 s and 0.017 worker-h as it ran\n"
+        "  3 s and 0.0017 worker-h with all its workers in one pod\n"
+        "  5.5 s and 0.0015 worker-h on its 1 worker in pod 0 alone\n"
+    ) in explained(capsys, ends=True)[1]
 
 
 def test_fewer_streamed_bits_are_advised_in_the_owners_terms(capsys, monkeypatch):

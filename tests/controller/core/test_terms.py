@@ -13,7 +13,7 @@ from cotune.core.harm import Doubt
 from cotune.core.measurements import Measurement, Signals, Transfer
 from cotune.core.overrides import Overrides
 from cotune.core.terms import Limits, decide_terms, under
-from cotune.torch.limits import runnable
+from cotune.tuning.limits import runnable
 from cotune.worker.core.lead_work import NewTerms
 from tests.controller.core.world import SAFE, World, spec_of
 

@@ -68,6 +68,7 @@ class Bookkeeper:
         plain = Setting(FULL_BITS, spec.default.accumulation)
         own = prices.get((setting, False) if is_forecast else (plain, True))
         tuned = prices.get((assessments[0].setting if is_forecast and own else setting, False))
+        self.account.work = next((it.work for it in assessments if it.work), self.account.work)
         if own and tuned:
             is_same = tuned.setting == own.setting and tuned.sent_bytes >= _WHOLE * own.sent_bytes
             self.account.quote = Quote(tuned if is_same else own, tuned, is_forecast)

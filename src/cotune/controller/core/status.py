@@ -13,6 +13,7 @@ from cotune.controller.core.commands import unknown_job
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.job import Job
 from cotune.controller.core.links import Links
+from cotune.controller.core.placement import Profile, profile_of
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.trace import Span
 from cotune.core.accounts import Account, Hold, Straggler, Totals, Usage, is_overdue
@@ -87,6 +88,12 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     # The operator's terms, and whether the job has yet to take them up.
     overrides: Overrides = NO_OVERRIDES
     has_new_terms: bool = False
+    # Once its steps have been timed.
+    profile: Profile | None = None
+
+    @property
+    def running_profile(self) -> Profile | None:
+        return self.profile if self.state == "running" else None
 
 
 class LinkStatus(Struct, frozen=True, kw_only=True):
@@ -230,6 +237,7 @@ def job_status(job: Job, now: float) -> JobStatus:
         owner=spec.owner if spec else "",
         overrides=job.saved.overrides,
         has_new_terms=job.has_new_terms,
+        profile=profile_of(spec, job.weight_for(spec), job.books) if spec else None,
     )
 
 

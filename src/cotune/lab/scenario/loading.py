@@ -8,9 +8,11 @@ from typing import Any, cast, get_args
 from msgspec.structs import replace
 
 from cotune.controller.core.admission import spec_fault
+from cotune.core.configuration import FULL_BITS, HALF_BITS, Setting
 from cotune.core.errors import InputError
 from cotune.core.inputs.files import read_toml, suggest
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION
+from cotune.core.terms import Limits
 from cotune.lab.costs import StandIn
 from cotune.lab.hardware import Hardware
 from cotune.lab.scenario.faults import STORE_NODES, NodeKind, RandomFaults, ScheduledFault, Target
@@ -26,8 +28,11 @@ from cotune.lab.scenario.schema import (
     ScenarioTable,
     VariantTable,
 )
+from cotune.tuning.limits import own_setting, runnable
 
 GRADIENTS_IN_A_CHECKPOINT = 3
+# What packing leaves of 16 bits in a dense gradient of a large batch; see journal/lossless.md.
+PACKED_BITS = 11.0
 
 
 def load(path: Path, seed: int | None = None) -> Scenario:
@@ -98,8 +103,9 @@ class _Loader:
         )
 
     def _jobs(self, key: str, table: JobTable) -> Iterator[ReplayJob | ModelJob]:
-        shared_keys = {"workers", "target_loss", "max_accumulation", "min_bits", "family", "weight"}
+        shared_keys = {"workers", "max_accumulation", "min_bits", "tolerance", "family", "weight"}
         common = table.model_dump(include=shared_keys) | {
+            "target_loss": 1 + 0.25 / table.max_steps if table.max_steps else table.target_loss,
             "pods": self._pods(f"{key}.pods", table.pods),
             "checkpoint_every": table.checkpoint.every,
             "restart": table.restart,
@@ -122,8 +128,17 @@ class _Loader:
             missing = "gradient" if table.gradient is None else "compute"
             raise self._error(f"{key}.{missing}", "is required")
         hardware, overlap_s = self._hardware(table.codec_speed), table.overlap * table.compute
+        limits = Limits(min_bits=table.min_bits, max_accumulation=table.max_accumulation)
+        try:
+            pin = table.pin and own_setting(table.pin, 1, limits)
+        except InputError as error:
+            raise self._error(f"{key}.pin", str(error)) from None
+        if pin and pin.kind.sums_in_pod and len(fields["pods"][: table.workers]) == 1:
+            pin = Setting(FULL_BITS, pin.accumulation)  # As in `JobSpec.placed`.
         job = ReplayJob(
-            recording=self._recording(f"{key}.recording", table.recording or ""),
+            recording=self._runs(f"{key}.recording", table, pin, limits),
+            max_steps=table.max_steps,
+            pin=pin,
             stand_in=StandIn(round(table.gradient), hardware, table.matrices, overlap_s),
             compute=table.compute,
             compute_jitter=table.compute_jitter,
@@ -141,16 +156,28 @@ class _Loader:
         coded = [run for run in job.recording.runs if run.setting.form and run.sent_bits]
         # Of each rung's run at the smallest batch.
         sent_bits = {run.setting.bits: run.mean_sent_bits for run in reversed(coded)}
+        if packed_bits := table.packed_bits or (table.max_steps and PACKED_BITS):
+            sent_bits[HALF_BITS] = packed_bits
         job = replace(job, stand_in=replace(job.stand_in, sent_bits=tuple(sent_bits.items())))
         if not job.offered:
             largest = job.max_accumulation or DEFAULT_MAX_ACCUMULATION
-            limits = f"min_bits = {job.min_bits or 0:g} and max_accumulation = {largest}"
-            raise self._error(key, f"{table.recording} has no setting within {limits}")
+            terms = f"min_bits = {job.min_bits or 0:g} and max_accumulation = {largest}"
+            lacked = f"run at {pin}" if pin else f"setting within {terms}"
+            raise self._error(key, f"{table.recording or 'the job'} has no {lacked}")
         lowest = min(job.recording.by_setting[setting].lowest_loss for setting in job.offered)
         if lowest > job.target_loss:
             cause = f"no offered run in {table.recording} reaches {job.target_loss:g}"
             raise self._error(f"{key}.target_loss", f"{cause}; the lowest loss is {lowest:g}")
         return job
+
+    def _runs(self, key: str, table: JobTable, pin: Setting | None, limits: Limits) -> Recording:
+        """A job with a budget runs it whatever the harm, so a recording only tells its bytes."""
+        if not table.max_steps:
+            return self._recording(key, table.recording or "")
+        settings = (pin,) if pin else runnable(Setting(FULL_BITS, 1), limits)
+        runs = self._recording(key, table.recording).runs if table.recording else ()
+        known = {run.setting: run.mean_sent_bits for run in runs}
+        return Recording.of_budget({it: known.get(it, it.bits) for it in settings}, table.max_steps)
 
     def _hardware(self, codec_speed: float | None) -> Hardware:
         stated = self._file.hardware.model_dump(exclude_none=True)

@@ -1,6 +1,7 @@
 """A scenario in plain numbers: bytes, bytes a second and seconds."""
 
 from collections import Counter
+from math import ceil
 from typing import Any
 
 from msgspec import Struct
@@ -41,6 +42,7 @@ class ScenarioJob(Struct, frozen=True, kw_only=True):
     target_loss: float
     max_accumulation: int | None
     min_bits: float | None
+    tolerance: float | None = None
     family: str | None
     weight: float
     checkpoint_every: float
@@ -77,20 +79,30 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
     averages: bool = False
     rate: Trend = "holds"
     checkpoint_bytes: int
+    # Its target then only marks that step, and the tuner is told of none.
+    max_steps: int | None = None
+    pin: Setting | None = None
 
     @property
     def limits(self) -> Limits:
-        """It stands for a script that has given `max_accumulation`, and no budget."""
+        """With a target, it stands for a script that has given `max_accumulation`."""
+        usual = None if self.max_steps else DEFAULT_MAX_ACCUMULATION
         return Limits(
-            target="held-out" if self.averages else "training",
+            target="none" if self.max_steps else "held-out" if self.averages else "training",
+            has_budget=bool(self.max_steps),
             rate=self.rate,
+            is_pinned=bool(self.pin),
             min_bits=self.min_bits,
-            max_accumulation=self.max_accumulation or DEFAULT_MAX_ACCUMULATION,
+            max_accumulation=self.max_accumulation or usual,
+            tolerance=self.tolerance,
         )
 
     @property
     def offered(self) -> tuple[Setting, ...]:
-        return tuple(filter(self.limits.offers, (run.setting for run in self.recording.runs)))
+        recorded = (run.setting for run in self.recording.runs)
+        if self.pin:
+            return tuple(each for each in recorded if each == self.pin)
+        return tuple(filter(self.limits.offers, recorded))
 
     def spec(self) -> JobSpec:
         offered = self.offered
@@ -105,7 +117,8 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
             unscaled_bytes=round(self.stand_in.gradient_bytes * self.stand_in.scale),
             costs=rung_costs(self.stand_in, rungs) if self.workers > 1 else (),
             cores=coding_cores(self.stand_in),
-            target_loss=self.target_loss,
+            target_loss=None if self.max_steps else self.target_loss,
+            length=self.max_steps and ceil(self.max_steps / default.accumulation),
             family=self.family,
             recipe=f"{self.recording.digest:x}-{self.stand_in.gradient_bytes:x}",
             weight=self.weight,

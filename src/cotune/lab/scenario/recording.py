@@ -2,9 +2,9 @@
 
 import math
 from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import cached_property
-from itertools import accumulate, pairwise, zip_longest
+from itertools import accumulate, pairwise, starmap, zip_longest
 from operator import neg
 from statistics import fmean
 from typing import NamedTuple
@@ -115,6 +115,16 @@ class Run(Struct, frozen=True, dict=True):
 class Recording(Struct, frozen=True, dict=True):
     path: str
     runs: tuple[Run, ...]
+
+    @classmethod
+    def of_budget(cls, sent_bits: Mapping[Setting, float], batches: int) -> "Recording":
+        """At every setting the loss falls in a line, from 2 to 1 after so many micro-batches."""
+
+        def run(setting: Setting, bits: float) -> Run:
+            last = 2 * batches / setting.batches
+            return Run.of(setting, [Row(0, 2.0), Row(last, 0.0, sent_bits=bits)])
+
+        return cls("a budget", tuple(starmap(run, sorted(sent_bits.items()))))
 
     @cached_property
     def digest(self) -> int:

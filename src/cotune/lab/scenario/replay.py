@@ -7,7 +7,7 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from cotune.core.configuration import Setting
+from cotune.core.configuration import HALF_BITS, Setting
 from cotune.core.measurements import Signals
 from cotune.lab.scenario.cursor import Cursor, Failure, advance, failure
 from cotune.lab.scenario.model import ReplayJob
@@ -127,7 +127,8 @@ class Replay:
         self._look_up(setting)
         deviation, factors = next(self._draws)
         errors = zip(self._codec_errors, factors, strict=False)
-        is_coded = setting.form and len(self.job.pods_used) > 1
+        is_packed = setting.bits == HALF_BITS != self.job.stand_in.bits_sent_at(HALF_BITS)
+        is_coded = (setting.form or is_packed) and len(self.job.pods_used) > 1
         return Signals(
             loss + deviation * self.job.loss_noise / math.sqrt(setting.accumulation),
             _or_absent(self._now.noise_scale * factors[-1]),

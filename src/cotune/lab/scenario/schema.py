@@ -7,6 +7,7 @@ from typing import Annotated, Any, Literal, Self, get_args
 from pydantic import AfterValidator, ConfigDict, Field, StringConstraints, model_validator
 
 from cotune.controller.core.admission import MAX_ACCUMULATION
+from cotune.core.configuration import HALF_BITS, Landing
 from cotune.core.inputs.files import (
     AnyCase,
     Bytes,
@@ -26,6 +27,7 @@ from cotune.lab.scenario.faults import Action, Direction, NodeKind
 
 MAX_JOBS = 10_000
 MAX_WORKERS = 4096
+MAX_STEPS = 10**9
 MAX_FLOWS = 4096
 MAX_FAULTS = 10_000
 MAX_MATRICES = 100
@@ -34,7 +36,7 @@ MAX_LOAD = 5.0
 MAX_ROUND_TRIP_S = 1.0
 
 REPLAY_KEYS = (
-    *("gradient", "matrices", "compute", "compute_jitter"),
+    *("gradient", "matrices", "compute", "compute_jitter", "max_steps", "packed_bits", "pin"),
     *("loss_noise", "averages", "rate", "overlap", "codec_speed"),
 )
 
@@ -157,7 +159,10 @@ class JobTable(Table):
     pods: Pods | None = None
     start: Seconds = 0.0
     start_every: Seconds = 0.0
-    target_loss: Number
+    target_loss: Number | None = None
+    max_steps: Annotated[Integer, Field(ge=1, le=MAX_STEPS)] | None = None
+    tolerance: Fraction | None = None
+    pin: tuple[Number, Integer] | tuple[Number, Integer, Landing] | None = None
     max_accumulation: Annotated[Integer, Field(ge=1, le=MAX_ACCUMULATION)] | None = None
     min_bits: Annotated[Number, Field(ge=0)] | None = None
     family: Name | None = None
@@ -175,13 +180,16 @@ class JobTable(Table):
     rate: Annotated[Trend, AnyCase] = "holds"
     overlap: Fraction = 0.0
     codec_speed: Rate | None = None
+    packed_bits: Annotated[Number, Field(gt=0, le=HALF_BITS)] | None = None
 
     model: Plain | None = None
     options: dict[str, Any] = Field(default_factory=dict)
 
     @model_validator(mode="after")
     def _check(self) -> Self:
-        if (self.recording is None) == (self.model is None):
+        if (self.target_loss is None) == (self.max_steps is None):
+            raise ValueError("needs either `target_loss` or `max_steps`, and not both")
+        if (self.recording is None) == (self.model is None) and (self.model or not self.max_steps):
             raise ValueError("needs either `recording` or `model`, and not both")
         for key in REPLAY_KEYS if self.model else ["options"]:
             if key in self.model_fields_set:

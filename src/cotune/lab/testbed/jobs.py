@@ -155,6 +155,7 @@ def workload_command(job: ModelJob, seed: int) -> list[str]:
         "seed": seed,
         "max_accumulation": job.max_accumulation,
         "min_bits": job.min_bits,
+        "tolerance": job.tolerance,
         "family": job.family,
         "weight": job.weight,
         "checkpoint_every": job.checkpoint_every,

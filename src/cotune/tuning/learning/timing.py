@@ -14,6 +14,7 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 from msgspec import Struct, field
 
+from cotune.core.accounts import Work
 from cotune.core.configuration import (
     BOUNDED_RUNGS,
     FULL_BITS,
@@ -185,6 +186,12 @@ class Timing(Struct, array_like=True):
         """Of a sum that leaves out no zeros and packs nothing."""
         times = self.predict(shared_grid((setting,)), spec)
         return times._replace(sent_bytes=np.array([_payload_bytes(spec, setting.bits)]))
+
+    def in_one_pod(self, setting: Setting, spec: JobSpec) -> Work:
+        """A pod's own sum is taken to last as it does now."""
+        compute_s = self.compute_s(np.array([setting.accumulation]))[0]
+        rest_s = _or_zero(self.update_s) + self._pod_s(spec, np.array([setting.bits]))[0]
+        return Work(float(compute_s), float(rest_s))
 
     def _summed(self, grid: Grid, spec: JobSpec, compute_s: Reals) -> Times:
         rungs, work_s = grid.rungs, compute_s + _or_zero(self.update_s)

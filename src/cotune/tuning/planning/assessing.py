@@ -76,6 +76,7 @@ def assess(
         alone_s=least_s,
         is_extrapolated=believed_s > UNTRIED_ERROR * least_s,
         is_baseline=True,
+        work=timing.in_one_pod(plain, belief.spec) if timing.is_measured else None,
     )
     return [*found, baseline]
 

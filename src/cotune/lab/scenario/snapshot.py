@@ -1,0 +1,58 @@
+"""A live cluster as the tables of a scenario file."""
+
+from typing import Any
+
+from cotune.controller.core.placement import Profile
+from cotune.controller.core.status import FleetStatus, JobStatus
+from cotune.core.configuration import HALF_BITS
+from cotune.core.errors import InputError
+
+Table = dict[str, Any]
+
+# A job's `compute` already holds the sum inside its pods, so that must take no further time.
+_FREE_LINK = "1000 Tb/s"
+
+
+def snapshot(fleet: FleetStatus, steps: int) -> Table:
+    """A job whose end is not known gets so many `steps`."""
+    jobs = [_job(job, profile, steps) for job in fleet.jobs if (profile := job.running_profile)]
+    if not jobs:
+        raise InputError("no job is running whose steps have been timed")
+    spine = max(link.capacity for link in fleet.links)
+    network = {"pods": 1 + max(it.pod for it in fleet.links), "spine": f"{spine:.0f} B/s"}
+    network |= {
+        "worker_link": _FREE_LINK,
+        "monitor": any(it.monitor == "fresh" for it in fleet.links),
+    }
+    if caps := [link.fleet_cap for link in fleet.links if link.fleet_cap]:
+        network["fleet_cap"] = f"{min(caps):.0f} B/s"
+    tenants = []
+    for link in fleet.links:  # A smaller link is a fuller one of the largest size.
+        free = link.capacity * (1 - max((link.load or 0.0) - link.fleet_load, 0.0))
+        if load := round(1 - free / spine, 3):
+            tenants.append({"pods": [link.pod], "load": load})
+    return {"network": network, "background": tenants, "jobs": jobs}
+
+
+def _job(job: JobStatus, profile: Profile, steps: int) -> Table:
+    """Its micro-batch is a whole step of the live job."""
+    table: Table = {
+        "name": job.name,
+        "workers": job.workers,
+        "pods": list(job.pods),
+        "gradient": f"{profile.gradient_bytes} B",
+        "compute": f"{sum(profile.work):.6f} s",
+        "max_steps": max(profile.length - job.step, 1) if profile.length else steps,
+        "weight": job.weight,
+    }
+    if profile.packed_bits:
+        table["packed_bits"] = round(min(profile.packed_bits, HALF_BITS), 3)
+    if profile.terms is not None and not job.pinned:
+        table |= profile.terms
+        if largest := table.get("max_accumulation"):
+            table["max_accumulation"] = largest // profile.accumulation
+    elif job.current:
+        now = job.current.setting
+        table["pin"] = [now.bits, max(now.accumulation // profile.accumulation, 1)]
+        table["pin"] += [now.landing] if now.landing else []
+    return table
