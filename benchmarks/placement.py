@@ -16,6 +16,7 @@ import sys
 import tempfile
 import time
 from contextlib import ExitStack
+from itertools import pairwise
 from pathlib import Path
 from statistics import geometric_mean
 
@@ -147,14 +148,15 @@ def measure(options, folder, stack):
     def pace(times):
         return geometric_mean(times[job] / compute_s[job] for job in models)
 
-    numbers = [[number for number, _ in each.steps()] for each in launches.values()]
+    numbers = {job: [0, *(int(n) for n, _ in it.steps())] for job, it in launches.items()}
+    jumps = [(job, a, b) for job, its in numbers.items() for a, b in pairwise(its) if b != a + 1]
     return {
         "before_over_compute": pace(before_s),
         "simulated_over_compute": pace(simulated_s(scenario, before_s, folder)),
         "forecast_over_compute": pace(before_s | {k: it["forecast_s"] for k, it in moves.items()}),
         "after_over_compute": pace(after_s),
         "restarts": sum(swap["restarts"] for swap in swaps),
-        "no_step_lost": all(each == list(range(1, len(each) + 1)) for each in numbers),
+        "steps_out_of_turn": jumps,
     }
 
 
@@ -173,7 +175,7 @@ def main():
     with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
         result = measure(options, Path(folder), stack)
     print(json.dumps(result, indent=None if options.json else 2))
-    sys.exit(not result["no_step_lost"] or result["after_over_compute"] > FLOOR)
+    sys.exit(bool(result["steps_out_of_turn"]) or result["after_over_compute"] > FLOOR)
 
 
 if __name__ == "__main__":

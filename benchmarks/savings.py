@@ -111,14 +111,13 @@ def live(name):
 
     tuned = run({})
     found = list(claims(name, tuned.totals, run({"mode": "observe"}).totals))
-    for advice in tuned.advice:
+    for advice in tuned.suggestions:
         pairs = (each.split("=") for each in advice.option.split(", "))
-        advised = run({option: json.loads(value) for option, value in pairs})
-        gain = 1 - advised.totals.seconds / tuned.totals.seconds
-        # `explain` does not show this range, but chooses its advice by it.
-        shares = (100 * each for each in (gain, advice.least_gain, advice.most_gain))
-        took = f"{advice.option} ({advised.stay[0]})"
-        found.append((f"{name} {took}", "percent advised", *shares))
+        advised = run({option: json.loads(value.lower()) for option, value in pairs})
+        gain = 100 * (1 - advised.totals.seconds / tuned.totals.seconds)
+        found.append(
+            (f"{name} {advice.option} ({advised.stay[0]})", "percent advised", gain, 0, 100)
+        )
     return found
 
 

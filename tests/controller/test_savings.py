@@ -110,8 +110,6 @@ def test_explain_gives_predicted_times_with_the_owners_setting_and_the_evidence(
     (row,) = [line for line in lines if "in force, own" in line]
     assert row.startswith("32 bits x1") and duration(own.round_s) in row and "rounds here" in row
     assert any(line.startswith("Forecast against its own 32 bits x1") for line in lines)
-    (advice,), tuned = observed.controller.jobs["a"].books.account.advice, runs[0].totals
-    assert advice.least_gain < 1 - tuned.seconds / observed.totals.seconds < advice.most_gain
     assert any(line.startswith('  mode="full": ') for line in lines)
 
 

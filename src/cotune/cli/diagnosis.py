@@ -4,7 +4,8 @@ from collections.abc import Iterator
 from operator import itemgetter
 
 from cotune.cli.output import printable
-from cotune.controller.core.status import ENDED, Explanation, JobStatus, Suggestion
+from cotune.controller.core.status import ENDED, Explanation, JobStatus
+from cotune.core.accounts import Suggestion
 from cotune.history.report.formats import count, duration, rate, worker_time
 from cotune.history.report.savings import at_least
 
@@ -53,7 +54,7 @@ def lines(explanation: Explanation) -> Iterator[str]:
     elif explanation.frozen and not has_ended:
         yield "Tuning is frozen; `cotune unfreeze` lets the tuner choose."
     if explanation.terms:
-        yield f"Its owner's terms: {explanation.terms}."
+        yield f"Its terms: {explanation.terms}."
     if explanation.advice:
         yield f"What may be quicker{' next time' * has_ended}, though only a run can tell:"
         yield from map(_advice_line, explanation.advice)

@@ -176,13 +176,11 @@ class Price(NamedTuple):
         return error * (_BATCH_ERROR if self.setting.batches != other.setting.batches else 1)
 
 
-class Advice(NamedTuple):
-    """An option, the setting that it would lead to, and the share of the time that that saves."""
+class Suggestion(Struct, frozen=True):
+    """An option that may be quicker. It has no figure, as those were often wrong."""
 
     option: str
     setting: Setting
-    least_gain: float
-    most_gain: float
     can_hurt: bool
 
 
@@ -248,7 +246,7 @@ class Account(Struct, omit_defaults=True):
     cause: str = ""
     odometer: Odometer = field(default_factory=Odometer)
     # As of the latter part of its run, for when it has ended.
-    advice: tuple[Advice, ...] = ()
+    suggestions: tuple[Suggestion, ...] = ()
     # As in `Signals`.
     dropped_distances: int = 0
     # Of the machine that led the last step.

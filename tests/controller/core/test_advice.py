@@ -6,8 +6,7 @@ import msgspec
 import pytest
 
 from cotune.cli.operate_views import show_explanation
-from cotune.controller.core import status
-from cotune.controller.core.advice import advise, options_for, terms_of
+from cotune.controller.core.advice import options_for, terms_of
 from cotune.controller.core.status import explain
 from cotune.core.accounts import Work
 from cotune.core.configuration import Setting
@@ -91,13 +90,6 @@ def test_no_figure_is_shown_for_an_option_that_has_not_run(capsys):
     assert not any("%" in line for line in text.splitlines() if line.startswith("  min_bits"))
 
 
-def test_no_gain_is_forecast_beyond_what_computing_leaves(capsys, monkeypatch):
-    forecast = []
-    monkeypatch.setattr(status, "advise", lambda *it: forecast.extend(advise(*it)) or forecast)
-    explained(capsys, parts=(1.2, 0, 0, 0, 4.8, 0))
-    assert [each.most_gain for each in forecast] == pytest.approx([0.8, 0.8])
-
-
 def test_no_option_is_advised_where_computing_leaves_it_nothing_to_gain(capsys):
     assert not explained(capsys, parts=(6, 0, 0, 0, 0, 0))[0].advice
 
@@ -154,7 +146,7 @@ def test_fewer_streamed_bits_are_advised_in_the_owners_terms(capsys, monkeypatch
         ("tolerance=0.06", True),
         ("extra_training=0.24", False),
     ]
-    assert "Its owner's terms: tolerance=0.02." in text
+    assert "Its terms: tolerance=0.02." in text
 
 
 def test_a_job_with_no_word_to_stream_is_told_the_least_one(capsys, monkeypatch):
@@ -163,6 +155,13 @@ def test_a_job_with_no_word_to_stream_is_told_the_least_one(capsys, monkeypatch)
     told, text = explained(capsys, finite=True, tolerance=0.0)
     assert [each.option for each in told.advice] == ["tolerance=0.06", "tolerance=0.02"]
     assert "(tolerance=0.02 would let it stream)" in text
+
+
+def test_a_wider_tolerance_than_the_log_names_is_not_advised_for_a_slight_gain(capsys, monkeypatch):
+    usual, fewer = (Setting(bits, 1, landing="split") for bits in (0.35, 0.125))
+    monkeypatch.setitem(globals(), "ROUND_S", {CHOSEN: 6.0, usual: 1.1, fewer: 1.0, SAFE: 40.0})
+    told, _ = explained(capsys, finite=True, tolerance=0.0)
+    assert [each.option for each in told.advice] == ["tolerance=0.02"]
 
 
 @pytest.mark.parametrize(

@@ -6,7 +6,7 @@ from statistics import median
 
 from msgspec.structs import replace
 
-from cotune.core.accounts import UNTRIED_ERROR, Advice, Price
+from cotune.core.accounts import Price, Suggestion
 from cotune.core.configuration import Setting
 from cotune.core.harm import Doubt
 from cotune.core.jobs import JobSpec, Options, as_typed
@@ -15,6 +15,8 @@ from cotune.tuning.policy import Assessment
 
 # A smaller forecast gain is lost in the forecast's error.
 _WORTH_SAYING = 0.25
+# The narrowest use of an option is named by itself, though a wider one may gain more.
+_LEAST = {"tolerance": "streaming", "min_bits": "cautious"}
 
 
 def price_of(spec: JobSpec, each: Assessment) -> Price | None:
@@ -62,45 +64,49 @@ def why_not(spec: JobSpec, setting: Setting, recent: Sequence[Measurement]) -> s
 
 def advise(
     spec: JobSpec, assessments: Sequence[Assessment], recent: Sequence[Measurement]
-) -> tuple[Advice, ...]:
-    """The best setting that each option opens, and that several do if that is better still."""
+) -> tuple[Suggestion, ...]:
+    """The best setting that each option opens. A wider word must clearly beat the narrower ones."""
     usable = [each for each in assessments if not each.ruled_out and each.left_s is not None]
     prices = {each.setting: price for each in usable if (price := price_of(spec, each))}
     if not (recent and assessments and (preferred := prices.get(assessments[0].setting))):
         return ()
     compute_s = median(step.compute_s / step.setting.batches for step in recent)
+
+    def beats(then: Price, now: Price) -> bool:
+        """No setting makes a batch quicker than its computing."""
+        then_s = max(then.batch_s, compute_s) * then.batches
+        return then_s < (1 - _WORTH_SAYING) * now.batch_s * now.batches
+
     if spec.mode != "full":
-        own = prices.get(spec.default)
-        found = own and _advice('mode="full"', own, preferred, compute_s, can_hurt=False)
-        return (found,) if found else ()
-    best: dict[str, Advice | None] = {}
-    to_stream = spec.options_to_stream.get("tolerance")
+        is_worth = spec.default in prices and beats(preferred, prices[spec.default])
+        return (Suggestion('mode="full"', preferred.setting, can_hurt=False),) * is_worth
+    best: dict[str, tuple[Options, Price]] = {}
     for each in sorted(usable, key=lambda each: each.left_s or 0.0):
         price, options = prices.get(each.setting), options_for(spec, each.setting)
-        names = options.keys() - {"iid_data"} or {"streaming"}
-        key = names.pop() if len(names) == 1 else ""
-        if key == "tolerance" and options[key] == to_stream:
-            key = "streaming"  # The least word is named, though a wider one may gain more.
-        elif key == "min_bits" and each.setting.is_cautious_within(spec.safe_bound):
-            key = "cautious"
         is_open = not (_bar(spec, each.setting) or _upsets_count(spec, each.setting, recent))
         is_quicker = (each.left_s or 0.0) < (assessments[0].left_s or 0.0)
-        if price and options and key not in best and is_open and is_quicker:
-            best[key] = _advice(as_typed(options), preferred, price, compute_s, can_hurt=True)
-            if key == "tolerance" and spec.length:
-                best["extra_training"] = _making_up(spec, preferred, price, compute_s)
-    several = best.pop("", None)
-    single = sorted(filter(None, best.values()), key=lambda each: -each.least_gain)
-    if several and all(several.least_gain > each.least_gain + _WORTH_SAYING for each in single):
-        single.append(several)
-    return tuple(single)
+        if price and options and is_open and is_quicker and beats(price, preferred):
+            best.setdefault(_word(spec, each.setting, options), (options, price))
+    found = []
+    for word, (options, price) in best.items():
+        narrower = best.keys() - {word} if word == "several" else best.keys() & {_LEAST.get(word)}
+        if all(beats(price, best[each][1]) for each in narrower):
+            found.append(Suggestion(as_typed(options), price.setting, can_hurt=True))
+        if word == "tolerance" and spec.length:
+            share = ceil(100 * spec.terms._replace(tolerance=0.0).shortfall(price.setting)) / 100
+            if share <= 1 and beats(price._replace(batches=1 + share), preferred):
+                more = {"extra_training": share} | ({} if spec.iid_data else {"iid_data": True})
+                found.append(Suggestion(as_typed(more), price.setting, can_hurt=False))
+    return tuple(found)
 
 
-def _making_up(spec: JobSpec, now: Price, then: Price, compute_s: float) -> Advice | None:
-    share = ceil(100 * spec.terms._replace(tolerance=0.0).shortfall(then.setting)) / 100
-    longer = then._replace(batches=1 + share, worst_batches=1 + share, fewest_batches=1 + share)
-    option = as_typed({"extra_training": share} | ({} if spec.iid_data else {"iid_data": True}))
-    return _advice(option, now, longer, compute_s, can_hurt=False) if share <= 1 else None
+def _word(spec: JobSpec, setting: Setting, options: Options) -> str:
+    name, *others = options.keys() - {"iid_data"} or {"streaming"}
+    if name == "tolerance":
+        is_least = options[name] == spec.options_to_stream.get(name)
+    else:
+        is_least = name == "min_bits" and setting.is_cautious_within(spec.safe_bound)
+    return "several" if others else _LEAST[name] if is_least else name
 
 
 def terms_of(spec: JobSpec) -> str:
@@ -136,15 +142,3 @@ def _is_cleared(step: Measurement) -> bool:
 def _upsets_count(spec: JobSpec, setting: Setting, recent: Sequence[Measurement]) -> bool:
     is_other = setting.accumulation != spec.default.accumulation
     return is_other and any(step.signals.counts_steps for step in recent)
-
-
-def _advice(
-    option: str, now: Price, then: Price, compute_s: float, can_hurt: bool
-) -> Advice | None:
-    """No setting makes a batch quicker than its computing."""
-    whole = now.batch_s * now.batches
-    slowest = then.batch_s * UNTRIED_ERROR * then.worst_batches / whole
-    quickest = max(then.batch_s / UNTRIED_ERROR, compute_s) * then.fewest_batches / whole
-    if then.batch_s * then.batches / whole > 1 - _WORTH_SAYING or quickest >= min(slowest, 1):
-        return None
-    return Advice(option, then.setting, 1 - slowest, 1 - quickest, can_hurt)

@@ -75,7 +75,7 @@ class Bookkeeper:
         # Weighing every setting is slow, so it is done ever more seldom.
         if tuned and self.recent and (seconds := self.account.totals.seconds) > 2 * self._advised_s:
             self._advised_s = seconds
-            self.account.advice = advise(spec, policy.assess(spec.name), self.recent)
+            self.account.suggestions = advise(spec, policy.assess(spec.name), self.recent)
 
     def add(
         self,

@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from itertools import permutations
 from math import log
+from statistics import fmean
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -74,7 +75,7 @@ def profile_of(spec: JobSpec, weight: float, books: Bookkeeper) -> Profile | Non
     batch_s = account.totals.trained_s / account.totals.batches
     if steps := [step for step in books.recent if step.attempts == 1 and not step.paused_s]:
         batch_s = sum(it.step_s for it in steps) / sum(it.setting.batches for it in steps)
-    halved = (it.signals.sent_bits or HALF_BITS for it in steps if it.setting.bits == HALF_BITS)
+    halved = [it.signals.sent_bits or HALF_BITS for it in steps if it.setting.bits == HALF_BITS]
     return Profile(
         spec.pod_sizes,
         batch_s * spec.default.accumulation,
@@ -84,7 +85,7 @@ def profile_of(spec: JobSpec, weight: float, books: Bookkeeper) -> Profile | Non
         spec.gradient_bytes,
         spec.length,
         _terms(spec),
-        min(halved, default=None),
+        fmean(halved) if halved else None,
     )
 
 

@@ -16,7 +16,7 @@ from cotune.controller.core.links import Links
 from cotune.controller.core.placement import Profile, profile_of
 from cotune.controller.core.records import JobRecord
 from cotune.controller.core.trace import Span
-from cotune.core.accounts import Account, Hold, Straggler, Totals, Usage, is_overdue
+from cotune.core.accounts import Account, Hold, Straggler, Suggestion, Totals, Usage, is_overdue
 from cotune.core.configuration import Configuration, Setting
 from cotune.core.entries import OF_CHECKPOINTS, Entry, EntryKind, JobOutcome, Manifest
 from cotune.core.jobs import Mode
@@ -150,14 +150,6 @@ class Steps(Struct, frozen=True, kw_only=True):
     step_s: float
 
 
-class Suggestion(Struct, frozen=True):
-    """An option that may be quicker. Its forecast gain is not shown, as that was often wrong."""
-
-    option: str
-    setting: Setting
-    can_hurt: bool
-
-
 class Explanation(Struct, frozen=True, kw_only=True):
     job: JobStatus
     steps: tuple[Steps, ...]
@@ -268,7 +260,7 @@ def explain(
     steps = (_steps(span, odometer) for span in job.trace.spans())
     spec, account, recent = job.admitted, job.books.account, job.books.recent
     assessments = tuple(controller.tuner.policy.assess(name)) if spec else ()
-    advice, passed_over, lately = account.advice, [], Account()
+    advice, passed_over, lately = account.suggestions, [], Account()
     if spec and assessments and recent:
         advice, left_s = advise(spec, assessments, recent), assessments[0].left_s or 0
         faster = (each for each in assessments if (each.left_s or inf) < left_s)
@@ -287,7 +279,7 @@ def explain(
         entries=tuple(entries),
         assessments=assessments,
         passed_over=tuple(passed_over),
-        advice=tuple(Suggestion(it.option, it.setting, it.can_hurt) for it in advice),
+        advice=advice,
         terms=terms_of(job.latest.spec) if job.latest.spec else "",
         lately=replace(lately.totals),
         capped=sum(each.capped_s for each in transfers) / busy_s if busy_s else None,
