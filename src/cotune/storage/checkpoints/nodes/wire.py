@@ -7,7 +7,7 @@ import socket
 import struct
 import threading
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache
@@ -34,6 +34,7 @@ _HEADER, _LENGTH, _TAG_BYTES = struct.Struct("!?I"), struct.Struct("!I"), 16
 _MAX_MESSAGE_BYTES = 1 << 30
 # The kernel ends a connection whose other machine has acknowledged nothing for so long.
 _PATIENCE_S = 60
+_IDLE_BUFFER_KEPT_S = 60.0
 # Bytes that wait in a socket leave in a burst later, which the pacer never allowed.
 _UNSENT_BYTES = 16 << 10
 # Another thread moves so large a frame, as one core manages only about 1.5 GB/s and a worker's loop
@@ -68,20 +69,23 @@ class Buffers:
     """Aligned to pages, and used again: a page's first use costs more than all else here."""
 
     def __init__(self, size: int, most_kept: int) -> None:
-        self._size, self._most_kept = size, most_kept
-        self._free: list[memoryview] = []
+        self._size = size
+        # Each with when it was last used. A burst's go once they have been idle for a while.
+        self._free: deque[tuple[float, memoryview]] = deque(maxlen=most_kept)
 
     @contextlib.contextmanager
     def lend(self) -> Iterator[memoryview]:
         try:
-            buffer = self._free.pop()
+            _, buffer = self._free.pop()
         except IndexError:
             buffer = memoryview(mapping(self._size + -self._size % HUGE_PAGE_BYTES))
         try:
             yield buffer
         finally:
-            if len(self._free) < self._most_kept:
-                self._free.append(buffer)
+            self._free.append((now := time.monotonic(), buffer))
+            with contextlib.suppress(IndexError):  # Another thread has taken the last.
+                while self._free[0][0] < now - _IDLE_BUFFER_KEPT_S:
+                    self._free.popleft()
 
 
 _records = Buffers(RECORD_BYTES + _TAG_BYTES, most_kept=16)
