@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Collection
 from itertools import groupby
+from math import inf
 
 from cotune.core.messages import MAX_TEXT, Standstill, StandstillCause
 from cotune.worker.core.round_messages import Activity, Pong
@@ -27,7 +28,7 @@ class Progress:
     """Lasts as long as its worker leads."""
 
     def __init__(self, now: float) -> None:
-        self.stepped_at = now
+        self.stepped_at, self._script_busy_at = now, -inf
         self._compute_s: deque[float] = deque(maxlen=_RECENT_STEPS)
         self._step_s: deque[float] = deque(maxlen=_RECENT_STEPS)
         self.forget()
@@ -38,14 +39,20 @@ class Progress:
         self._doing: dict[int, tuple[Activity, float]] = {}
         self._down: dict[int, dict[int, float]] = {}
         self._computing_since: dict[int, float] = {}
+        # Those whose scripts have come back from whatever followed the last step.
+        self._begun: set[int] = set()
 
     def step(self, now: float, step_s: float, compute_s: float) -> None:
         self.stepped_at = now
-        self._step_s.append(step_s)
+        self._step_s.append(min(step_s, now - self._script_busy_at))  # Less any evaluation.
         self._compute_s.append(compute_s)
         self.forget()
 
     def hear(self, now: float, rank: int, pong: Pong) -> None:
+        if pong.activity != "elsewhere":
+            self._begun.add(rank)
+        elif rank not in self._begun:
+            self._script_busy_at = now
         if rank not in self._doing or self._doing[rank][0] != pong.activity:
             self._doing[rank] = pong.activity, now
         self._computing_since[rank] = now - pong.computing_s
