@@ -158,7 +158,7 @@ def test_racing_launches_give_up_no_step_whose_holders_are_in_reach():
 
 def test_no_schedule_breaks_a_promise_while_extra_workers_come_and_go():
     # A job of two has no extra one.
-    drawn = [explore(it, grows=True) for it in range(53) if it != 20]  # It has a test below.
+    drawn = [explore(it, grows=True) for it in range(53)]
     larger = [explore(it, workers=6, grows=True) for it in range(52)]
     assert [outcome[:2] for outcome in drawn + larger if outcome.breaches] == []
     seen = sum((outcome.seen for outcome in larger), Counter())
@@ -220,9 +220,8 @@ def test_so_it_does_in_a_schedule_that_once_left_only_a_stash(seed):
     assert explore(seed, PINNED_LATER, grows=True).breaches == []
 
 
-@fails("journal/the-explorers-excuses.md")
-def test_a_save_ends_in_time_though_a_cut_two_kills_and_a_stores_outage_meet():
-    fail_if_only_stashed(explore(20, grows=True))
+def test_status_explains_a_standstill_though_each_step_so_far_has_met_an_evaluation():
+    assert explore(6012063, is_patient=True).breaches == []
 
 
 def test_a_relaunch_does_not_wait_for_a_sleepers_state_from_before_the_job_went_back():

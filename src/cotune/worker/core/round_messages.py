@@ -447,6 +447,8 @@ class Present(Message, frozen=True):
     stashed_workers: int = 0
     # Those of the heirs, told as `last_pods` are.
     last_doors: dict[int, Address] = {}
+    # From an heir: the extra ranks that were not in its last generation.
+    absent_extras: tuple[int, ...] = ()
     # As in `Holdings`.
     beginning: Beginning | None = None
 

@@ -46,7 +46,7 @@ class Convener:
         self._placement, self._trainer = context.placement, context.trainer
         self._recorder, self._randomness = context.recorder, context.randomness
         self._holdings, self._slices = context.holdings, context.slices
-        self._has_rank_state = context.has_rank_state
+        self._has_rank_state, self._last = context.has_rank_state, last
         self._lead, self._roster, self._gathering = lead, roster, gathering
         self._shutdown, self._steering, self._uploads = shutdown, steering, uploads
         self._perform, self._end_generation = perform, end_generation
@@ -97,6 +97,13 @@ class Convener:
             )
 
         return [*filter(may_be_there, range(place.workers))]
+
+    def _unheard_pods(self, generation: int) -> set[int]:
+        """Those that may still send in that generation. A rank that was not in it cannot."""
+        ranks, last = self._roster.unheard, self._last
+        if last and last.configuration.generation == generation:
+            ranks &= set(last.participants)
+        return {self.pods[rank] for rank in ranks} - {UNKNOWN_POD}
 
     def _seeks_parts(self, answers: dict[int, Present], held: Inventory) -> bool:
         """Whether the job is yet to wait or ask for what it lacks of its last step."""
@@ -178,7 +185,7 @@ class Convener:
             rendezvous.stashed,
             rendezvous.stashed_life,
             rendezvous.saving,
-            len({self.pods[rank] for rank in self._roster.unheard} - {UNKNOWN_POD}),
+            len(self._unheard_pods(rendezvous.after)),
             self._uploads.survivor(senders) if senders else None,
             rendezvous.lost,
         )

@@ -238,6 +238,8 @@ class Gathering:
         if present.last_doors and self._doors_of < present.last_generation:
             self._doors_of = present.last_generation
             self.earlier_doors |= present.last_doors
+            for rank in present.absent_extras:  # They hold nothing that is worth a wait.
+                self._roster.give_up(self._clock(), rank, is_dead=False)
             for rank in self._doorless & present.last_doors.keys():
                 self._seek_predecessor(rank, present.last_doors[rank])
 

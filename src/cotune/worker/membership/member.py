@@ -431,6 +431,7 @@ class Member:
             last_doors=start.heirs if start and rank in start.heirs else {},
             is_unfinished=has_doubt or holdings.was_left_out,
             first_step=holdings.first_step or ORIGIN,
+            absent_extras=self._succession.absent_extras,
         )
 
     async def _leave_generation(self, call: RollCall | None) -> None:

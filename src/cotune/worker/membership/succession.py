@@ -101,6 +101,12 @@ class Succession:
     def bequeathed_pods(self) -> tuple[int, ...]:
         return self._start.pods if self._start and self._placement.rank in self._start.heirs else ()
 
+    @property
+    def absent_extras(self) -> tuple[int, ...]:
+        place, start = self._placement, self._start
+        extras = range(place.workers - place.extras, place.workers)
+        return tuple({*extras} - {*start.participants}) if start and self.bequeathed_pods else ()
+
     def started(self, start: Start) -> None:
         self._start = start
         if self._inquiry:
