@@ -165,6 +165,10 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     joining: frozenset[int] = frozenset()
     # As in `Update`. It does not rise until the lead has seen a later entry than `witnessed`.
     kept: float = HALF
+    # For how long its launch has been waiting for its first generation.
+    waited_s: float = 0.0
+    # The token of an earlier launch's request, for which this one does not give way.
+    supersedes: int | None = None
 
 
 class Launches(Struct, frozen=True):
@@ -225,6 +229,8 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     # The operator's terms for the newest generation; and its number, if they have changed since.
     overrides: Overrides = NO_OVERRIDES
     outdated: int = 0
+    # The `waited_s` of `asker`'s last report. Unlike times of day, ages can be compared.
+    asker_waited_s: float = 0.0
 
 
 class Vacant(Struct, frozen=True, tag=True):

@@ -58,6 +58,7 @@ _REPORTS_AN_INTERVAL = 300
 # While so many launches wait for the leader itself, or its reports queue up, it prices no steps and
 # plans only at one tick in so many.
 _RUSH_JOBS, _RUSH_PLAN_EVERY, _RUSH_LASTS_S = 50, 5, 2.0
+_SUPERSEDED = Reason("refused", "another lead has begun this job, and was launched after this one")
 
 
 class Controller:
@@ -168,13 +169,15 @@ class Controller:
         refusal = report.request and self._hear_request(job, report.request)
         self.links.count(job)
         if refusal and report.request:  # Another launch of the job may be training.
-            token = report.request.token
-            return [Send(job.name, replace(job.update(refusal=refusal), asker=token), token)]
+            return [_refusing(job, report.request.token, refusal)]
         work: list[Work] = []
+        if report.supersedes is not None:
+            job.drop_request(report.supersedes)
+            work.append(_refusing(job, report.supersedes, _SUPERSEDED))
         saved = job.saved
         awaited = awaited_by(now, job, job.request) if job.request else None
         evicted = bool(job.request and (awaited or self.links.may_be_using_grant(job)))
-        job.waits_for_copy(now, evicted, report.unanswered, awaited)
+        job.waits_for_copy(now, evicted, report, awaited)
         has_news = report.joining or (saved.entry and report.witnessed < saved.entry.number)
         # A launch that is back from silence must hear at once that its other half is gone.
         is_due = saved.cancelled or evicted or has_news or saved.rations.share < saved.rations.due
@@ -533,6 +536,10 @@ class Controller:
                 self._owing[job] = None
         work += batch.collections.values()
         return work + [Done(command_id) for command_id in batch.commands]
+
+
+def _refusing(job: Job, token: int, refusal: Reason) -> Send:
+    return Send(job.name, replace(job.update(refusal=refusal), asker=token), token)
 
 
 def _is_ending(job: Job) -> bool:

@@ -121,6 +121,7 @@ class Job:
         # Since when the request has waited for another copy of the job to save, or stop sending.
         self._evicting_since, self._has_silent_door = inf, False
         self._awaited: Position | None = None
+        self._asker_waited_s = 0.0
         self.decision: Decision | None = None
         # Of the newest generation or carried into it, and later than every kept checkpoint.
         self.manifest: Manifest | None = None
@@ -344,6 +345,7 @@ class Job:
             restores=saved.restores,
             overrides=saved.spec.overrides if saved.spec else NO_OVERRIDES,
             outdated=saved.generation * self.has_new_terms,
+            asker_waited_s=self._asker_waited_s if evicts else 0.0,
         )
 
     def answer_inquiry(self) -> Update:
@@ -461,11 +463,13 @@ class Job:
             self.unbook(self.generation)
 
     def waits_for_copy(
-        self, now: float, sending: bool, unanswered: int, awaited: Position | None
+        self, now: float, sending: bool, report: Report, awaited: Position | None
     ) -> None:
+        if self.request and report.request and self.request.token == report.request.token:
+            self._asker_waited_s = report.waited_s
         self._awaited = awaited
         self._evicting_since = min(now, self._evicting_since) if sending else inf
-        self._has_silent_door = unanswered == self.generation
+        self._has_silent_door = report.unanswered == self.generation
 
     def fell_silent(self) -> None:
         """Its newest launch is dead, or sends at half its rate or less."""
@@ -493,7 +497,11 @@ class Job:
         self._ask(None)
 
     def withdraw(self, last: Report) -> None:
-        if self.request and last.request and self.request.token == last.request.token:
+        if last.request:
+            self.drop_request(last.request.token)
+
+    def drop_request(self, token: int) -> None:
+        if self.request and self.request.token == token:
             self._ask(None)
 
     def hung_up(self, now: float, last: Report, unnoticed_s: float) -> None:

@@ -71,11 +71,20 @@ REPLACED = Reason("fenced", "another lead has begun to start this job, and takes
 
 
 class Lead:
-    """Unless it `saves`, it gives way to another launch at once."""
+    """Unless it `saves`, it gives way to another launch at once.
+
+    `launched_at` is given if its worker has been in no generation.
+    """
 
     def __init__(
-        self, control_interval: float, saves: bool = False, winding_down_s: float = WINDING_DOWN_S
+        self,
+        control_interval: float,
+        saves: bool = False,
+        winding_down_s: float = WINDING_DOWN_S,
+        launched_at: float | None = None,
     ) -> None:
+        self._launched_at = launched_at
+        self._supersedes: int | None = None
         self._winding_down_s = winding_down_s
         self._interval, self._saves = control_interval, saves
         self._backlog, self._report_gap = Backlog(), REPORT_GAP
@@ -195,6 +204,8 @@ class Lead:
         too. Both then ask for the generation after the same one, which the ledger gives once.
         """
         self._leave_generation()
+        if after and not self._generation:  # It has joined a launch of unknown age.
+            self._launched_at = None
         self._doors, self._search, self._unbeaten = doors, Search(), 0
         self._spec, self._left = spec, max(self._left, after)
         self._tokens.add(token)
@@ -452,7 +463,7 @@ class Lead:
             return [*self._alarm(Reason(LEDGER_BEHIND, words)), testimony]
         if refusal := update.refusal:
             return self._hear_refusal(refusal, update.asker)
-        eviction, work = self._hear_eviction(update), list[Work]()
+        eviction, work = self._hear_eviction(now, update), list[Work]()
         if eviction and not self._saves:
             return self.give_way(now)
         self._backlog.forget(update.saved)
@@ -483,14 +494,21 @@ class Lead:
             return []
         return [Refused(refusal)] if self._request.live or self._left else self._stop(refusal)
 
-    def _hear_eviction(self, update: Update) -> list[Work]:
+    def _hear_eviction(self, now: float, update: Update) -> list[Work]:
         if not update.evicted or update.asker in self._tokens or self._phase == "finished":
+            return []
+        if self._generation and 0 < self._age_s(now) < update.asker_waited_s:
+            # That launch is the earlier one. It ends once this one has shown that it can train.
+            self._supersedes = update.asker if self._committed_version else None
             return []
         if self._phase == "running":
             is_meant = update.evicted == self._generation
         elif is_meant := self._claim is not None and update.awaited == self._claim:
             self._unbeaten = update.evicted
         return [Evicted(update.asker and update.asker >> TOKEN_BITS)] if is_meant else []
+
+    def _age_s(self, now: float) -> float:
+        return 0.0 if self._launched_at is None else now - self._launched_at
 
     def _try_doors(self, now: float, generation: int, doors: Sequence[Address]) -> list[Work]:
         unknown, work = self._search.of(generation, doors), []
@@ -687,7 +705,9 @@ class Lead:
                     joining=self._joining,
                     kept=self._kept,
                     is_refused=self._refused_since < inf,
+                    waited_s=0.0 if self._generation else self._age_s(now),
+                    supersedes=self._supersedes,
                 )
             )
-        self._unanswered = 0
+        self._unanswered, self._supersedes = 0, None
         return reports

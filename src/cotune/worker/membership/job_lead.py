@@ -78,7 +78,8 @@ class JobLead:
         self._clock, self._senses = asyncio.get_running_loop().time, senses
         ticket, workers, live = place.ticket, place.workers, context.holdings.live
         kind = Lead if ticket.controllers else SoloLead
-        self._lead = kind(ticket.control_interval, place.keeps_checkpoints, context.winding_down_s)
+        saves, launched_at = place.keeps_checkpoints, None if last else self._clock()
+        self._lead = kind(ticket.control_interval, saves, context.winding_down_s, launched_at)
         self._controller = ControllerLink(context, self._lead, self._perform)
         self._roster = Roster(
             self._clock(),
