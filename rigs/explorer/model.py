@@ -77,6 +77,10 @@ class Model(Toy):
     def is_serving(self) -> bool:
         return self._world.loop.time() >= max(self.evaluates_until, self.hangs_until)
 
+    @property
+    def withholds_state(self) -> bool:
+        return not (self.is_serving or self._snapshot)
+
     def claim_snapshot(self) -> Snapshot | None:
         return self._snapshot
 
@@ -131,7 +135,7 @@ class Model(Toy):
             self.trials_kept.append((configuration.version, self.state.tried))
         if self.has_stepped and self.rank in self._world.evaluations:
             self.evaluates_until = clock() + self._world.evaluations.pop(self.rank)
-            self._snapshot = self._copy()
+            self._snapshot = self._copy() if self._world.marks_steps else None
         await self._evaluate()
         began = self._began = clock()
         contribution = await super().accumulate(step, configuration, ready)
@@ -143,8 +147,8 @@ class Model(Toy):
             raise ScriptError(BUG)
         world.front = max(world.front, (self.configuration.generation, step))
         if self.rank in world.hangs:
-            # Its script calls `step_done()` at every step, which only shows in a long one.
-            self._snapshot = self._snapshot or replace(self._copy(), is_repeated=False)
+            if world.marks_steps:  # It does so at every step, which only shows in a long one.
+                self._snapshot = self._snapshot or replace(self._copy(), is_repeated=False)
             self.hung_at = world.loop.time()
             self.hangs_until = self.hung_at + world.hangs.pop(self.rank)
         await self._hang()

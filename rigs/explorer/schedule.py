@@ -278,6 +278,7 @@ def explore(
     grows: bool = False,
     is_patient: bool = False,
     repeats_evaluations: bool | None = None,
+    marks_steps: bool = True,
 ) -> Outcome:
     draw = random.Random(f"the job of schedule {seed}")
     workers = workers or draw.choice([2, 2, 3, 3, 4, 5, draw.randint(6, 16)])
@@ -296,6 +297,7 @@ def explore(
     # Drawn apart, so that a seed has the same faults with either kind of evaluation.
     repeats = random.Random(f"the scripts of schedule {seed}").random() < 0.5
     world.repeats_evaluations = repeats if repeats_evaluations is None else repeats_evaluations
+    world.marks_steps = marks_steps
     injector = PatientFaults(world)
     # A few kinds at a time reach corners that a mix of all would keep leaving.
     kinds = draw.sample(faults, draw.randint(1, len(faults)))

@@ -152,7 +152,12 @@ class Worker:
                 since <= began < since + GRACE_S / 2 and until >= since + GRACE_S
                 for began, until in world.cluster.delayed_puts
             )
-            self._note_unsaved(may_stash=was_hindered or is_store_late)
+            # W10: a script that no other can stand in for was busy, with no snapshot, until too
+            # late. Only a rank whose own script is busy even now may leave no stash.
+            now = world.loop.time()
+            was_withheld = bool(world.withheld.seconds_since(now - world.save_s))
+            if not (was_withheld and self.model.withholds_state):
+                self._note_unsaved(may_stash=was_hindered or is_store_late or was_withheld)
         self._exit()
 
     def _on_released(self) -> None:
@@ -258,6 +263,8 @@ class World:
         self.evaluations: dict[int, float] = {}
         # The script passes `evaluate`. If not, it calls `step_done()` before it evaluates.
         self.repeats_evaluations = True
+        # If not, it does neither, and so has no snapshot to give while it is busy.
+        self.marks_steps = True
         # By step, whether some loss was not finite when it was last taken.
         self.was_skipped: dict[int, bool] = {}
         # By pod, those of all its workers: without hangs, and with them.
@@ -265,6 +272,8 @@ class World:
         self._pod_hangs = defaultdict[int, Absences](Absences)
         # When a streaming pod, or a rank with `state`, was out of touch.
         self.parts_away = Looks()
+        # When scripts with no snapshot kept some part of the last step from any save.
+        self.withheld = Looks()
         # By step, the shares for which some pod has updated.
         self.shares: dict[int, list[dict[int, float]]] = defaultdict(list)
         # By step, the pods that last took it, if they streamed; and in which generation.
@@ -484,12 +493,20 @@ class World:
         # P8: no checkpoint is acknowledged without the ledger.
         lacks_store = lacks_ledger or cluster.store_is_full or not self._reaches(STORE_NODE, nodes)
         is_hindered = lacks_store or lacks_pod or lacks_rank
+        self.withheld.note(now, self._is_withheld(holders, last))
         all_hang = all(it.model.is_in_step for it in holders)
         for worker in live:
             worker.hindrances.note(now, is_hindered or not worker.process.running)
             # P15: a hung worker is left out of a save once it is found out, if any other is left.
             is_awaited = all_hang or now - worker.model.hung_at < HANG_FOUND_S
             worker.hangs.note(now, worker.model.is_in_step and is_awaited)
+
+    def _is_withheld(self, holders: Collection[Worker], step: int) -> bool:
+        free = [it for it in holders if not it.model.withholds_state]
+        if self.has_rank_state:
+            return len(free) < len(holders)
+        busy_pods = {self.pods[it.rank] for it in holders} - {self.pods[it.rank] for it in free}
+        return bool(holders and not free) or bool(busy_pods & {*self.streamed_by.get(step, ())})
 
     def _reaches(self, node: Hashable, others: Collection[Hashable]) -> bool:
         is_open = partial(self.network.is_open_both_ways, node)
