@@ -125,7 +125,8 @@ class Rounds:
         self._closed = self._holds_back = self._has_lapsed = False
         # The pods that have sent a `Hurry`.
         self.hurried: set[int] = set()
-        self._barrier = Barrier(())
+        # In its last pass, another worker may have applied the step already.
+        self._barrier, self.is_in_doubt = Barrier(()), False
         # Set at any news of those, of a halt, or of a link that is down.
         self._news = asyncio.Event()
         # The share of each grant that is this launch's.
@@ -253,9 +254,18 @@ class Rounds:
             await self._loop.create_future()
 
     async def all_can_apply(self) -> None:
-        for _ in range(PASSES):
+        for number in range(1, PASSES + 1):
+            self.is_in_doubt = number == PASSES
             self._perform([*self._barrier.arrive()])
-            await self.until(lambda: self._barrier.is_open)
+            await self.until(lambda: self._barrier.is_open or self.halting.must_apply)
+        self.is_in_doubt = False
+
+    def hear_of_leaver(self, generation: int, step: int) -> None:
+        if generation == self.stamp.generation:
+            self.halting.left_after = max(step, self.halting.left_after or 0)
+        else:  # A new process, so the word that this one waits for may never come.
+            self.is_in_doubt = False
+        self._news.set()
 
     def halt(self) -> None:
         self._spread(self.halting.halt())

@@ -24,6 +24,7 @@ from cotune.transport.control_traffic import CONTROL_TRAFFIC
 from cotune.worker.context import Context
 from cotune.worker.core.ballots import NO_DIGEST
 from cotune.worker.core.heartbeat import TICK_S, Doubt, Patience, Usual
+from cotune.worker.core.pod_state import LONGEST_WAIT_S
 from cotune.worker.core.round import TALLY_TYPE
 from cotune.worker.core.round_messages import (
     ABSTAINS,
@@ -66,8 +67,10 @@ from cotune.worker.trainer import (
 )
 
 _SHARED_UPDATE_S = 5.0
-# Of a signal's grace. The rest is for the save or the stash.
-_HALTING_SHARE = 0.4
+# Of a signal's grace: how long a rank with `state` waits for slow ones; and, from its signal, for
+# word of a step that another may have applied. The rest is for the save or the stash.
+_HALTING_SHARE, _DOUBT_SHARE = 0.4, 0.6
+_LOOK_S = 0.1
 
 
 class Generation:
@@ -105,6 +108,8 @@ class Generation:
         # It ends when training has.
         self.training: asyncio.Task[None] | None = None
         self.finished = False
+        # It has halted, and waits to hear which step is the last.
+        self.awaits_word = False
         self.usual_step, self.usual_update = Usual(), Usual()
 
     @property
@@ -202,11 +207,9 @@ class Generation:
         rounds.halt()
         if not (self._stepping or rounds.halting.voted >= self._first_step):
             return
-        granted_until = self._clock() + context.winding_down_s
-        # One step of difference would send a job with `state` back, so it waits for slow ranks.
-        patient_until = self._clock() + _HALTING_SHARE * context.placement.grace
+        began = self._clock()
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout_at(granted_until):
+            async with asyncio.timeout(context.winding_down_s):
                 await rounds.until(lambda: rounds.halting.is_over or rounds.down)
                 if self._may_have_committed(committed):
                     await rounds.until(lambda: not rounds.halting.may_lag)
@@ -214,9 +217,23 @@ class Generation:
                     await rounds.exchange.drained()
         if context.has_rank_state and not rounds.halting.is_over:  # A link may come up again.
             rounds.give_up_grant()
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout_at(patient_until):
-                    await rounds.until(lambda: rounds.halting.is_over)
+            self.awaits_word = True
+            while not rounds.halting.is_over and self._may_wait_on(began):
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_LOOK_S):
+                        await rounds.until(lambda: rounds.halting.is_over)
+
+    def _may_wait_on(self, began: float) -> bool:
+        """One step of difference would send a job with `state` back."""
+        now, grace = self._clock(), self._placement.grace
+        leaving_at = self._holdings.departure_began_at
+        has_time = leaving_at == -math.inf or now < leaving_at + _DOUBT_SHARE * grace
+        is_doubt_borne = self._rounds.is_in_doubt and has_time and now < began + LONGEST_WAIT_S
+        return is_doubt_borne or now < began + _HALTING_SHARE * grace
+
+    def hear_of_leaver(self, held: Position) -> None:
+        if self.training:
+            self._rounds.hear_of_leaver(*held)
 
     def _may_have_committed(self, committed: Position | None) -> bool:
         """With a link down there is no agreement. Whether its last vote is worth waiting on."""

@@ -8,7 +8,7 @@ import pytest
 from cotune.history.events import EntrySaved, GenerationEntered, RoundApplied
 from cotune.worker.core import rollback_schedule
 from cotune.worker.steps import Generation
-from rigs.explorer.schedule import judge
+from rigs.explorer.schedule import explore, judge
 from tests.lab.explorer.test_losses import pre_empt_all
 from tests.lab.explorer.test_stopping import TWO_TRIPS
 from tests.lab.explorer.test_stories import entered, finish, no_trials  # noqa: F401
@@ -54,6 +54,30 @@ def test_nor_does_one_that_came_just_as_the_first_rank_applied_the_step(monkeypa
         when(world, has_applied, partial(cut_and_signal, world, "both"))
         finish(world)
         assert not given_up(world)
+
+
+@pytest.mark.parametrize("kind", ["one trip", "streamed"])
+def test_nor_if_such_a_cut_heals_soon_after_the_signal(monkeypatch, kind):
+    def strike():
+        for ends in WAYS["both"]:
+            world.network.cut(blocks := world.between(*ends), rejects=True)
+            world.at(30, world.network.heal, blocks)
+        pre_empt_all(world, 18)
+
+    def has_applied():
+        return any(each.stamp.step == 8 for each in world.of(RoundApplied))
+
+    for seed in range(5):
+        world = with_state(monkeypatch, kind, seed)
+        world.network.latency = 0.05
+        when(world, has_applied, strike)
+        finish(world)
+        assert not given_up(world)
+
+
+def test_ranks_with_state_do_not_wait_to_halt_with_others_that_have_left():
+    faults = "hang", "pre_empt", "pre_empt_all"
+    assert explore(12, faults, has_rank_state=True, is_patient=True).breaches == []
 
 
 def parted_at_step_10(seed, outage_s=0):

@@ -2,7 +2,8 @@
 
 A worker that halts casts no further vote. A step needs the votes of all, so the last that any can
 apply is the least of their last votes. They find that along the vote tree, and in the same way
-that all have applied it. Until then, each keeps its links open for the others.
+that all have applied it. Until then, each keeps its links open for the others. One that has left
+without that agreement has fixed the last step for the rest, who hear of it from the lead.
 """
 
 from collections.abc import Sequence
@@ -18,6 +19,8 @@ class Halting:
         self._neighbours = neighbours
         self.voted = self.applied = step
         self.has_halted = False
+        # The last step of a worker that has left.
+        self.left_after: int | None = None
         self._heard: dict[int, Halted] = {}
         self._told: dict[int, Halted] = {}
 
@@ -27,7 +30,13 @@ class Halting:
         return self.applied < min([self.voted, *(its.voted for its in self._heard.values())])
 
     @property
+    def must_apply(self) -> bool:
+        return self.left_after is not None and self.applied < self.left_after
+
+    @property
     def is_over(self) -> bool:
+        if self.left_after is not None:
+            return not self.must_apply
         everyone = self._side(without=None)
         return bool(everyone and everyone.applied >= everyone.voted)
 

@@ -572,6 +572,8 @@ class RollCall(Message, frozen=True):
     committed: Position = (0, 0)
     # Also offer the last step as a stash, as only stashes can be joined with some pod's.
     wants_stashes: bool = False
+    # If the job has `state`, the latest step that any answer holds. The call is repeated with it.
+    furthest: Position | None = None
 
 
 class Wanted(Message, frozen=True):

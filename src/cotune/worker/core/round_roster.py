@@ -8,6 +8,8 @@ cut-off worker is then never slower than starting again with it.
 from collections.abc import Collection, Iterator, Mapping
 from math import inf
 
+from msgspec.structs import replace
+
 from cotune.core.configuration import Position
 from cotune.core.jobs import StartCause
 from cotune.core.messages import ORIGIN, REDONE_STEPS
@@ -416,6 +418,17 @@ class Roster:
         self._retired |= self._displaced.pop(rank, set()) - {self._processes[rank]}
         if present.last_generation and self.cause == "first":
             self._cause = "lost-worker"
+
+    def tell_of(self, present: Present) -> Mail:
+        """Ranks with `state` that are still in their step can then apply it, or give it up."""
+        held = max(it.position if it else ORIGIN for it in (present.live, present.stashed))
+        call = self._call
+        if present.call != call.call or self._starts or call.wants_stashes:
+            return []
+        if call.furthest and held <= call.furthest:
+            return []
+        self._call = replace(call, furthest=held)
+        return [(rank, self._call) for rank in self.connected - self._present.keys()]
 
     def note_commit(self, position: Position) -> None:
         self._committed = position

@@ -316,6 +316,8 @@ class Gathering:
                 self._doors[rank] = message.ports.door
                 self._learn_doors(message)
                 self._roster.answer(rank, message)
+                if self._context.has_rank_state:
+                    self.post(self._roster.tell_of(message))
                 self._on_arrival()
             case Given():
                 self._roster.recovery.hear(rank, message)

@@ -274,6 +274,8 @@ class Member:
                 case RollCall():
                     self._standing.on("roll call")
                     channel.await_news(True)
+                    if order.furthest and self._generation:
+                        self._generation.hear_of_leaver(order.furthest)
                     self._call = order
                     self._called.set()
                 case Wanted(ranks, since):
@@ -529,7 +531,7 @@ class Member:
         if generation and generation.training:
             if generation.training.done() or (self._start and self._start.saving):
                 return generation.steady
-            if not self._is_let_go:  # Or else the lead has ended it.
+            if not (self._is_let_go or generation.awaits_word):  # Or else it is over already.
                 self._walk_out()
             return None
         if self._present and self._present.unlanded:
