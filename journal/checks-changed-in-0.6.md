@@ -6,7 +6,7 @@ A fault test that fails must lead to a fix of the system, or to a test that is a
 | --- | --- |
 | the audit's `no_version_skipped` | It had lost one catch, which is restored. It is otherwise stricter, but for the history that it wrongly failed |
 | how long the audit's nodes serve | Yes for every promise. It no longer bounds the last exports' total time by accident |
-| the explorer's seed 20 | **No:** a schedule that passed is now an expected failure. The build is no worse, and the bug is open |
+| the explorer's seed 20 | It was not: a schedule that passed had become an expected failure. Its bugs are fixed, and it is back among the passing ones |
 | its seeds 8812 and 7301355 | Stricter, but they no longer show their bugs, which are not fixed |
 | the tests of retention | Yes, for the new rule |
 | the tests of presumed ends | They were not: one deleted test hid a hang. Both are mended |
@@ -45,8 +45,22 @@ Faults and the network draw from one generator, so one more message changes whic
 | seed 7301355, as 0.5.1 drew them | 0 | 1 |
 
 So [the claim](goodbyes.md) holds: these are old, rare bugs, and the draws moved. But the rule asks for a fix, and seed 20 got an expected failure. That accepts only a step that was stashed in place of saved, and fails on any other breach.
-Its [cause](goodbyes.md) is the wait of 7 s for a cut-off pod to hold back. A save within that wait could pass the grant, so no fix was found that keeps the fifth promise.
+The first reading blamed the wait of 7 s for a cut-off pod to hold back, and found no fix that keeps the fifth promise. That was wrong: no pod was cut off. A new lead took five extra ranks that were not in the last generation for silent senders.
+It now counts only that generation's ranks. The seed still failed with that alone, as a new rank 0 had also waited 3 s for those extra ranks to find it. The heirs now tell it which ones were absent, and the save is asked for 2.6 s sooner.
 The passing range had also shrunk to 51 schedules. It now takes in the next seed, 52, which passed at its first run. The two seeds that now pass prove no fix, and other seeds still show both bugs.
+
+## Busy scripts with no snapshot
+
+A second model read the changes to the explorer's model. Its evaluations are no longer interrupted, which is the contract. Its hangs now also hold up `resume`, which is stricter. The one loss was that every busy script had a snapshot.
+With `--no-snapshots` none has. The judge then allows what [the manual](../docs/workers.md#signals) does, and only as a grace runs out:
+
+| within a save's time of the grace's end, these were busy | a rank that is free | one that is still busy |
+| --- | --- | --- |
+| all ranks, all of a streaming pod's, or any of a job with `state` | must leave a stash | may lose its steps |
+| any others | must see the step saved | the same |
+
+Of 180 schedules with hangs, evaluations, firewalls and signals, 27 break the judge for scripts with snapshots, and two broke this one. Those two fail with snapshots too. [Seed 12](bugs/pods-can-stash-different-steps.md) is fixed. In seed 35, both with `state`, one put takes 12 s and a cut follows, which leaves only a stash.
+The judge catches a save that never leaves a busy rank out. The model still has no script that has left its loop, and no trainer.
 
 ## The controller's tests
 
@@ -76,7 +90,7 @@ Their authors listed these, and only the first had a second reader. Tests that w
 | `test_returning_handlers` | it required a save to settle the pods under a running script, which the contract forbids. It still requires the unswapped run's weights, and that no pod's progress is dropped |
 | `test_ways_out` | the lead that fails just after its commit is back as a second case. Its step is not whole, so the other rank trains to the end, and no step is lost. The swap's test asks what the deleted save in a handler asked |
 | `test_sharded_trainers` | as strict: it reads the snapshot, which is now what a save holds |
-| the explorer | **weaker:** every evaluating or hung model now has a snapshot, so a busy script with none is not explored. Also, one mutant's seed went from 0 to 83. Seeds 7301006 and 7301801 now pass, perhaps only by timing |
+| the explorer | every evaluating or hung model had been given a snapshot. [Scripts with none](#busy-scripts-with-no-snapshot) are explored again. Also, one mutant's seed went from 0 to 83. Seeds 7301006 and 7301801 now pass, perhaps only by timing |
 | Accelerate's tests | every script calls `resume()`. Seven expected failures went with the catching up |
 | schedules | resizes pass `fitted_schedule`. "Another function is refused" became "one that gives another rate for the last step" |
 | a stiff model under a pin | **weaker:** the expected failure is no longer strict, as it stands at 1.0102 for a limit of 1.01 |

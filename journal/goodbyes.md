@@ -30,7 +30,7 @@ A rate that decays with time was rejected, as it would slow every capped job in 
 **Also weighed.** A new `goodbye` field would be more explicit, but every signal to a job of 0.5.1 would then strand half a grant. Waiting the full lease of 120 s after a close would hold up a killed job's neighbours for nothing.
 
 **In the explorer.** Seeds 1000 to 1399, half of them with extra workers, broke no promise before or after. The change shifts random draws, though. Seeds 8812 and 7301355, which showed open bugs, now pass, and nothing here mends those bugs.
-Seed 20 now shows [one of them](the-explorers-excuses.md): its lead is killed during a signal's save, the next generation waits 7 s for a cut-off pod, and by then the store is away. Before, that kill chose another rank.
+Seed 20 then showed [two waits for ranks that were not in the job](checks-changed-in-0.6.md#the-explorers-seeds), which are fixed.
 That seed also showed that a launch whose lead died before its first report stranded half a grant, though its other workers were in the next group. A shared door now frees it.
 
 Tests: `tests/controller/core/test_hanging_up.py`.

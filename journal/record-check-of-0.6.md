@@ -66,6 +66,11 @@ For `evaluate` we added one load and one check. The function overwrites the weig
 
 ## Still open
 
-Breaches 3, 5, 8 and 9. For 5, nothing says which launch is the later, and clocks may disagree. A request would have to carry its age, and the ledger keep it.
+Breach 8, and [breach 3](bugs/pods-can-stash-different-steps.md) if the cut lasts for three fifths of the grace. Two seeds still leave only a stash, and lose no step. In 6014081, a paused worker wakes to a job that has failed without it.
+In 6020009, the process that finds a pod's stash names a pod that does not exist, and the save is given up 4 s early. To turn it away would also end a process that has really moved.
+
+Breach 5 is fixed. Clocks may disagree, so a waiting lead reports its age, and the lead that it would evict compares that with its own. The younger one stays, and has the other refused once it has committed a round. Until then the other waits, in case it dies.
+We first thought that the ledger must keep the age. But both leads repeat their word, so a failover loses nothing. A delay only makes the asker seem younger, which gives the old outcome. So does a launch that has changed its lead.
+Breach 9 is fixed too: a usual step no longer includes the evaluation before it.
 
 Not checked: harm to the loss, herding, the learning of bad settings (none diverged), skewed clocks, trainers, sharded models, retention and upgrades. Few of the router's windows were near a grant: 237 at over 80% of it.

@@ -1,6 +1,6 @@
 # Pods can stash different steps
 
-Ids: none. State: fixed; for a job with `state`, only if the cut does not begin within a round trip of a step's end.
+Ids: none. State: fixed; for a job with `state`, not if the cut begins within a round trip of a step's end and lasts for three fifths of the grace.
 
 A model found it with the explorer, at seed 4400283, and another in live training. A one-way cut leaves one streaming pod a step ahead of the other. All workers then get a signal before the cut heals, and each pod stashes the step that it holds.
 A relaunch needed the same step from every pod, so it went back to the checkpoint. So it did if only some pods had finished a settling. No acknowledged checkpoint was lost.
@@ -30,7 +30,11 @@ Before, any cut between the quickest pod's vote and the slowest's parted them, a
 | summed in two | 42, now 0 | 0.43 s, now 0.58 |
 | streamed | 93, now 0 | 0.43 s, now 0.58 |
 
-The last message of the barrier can still be lost. These would close that gap, and were thought through but not built:
+The last message of the barrier can still be lost. A rank then gave its step up 10 s after it halted, even if the cut healed in time for a save. It also waited those 10 s for ranks that had already left (`--patient --rank-state` seed 12, with only hangs and signals).
+The lead now repeats its roll call with the latest step that any answer holds. A rank that lacks that step applies it, and any other leaves at once. One in the barrier's last pass waits for this word for a minute, or until three fifths of its grace are gone, which is when it stashed before.
+Of 48 simulated cuts at a step's end that healed 6 to 14 s after a signal, 24 sent the job back, and now none does. This was not tried live.
+
+A cut that lasts longer still does. These would close that gap, and were thought through but not built:
 
 | option | why not |
 | --- | --- |
@@ -41,7 +45,7 @@ The last message of the barrier can still be lost. These would close that gap, a
 The manual of 0.4.0 promised that a step is only stashed if the store is at fault. That cannot hold now, as 0.4.0 kept the promise by saving without a silent pod's or rank's state. In simulation, with one of four workers
 away and its pod's other worker there, a step was acknowledged within 4.4 s of the signal after a pause or cut, and within 22 s after a hang.
 
-Tests: `tests/pytorch/test_lagging_stashes.py` and `test_a_signal_in_a_one_way_cut_costs_no_step`. For `state`, `tests/lab/explorer/test_lone_steps.py`, whose last is expected to fail.
+Tests: `tests/pytorch/test_lagging_stashes.py` and `test_a_signal_in_a_one_way_cut_costs_no_step`. For `state`, `tests/lab/explorer/test_lone_steps.py`, where one is expected to fail.
 
 ## A missed verdict on going back
 

@@ -7,6 +7,7 @@ import pytest
 
 from cotune.history.events import Regrouped
 from cotune.worker.core.life import Course, Exit, Launch, Signal, Standing
+from cotune.worker.recovery.busy_script import BusyScript
 from rigs.explorer import broken
 from rigs.explorer.exhaustive import Counterexample, visit
 from rigs.explorer.losses import ONLY_STASHED
@@ -105,6 +106,20 @@ def test_a_signal_in_a_hang_loses_no_step_of_a_script_that_has_a_snapshot(monkey
     assert explore(15, ("hang", "pre_empt", "pre_empt_all"), 3).breaches == [] == breaches()
     monkeypatch.setattr("rigs.explorer.model.Model.claim_snapshot", lambda _: None)
     assert "lost work: rank 0 was let go with step" in str(breaches())
+
+
+def test_a_busy_script_with_no_snapshot_costs_steps_only_if_no_other_can_stand_in(monkeypatch):
+    faults = "hang", "pre_empt", "pre_empt_all"
+    unmarked = partial(explore, faults=faults, is_patient=True, marks_steps=False)
+    outcomes = [unmarked(seed) for seed in (*range(8), 16, 28)]
+    outcomes += [unmarked(seed, has_rank_state=True) for seed in (0, 5, 8, 10)]
+    assert [outcome[:2] for outcome in outcomes if outcome.breaches] == []
+
+    async def waiting_it_out(script, work, start, rounds):
+        await work
+
+    monkeypatch.setattr(BusyScript, "for_save", waiting_it_out)
+    assert any("lost work" in str(unmarked(seed).breaches) for seed in range(120))
 
 
 def test_a_side_that_was_ahead_does_not_overrule_a_generation_that_began_since():
