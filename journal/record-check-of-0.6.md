@@ -67,7 +67,7 @@ For `evaluate` we added one load and one check. The function overwrites the weig
 ## Still open
 
 Breach 8, and [breach 3](bugs/pods-can-stash-different-steps.md) if the cut lasts for three fifths of the grace. Two seeds still leave only a stash, and lose no step. In 6014081, a paused worker wakes to a job that has failed without it.
-In 6020009, the process that finds a pod's stash names a pod that does not exist, and the save is given up 4 s early. To turn it away would also end a process that has really moved.
+In 6020009, the process that finds a pod's stash names a pod that does not exist. The save was given up at once for that, as in `--rank-state` seed 9 once the draws had moved. It now waits for that rank to be started again, but here nothing ends the process in time. To turn it away would also end one that has really moved.
 
 Breach 5 is fixed. Clocks may disagree, so a waiting lead reports its age, and the lead that it would evict compares that with its own. The younger one stays, and has the other refused once it has committed a round. Until then the other waits, in case it dies.
 We first thought that the ledger must keep the age. But both leads repeat their word, so a failover loses nothing. A delay only makes the asker seem younger, which gives the old outcome. So does a launch that has changed its lead.

@@ -8,6 +8,7 @@ import pytest
 from cotune.history.events import EntrySaved, GenerationEntered, RoundApplied
 from cotune.worker.core import rollback_schedule
 from cotune.worker.steps import Generation
+from rigs.explorer.network import CONTROLLER
 from rigs.explorer.schedule import explore, judge
 from tests.lab.explorer.test_losses import pre_empt_all
 from tests.lab.explorer.test_stopping import TWO_TRIPS
@@ -78,6 +79,18 @@ def test_nor_if_such_a_cut_heals_soon_after_the_signal(monkeypatch, kind):
 def test_ranks_with_state_do_not_wait_to_halt_with_others_that_have_left():
     faults = "hang", "pre_empt", "pre_empt_all"
     assert explore(12, faults, has_rank_state=True, is_patient=True).breaches == []
+
+
+def test_a_save_outlasts_a_replacement_that_finds_its_stash_in_another_pod(monkeypatch):
+    world = unsaved(monkeypatch, steps=30, step_s=1)
+    world.pods, world.mistakes[1, 2] = [0, 1], "unknown pod"
+    world.at(8, world.network.cut, blocks := lambda *ends: CONTROLLER in ends)
+    pre_empt_all(world, 8.1)
+    world.at(17, world.kill, 1, 1)
+    world.at(22, world.kill, 1, 1)
+    world.at(22, world.network.heal, blocks)
+    finish(world)
+    assert world.workers[0].ended_at > 23 and not given_up(world)
 
 
 def parted_at_step_10(seed, outage_s=0):

@@ -38,6 +38,12 @@ def joinable_pods(answers: Mapping[int, Present]) -> set[int]:
     return {pod for pod, it in held if it.position[1] >= last - 1}
 
 
+def has_stray_stash(answers: Mapping[int, Present]) -> bool:
+    return any(
+        it.stashed and it.stashed.pods and it.stashed.pod != it.pod for it in answers.values()
+    )
+
+
 def stash_holders(best: Stashed, level: Mapping[int, Present]) -> set[int]:
     """Of the ranks with a stash of that step, those to take it from."""
     if not best.pods:

@@ -11,7 +11,7 @@ from cotune.worker.context import Context
 from cotune.worker.core.handover import Inventory
 from cotune.worker.core.lead import Lead
 from cotune.worker.core.lead_work import Work
-from cotune.worker.core.pod_state import joinable_pods, wait_s
+from cotune.worker.core.pod_state import has_stray_stash, joinable_pods, wait_s
 from cotune.worker.core.rendezvous import UNKNOWN_POD, Rendezvous, newest_of
 from cotune.worker.core.round_messages import Present, Start
 from cotune.worker.core.round_roster import Roster
@@ -167,8 +167,11 @@ class Convener:
         self._roster.note_cause(cause)
         has_step = any(it and it[1] for it in (*rendezvous.held, rendezvous.stashed))
         if rendezvous.saving and not (has_step or cause == "diverged"):
-            if self._roster.leaving and not is_saved and self._lead.knows_later(rendezvous.after):
-                self.rendezvous = None  # That one's lead may still be saving, and take these in.
+            # A later lead may still be saving, and take these in. And a pod's part is not lost for
+            # being found in another pod: that rank may be started again in its own.
+            may_save = self._lead.knows_later(rendezvous.after) or has_stray_stash(answers)
+            if self._roster.leaving and not is_saved and may_save:
+                self.rendezvous = None
                 return
             # A generation would only give up what others may hold.
             return self._shutdown.release(None)
