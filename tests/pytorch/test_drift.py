@@ -9,7 +9,6 @@ from torch import nn
 from torch.utils.data import DataLoader
 
 from cotune.controller.core.rules import why_empty
-from cotune.core.drift import EXACT_STEPS
 from cotune.core.harm import Doubt
 from cotune.lab.workloads.attention import Lion
 from cotune.torch import Job
@@ -57,7 +56,7 @@ def test_a_job_buys_as_many_bits_as_keep_its_drift_at_its_budget(word):
     trained(calm := bowl(rate=0.05, **word | {"floor": 1e4}), 150)
     trained(stiff := bowl(rate=0.05, **word), 150)
     assert calm.signals.bought_bits == 0 and stiff.signals.bought_bits > 0.3
-    assert 0.01 < state_of(stiff).reading < 0.03
+    assert 0.02 < state_of(stiff).reading < 0.04
 
 
 def test_a_wider_tolerance_buys_fewer():
@@ -72,12 +71,22 @@ def test_distances_that_are_long_beside_the_weights_buy_bits_however_flat_the_lo
 
 
 def test_a_job_whose_bits_run_out_sums():
-    job, streams = bowl(floor=0.0, rate=1.0, setting=SUMMED, tolerance=1e-6), []
+    job, streams = bowl(floor=-10.0, centre=1e3, rate=1.0, setting=SUMMED, tolerance=1e-6), []
     for _ in range(100):
         job.follow_lead(TOLERATED)
         streams.append(job.step().setting.streams)
     assert job.pods[0].learner.updater.premises.doubts == (Doubt.DRIFT,)
-    assert streams.index(True) == EXACT_STEPS + 2 and not streams[-1]
+    assert streams.index(True) == 18 and not streams[-1]
+
+
+def test_a_job_is_exact_for_as_long_as_its_weights_are_being_remade():
+    job, cleared = bowl(floor=1e4, centre=0.1, setting=SUMMED), []
+    for rate in 0.05, 1e-3, 0.05:
+        for pod in job.pods:
+            pod.script.optimizer.param_groups[0]["lr"] = rate
+        trained(job, 32, lambda _: job.follow_lead(TOLERATED))
+        cleared.append((job.signals.cleared_pods, job.setting.streams))
+    assert cleared == [(0, False), (2, True), (0, False)]
 
 
 def test_a_pin_buys_none():
@@ -131,6 +140,6 @@ def fit_noise(rate):
 
 def test_a_job_streams_after_its_exact_start_and_a_relaunch_keeps_its_bits(run):  # noqa: F811
     streams, bits = run("job", fit_noise, 1e-5)
-    assert streams.index(True) >= EXACT_STEPS
+    assert streams.index(True) >= 16
     streams, later_bits = run("job", fit_noise, 1e-5)
     assert all(streams) and later_bits < bits / 2

@@ -9,16 +9,14 @@ import math
 
 from msgspec import Struct
 
-# A launch's first steps decide where its weights are bound, and too flat a loss hides their drift.
-EXACT_STEPS = 32
 # The drift that a job may have, over the harm that its owner allows.
-_BUDGET, _SPREAD = 1.0, 0.5
+_BUDGET, _SPREAD = 1.5, 0.5
 # The gain of the reading's running means.
 _GAIN = 1 / 16
 # At a drift of twice the budget or more, or of none, the bits' logarithm moves by this in a step.
 _PACE = 1 / 12
 # Bits are bought over the least. Beyond the most, a sum is hardly dearer.
-_LEAST_BITS, _FIRST_BITS, _MOST_BITS = 0.05, 4.0, 8.0
+_LEAST_BITS, _FIRST_BITS, _MOST_BITS = 0.05, 2.0, 8.0
 # So many steps at the most bits, less those with fewer, show that no bits will do.
 _PATIENCE = 16
 
@@ -56,5 +54,5 @@ class Drift(Struct):
 
     def rest(self, step: int) -> None:
         """An exact step reads no drift. That mostly falls as a run ages, so the bits do too."""
-        if step > EXACT_STEPS:
+        if self.loss:  # Or else it has never streamed.
             self.bits = max(self.bits * (1 - 1 / step), _LEAST_BITS)

@@ -61,8 +61,7 @@ class Signals(Struct, frozen=True, array_like=True):
     is_sparse: bool = False
     # For each value: what the bounded coder's payloads really took, or what the lead streamed.
     sent_bits: float | None = None
-    # On how many pods it may stream, as its exact start is over. None before that, in each launch.
-    # A lead of 0.5.1 may also say 0, or fewer than before.
+    # On how many pods it may stream, or 0. None before this launch's first verdict.
     cleared_pods: int | None = None
     # What a streamed step sends on time beyond its setting's bits, to keep its drift in budget.
     bought_bits: float = 0.0

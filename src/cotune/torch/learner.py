@@ -14,7 +14,6 @@ import torch
 
 from cotune.collective.core.statistics import contributors
 from cotune.core.configuration import FULL_BITS, Setting
-from cotune.core.drift import EXACT_STEPS
 from cotune.core.errors import InputError
 from cotune.core.harm import Doubt, Terms
 from cotune.core.jobs import JobSpec
@@ -45,6 +44,7 @@ from cotune.torch.update.second_pass import BEGINS
 from cotune.torch.update.statistics import Statistics
 from cotune.torch.update.tally import Tally, digits_agree, spread
 from cotune.torch.update.target_watch import TargetWatch
+from cotune.torch.update.travel import Travel
 from cotune.torch.update.updater import Goal, StepResult, Updater, Updating, smooth_loss
 from cotune.worker.core.outliers import OutlierCheck
 from cotune.worker.core.quotas import pod_shares
@@ -115,9 +115,9 @@ class Learner(Generic[Batch]):
     could_code: bool = False
     # If it is pinned: the bits that this allows a value, over all of its steps.
     pinned_bits: float | None = None
-    # The harm that its drift is held to, if it minds that; and this launch's applied steps.
+    # The harm that its drift is held to, if it minds that.
     allowance: float = 0.0
-    _applied_steps: int = 0
+    travel: Travel = field(init=False)
     target_watch: TargetWatch | None = None
     statistics: Statistics = field(init=False)
     _churn: Churn = field(init=False)
@@ -153,6 +153,7 @@ class Learner(Generic[Batch]):
         weights = *self.gradients.parameters, *self.gradients.frozen
         self.loss_scale.has_fp16 = any(each.dtype == torch.float16 for each in weights)
         self._churn = Churn(self.gradients.parameters)
+        self.travel = Travel(self.gradients.parameters)
         self._forget_statistics()
         self.aim_for(self.goal)
 
@@ -472,7 +473,8 @@ class Learner(Generic[Batch]):
             progress.rate_batch = float(self.updater.ramped(progress, setting))
             smooth_loss(progress, result.loss, tally.micro_batches / self.workers)
             note_step(progress, result.loss, result.grad_norm)
-            self._applied_steps += 1
+            if self.allowance:
+                self.travel.observe(self.allowance, setting.kind.pods_differ)
             if not setting.kind.pods_differ:
                 progress.drift.rest(progress.step)
             clipped = min(result.grad_norm, self.updater.max_grad_norm or math.inf)
@@ -535,7 +537,7 @@ class Learner(Generic[Batch]):
             loss = tally.loss / tally.count if routine else None
             return Signals(loss, own_steps=own_steps, ends_sound=self._ends_sound(result, tally))
         held_out_loss, self.held_out_loss = self.held_out_loss, None
-        is_cleared = self.allowance and self._applied_steps >= EXACT_STEPS
+        is_cleared = self.travel.allows_streaming if self.allowance else None
         return Signals(
             loss=result.loss,
             noise_scale=self.state.progress.noise_scale,
@@ -544,7 +546,7 @@ class Learner(Generic[Batch]):
             rate_has_fallen=self.state.progress.rate_has_fallen,
             counts_steps=self.state.progress.counts_steps,
             held_out_loss=held_out_loss,
-            cleared_pods=len(set(self._pods)) if is_cleared else None,
+            cleared_pods=None if is_cleared is None else is_cleared * len(set(self._pods)),
             bought_bits=self.bought_bits,
         )
 

@@ -54,7 +54,7 @@ def why_not(spec: JobSpec, setting: Setting, recent: Sequence[Measurement]) -> s
         return "its script sets the rate by a count of steps, so the batch must stay"
     if not spec.needs_evidence(setting):
         if spec.minds_drift and setting.kind.pods_differ and not _is_cleared(recent[-1]):
-            return "its lead has yet to let it stream, as its first steps must be exact"
+            return "its weights may still be changing too fast to stream within its tolerance"
         return "its gain is too small, too unsure or too costly to other jobs"
     if cause := _bar(spec, setting):
         return f"only a pin allows it, as {cause}"

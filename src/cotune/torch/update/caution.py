@@ -111,8 +111,8 @@ class GradientEdits:
         return self._odd_share > _ODD_SHARE
 
     def sample(self, weights: Sequence[Tensor]) -> None:
-        self._given = {each: _sample(each.grad) for each in weights if each.grad is not None}
-        self._unstepped = {each: _sample(each) for each in self._given}
+        self._given = {each: sample_of(each.grad) for each in weights if each.grad is not None}
+        self._unstepped = {each: sample_of(each) for each in self._given}
         self._multiples = []
 
     @contextmanager
@@ -128,13 +128,13 @@ class GradientEdits:
                 hooks.enter_context(member.register_step_pre_hook(compare))
             yield
         # A step that is written by hand may do anything with the gradient.
-        self.has_turned |= any(not old.equal(_sample(it)) for it, old in self._unstepped.items())
+        self.has_turned |= any(not old.equal(sample_of(it)) for it, old in self._unstepped.items())
         self._given, self._unstepped = {}, {}
 
     def compare(self, weights: Sequence[Tensor]) -> None:
         for weight in weights if self._given else ():
             if (given := self._given.pop(weight, None)) is not None and weight.grad is not None:
-                self._judge(weight, given, _sample(weight.grad))
+                self._judge(weight, given, sample_of(weight.grad))
                 del self._unstepped[weight]
         if multiples := self._multiples:
             self._is_uneven |= max(multiples) > _UNEVEN_SCALING * min(multiples)
@@ -152,7 +152,7 @@ class GradientEdits:
             self._multiples.append(abs(multiple))
 
 
-def _sample(gradient: Tensor) -> Tensor:
-    values = local(gradient).detach().to_dense().flatten()
+def sample_of(tensor: Tensor) -> Tensor:
+    values = local(tensor).detach().to_dense().flatten()
     # An odd stride meets all columns of most matrices.
     return values[:: len(values) // _SAMPLED_VALUES | 1].to(torch.float64, copy=True)

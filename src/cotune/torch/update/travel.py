@@ -1,0 +1,49 @@
+"""Keeps a job exact while its weights are being remade, as in the first steps of a model of tables.
+
+Each pod's optimizer then takes another way, at any bits, and too flat a loss hides that from the
+drift. The *travel* is the square of the weights' last 16 steps, over their own. journal/drift.md
+has the runs behind each number.
+"""
+
+from collections import deque
+from collections.abc import Sequence
+
+import torch
+from torch import Tensor
+
+from cotune.torch.tensors.memory import local
+from cotune.torch.update.caution import sample_of
+
+# The weights are sampled at every so many steps, and compared with so many samples before.
+_EVERY, _SPAN = 8, 2
+# The travel at which a job may begin to stream, over the harm that its owner allows.
+_BUDGET = 5.0
+# Going back has a cost, so it streams on at up to so many times that.
+_SLACK = 2.0
+
+
+class Travel:
+    def __init__(self, weights: Sequence[Tensor]) -> None:
+        self._weights = [each for each in weights if local(each).numel()]
+        self._samples = deque[list[Tensor]](maxlen=_SPAN + 1)
+        self._steps, self.reading = 0, 0.0
+        # None until the launch has two samples.
+        self.allows_streaming: bool | None = None
+
+    def observe(self, allowance: float, streams: bool) -> None:
+        """After each applied step, while the model holds the weights that all pods agree on."""
+        self._steps += 1
+        if self._steps % _EVERY:
+            return
+        self._samples.append([*map(sample_of, self._weights)])
+        sizes = [local(each).numel() for each in self._weights]
+        shares = map(_share, self._samples[0], self._samples[-1])
+        self.reading = sum(size * it for size, it in zip(sizes, shares, strict=True)) / sum(sizes)
+        if span := len(self._samples) - 1:
+            self.reading *= (_SPAN / span) ** 2
+            self.allows_streaming = self.reading <= _BUDGET * allowance * (_SLACK if streams else 1)
+
+
+def _share(old: Tensor, new: Tensor) -> float:
+    square = float(torch.dist(old, new)) ** 2
+    return square and square / max(float(new @ new), square)
