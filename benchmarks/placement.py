@@ -45,8 +45,8 @@ def train(name, padding_s, log):
                 time.sleep(padding_s)
                 loss, count = workload.loss(model, batch)
                 step.backward(loss, count=count)
-            step.commit()
-            print(round(job.own_steps), time.time(), file=lines)
+            if step.commit().outcome != "aborted":
+                print(job.own_steps, time.time(), file=lines)
 
 
 class Launch:

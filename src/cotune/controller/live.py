@@ -179,7 +179,6 @@ def _job(job: Job, steps: list[StepPoint], origin: float, now: float) -> JobCont
         state=status.state,
         failure=status.failure,
         totals=status.totals,
-        own=status.own,
         advised=status.advised,
         target_loss=status.target_loss,
         target_is_held_out=status.target_is_held_out,

@@ -64,7 +64,6 @@ class JobContent(Struct, frozen=True, kw_only=True):
     state: str
     failure: str | None = None
     totals: Totals
-    own: Setting | None = None
     advised: Setting | None = None
     target_loss: float | None
     # If so, the losses of its steps say nothing of how near it is.

@@ -140,7 +140,6 @@ def _job(job: JobTimeline, totals: Totals, is_run: bool) -> JobContent:
     unknown = "unfinished" if is_run else "end unknown"
     state = job.ending.outcome if job.ending else "finished" if job.left_at < inf else unknown
     ended = job.steps[-1].at if job.steps and not is_run else min(job.ended, job.left_at)
-    quote = account.quote
     return JobContent(
         name=job.name,
         workers=job.workers,
@@ -149,7 +148,6 @@ def _job(job: JobTimeline, totals: Totals, is_run: bool) -> JobContent:
         state="reached" if job.reached and state == unknown else state,
         failure=job.ending.why if job.ending else None,
         totals=totals,
-        own=quote.own.setting if quote else None,
         advised=account.advised,
         target_loss=job.target_loss,
         target_is_held_out=job.target_is_held_out,
