@@ -169,6 +169,16 @@ def test_a_cap_is_split_by_the_owners_weights_and_then_by_the_operators(policy):
     assert ceilings(*jobs) == pytest.approx([80, 20], rel=0.01)
 
 
+def test_a_heavy_job_need_not_wait_for_a_round_at_a_light_jobs_last_ceiling():
+    fleet = fleet_of(cap=100, policy="joint")
+    world = World(fleet, make_policy=lambda: make_policy("joint", fleet))
+    jobs = world.start("light"), world.submit("heavy", weight=999)
+    run(world, 40)
+    granted = [entry.configuration.grant.ceiling for entry in world.log("light")]
+    assert [*dict.fromkeys(granted)][:4] == [100, 50, 25, 12.5]
+    assert ceilings(*jobs) == pytest.approx([0.11, 99.89], rel=0.15)
+
+
 def test_no_weight_leaves_another_job_less_than_its_pings_need():
     fleet = replace(fleet_of(cap=100), control_rate=1)
     light, heavy = spec_of("a", weight=0.001), spec_of("b", weight=1000)

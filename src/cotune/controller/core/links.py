@@ -130,7 +130,7 @@ class Links:
         stranded = self._most_stranded(job, spec)
         limit = min([self.capacity(spec), *(self.caps[pod] for pod in self._capped(spec))])
         least = max(LOWEST_CEILING * limit, self._level_with_silent(job, spec))
-        least = max(least, min(self._fleet.least_ceiling(spec), limit))
+        least = max(least, min(self._fleet.least_ceiling(spec), limit), self._next_cut(job, spec))
         if isfinite(least) and not grant.ceiling >= least:
             grant = replace(grant, ceiling=least)
         held = job.newest.grant.ceiling if job.newest else 0.0
@@ -242,6 +242,14 @@ class Links:
         is_awaited = any(not it.request or (it.opening and it is not job) for it in waiting)
         return is_awaited or self._is_passed(pod)
 
+    def _next_cut(self, job: Job, spec: JobSpec) -> float:
+        """A weight cuts a ceiling by halves, as a cut frees nothing until a round at that rate."""
+        pods = self._capped(spec)
+        if job.request or not (pods and job.newest) or any(map(self._is_passed, pods)):
+            return 0.0
+        equal = min(self._left(pod) / max(1, len(self._use[pod].sharing)) for pod in pods)
+        return min(job.newest.grant.ceiling / 2, equal) if self._fair(job, spec) < equal else 0.0
+
     def _is_passed(self, pod: int) -> bool:
         return self._use[pod].total > self.caps[pod] * (1 + _ROUNDING)
 
@@ -295,11 +303,13 @@ class Links:
         return min((self._share(pod, job) for pod in self._capped(spec)), default=inf)
 
     def _share(self, pod: int, job: Job) -> float:
+        return self._use[pod].claims.part(self._left(pod), job.weight_for(_spec_of(job)))
+
+    def _left(self, pod: int) -> float:
         cap, use = self.caps[pod], self._use[pod]
         left = cap - sum(use.stranded.values())
         # No cut can keep a cap that was set below what is stranded, so none starves a job for it.
-        left = left if left > cap * _ROUNDING else cap
-        return use.claims.part(left, job.weight_for(_spec_of(job)))
+        return left if left > cap * _ROUNDING else cap
 
 
 def _spec_of(job: Job) -> JobSpec | None:
