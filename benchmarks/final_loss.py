@@ -84,7 +84,9 @@ def setting_of(run: Run) -> Setting:
 @cache
 def depends_on_pods(name: str) -> bool:
     """Whether its exact training does, as by dropout, or by comparing a batch's samples."""
-    workload = recipe(name)
+    if name in RECIPES:
+        return False
+    workload = find(name)
     if workload.batch_size % 8 or name.startswith("hard_recipes"):
         return True
     model, parts = workload.seeded_model(0), (range(4), range(2), range(2, 4))

@@ -42,8 +42,7 @@ def noisy(make_optimizer, setting):
 )
 def test_streaming_moves_the_weights_as_far_as_a_sum(make_optimizer):
     streamed, summed = (trained(noisy(make_optimizer, it), 100)[0] for it in (STREAMED, SUMMED))
-    within = 0.2 if make_optimizer is Adamax else 0.1  # No pod can tell the mean's maximum.
-    assert streamed.mean().item() == pytest.approx(summed.mean().item(), rel=within)
+    assert streamed.mean().item() == pytest.approx(summed.mean().item(), rel=0.1)
 
 
 @pytest.mark.parametrize("setting", [STREAMED, Setting(32, 4)])

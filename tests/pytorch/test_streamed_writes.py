@@ -188,6 +188,16 @@ def rprop():
     return fit(model, torch.optim.Rprop(model.parameters()))
 
 
+def centred_rmsprop():
+    model = classifier()
+    return fit(model, torch.optim.RMSprop(model.parameters(), centered=True))
+
+
+def adafactor():
+    model = classifier()
+    return fit(model, torch.optim.Adafactor(model.parameters()))
+
+
 def pre_hook():
     model = classifier()
     optimizer = torch.optim.AdamW(model.parameters(), 0.01)
@@ -251,12 +261,14 @@ CASES |= {name: (overwriting, getattr(torch, name)) for name in DTYPES}
 WRITERS = momentum_encoder, large_average, pruning_once, pruning_by_gradients, stepping_old_views
 CASES |= {each.__name__: (each,) for each in (*WRITERS, aliasing, rprop, lion, unpinned)}
 CASES |= {each.__name__: (each,) for each in (pruning_at_the_end, end_of_a_table)}
+CASES |= {each.__name__: (each,) for each in (centred_rmsprop, adafactor)}
 CASES |= {"pre_hook": (pre_hook,), "-inf": (masked_class, -torch.inf), "-1e9": (masked_class, -1e9)}
 CASES |= {each.__name__: (each,) for each in (evaluating_other_weights, undisturbed, adversarial)}
 CASES |= {"hook on the head": (logging_hook, 0), "hook on another": (logging_hook, 1)}
 STREAM_ON = "lion", "evaluating_other_weights", "undisturbed", "adversarial", "stepping_old_views"
 STREAM_ON += "hook on another", "pruning_at_the_end"
 NEVER_STREAM = "hook", "subclass", "rprop", "unpinned", "pre_hook", "-inf", "-1e9"
+NEVER_STREAM += "centred_rmsprop", "adafactor"
 
 
 def run_all(ports, folder):

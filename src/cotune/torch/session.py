@@ -448,6 +448,8 @@ class Session(Generic[Batch]):
         if (spec := msgspec.structs.replace(self._spec, **traits)) != self._spec:
             self._spec = decide_terms(spec, self._limits)
         if not may_stream(optimizer):
+            if self._spec.default.kind.pods_differ and self.rank == 0:
+                _log.warning("the job sums in spite of its pin, as its optimizer cannot stream")
             self._spec = self._spec.as_one_model()
         may_edit = (self.script_steps or self.is_hosted) and self._limits.gives_no_word
         caution = {"opens_as_written": may_edit, "minds_drift": bool(learner.allowance)}

@@ -125,7 +125,7 @@ static Matching matching_of(const Pooling *all, Rule rule, double steps) {
         .all = all, .is_maximum = rule.is_maximum, .boost = all->boost, .decay = rule.decay,
         .lost_of_outlier = all->kept_of_outlier - 1,
         .steadiness = rule.beta1 >= 0.8 ? 1 / (filled * filled) : 0,
-        .limit = all->limit * (float)(1 / (rule.is_maximum ? 11 : rule.beta2 < 1 ? age : steps)),
+        .limit = all->limit * (float)(1 / (rule.is_maximum ? 24 : rule.beta2 < 1 ? age : steps)),
         .floor = fmaxf(rule.eps * rule.eps, SMALLEST),
         .lift = rule.is_maximum ? (1 - rule.beta1) / rule.beta1 : rule.gain2 / rule.beta2,
         .gain1 = (1 - rule.beta1) * kept1, .gain2 = rule.is_maximum ? kept2 : rule.gain2 * kept2};
@@ -140,6 +140,7 @@ static inline Matching for_run(Matching it, size_t run, size_t at) {
         if (places[middle] < match.place + (int64_t)at) low = middle + 1;
         else high = middle;
     }
+    if (it.is_maximum) match.kept = fminf(match.kept * 1.375f, 1);
     it.place = match.place, it.lost = match.kept - 1, it.floor = fmaxf(match.floor, it.floor);
     it.next = low, it.next_at = place_in_run(it.all, low, it.place);
     return it;

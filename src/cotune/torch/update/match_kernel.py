@@ -18,7 +18,9 @@ _SMALLEST, _LARGEST = np.float32(1e-30), np.float32(1e30)
 # A shorter momentum foretells mostly noise.
 _STEADY_BETA = 0.8
 # A running maximum's square counts as so many times the mean square.
-_MAXIMUM = 11.0
+_MAXIMUM = 24.0
+# Outliers take the tail on which a maximum lives, so the other values keep so many times their k.
+_TAIL = np.float32(1.375)
 # A correction is rounded, so it leaves at least this share of a second moment.
 _LEAST_LEFT = np.float32(1 / 4)
 
@@ -82,6 +84,7 @@ def match_slowly(runs: Ints, terms: NDArray[np.float64], pooling: Pooling, /) ->
         bar = (second * second if rule.is_maximum else second) * limit + floor
         is_out = (square > bar) & is_sound
         _list(pooling, start + np.flatnonzero(is_out), slope[is_out], square[is_out], bar[is_out])
+        kept = min(kept * _TAIL, np.float32(1)) if rule.is_maximum else kept
         lost = np.where(is_out, np.float32(pooling.kept_of_outlier), kept) - np.float32(1)
         lack = np.where(is_sound, lost * (square - np.minimum(first**2 * steadiness, square)), 0)
         if rule.is_maximum:  # No maximum can be lowered, so the momentum makes up for the gradient.

@@ -26,6 +26,9 @@ _WRAPPERS = {
     "torch.distributed.optim.zero_redundancy_optimizer": "optim",
     "lightning.fabric.wrappers": "optimizer",
 }
+# Rprop shrinks its steps whenever a sign flips, which a pod's noise makes more frequent. No pod can
+# match the others' moments, nor centred RMSprop's, and each has ended over 30% high.
+_NEVER_STREAM = {f"torch.optim.{name}" for name in ("rprop", "adadelta", "_adafactor")}
 _USUAL_MOMENTUM = 0.95 + 1e-6
 
 
@@ -116,8 +119,10 @@ def _unwrapped(optimizer: Optimizer) -> Optimizer:
 def may_stream(optimizer: Optimizer) -> bool:
     if isinstance(optimizer, Optimizers):
         return all(map(may_stream, optimizer.members))
-    # Rprop shrinks its steps whenever a sign flips, which a pod's noise makes more frequent.
-    return not (isinstance(optimizer, optim.Rprop) or _has_own_code(optimizer))
+    is_centred = isinstance(optimizer, optim.RMSprop) and any(
+        group["centered"] for group in optimizer.param_groups
+    )
+    return not (is_centred or _home_of_step(optimizer) in _NEVER_STREAM or _has_own_code(optimizer))
 
 
 def _has_own_code(optimizer: Optimizer) -> bool:
