@@ -8,7 +8,6 @@ import pytest
 import torch
 import torch.distributed as dist
 
-from cotune.core import configuration
 from cotune.torch import Job
 from tests.pytorch.launching import Launcher
 
@@ -18,9 +17,8 @@ PIN = 0.5, 1, "split"
 
 
 def held_bytes(tensors):
-    """This worker's share of all that is resident after a step, once a pin has opened."""
+    """This worker's share of all that is resident after a step."""
     dist.init_process_group("gloo")
-    configuration.OPENING_STEPS = 0
     model = torch.nn.ParameterList(torch.zeros(1024, TENSOR // 1024) for _ in range(tensors))
     job = Job(
         model, torch.optim.Adam(model.parameters()), [1] * 9, max_steps=5, pin=PIN, sharded=True

@@ -1,5 +1,6 @@
 """A job with a tolerance begins exactly, buys bits against its drift, and sums if none will do."""
 
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -112,7 +113,8 @@ def test_beside_a_tolerance_min_bits_opens_nothing_worse_to_a_job_that_may_not_s
 @pytest.mark.parametrize("word", [{"tolerance": 0.02}, {"min_bits": 0.35}], ids=list)
 @pytest.mark.parametrize(
     ("kind", "may_stream"),
-    [(torch.optim.NAdam, True), (torch.optim.SGD, True), (torch.optim.Muon, False), (Lion, False)],
+    [(torch.optim.NAdam, True), (torch.optim.SGD, True), (torch.optim.Muon, False), (Lion, False)]
+    + [(partial(torch.optim.RMSprop, alpha=it), it > 0.9) for it in (0.9, 0.99)],
 )
 def test_a_budget_streams_only_if_its_pods_can_keep_one_optimizers_moments(kind, may_stream, word):
     def streams(**options):

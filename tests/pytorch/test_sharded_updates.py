@@ -22,7 +22,6 @@ from torch import nn, optim
 from torch.utils.data import DataLoader
 
 from cotune.codecs.streaming import layout, tiles
-from cotune.core import configuration
 from cotune.history.check import check
 from cotune.history.files import read_history
 from cotune.history.results.regroups import regroups
@@ -391,10 +390,11 @@ def test_a_streaming_session_copies_its_state_only_once_it_has_written_there(tmp
 
 
 def streams_factors():
-    configuration.OPENING_STEPS = 0
     layout.SHARD_VALUES, landed, land = 2**18, [], tiles.land
     tiles.land = lambda *given: landed.append(given[1].number) or land(*given)
-    return [each["weight"] for each in train(ADAMW, (0.25, 1, "split"))[1]], set(landed)
+    # Factors begin once the pin's opening has fallen under 2 bits.
+    states = train(ADAMW, (0.25, 1, "split"), until=lambda step: step >= 8 + STEPS)[1]
+    return [each["weight"] for each in states], set(landed)
 
 
 def test_workers_that_share_a_landing_of_factors_end_as_one_that_lands_all(tmp_path):

@@ -124,7 +124,6 @@ def test_a_bias_whose_scheduled_rate_is_zero_rests_at_the_fewest_tolerated_bits(
     assert (most - least).max() < 1e-5 < (seen[-1] - seen[0]).abs().max()
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="few bits slow it by just about 1%")
 def test_a_stiff_model_keeps_its_pace_under_a_pin():
     def loss(setting):
         return STUDENT.held_out_loss(trained(EmulatedJob(STUDENT, setting, 100), 100))

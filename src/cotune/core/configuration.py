@@ -159,9 +159,12 @@ class Setting(
         on_time = {"on-time": bits, "split": min(split, bits / 2)}.get(self.landing, 0.0)
         return on_time, bits - on_time
 
-    def pinned_bits(self, step: int) -> float:
-        """What a pin streams in that step."""
-        return max(self.step_bits, min(self.step_bits * OPENING_STEPS / step, _MOST_OPENING_BITS))
+    def pinned_parts(self, step: int, rate_share: float = 1.0) -> tuple[float, float]:
+        """A pin's `parts`. Its opening crosses on time if it can, as late bits feed a swing."""
+        on_time, late = self.parts(None, step, rate_share)
+        bits = self.step_bits
+        more = max(min(bits * OPENING_STEPS / step, _MOST_OPENING_BITS) - bits, 0.0)
+        return (on_time + more, late) if on_time else (on_time, late + more)
 
     def needs_factors(self, pods: int) -> bool:
         """Whether it streams so few bits that factors are worth their time on any link."""

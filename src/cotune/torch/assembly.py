@@ -32,6 +32,7 @@ from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.memory import share_memory
 from cotune.torch.update.loss_scale import LossScale
 from cotune.torch.update.optimizers import (
+    forgets_fast,
     is_stock,
     keeps_one_moment,
     may_magnify_rounding,
@@ -161,7 +162,7 @@ def make_spec(
         weight=float(options.weight),
         mode=options.mode,
         has_stock_optimizer=is_stock(optimizer),
-        keeps_one_moment=keeps_one_moment(optimizer),
+        keeps_one_moment=keeps_one_moment(optimizer) and not forgets_fast(optimizer),
         iid_data=is_iid,
         whitens=may_magnify_rounding(optimizer),
         step_whitens=step_may_whiten(optimizer),

@@ -6,6 +6,7 @@ Each pod is a `Job` of one worker. Only the network and the step loop's messages
 import os
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from itertools import chain
 from typing import Any
 from unittest.mock import patch
@@ -175,7 +176,7 @@ class EmulatedJob:
     def _stream(self, contributions: Sequence[Contribution]) -> list[tuple[StepResult, Applied]]:
         setting, news, pieces = self.setting, [], []
         factors = self.spares or setting.needs_factors(len(self.pods))
-        bits = setting.pinned_bits(self.steps) if self.opens else None
+        parts = setting.pinned_parts if self.opens else partial(setting.parts, None)
         commits = [
             Commit.of_one(it, () if it.finite else (n,)) for n, it in enumerate(contributions)
         ]
@@ -187,7 +188,7 @@ class EmulatedJob:
                 replace(commit, summaries=summaries if waits else {}),
                 self.waits + waits,
             )
-            sending = pod.sending(*setting.parts(bits, self.steps, self._rate_share))
+            sending = pod.sending(*parts(self.steps, self._rate_share))
             sending = replace(sending, factors=factors, spares=self.spares)
             told, sent = pod.drive(pod.streamed.update(commit, setting, sending))
             news.append(replace(told, finite=told.finite and own.finite))

@@ -29,6 +29,7 @@ _WRAPPERS = {
 # Rprop shrinks its steps whenever a sign flips, which a pod's noise makes more frequent. No pod can
 # match the others' moments, nor centred RMSprop's, and each has ended over 30% high.
 _NEVER_STREAM = {f"torch.optim.{name}" for name in ("rprop", "adadelta", "_adafactor")}
+_LONG_BETAS = 0.8, 0.95
 _USUAL_MOMENTUM = 0.95 + 1e-6
 
 
@@ -173,6 +174,13 @@ def added_decay(kind: Moments, group: Mapping[str, Any]) -> float:
 
 def keeps_one_moment(optimizer: Optimizer) -> bool:
     return all(map(moments_of, members(optimizer)))
+
+
+def forgets_fast(optimizer: Optimizer) -> bool:
+    """With two short memories, matched moments are still mostly a pod's own noise."""
+    groups = (group for each in members(optimizer) for group in each.param_groups)
+    betas = (group.get("betas") or (0, group.get("alpha", 1)) for group in groups)
+    return any(first < _LONG_BETAS[0] and second < _LONG_BETAS[1] for first, second, *_ in betas)
 
 
 def first_state(kind: Moments, group: Mapping[str, Any], weights: Tensor) -> dict[str, Tensor]:

@@ -145,12 +145,13 @@ class Streaming:
         # A whitened update, such as Muon's, has full rank, so factors would spare it no bits.
         spares = self._rate.is_short and not (is_pinned or fits or self._context.spec.whitens)
         sent_share = FACTORED_SHARE if spares else 1.0
-        bits = (
-            setting.pinned_bits(stamp.step) if is_pinned else self._rate.choose(*limits, sent_share)
-        )
+        if is_pinned:
+            parts = setting.pinned_parts(stamp.step, self._rate_share)
+        else:
+            bits = self._rate.choose(*limits, sent_share)
+            parts = setting.parts(bits, stamp.step, self._rate_share)
         factors = spares or fits or setting.needs_factors(pods)
-        sending = self._sending(*setting.parts(bits, stamp.step, self._rate_share))
-        return replace(sending, factors=factors, spares=spares, is_pinned=is_pinned)
+        return replace(self._sending(*parts), factors=factors, spares=spares, is_pinned=is_pinned)
 
     async def _land(self, arrivals: Arrivals, sending: Sending) -> Applied:
         applied = await land(self._trainer, self._context.holdings, arrivals)
