@@ -74,11 +74,11 @@ def apply_command(now: float, job: Job, command: JobCommand) -> None:
             _require_live(job)
             if weight is not None and (fault := weight_fault(weight)):
                 raise InputError(fault)
-            job.weight = weight
+            job.weigh(weight)
         case Override(terms=terms, resets=resets):
             _require_live(job)
             _require_room(job, terms)
-            job.overrides = replace(NO_OVERRIDES if resets else job.overrides, **terms.given)
+            job.override(replace(NO_OVERRIDES if resets else job.overrides, **terms.given))
 
 
 def require_at_rest(job: Job, is_owing: bool) -> None:

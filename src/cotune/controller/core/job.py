@@ -40,7 +40,7 @@ from cotune.core.messages import (
     Standstill,
     Update,
 )
-from cotune.core.overrides import NO_OVERRIDES
+from cotune.core.overrides import NO_OVERRIDES, Overrides
 from cotune.tuning.policy import Decision, JobView
 
 # An end is then written for a job whose lead has said goodbye, and that nobody has launched again.
@@ -558,6 +558,12 @@ class Job:
 
     def pin(self, setting: Setting | None) -> None:
         self.pinned = setting
+
+    def weigh(self, weight: float | None) -> None:
+        self.weight = weight
+
+    def override(self, overrides: Overrides) -> None:
+        self.overrides = overrides
 
     def cancel(self) -> None:
         self.cancelled, self.rations = True, Rations(self.rations.share)
