@@ -67,7 +67,8 @@ def pin(
         int | None, typer.Option(min=1, max=_MAX_STEP, show_default="as now")
     ] = None,
     landing: Annotated[
-        Literal["on-time", "split", "late"] | None, typer.Option(help="Stream, and land so.")
+        Literal["on-time", "split", "late", "mirror"] | None,
+        typer.Option(help="Stream, and land so; or mirror."),
     ] = None,
     local_steps: Annotated[
         int, typer.Option(min=1, max=_MAX_STEP, help="Stream the bits over so many steps, late.")

@@ -252,6 +252,9 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     def as_one_model(self) -> "JobSpec":
         return self._at_full_bits(lambda setting: setting.kind.pods_differ)
 
+    def without_mirroring(self) -> "JobSpec":
+        return self._at_full_bits(lambda setting: setting.kind.repeats_compute)
+
     def _at_full_bits(self, applies: Callable[[Setting], bool]) -> "JobSpec":
         def changed(*settings: Setting) -> tuple[Setting, ...]:
             kept = (Setting(FULL_BITS, it.accumulation) if applies(it) else it for it in settings)

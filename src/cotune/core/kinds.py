@@ -18,8 +18,11 @@ class StepKind(NamedTuple):
     sends_weights: bool
     # With fewer bits than these, it can harm learning.
     harmless_bits: float
+    # Every pod computes the whole batch, on as many workers as the smallest has.
+    repeats_compute: bool = False
 
 
 SUMMED = StepKind("summed", False, False, False, harmless_bits=16)
 STREAMED = StepKind("streamed", True, True, True, harmless_bits=inf)
-KINDS = SUMMED, STREAMED
+MIRRORED = StepKind("mirrored", True, False, False, harmless_bits=0, repeats_compute=True)
+KINDS = SUMMED, STREAMED, MIRRORED

@@ -14,6 +14,7 @@ from cotune.core.harm import Doubt
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Measurement, Signals, Transfer
 from cotune.transport.pacer import Pacer
+from cotune.worker.core.lanes import places_by_rank
 from cotune.worker.core.quotas import landing_shares, pod_shares, share_out
 
 # In place of the step of a bundle that holds a backup.
@@ -46,6 +47,9 @@ class Contribution(Struct, frozen=True):
     load: float = 1.0
     # Only from the lead. All workers are given it too, whoever's offer they get.
     leads_word: bytes = b""
+    # The whole job must hear its tally, though a mirrored step commits on that of the lead's pod.
+    # The lead then soon orders a step that is not mirrored. Repeat it until a `Commit` counts it.
+    needs_all: bool = False
 
 
 class Assignment(Struct, frozen=True):
@@ -64,6 +68,14 @@ class Assignment(Struct, frozen=True):
     is_latecomer: bool = False
     # Under this generation's terms.
     spec: JobSpec | None = None
+    # Each pod computes the whole batch. Without it, a step at a mirrored setting is a plain sum.
+    mirrors: bool = False
+
+    def places(self, rank: int) -> tuple[int, ...]:
+        """The ranks whose micro-batches it computes and tallies, in order: `quota` of each."""
+        if not self.mirrors:
+            return (rank,)
+        return places_by_rank(self.participants, self.quotas, self.pods)[rank]
 
     def quota(self, rank: int, accumulation: int) -> int:
         return self.quotas[rank] if self.quotas else accumulation
@@ -110,6 +122,9 @@ class Commit(Struct, frozen=True):
     # By pod, of its gradient, if this streaming pod has waited to hear those.
     summaries: Mapping[int, bytes] = {}
     leads_word: bytes = b""
+    # The workers that the tally is summed over, if not all: in a mirrored step, the lead's pod.
+    # `result` and the tally then have each place once, in every pod.
+    ranks: tuple[int, ...] = ()
 
     @classmethod
     def of_one(cls, own: Contribution, non_finite_ranks: tuple[int, ...]) -> "Commit":

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from cotune.codecs.interface import Usage
 from cotune.codecs.streaming import Piece, shard_count
 from cotune.core.configuration import FULL_BITS, Setting
-from cotune.core.kinds import STREAMED, SUMMED
+from cotune.core.kinds import MIRRORED, STREAMED, SUMMED
 from cotune.core.measurements import Signals
 from cotune.lab.workloads.emulated_spine import EmulatedSpine
 from cotune.lab.workloads.script import Script
@@ -129,7 +129,9 @@ class EmulatedJob:
         spec, borne = self.pods[0].script.job._spec, self.pods[0].learner.noise_share
         self.spine.noise_share = spec.noise_share(self.setting, borne)
         contributions = [pod.contribute(self.setting) for pod in self.pods]
-        outcomes = {SUMMED: self._sum, STREAMED: self._stream}[self.setting.kind](contributions)
+        # A mirrored step's result is that of an exact sum.
+        steps = {SUMMED: self._sum, STREAMED: self._stream, MIRRORED: self._sum}
+        outcomes = steps[self.setting.kind](contributions)
         for pod, (result, _) in zip(self.pods, outcomes, strict=True):
             pod.script.note(result)
         result, applied = outcomes[0]
