@@ -75,6 +75,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     unscaled_bytes: int = 0
     # Workers in each pod. The lead fills this in once it has gathered every rank.
     pod_sizes: dict[int, int] = {}
+    # Rank 0's, which computes while the others rest.
+    first_pod: int | None = None
     # (rung, bits a value that it really sends), where the model's shapes make the two differ.
     wire_bits: tuple[tuple[float, float], ...] = ()
     # Of each rung, where it was measured; and how many cores a worker codes on.
@@ -227,7 +229,7 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         if len(pod_sizes) <= 1:
             return spec._at_full_bits(
                 lambda it: it.kind.sums_in_pod or it.bound > 0 or spec.workers == 1
-            )
+            ).without_rest()
         batches = {each.accumulation for each in self.harmless}
         usable = (each for each in self.offered if self.iid_data or not each.kind.pods_differ)
         mild = (each for each in usable if each.accumulation in batches and spec.terms.allow(each))
@@ -254,6 +256,9 @@ class JobSpec(Struct, frozen=True, kw_only=True):
 
     def without_mirroring(self) -> "JobSpec":
         return self._at_full_bits(lambda setting: setting.kind.repeats_compute)
+
+    def without_rest(self) -> "JobSpec":
+        return self._at_full_bits(lambda setting: setting.kind.rests)
 
     def _at_full_bits(self, applies: Callable[[Setting], bool]) -> "JobSpec":
         def changed(*settings: Setting) -> tuple[Setting, ...]:

@@ -20,9 +20,12 @@ class StepKind(NamedTuple):
     harmless_bits: float
     # Every pod computes the whole batch, on as many workers as the smallest has.
     repeats_compute: bool = False
+    # Only rank 0's pod takes part. The others miss its steps, and must later fetch its state.
+    rests: bool = False
 
 
 SUMMED = StepKind("summed", False, False, False, harmless_bits=16)
 STREAMED = StepKind("streamed", True, True, True, harmless_bits=inf)
 MIRRORED = StepKind("mirrored", True, False, False, harmless_bits=0, repeats_compute=True)
-KINDS = SUMMED, STREAMED, MIRRORED
+RESTED = StepKind("rested", False, False, False, harmless_bits=0, rests=True)
+KINDS = SUMMED, STREAMED, MIRRORED, RESTED

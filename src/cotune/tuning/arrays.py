@@ -6,7 +6,7 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from cotune.core.configuration import FULL_BITS, LANDINGS, MIRROR, Setting
+from cotune.core.configuration import FULL_BITS, LANDINGS, MIRROR, REST, Setting
 from cotune.core.kinds import KINDS
 
 Reals = NDArray[np.float64]
@@ -31,7 +31,7 @@ BITS, ACCUMULATION, STREAMING = range(3)
 
 def code(setting: Setting) -> float:
     """Equal for equal settings, in every process, which a string's hash is not."""
-    landing = ("", *LANDINGS, MIRROR).index(setting.landing)
+    landing = ("", *LANDINGS, MIRROR, REST).index(setting.landing)
     return hash((setting.bits, setting.accumulation, setting.local_steps, landing))
 
 

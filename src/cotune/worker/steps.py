@@ -14,7 +14,7 @@ from cotune.codecs.spec import FP32
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Configuration, Position, Stamp
 from cotune.core.errors import WeightsDiffer
-from cotune.core.kinds import MIRRORED, STREAMED, SUMMED, StepKind
+from cotune.core.kinds import MIRRORED, RESTED, STREAMED, SUMMED, StepKind
 from cotune.core.labels import Kind
 from cotune.core.messages import ORIGIN
 from cotune.core.terms import under
@@ -104,6 +104,7 @@ class Generation:
         self._kinds: dict[StepKind, Stepping] = {
             SUMMED: Summing(context, self._rounds),
             STREAMED: self._streaming,
+            RESTED: Summing(context, self._rounds),
             MIRRORED: Summing(context, self._rounds),
         }
         # It ends when training has.

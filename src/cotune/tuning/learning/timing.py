@@ -24,7 +24,7 @@ from cotune.core.configuration import (
     in_pod_bits,
 )
 from cotune.core.jobs import JobSpec, RungCost
-from cotune.core.kinds import MIRRORED, STREAMED, SUMMED
+from cotune.core.kinds import MIRRORED, RESTED, STREAMED, SUMMED
 from cotune.core.measurements import Measurement, Parts, trips_s
 from cotune.tuning.arrays import Grid, Mask, Reals, shared_grid
 from cotune.tuning.learning.trace import Mean
@@ -143,6 +143,7 @@ class Timing(Struct, array_like=True):
             SUMMED: self._observe_summed,
             STREAMED: self._observe_streamed,
             MIRRORED: lambda *_: None,
+            RESTED: lambda *_: None,
         }[setting.kind]
         observe(step, spec, parts, _Crossing(sent, busy_s, distance_s))
 
@@ -180,7 +181,12 @@ class Timing(Struct, array_like=True):
         make_up = [spec.terms.make_up(each) for each in grid.settings] if spec.extra_training else 0
         compute_s = self.compute_s(grid.accumulation) * np.add(1, make_up)
         own_s, hidden_s, sent = times = np.empty((3, len(grid)))
-        costs = {SUMMED: self._summed, STREAMED: self._streamed, MIRRORED: self._summed}
+        costs = {
+            SUMMED: self._summed,
+            STREAMED: self._streamed,
+            MIRRORED: self._summed,
+            RESTED: self._summed,
+        }
         for kind, cost in costs.items():
             np.copyto(times, cost(grid, spec, compute_s), where=grid.of_kind[kind])
         # The round trips come first, and use up time in which the bytes would have hidden.

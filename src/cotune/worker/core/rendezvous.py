@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Mapping
 from itertools import cycle
 
+from msgspec.structs import replace
+
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Position
 from cotune.core.entries import leads_to
@@ -73,7 +75,8 @@ class Rendezvous:
         regulars = self.pods[: len(pods) - extras]
         hosts, others = cycle(regulars), range(len(regulars), len(pods))
         borrowed = (self.pods[rank] if rank in answers else next(hosts) for rank in others)
-        self.spec = spec.placed(dict(Counter((*regulars, *borrowed))))
+        sizes = dict(Counter((*regulars, *borrowed)))
+        self.spec = replace(spec.placed(sizes), first_pod=self.pods[0])
         machines = _machines(answers, len(pods))
         self.plan = Plan(
             self.pods, self.spec.gradient_bytes, self.participants, machines, inventory.slices
