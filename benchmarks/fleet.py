@@ -5,9 +5,10 @@ worst_loss_over_ddp   the worst job's final held-out loss, over stock DDP's at t
 best_peer_over_joint  the best outside peer's time over cotune's. A peer's job that would end over
                       2% above DDP's loss gets the longer schedule that it needs
 default_over_compute, default_worst_loss_over_ddp    the first two, with no option
+default_over_one_pod  that time, over stock DDP's in each job's largest pod with the same batch
 
-Times are geometric means over the jobs, from the first step to the last. It needs two cores a job,
-and about eight more. To measure the rest once, and then only cotune:
+Times are geometric means over the jobs, from the first step to the last. It needs a core for each
+worker, and about eight more. To measure the rest once, and then only cotune:
 
     python benchmarks/fleet.py --contenders alone exact peers --json > rest.json
     python benchmarks/fleet.py --contenders joint --against rest.json
@@ -24,13 +25,13 @@ from pathlib import Path
 from races import contenders
 from races.contenders import positive
 from races.entries import say
-from races.fleet import FLEETS, RACE, STOCK, WIDE_RACE, Fleet, conclude, figures
-from races.suite import FIRST_SEED, PODS, named
+from races.fleet import FLEETS, STOCK, Fleet, conclude, figures
+from races.suite import FIRST_SEED, named
 
 from cotune.core.errors import CotuneError, InputError
 
-JOBS = 12
-DEFAULT_CONTENDERS = ("alone", "exact", "peers", "joint", "default")
+WORKERS = 24
+DEFAULT_CONTENDERS = ("alone", "exact", "one-pod", "peers", "joint", "default")
 
 
 def read(path):
@@ -43,16 +44,19 @@ def read(path):
 
 def measure(options):
     saved, runs = read(options.against) if options.against else (None, [])
+    layout = options.pods or (1, 1)
     if saved:
         models, seed = saved.models, saved.seed
     else:
         kinds, seed = named(options.models or ["seen"], FLEETS), options.seed or FIRST_SEED
-        models = [kinds[number % len(kinds)] for number in range(options.jobs or JOBS)]
-    is_wide = saved.on_four_pods if saved else options.four_pods
-    names = contenders.with_peers(options.contenders, models, WIDE_RACE if is_wide else RACE)
-    if (cores := len(os.sched_getaffinity(0))) < PODS * len(models):
-        say(f"{PODS * len(models)} workers share {cores} cores, so these times mean little.")
-    fleet = saved or Fleet.timed(models, seed, len(models) // 2 * options.four_pods)
+        jobs = options.jobs or max(1, WORKERS // sum(layout))
+        models = [kinds[number % len(kinds)] for number in range(jobs)]
+    shape = len(models) // 2 * options.four_pods, layout, options.round_trip / 1000
+    untimed = saved or Fleet(models, seed, {}, *shape)
+    names = contenders.with_peers(options.contenders, models, untimed.races[-1])
+    if (cores := len(os.sched_getaffinity(0))) < (workers := sum(map(sum, untimed.layouts))):
+        say(f"{workers} workers share {cores} cores, which slows every contender.")
+    fleet = saved or Fleet.timed(models, seed, *shape)
     runs = [run for run in runs if run["contender"] not in names]
     # The link does not change a loss, so those are found first, with none.
     if "exact" in names:
@@ -67,6 +71,13 @@ def contender(text):
     return text if text in STOCK else contenders.checked(text)
 
 
+def layout_of(text):
+    sizes = tuple(map(positive, text.split("+")))
+    if len(sizes) < 2 or sum(sizes) not in (2, 4):
+        raise argparse.ArgumentTypeError("give two or more pods, with 2 or 4 workers in all")
+    return sizes
+
+
 def arguments():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -76,10 +87,16 @@ def arguments():
     seen = " ".join(FLEETS["seen"])
     suites = f"names; seen, the default: {seen}; assorted; or unseen, for final figures"
     add("--models", nargs="+", help=suites)
-    add("--jobs", type=positive, help=f"they take the models in turn (default: {JOBS})")
+    add(
+        "--jobs",
+        type=positive,
+        help=f"they take the models in turn (default: {WORKERS} workers' worth)",
+    )
     add("--seed", type=positive, help=f"default: {FIRST_SEED}")
     add("--four-pods", action="store_true", help="half of the jobs split their batch over four")
-    who = f"alone, the limit; exact, for DDP's losses; ddp-bf16; {contenders.HELP}"
+    add("--pods", type=layout_of, metavar="3+1", help="each job's workers by pod (default: 1+1)")
+    add("--round-trip", type=positive, default=0, metavar="MS", help="between the pods")
+    who = f"alone, the limit; exact, for DDP's losses; one-pod; ddp-bf16; {contenders.HELP}"
     who += f" (default: {' '.join(DEFAULT_CONTENDERS)})"
     add("--contenders", nargs="+", type=contender, default=DEFAULT_CONTENDERS, help=who)
     add("--against", type=Path, help="an earlier --json: its fleet, its spine, and its other runs")
@@ -89,7 +106,8 @@ def arguments():
     options = parser.parse_args()
     if not 0 < options.part <= 1:
         parser.error("--part is a share, above 0 and at most 1")
-    if options.against and (options.models or options.jobs or options.seed or options.four_pods):
+    chosen = options.models, options.jobs, options.seed, options.four_pods, options.pods
+    if options.against and (any(chosen) or options.round_trip):
         parser.error("--against gives the models, the jobs, their pods and the seed")
     return options
 

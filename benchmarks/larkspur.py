@@ -5,6 +5,12 @@ single_knob_over_joint   the better of precision-only and accumulation-only, ove
 best_fixed_over_joint    the best fixed setting for the fleet, of those that the simulator picks
 best_peer_over_joint     the best outside peer that ran
 
+With --mixed, the owners give different terms, and some jobs have four pods or uneven ones:
+
+mirror_knob_over_joint   each job sends its fewest allowed bits or mirrors, over cotune
+one_pod_over_joint       stock DDP in each job's largest pod with the same batch, over cotune
+worst_loss_over_ddp      of the jobs with a budget, the worst final held-out loss over DDP's
+
 Times are geometric means over the jobs, from each one's arrival. It needs 32 cores, and 5 to 15
 minutes for each contender. To measure the rest once, and then only cotune:
 
@@ -26,10 +32,10 @@ from pathlib import Path
 
 from races import contenders, forty_runs
 from races.contenders import positive
-from races.entries import REFERENCES, say
+from races.entries import ONE_POD, say
 from races.fleet import conclude
 from races.forty import JOBS, MODELS, Forty
-from races.forty_figures import SINGLE_KNOBS, figures
+from races.forty_figures import MIRROR_KNOB, SINGLE_KNOBS, figures
 from races.suite import FIRST_SEED, PEERS, named, swept
 
 from cotune.core.errors import CotuneError, InputError
@@ -37,6 +43,7 @@ from cotune.lab.simulator.hindsight import BEST_FIXED
 from cotune.tuning.policies import SEARCHES
 
 DEFAULT_CONTENDERS = ("alone", "joint", *SINGLE_KNOBS, BEST_FIXED, "diloco")
+MIXED_CONTENDERS = ("alone", "joint", *SINGLE_KNOBS, BEST_FIXED, MIRROR_KNOB, ONE_POD)
 POLICIES = "|".join([*SEARCHES, "bandit", "independent", "untuned", contenders.FIXED])
 LIVE_ONLY = "|".join([*PEERS, "exact", "[+@]"])
 CORES_A_JOB = 0.8
@@ -53,9 +60,8 @@ def read(path):
 def fleet_of(options):
     models, seed = named(options.models or ["seen"], MODELS), options.seed or FIRST_SEED
     spine = options.scarce, not options.shared_queue
-    return Forty(
-        models, seed, *spine, options.jobs or JOBS, options.round_trip / 1000, options.failover
-    )
+    rest = options.round_trip / 1000, options.failover, options.mixed, options.ample
+    return Forty(models, seed, *spine, options.jobs or JOBS, *rest)
 
 
 def simulate(options):
@@ -93,7 +99,8 @@ def measure(options):
 def contender(text):
     if text == "peers":
         raise argparse.ArgumentTypeError(f"name the peers: {', '.join(PEERS)}")
-    return text if text in (*REFERENCES, BEST_FIXED) else contenders.checked(text, POLICIES)
+    is_named = text in (*forty_runs.EXTRAPOLATED, BEST_FIXED)
+    return text if is_named else contenders.checked(text, POLICIES)
 
 
 def arguments():
@@ -102,7 +109,10 @@ def arguments():
     )
     add = parser.add_argument
     add("--json", action="store_true", help="print one JSON object")
-    add("--scarce", action="store_true", help="on an eighth of the spine")
+    add("--mixed", action="store_true", help="the owners' terms and the jobs' pods differ")
+    spine = parser.add_mutually_exclusive_group().add_argument
+    spine("--scarce", action="store_true", help="on an eighth of the spine")
+    spine("--ample", action="store_true", help="on four times the spine")
     add("--shared-queue", action="store_true", help="with protect_tenants = false")
     add("--failover", action="store_true", help="kill the leading controller twice")
     add("--round-trip", type=positive, default=0, metavar="MS", help="between the pods")
@@ -110,12 +120,12 @@ def arguments():
     add("--jobs", type=positive, help=f"default: {JOBS}")
     add("--seed", type=positive, help=f"default: {FIRST_SEED}")
     who = (
-        "alone, the limit, and exact, which is stock DDP: both are timed for some steps and"
+        "alone, the limit, exact, which is stock DDP, and one-pod: all timed for some steps and"
         f" extrapolated; {', '.join(PEERS)}, as swept; {BEST_FIXED}; or a policy, to which add"
         " +OPTION=VALUE for an option of each Job, and then @FOLDER for another checkout"
-        f" (default: {' '.join(DEFAULT_CONTENDERS)})"
+        f" (default: {' '.join(DEFAULT_CONTENDERS)}; with --mixed, {' '.join(MIXED_CONTENDERS)})"
     )
-    add("--contenders", nargs="+", type=contender, default=DEFAULT_CONTENDERS, help=who)
+    add("--contenders", nargs="+", type=contender, help=who)
     add("--finalists", type=positive, default=2, help="fixed settings that best-fixed runs")
     add("--give-up", type=positive, default=720, metavar="S", help="stops a job (default: 720)")
     add("--against", type=Path, help="an earlier --json: its fleet, and its other runs")
@@ -125,9 +135,14 @@ def arguments():
     add("--scenario", type=Path, metavar="FOLDER", help="only write the fleet, for cotune simulate")
     options = parser.parse_args()
     chosen = options.models, options.jobs, options.seed, options.scarce, options.shared_queue
-    chosen += options.round_trip, options.failover
+    chosen += options.round_trip, options.failover, options.mixed, options.ample
     if options.against and (any(chosen) or options.scenario or options.simulate):
         parser.error("--against gives the fleet, and runs it")
+    if options.mixed and {*PEERS} & {*(options.contenders or ())}:
+        parser.error("a peer would break the terms of the mixed fleet's exact jobs")
+    options.contenders = options.contenders or (
+        MIXED_CONTENDERS if options.mixed else DEFAULT_CONTENDERS
+    )
     return options
 
 

@@ -14,13 +14,14 @@ from cotune.lab.workloads.catalogue import find
 from cotune.torch import Job
 
 FLEET = Forty(list(MODELS["seen"]), seed=1)
+MIXED = Forty(FLEET.models, seed=1, mixed=True)
 PAIR = Forty(["gru-waves"], seed=1, size=2)
 
 
 def test_the_fleet_is_uneven_and_comes_in_bursts():
     jobs = FLEET.jobs
     assert len({job.model for job in jobs}) == 10 and len({job.seed for job in jobs}) == 40
-    assert Counter(job.workers_a_pod for job in jobs) == {1: 36, 4: 4}
+    assert Counter(job.pod_sizes for job in jobs) == {(1, 1): 36, (4, 4): 4}
     assert Counter(job.arrives_s for job in jobs) == {50: 16, 70: 12, 95: 12}
     assert min(job.micro_batch_s for job in jobs) == 0.25
 
@@ -34,12 +35,30 @@ def test_the_spine_keeps_larkspurs_ratio_of_bytes_to_compute(scarce, micro_batch
     assert list(times) == sorted(set(times)) and (min(loads), max(loads)) == (0.4, 0.95)
 
 
-def test_the_simulator_gets_the_same_fleet(tmp_path):
-    scenario = load(FLEET.replayed(tmp_path))
-    assert scenario.network.spine == pytest.approx(FLEET.spine.rate, rel=1e-4)
-    assert scenario.backgrounds[0].points == FLEET.spine.loads
-    told = [(job.arrives_s, 2 * job.workers_a_pod) for job in FLEET.jobs]
-    assert [(job.start, job.workers) for job in scenario.jobs] == told
+def test_the_mixed_fleet_has_its_stated_terms_and_pods():
+    jobs = MIXED.jobs
+    terms = {"exact": 14, "batch": 8, "coded": 6, "tolerance": 6, "target": 6}
+    layouts = {(1, 1, 1, 1): 10, (3, 1): 8, (4, 4): 4, (1, 1): 18}
+    assert Counter(job.terms for job in jobs) == terms
+    assert Counter(job.pod_sizes for job in jobs) == layouts
+    assert [job.model for job in jobs] == [job.model for job in FLEET.jobs]
+
+
+@pytest.mark.parametrize("fleet", [FLEET, MIXED])
+def test_the_simulator_gets_the_same_fleet(tmp_path, fleet):
+    scenario = load(fleet.replayed(tmp_path))
+    assert scenario.network.spine == pytest.approx(fleet.spine.rate, rel=1e-4)
+    assert scenario.backgrounds[0].points == fleet.spine.loads
+    told = [(job.arrives_s, dict(enumerate(job.pod_sizes)), job.has_budget) for job in fleet.jobs]
+    assert [(job.start, job.pod_sizes, bool(job.max_steps)) for job in scenario.jobs] == told
+
+
+def test_one_pod_spreads_a_jobs_compute_over_its_largest_pod():
+    known = [{"batches": 9, "padding_s": {"2": 0.2, "4": 0.2, "8": 0.2}}] * MIXED.size
+    for job, entry in zip(MIXED.jobs, forty_runs.entries(MIXED, "one-pod", known, 60), strict=True):
+        assert entry.layout == (max(job.pod_sizes),) and entry.padding_s <= 0.2
+        slept_s = entry.workers * entry.options["passes"] * entry.padding_s
+        assert slept_s == pytest.approx(job.workers * 0.2)
 
 
 def test_a_simulated_job_gets_the_terms_of_a_live_one(tmp_path):
@@ -56,7 +75,7 @@ def test_a_simulated_job_gets_the_terms_of_a_live_one(tmp_path):
 
 
 def test_contenders_differ_only_in_their_method():
-    known = [{"batches": 9, "padding_s": {"1": 0.2}}] * 2
+    known = [{"batches": 9, "padding_s": {"2": 0.2}}] * 2
     given = [forty_runs.entries(PAIR, name, known, 60) for name in ("joint", "diloco", "alone")]
     assert len({tuple(it._replace(method="", options=None) for it in each) for each in given}) == 1
     assert given[0][0].options["job"] == {"max_accumulation": 16}

@@ -33,6 +33,8 @@ ENTRANTS = {
     "diloco": ("diloco", DILOCO),
     "the paper's diloco": ("diloco", DILOCO | {"merge": "mix", "judged": "shared"}),
     "sparseloco": ("sparseloco", SPARSE),
+    "exact": ("ddp", {"hook": "fp32"}),
+    "in passes": ("ddp", {"hook": "fp32", "passes": 3}),
 }
 ON_FOUR_PODS = ("averaging", "plain diloco", "plain diloco in 4 bits")
 # In a process of its own, as the ranks are forked, which pytest's threads would not survive.
@@ -62,6 +64,7 @@ def test_every_peer_trains_and_diloco_without_its_tricks_is_plain_averaging():
     assert max(losses.values()) < 3.1  # From 5.5.
     assert losses["plain diloco"] == pytest.approx(losses["averaging"], abs=1e-4)
     assert losses["plain diloco in 4 bits"] == pytest.approx(losses["averaging"], abs=1e-2)
+    assert losses["in passes"] == pytest.approx(losses["exact"], abs=1e-4)
     assert losses["alone"] != pytest.approx(losses["averaging"], abs=1e-2)
 
 
@@ -131,7 +134,7 @@ def test_the_own_share_race_gives_the_mean_time_and_the_worst_loss():
 def fleet_run(contender, times, losses=(1, 2), **more):
     pairs = zip(times, losses, strict=True)
     jobs = [{"training_s": seconds, "held_out_loss": loss} | more for seconds, loss in pairs]
-    return {"contender": contender, "jobs": jobs}
+    return {"contender": contender, "jobs": [{"pod_sizes": (1, 1)} | job for job in jobs]}
 
 
 OTHERS = [fleet_run("exact", (0, 0)), fleet_run("alone", (10, 40))]
@@ -155,6 +158,16 @@ def test_a_fleets_figures_pair_each_job_with_its_own_loss_under_ddp():
 def test_a_fleet_that_cotune_did_not_finish_gives_no_figure(joint):
     result = fleet.figures([*OTHERS, joint])
     assert [result[name] for name in HEADLINES] == [None] * 3
+
+
+def test_one_pod_is_charged_only_for_its_own_workers():
+    kinds = {"summed": {"steps": 1}, "streamed": {"steps": 3}}
+    runs = [fleet_run("one-pod", (20, 80), pod_sizes=(1,))]
+    result = fleet.figures([*OTHERS, *runs, fleet_run("default", (22, 88), kinds=kinds)])
+    ours, theirs = (result["contenders"][name] for name in ("default", "one-pod"))
+    assert result["default_over_one_pod"] == pytest.approx(1.1)
+    assert ours["worker_hours"] / theirs["worker_hours"] == pytest.approx(2.2)
+    assert ours["kinds"] == {"streamed": 0.75, "summed": 0.25}
 
 
 def test_a_peer_whose_run_failed_does_not_leave_a_worse_one_as_the_best():

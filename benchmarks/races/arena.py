@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from math import ceil
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,7 +16,7 @@ from cotune.core.errors import CotuneError
 from cotune.history.files import read_history
 from cotune.lab.workloads.catalogue import find
 
-from .suite import LOAD_S, LOADS, RACES
+from .suite import LOAD_S, LOADS, PODS, RACES
 
 BENCHMARKS = Path(__file__).resolve().parents[1]
 FAST_SPINE = 10e9 / 8
@@ -35,15 +36,28 @@ class Entry(NamedTuple):
     options: dict
     batches: int
     seed: int
-    workers_a_pod: int = 1
+    # The workers in each of its pods. By default, one in each of the race's.
+    pod_sizes: tuple[int, ...] = ()
     # Seconds from the run's start until the job is submitted. By default, once all have loaded.
     arrives_s: float | None = None
     # Sleep in each micro-batch.
     padding_s: float = 0.0
 
     @property
+    def layout(self):
+        return tuple(self.pod_sizes) or (1,) * RACES[self.race].pods
+
+    @property
     def workers(self):
-        return self.workers_a_pod * RACES[self.race].pods
+        return sum(self.layout)
+
+    def in_one_pod(self):
+        """The largest pod's workers split the same batch evenly, in passes that are no larger."""
+        workers = max(self.layout)
+        passes = ceil(self.workers / workers)
+        padding_s = self.padding_s * self.workers / (workers * passes)
+        options = self.options | {"passes": passes}
+        return self._replace(options=options, pod_sizes=(workers,), padding_s=padding_s)
 
 
 class Spine(NamedTuple):
@@ -56,11 +70,20 @@ class Spine(NamedTuple):
     round_trip_s: float = 0.0
     # When the leading controller is killed, for FAILOVER_S.
     failovers_s: tuple[float, ...] = ()
+    # Jobs take the pods in turn. Otherwise all begin with pod 0, whose link is then the bottleneck.
+    spreads_jobs: bool = True
 
     @classmethod
-    def congested(cls, rate):
+    def congested(cls, rate, round_trip_s=0.0):
         loads = tuple((turn * LOAD_S, load) for turn, load in enumerate(LOADS))
-        return cls(rate, loads, len(LOADS) * LOAD_S)
+        return cls(rate, loads, len(LOADS) * LOAD_S, round_trip_s=round_trip_s)
+
+    def placed(self, number, layout, pods):
+        """A job's keys in a scenario with so many pods."""
+        first = number * len(layout) * self.spreads_jobs
+        keys = {"workers": sum(layout), "pods": [(first + n) % pods for n in range(len(layout))]}
+        # An older checkout has no such key.
+        return keys | ({"pod_sizes": list(layout)} if len(set(layout)) > 1 else {})
 
     def tables(self, pods):
         """Its part of a scenario."""
@@ -88,18 +111,17 @@ class Ran(NamedTuple):
 def scenario(entries, spine, folder):
     table = {"name": "peers", "seed": entries[0].seed, "jobs": []}
     processes = sum(entry.workers for entry in entries)
-    pods = max(RACES[entry.race].pods for entry in entries)
+    pods = max(PODS, *(len(entry.layout) for entry in entries))
     for number, entry in enumerate(entries):
-        own = RACES[entry.race].pods
         told = {"entry": entry, "folder": str(folder), "number": number, "processes": processes}
-        job = {"name": f"{entry.model}-{number}", "model": entry.model, "workers": entry.workers}
+        job = {"name": f"{entry.model}-{number}", "model": entry.model}
         job |= {"target_loss": find(entry.model).target_loss, "options": {"told": json.dumps(told)}}
-        table["jobs"].append(job | {"pods": [(number * own + n) % pods for n in range(own)]})
+        table["jobs"].append(job | spine.placed(number, entry.layout, pods))
     return tomlkit.dumps(table | spine.tables(pods))
 
 
 def run(entries, spine, checkout=None, out=None, policy="joint", with_events=False):
-    """All entries have one method and kind of goal. cotune is that of `checkout`, or else this one.
+    """All entries have one method. cotune is that of `checkout`, or else this one.
 
     Its history and logs are kept in the folder `out`, if that is given.
     """

@@ -22,9 +22,11 @@ STEP_TIMING_S = 8
 SHORTEST_TIMED_STEP_S = 0.1
 # What results keep of an outcome.
 KEPT = ("reached", "held_out_loss", "batches_needed", "training_s", "median_step_s")
-KEPT += ("settings", "gave_up", "ended", "source")
+KEPT += ("settings", "kinds", "opening_s", "gave_up", "ended", "source")
 # What a time and a loss are measured against: exchanging nothing, and stock DDP.
 REFERENCES = {"alone": ("alone", {}), "exact": ("ddp", EXACT)}
+# Stock DDP in each job's largest pod, with the same batch.
+ONE_POD = "one-pod"
 
 
 def say(text):

@@ -2,9 +2,10 @@
 
 import json
 import sys
+from collections import Counter, defaultdict
 from dataclasses import asdict, dataclass
 from math import ceil
-from statistics import geometric_mean
+from statistics import fmean, geometric_mean
 
 import torch.distributed as dist
 
@@ -13,18 +14,20 @@ from cotune.lab.workloads.catalogue import find
 
 from . import arena
 from .contenders import checkout, cotune_options, is_ours, unswept
-from .entries import REFERENCES, finished, kept, say, shortest_schedule
+from .entries import ONE_POD, REFERENCES, finished, kept, say, shortest_schedule
 from .goals import final_loss
 from .groups import run_all
 from .methods import train
-from .suite import PATIENCE, PEERS, RACES, SUITES, WITHIN, annealed, goal_of, swept
+from .suite import PATIENCE, PEERS, PODS, SUITES, WITHIN, annealed, goal_of, swept
 from .timing import speed, spine_rate
 
 RACE, WIDE_RACE = "annealed", "four-pods"
 # By Larkspur's ratio `skip-gram` alone would need more than the fastest spine.
 FLEETS = SUITES | {"seen": ("lion-lm", "lstm-words", "resnet", "vit", "gru-waves", "lstm-lm")}
+FOUR_PODS = (1, 1, 1, 1)
 SEEDS_A_FLEET = 1000
-STOCK = REFERENCES | {"ddp-bf16": ("ddp", {"hook": "bf16"})}
+_TIMES = "seconds", "passes_s"
+STOCK = REFERENCES | {"ddp-bf16": ("ddp", {"hook": "bf16"}), ONE_POD: REFERENCES["exact"]}
 
 
 def best_options(model, peer, race):
@@ -55,15 +58,23 @@ class Fleet:
     speeds: dict
     # So many jobs, the last, split their batch over four pods. The spine stays as it is.
     on_four_pods: int = 0
+    # The workers in each pod of every other job.
+    pod_sizes: tuple[int, ...] = (1, 1)
+    round_trip_s: float = 0.0
 
     @classmethod
-    def timed(cls, models, seed, on_four_pods=0):
+    def timed(cls, models, seed, *shape):
         speeds = {name: speed(name, len(models)) for name in dict.fromkeys(models)}
-        return cls(models, seed, speeds, on_four_pods)
+        return cls(models, seed, speeds, *shape)
+
+    @property
+    def layouts(self):
+        usual = len(self.models) - self.on_four_pods
+        return [tuple(self.pod_sizes)] * usual + [FOUR_PODS] * self.on_four_pods
 
     @property
     def races(self):
-        return [RACE] * (len(self.models) - self.on_four_pods) + [WIDE_RACE] * self.on_four_pods
+        return [WIDE_RACE if len(layout) > PODS else RACE for layout in self.layouts]
 
     @property
     def rate(self):
@@ -80,10 +91,10 @@ class Fleet:
         return spine | {"kind": "live training", "fleet": asdict(self)}
 
     def _without_a_link(self, calls):
-        results = {}
-        for race in set(self.races):
-            its = {number: call for number, call in enumerate(calls) if self.races[number] == race}
-            results |= run_all(its, len(its), RACES[race].pods)
+        results, workers = {}, list(map(sum, self.layouts))
+        for size in set(workers):
+            its = {number: call for number, call in enumerate(calls) if workers[number] == size}
+            results |= run_all(its, len(its), size)
         if lost := [number for number, result in results.items() if result is None]:
             raise CotuneError(f"{self.models[lost[0]]} failed to train")
         return [results[number] for number in range(len(calls))]
@@ -98,11 +109,11 @@ class Fleet:
         if contender in PEERS:
             return self._lengthened(contender, _exact_losses(runs))
         entries = []
-        for (model, budget, seed), race in zip(self.jobs, self.races, strict=True):
+        for (model, budget, seed), layout in zip(self.jobs, self.layouts, strict=True):
             compute_s = budget * self.speeds[model]["step_s"]
             way = STOCK.get(contender) or ("cotune", cotune_options(contender, compute_s))
-            entries.append(arena.Entry(model, race, *way, budget, seed))
-        return entries
+            entries.append(arena.Entry(model, RACE, *way, budget, seed, layout))
+        return [entry.in_one_pod() for entry in entries] if contender == ONE_POD else entries
 
     def _lengthened(self, peer, exact):
         if not exact:
@@ -115,9 +126,9 @@ class Fleet:
         lengths = self._without_a_link(calls)
         say(f"{peer} needs {', '.join(map(str, lengths))} batches")
         return [
-            arena.Entry(model, race, peer, options, batches, seed)
-            for (model, _, options, seed), batches, race in zip(
-                jobs, lengths, self.races, strict=True
+            arena.Entry(model, RACE, peer, options, batches, seed, layout)
+            for (model, _, options, seed), batches, layout in zip(
+                jobs, lengths, self.layouts, strict=True
             )
         ]
 
@@ -125,7 +136,7 @@ class Fleet:
         """Jobs take only a `part` of their steps, and their times are scaled to the whole."""
         whole, entries = entries, [it._replace(batches=ceil(part * it.batches)) for it in entries]
         try:
-            spine = arena.Spine.congested(self.rate)
+            spine = arena.Spine.congested(self.rate, self.round_trip_s)
             outcomes = arena.run(entries, spine, checkout(contender), out).outcomes
         except arena.RunFailed as error:
             say(f"{contender} failed: {error}")
@@ -135,9 +146,43 @@ class Fleet:
             job["training_s"] *= entry.batches / job["batches"]
         times = (f"{job['training_s']:.3g}" for job in jobs)
         say(f"{contender}: {', '.join(times)} s")
+        if is_ours(contender):
+            say(parts_table(jobs))
         starts = [outcome["began"] for outcome in outcomes]
         run = {"contender": contender, "extrapolated": part < 1}
         return run | {"started_within_s": max(starts) - min(starts), "jobs": jobs}
+
+
+def parts_table(jobs):
+    """By model: its seconds, then those of the opening and the last save, which are not timed. For
+    each kind: its share of the steps, and a step's milliseconds in passes and outside them."""
+    lines = []
+    for model in dict.fromkeys(job["model"] for job in jobs):
+        own = [job for job in jobs if job["model"] == model]
+        times = [(it["training_s"], it["opening_s"], it["ended"]["seconds"]) for it in own]
+        training_s, opening_s, ended_s = map(fmean, zip(*times, strict=True))
+        line = f"{model} {training_s:.1f} s, opening {opening_s:.1f}"
+        line += f", end {max(0, ended_s - training_s):.1f}"
+        kinds = _by_kind(own)
+        for kind, share in kind_shares(own).items():
+            step_ms, passes_ms = (1e3 * kinds[kind][key] / kinds[kind]["steps"] for key in _TIMES)
+            line += f"; {kind} {share:.0%} {passes_ms:.0f}+{step_ms - passes_ms:.0f}"
+        lines.append(line)
+    return "\n".join(lines)
+
+
+def _by_kind(jobs):
+    kinds = defaultdict(Counter)
+    for job in jobs:
+        for kind, counts in job.get("kinds", {}).items():
+            kinds[kind].update(counts)
+    return kinds
+
+
+def kind_shares(jobs):
+    """Of all their steps."""
+    steps = Counter({kind: counts["steps"] for kind, counts in _by_kind(jobs).items()})
+    return {kind: count / steps.total() for kind, count in steps.most_common()}
 
 
 def _exact_losses(runs):
@@ -152,6 +197,9 @@ def _row(runs, exact):
     row = {"finished": all(finished(job) for run in runs for job in run["jobs"])}
     row["each_run_s"] = [geometric_mean(job["training_s"] for job in run["jobs"]) for run in runs]
     row["geomean_s"] = geometric_mean(row["each_run_s"])
+    jobs = [job for run in runs for job in run["jobs"]]
+    worker_s = sum(sum(job["pod_sizes"]) * job["training_s"] for job in jobs)
+    row |= {"worker_hours": worker_s / len(runs) / 3600, "kinds": kind_shares(jobs)}
     if exact and row["finished"] and not any(run.get("extrapolated") for run in runs):
         pairs = (pair for run in runs for pair in zip(run["jobs"], exact, strict=True))
         losses = [job["held_out_loss"] / loss for job, loss in pairs]
@@ -171,6 +219,8 @@ def figures(runs):
     for name, row in rows.items():
         if row["finished"] and "alone" in times:
             row["over_compute"] = times[name] / times["alone"]
+        if row["finished"] and rows.get(ONE_POD, {}).get("finished") and is_ours(name):
+            row["over_one_pod"] = times[name] / times[ONE_POD]
         if row["finished"] and best and is_ours(name):
             row["best_peer_over"] = times[best] / times[name]
     joint, default = rows.get("joint", {}), rows.get("default", {})
@@ -180,6 +230,7 @@ def figures(runs):
         "best_peer_over_joint": joint.get("best_peer_over"),
         "default_over_compute": default.get("over_compute"),
         "default_worst_loss_over_ddp": default.get("worst_loss_over_ddp"),
+        "default_over_one_pod": default.get("over_one_pod"),
         "best_peer": best,
         "contenders": rows,
     }
@@ -192,7 +243,8 @@ def conclude(result, jobs, as_json):
     else:
         print(f"{jobs} jobs on {result['spine_mbit_s']:.0f} Mb/s")
         for name, row in result["contenders"].items():
-            cells = (f"{key} {value:.4g}" for key, value in row.items() if isinstance(value, float))
+            cells = [f"{key} {value:.4g}" for key, value in row.items() if isinstance(value, float)]
+            cells += [f"{kind} {share:.0%}" for kind, share in row.get("kinds", {}).items()]
             print(f"{name}: {', '.join(cells)}{'' if row['finished'] else ', and did not finish'}")
         for name, value in result.items():
             if "_over_" in name and value:

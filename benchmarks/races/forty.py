@@ -2,9 +2,10 @@
 
 import json
 import random
+from collections import Counter
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import cycle, islice
+from itertools import cycle
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,7 +17,8 @@ from cotune.lab.workloads.catalogue import MORE_UNSEEN, find
 from cotune.torch.update.rates import trend_of
 
 from .arena import Spine
-from .fleet import SEEDS_A_FLEET
+from .entries import ONE_POD
+from .fleet import FOUR_PODS, SEEDS_A_FLEET
 from .forty_recordings import filled
 from .suite import PODS, RACES, SUITES, goal_of
 from .timing import gradient_bytes, spine_rate
@@ -31,6 +33,26 @@ HEAVY_EVERY, HEAVY_WORKERS = 10, 4
 # A micro-batch is as long as one of Larkspur's, and within that range fills a job's time.
 MICRO_BATCH_S, COMPUTE_S = (0.25, 0.4), 120
 MAX_ACCUMULATION = 16
+AMPLE = 4
+
+
+class Terms(NamedTuple):
+    # Of the mixed fleet's forty.
+    jobs: int
+    # Otherwise it ends at a held-out target.
+    has_budget: bool
+    options: dict
+
+
+TERMS = {
+    "exact": Terms(14, True, {}),
+    "batch": Terms(8, False, {"min_bits": 16, "max_accumulation": MAX_ACCUMULATION}),
+    "coded": Terms(6, True, {"min_bits": 2.7}),
+    "tolerance": Terms(6, True, {"tolerance": 0.02}),
+    "target": Terms(6, False, {"max_accumulation": MAX_ACCUMULATION}),
+}
+# The workers by pod of the mixed fleet's 36 light jobs, and how many have each.
+LAYOUTS = {FOUR_PODS: 10, (3, 1): 8, (1, 1): 18}
 # Processes load until the first burst. Of ten jobs, four come in it and three in each later one.
 ARRIVALS_S = (50, 70, 95) * 3 + (50,)
 # Tenants hold each level in turn, in an order that the seed draws, with one spike in each.
@@ -49,13 +71,32 @@ RECORDINGS = Path(__file__).parents[2] / "scenarios/recordings"
 class Member(NamedTuple):
     model: str
     seed: int
-    workers_a_pod: int
+    pod_sizes: tuple[int, ...]
     arrives_s: float
+    # One of `TERMS`.
+    terms: str
+
+    @property
+    def workers(self):
+        return sum(self.pod_sizes)
+
+    def workers_under(self, contender):
+        return max(self.pod_sizes) if contender == ONE_POD else self.workers
+
+    @property
+    def has_budget(self):
+        return TERMS[self.terms].has_budget
+
+    @property
+    def usual_batches(self):
+        if self.has_budget:
+            return find(self.model).budget
+        return goal_of(self.model, "mid-curve")["batches"]
 
     @property
     def micro_batch_s(self):
         least, most = MICRO_BATCH_S
-        return max(least, min(most, COMPUTE_S / goal_of(self.model, "mid-curve")["batches"]))
+        return max(least, min(most, COMPUTE_S / self.usual_batches))
 
 
 @dataclass(frozen=True)
@@ -67,21 +108,36 @@ class Forty:
     size: int = JOBS
     round_trip_s: float = 0.0
     failover: bool = False
+    mixed: bool = False
+    ample: bool = False
 
     @property
     def race(self):
         return "scarce-mid-curve" if self.scarce else "mid-curve"
 
+    def race_of(self, job):
+        return "annealed" if job.has_budget else self.race
+
     @cached_property
     def jobs(self):
         *light, heavy = sorted(self.models, key=gradient_bytes)
-        kinds = [(heavy, HEAVY_WORKERS)] * (self.size // HEAVY_EVERY)
-        kinds += [(name, 1) for name in islice(cycle(light or [heavy]), self.size - len(kinds))]
+        kinds = [(heavy, (HEAVY_WORKERS,) * PODS)] * (self.size // HEAVY_EVERY)
+        layouts = self._dealt(LAYOUTS, self.size - len(kinds), (1,) * PODS)
+        kinds += zip(cycle(light or [heavy]), layouts)
         random.Random(f"jobs {self.seed}").shuffle(kinds)
+        terms = self._dealt({name: it.jobs for name, it in TERMS.items()}, self.size, "target")
         return [
-            Member(name, SEEDS_A_FLEET * self.seed + number, workers, arrives_s)
-            for number, ((name, workers), arrives_s) in enumerate(zip(kinds, cycle(ARRIVALS_S)))
+            Member(name, SEEDS_A_FLEET * self.seed + number, layout, arrives_s, terms[number])
+            for number, ((name, layout), arrives_s) in enumerate(zip(kinds, cycle(ARRIVALS_S)))
         ]
+
+    def _dealt(self, counts, jobs, unmixed):
+        """One for each of so many jobs, in proportion to `counts`."""
+        if not self.mixed:
+            return [unmixed] * jobs
+        every = list(Counter(counts).elements())
+        dealt = [every[(2 * n + 1) * len(every) // (2 * jobs)] for n in range(jobs)]
+        return random.Random(f"{unmixed} {self.seed}").sample(dealt, jobs)
 
     @property
     def spine(self):
@@ -91,30 +147,31 @@ class Forty:
             spike = began + draws.randint(1, LEVEL_S - lasts - 1)
             loads += [(began, level), (spike, SPIKE), (spike + lasts, level)]
         usual = spine_rate((job.model, job.micro_batch_s) for job in self.jobs)
-        rate, cycle_s = usual * RACES[self.race].share, len(LEVELS) * LEVEL_S
+        rate = usual * (AMPLE if self.ample else RACES[self.race].share)
         extras = self.protect_tenants, self.round_trip_s, FAILOVERS_S * self.failover
-        return Spine(rate, tuple(loads), cycle_s, *extras)
+        return Spine(rate, tuple(loads), len(LEVELS) * LEVEL_S, *extras, spreads_jobs=False)
 
     def replayed(self, folder):
         """Writes the same fleet as a scenario of its models' recordings, and gives its path."""
         folder.mkdir(parents=True, exist_ok=True)
-        recorded = {model: _recorded(model, folder) for model in {job.model for job in self.jobs}}
+        with_targets = {job.model for job in self.jobs if not job.has_budget}
+        recorded = {it: _recorded(it, folder) | {"rate": _trend(it)} for it in with_targets}
+        spine, pods = self.spine, max(len(job.pod_sizes) for job in self.jobs)
         jobs = [
             {
                 "name": f"{job.model}-{number}",
-                "workers": PODS * job.workers_a_pod,
+                **spine.placed(number, job.pod_sizes, pods),
                 "start": f"{job.arrives_s} s",
                 "gradient": f"{gradient_bytes(job.model)} B",
                 "compute": f"{job.micro_batch_s * CROWDING:.3f} s",
-                "max_accumulation": MAX_ACCUMULATION,
                 "compute_jitter": COMPUTE_JITTER,
-                "rate": _trend(job.model),
-                **recorded[job.model],
+                **TERMS[job.terms].options,
+                **({"max_steps": job.usual_batches} if job.has_budget else recorded[job.model]),
             }
             for number, job in enumerate(self.jobs)
         ]
         table = {"name": "forty", "seed": self.seed, "jobs": jobs, "hardware": HARDWARE}
-        (path := folder / "forty.toml").write_text(tomlkit.dumps(table | self.spine.tables(PODS)))
+        (path := folder / "forty.toml").write_text(tomlkit.dumps(table | spine.tables(pods)))
         return path
 
 

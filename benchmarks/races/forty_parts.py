@@ -13,7 +13,8 @@ PARTS = ("start", *(name.removesuffix("_s") for name in Parts.__struct_fields__)
 
 
 def label(setting):
-    return f"{setting.bits:g}{'s' * setting.streams}x{setting.accumulation}"
+    kind = "" if setting.kind.name == "summed" else setting.kind.name[0]
+    return f"{setting.bits:g}{kind}x{setting.accumulation}"
 
 
 def steps_by_job(events):
@@ -57,16 +58,17 @@ def failures(events):
 
 
 def table(fleet, known, run):
-    """By model: time over DDP's padded micro-batches, batches over DDP's, each part as a
-    percentage of the micro-batches that the job ran, and the settings of most batches."""
+    """By model, or by terms and by pods: time over DDP's padded micro-batches, batches over DDP's,
+    each part as a percentage of the micro-batches that ran, and the settings of most batches."""
     rows = defaultdict(list)
     for member, reference, job in zip(fleet.jobs, known, run["jobs"], strict=True):
         padded_s = member.micro_batch_s * job["batches_needed"]
         batches = job["batches_needed"] / reference["batches"]
         shares = [100 * job["parts_s"][name] / padded_s for name in PARTS]
-        for name in member.model, "all":
+        pods = "+".join(map(str, member.pod_sizes))
+        for name in *((member.terms, pods) if fleet.mixed else [member.model]), "all":
             rows[name].append((batches * job["training_s"] / padded_s, batches, shares, job))
-    lines = [" ".join(["model time batches", *PARTS, "changes"])]
+    lines = [" ".join(["jobs time batches", *PARTS, "changes"])]
     for name in sorted(rows, key=lambda name: (name == "all", name)):
         times, batches, shares, jobs = zip(*rows[name], strict=True)
         used = Counter()

@@ -2,6 +2,7 @@
 
 import os
 import tempfile
+from collections import defaultdict
 from pathlib import Path
 
 from msgspec import to_builtins
@@ -20,45 +21,62 @@ from cotune.tuning.limits import runnable
 
 from . import arena, forty_parts
 from .contenders import checkout, name_and_options
-from .entries import REFERENCES, kept, say
-from .forty import MAX_ACCUMULATION
+from .entries import ONE_POD, REFERENCES, finished, kept, say
+from .fleet import STOCK
+from .forty import TERMS
 from .groups import run_all
 from .methods import EXACT, train
 from .suite import PATIENCE, PEERS, PODS, recipe, swept
 from .timing import time_parts
 
-ALONE_S = 30
+# These are timed for some steps, and those that use no link for only so long.
+EXTRAPOLATED, LINKLESS_S = (*REFERENCES, ONE_POD), 30
 # What is kept of `cotune run --json`.
 OF_THE_RUN = ("tenants_kept", "tenants_kept_worst_10s", "herding", "settling", "failovers")
 OF_THE_RUN += ("repeated_bad_trials", "violations", "promises_checked", "notes")
 
 
 def _most_batches(job):
-    return PATIENCE * find(job.model).budget
+    return find(job.model).budget * (1 if job.has_budget else PATIENCE)
+
+
+def _ddp_outcomes(fleet, cores):
+    """With no link. Where a final loss is compared, DDP has the job's own number of workers."""
+    calls, outcomes = defaultdict(dict), {}
+    for job in fleet.jobs:
+        workload = recipe(job.model, fleet.race_of(job), _most_batches(job))
+        call = train, "ddp", workload, EXACT, job.seed, not job.has_budget
+        calls[job.workers if job.has_budget else PODS][job] = call
+    for workers, own in calls.items():
+        outcomes |= run_all(own, max(1, cores // workers), workers)
+    return outcomes
 
 
 def references(fleet):
-    """For each job: the batches that DDP needs, and the sleep that pads a micro-batch here.
+    """For each job: DDP's batches and loss, and the sleep that pads a micro-batch here.
 
-    The sleep is given for each number of workers in a pod that a contender may have.
+    The sleep is given for each number of workers that a contender may have.
     """
     cores = len(os.sched_getaffinity(0))
     for job in fleet.jobs:
         find(job.model).held_out()  # Loads the data before the fork.
-    sizes = {(job.model, each) for job in fleet.jobs for each in (1, job.workers_a_pod)}
-    parts = run_all({(name, n): (time_parts, name, PODS * n) for name, n in sizes}, cores, size=1)
-    recipes = {job: recipe(job.model, fleet.race, _most_batches(job)) for job in fleet.jobs}
-    calls = {job: (train, "ddp", each, EXACT, job.seed, True) for job, each in recipes.items()}
-    exact, found = run_all(calls, max(1, cores // PODS)), []
+    sizes = {(job.model, n) for job in fleet.jobs for n in (len(job.pod_sizes), job.workers)}
+    parts = run_all({size: (time_parts, *size) for size in sizes}, cores, size=1)
+    exact, found = _ddp_outcomes(fleet, cores), []
     for job in fleet.jobs:
-        if not (exact[job] and exact[job]["reached"]):
-            raise CotuneError(f"DDP does not take {job.model} to its target at seed {job.seed}")
-        computing_s = {str(n): parts[job.model, n][1] for n in (1, job.workers_a_pod)}
+        if not (exact[job] and _has_ended(job, exact[job])):
+            raise CotuneError(f"DDP does not take {job.model} to its end at seed {job.seed}")
+        computing_s = {str(n): parts[job.model, n][1] for n in (len(job.pod_sizes), job.workers)}
         padding_s = {n: job.micro_batch_s - seconds for n, seconds in computing_s.items()}
         if min(padding_s.values()) < 0:
             raise CotuneError(f"{job.model}'s micro-batch takes over {job.micro_batch_s:g} s here")
-        found.append({"batches": exact[job]["batches_needed"], "padding_s": padding_s})
+        batches, loss = exact[job]["batches_needed"], exact[job]["held_out_loss"]
+        found.append({"batches": batches, "loss": loss, "padding_s": padding_s})
     return found
+
+
+def _has_ended(job, outcome):
+    return finished(outcome) if job.has_budget else outcome["reached"]
 
 
 def _scenario(fleet):
@@ -70,9 +88,11 @@ def simulated(fleet, contender):
     """As `run` gives it. DDP's batches are those of the exact recording."""
     scenario = _scenario(fleet)
     known = [{"batches": steps_to_target(job, job.spec().default)} for job in scenario.jobs]
-    if contender == "alone":
-        pairs = zip(fleet.jobs, known, strict=True)
-        times = (job.micro_batch_s * reference["batches"] for job, reference in pairs)
+    if contender in ("alone", ONE_POD):
+        times = (
+            job.micro_batch_s * reference["batches"] * job.workers / job.workers_under(contender)
+            for job, reference in zip(fleet.jobs, known, strict=True)
+        )
         return {"contender": contender, "jobs": [{"reached": True, "training_s": s} for s in times]}
     events = simulate(*resolve(scenario, contender))
     summary, steps, jobs = to_builtins(results(events)), forty_parts.steps_by_job(events), []
@@ -107,20 +127,22 @@ def entries(fleet, contender, known, give_up_s):
     """A peer has one worker in each pod, so its heavy jobs sum their pods at no cost."""
     found = []
     for job, reference in zip(fleet.jobs, known, strict=True):
-        workers, limit_s = 1, give_up_s
-        if contender in REFERENCES:
-            method, options = REFERENCES[contender]
-            limit_s = ALONE_S if contender == "alone" else fleet.spine.cycle_s
+        layout, limit_s, race = job.pod_sizes, give_up_s, fleet.race_of(job)
+        if contender in (*REFERENCES, *PEERS):
+            layout = (1,) * len(layout)
+        if contender in EXTRAPOLATED:
+            method, options = STOCK[contender]
+            limit_s = fleet.spine.cycle_s if contender == "exact" else LINKLESS_S
         elif contender in PEERS:
             winner = swept(job.model, contender, fleet.race)["trials"][0]
             method, options = contender, winner["options"]
         else:
-            given = {"max_accumulation": MAX_ACCUMULATION} | name_and_options(contender)[1]
-            method, options, workers = "cotune", {"job": given}, job.workers_a_pod
+            given = TERMS[job.terms].options | name_and_options(contender)[1]
+            method, options = "cotune", {"job": given}
         way = method, options | {"give_up_s": limit_s}, _most_batches(job), job.seed
-        padding_s = reference["padding_s"][str(workers)]
-        found.append(arena.Entry(job.model, fleet.race, *way, workers, job.arrives_s, padding_s))
-    return found
+        padding_s = reference["padding_s"][str(sum(layout))]
+        found.append(arena.Entry(job.model, race, *way, layout, job.arrives_s, padding_s))
+    return [entry.in_one_pod() for entry in found] if contender == ONE_POD else found
 
 
 def run(fleet, contender, known, give_up_s, out=None):
@@ -132,10 +154,18 @@ def run(fleet, contender, known, give_up_s, out=None):
         say(f"{contender} failed: {error}")
         return {"contender": contender, "error": str(error)}
     jobs = list(map(kept, outcomes))
-    if contender in REFERENCES:
+    for member, job, reference in zip(fleet.jobs, jobs, known, strict=True):
+        job["reached"] = _has_ended(member, job)
+        if member.has_budget and job["reached"]:
+            job["loss_over_ddp"] = job["held_out_loss"] / reference["loss"]
+    if contender in EXTRAPOLATED:
         jobs = list(map(_extrapolated, jobs, known))
     for number, steps in forty_parts.steps_by_job(events).items():
         jobs[number] |= forty_parts.account(steps, outcomes[number]["began_at"], jobs[number])
+    for member, job in zip(fleet.jobs, jobs, strict=True):
+        if member.has_budget and not job["reached"]:  # The least that the rest could have taken.
+            left = member.usual_batches - job["batches_needed"]
+            job["training_s"] += left * member.micro_batch_s
     late_s = max(it["began"] - entry.arrives_s for it, entry in zip(outcomes, given, strict=True))
     times = (f"{'' if job['reached'] else '>'}{job['training_s']:.0f}" for job in jobs)
     say(f"{contender}: {' '.join(times)} s")

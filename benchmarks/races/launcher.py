@@ -55,7 +55,8 @@ def main():
     scenario = load(Path(sys.argv[1]))
     sandbox.enter()
     links = scenario.network
-    network = Network(links.pods, LinkShape(links.spine, links.buffer, links.protect_tenants))
+    shape = LinkShape(links.spine, links.buffer, links.protect_tenants, links.round_trip)
+    network = Network(links.pods, shape)
     hosts = [{pod: network.add_host(pod) for pod in job.pods} for job in scenario.jobs]
     tenants = [Tenant(network, b.transport, b.pods, b.flows) for b in scenario.backgrounds]
     for played in zip(scenario.backgrounds, tenants, strict=True):

@@ -7,6 +7,7 @@ from contextlib import nullcontext
 from copy import deepcopy
 from math import inf
 
+import numpy as np
 import torch
 import torch.distributed as dist
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_hook
@@ -59,8 +60,10 @@ class Peer:
         self.accumulation = options.get("accumulation", 1)
         self.steps = workload.budget // self.accumulation
         # The very micro-batches that a `Job` deals, which matters where samples meet in one.
-        order = sample_order(workload, seed).reshape(workload.budget, dist.get_world_size(), -1)
-        self._own = iter(order[:, dist.get_rank()])
+        order = sample_order(workload, seed).reshape(workload.budget, -1)
+        workers, self._passes = dist.get_world_size(), options.get("passes", 1)
+        parts = np.array_split(order, workers * self._passes, axis=1)[dist.get_rank() :: workers]
+        self._own = itertools.chain.from_iterable(zip(*parts, strict=True))
         # CPU time in forward passes, by which the sweep knows how fast its machine was.
         self.forward_s = 0.0
 
@@ -69,8 +72,8 @@ class Peer:
         for group in self.optimizer.param_groups:
             group["lr"] = rate * self._rate
         self.optimizer.zero_grad()
-        for index in range(1, self.accumulation + 1):
-            with nullcontext() if index == self.accumulation else self.called.no_sync():
+        for left in reversed(range(self.accumulation * self._passes)):
+            with self.called.no_sync() if left else nullcontext():
                 self.backward(next(self._own).tolist())
         if self.workload.max_grad_norm:
             torch.nn.utils.clip_grad_norm_(self.model.parameters(), self.workload.max_grad_norm)
@@ -80,7 +83,8 @@ class Peer:
         began = time.thread_time()
         loss, count = self.workload.loss(self.called, self.workload.batch(samples))
         self.forward_s += time.thread_time() - began
-        (loss / (count * self.accumulation)).backward()
+        share = len(samples) * dist.get_world_size() / self.workload.batch_size
+        (loss / (count * self.accumulation / share)).backward()
 
     def at_its_best(self, step):
         """Whether the weights are better now than they will be a step later."""

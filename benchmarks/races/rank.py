@@ -9,7 +9,7 @@ import json
 import os
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from copy import deepcopy
 from dataclasses import replace
 from functools import partial
@@ -65,6 +65,13 @@ def padded(workload, seconds):
     return replace(workload, loss=loss)
 
 
+def kind_of(setting):
+    """An older checkout's settings have no `kind`."""
+    if hasattr(setting, "kind"):
+        return setting.kind.name
+    return "streamed" if setting.streams else "summed"
+
+
 def train_with_cotune(workload, options, seed, to_target, wait_for_start, from_arrival):
     """An owner's script. Rank 0's outcome, from its weights at the moment that the clock stops."""
     model = timed = workload.seeded_model(seed)
@@ -82,16 +89,21 @@ def train_with_cotune(workload, options, seed, to_target, wait_for_start, from_a
     given = {"held_out_target": workload.target_loss} if to_target else {"epochs": 1}
     given |= {k: tuple(v) if isinstance(v, list) else v for k, v in options["job"].items()}
     judge, settings, stopped, gave_up = Judge(workload), Counter(), False, False
+    kinds = defaultdict(Counter)
     spare, clip = deepcopy(model), workload.max_grad_norm
     job = Job(model, optimizer, loader, scheduler=scheduler, max_grad_norm=clip, **given)
     wait_for_start()
+    arrived = time.time()
     if from_arrival:
         judge.begin_step()  # So that the wait for the controller counts.
     for step in job.steps():
         judge.begin_step()
+        before_s, own = judge.training_s, Counter(steps=1)
         for batch in step:
+            began = time.time()
             loss, count = workload.loss(model, batch)
             step.backward(loss, count=count)
+            own.update(passes=1, passes_s=time.time() - began)
         result = step.commit()
         if job.rank != 0 or stopped or not result.applied:
             continue
@@ -99,6 +111,8 @@ def train_with_cotune(workload, options, seed, to_target, wait_for_start, from_a
         batches = scheduler.last_epoch - judge.batches
         settings[str(result.setting)] += result.setting.accumulation
         judge.end_step(model if to_target else None, batches)
+        own.update(batches=batches, seconds=judge.training_s - before_s)
+        kinds[kind_of(result.setting)].update(own)
         if judge.fresh_loss is not None:
             job.report(judge.fresh_loss)
         gave_up = judge.training_s > options["give_up_s"]
@@ -112,7 +126,8 @@ def train_with_cotune(workload, options, seed, to_target, wait_for_start, from_a
                 job.stop()
     if job.rank != 0:
         return None
-    outcome = judge.outcome() | {"settings": settings, "gave_up": gave_up}
+    outcome = judge.outcome() | {"settings": settings, "kinds": kinds, "gave_up": gave_up}
+    outcome["opening_s"] = outcome["began"] - arrived
     if not to_target:
         # What the script has once its loop has ended, which includes saving a checkpoint.
         outcome["ended"] = {

@@ -126,6 +126,7 @@ def test_faults_are_sorted_and_random_ones_follow_the_seed(tmp_path):
         ({"job": "weight = true"}, "weight: must be a number"),
         ({"job": "weight = nan"}, "weight: must be a finite number"),
         ({"job": "overlap = 2"}, "overlap: must be less than or equal to 1"),
+        ({"job": "pod_sizes = [999, 1]"}, r"jobs\[0\].pod_sizes: needs a number for each"),
         ({"job": "pods = [0, 2]"}, r"jobs\[0\].pods: there is no pod 2"),
         ({"job": "min_bits = 64"}, "no setting within min_bits = 64"),
         ({"job": 'model = "mlp"'}, "either `recording` or `model`"),

@@ -106,10 +106,14 @@ class _Loader:
         shared_keys = {"workers", "max_accumulation", "min_bits", "tolerance", "family", "weight"}
         common = table.model_dump(include=shared_keys) | {
             "target_loss": 1 + 0.25 / table.max_steps if table.max_steps else table.target_loss,
-            "pods": self._pods(f"{key}.pods", table.pods),
+            "pods": (pods := self._pods(f"{key}.pods", table.pods)),
             "checkpoint_every": table.checkpoint.every,
             "restart": table.restart,
+            "split": (sizes := table.pod_sizes),
         }
+        if sizes and (len(sizes), sum(sizes)) != (len(pods), table.workers):
+            problem = "needs a number for each of the job's pods, and those must add up to workers"
+            raise self._error(f"{key}.pod_sizes", problem)
         for copy, name in enumerate(table.names()):
             fields: dict[str, Any] = common | {
                 "name": name,

@@ -1,6 +1,7 @@
 """A scenario in plain numbers: bytes, bytes a second and seconds."""
 
 from collections import Counter
+from itertools import accumulate
 from math import ceil
 from typing import Any
 
@@ -38,6 +39,8 @@ class ScenarioJob(Struct, frozen=True, kw_only=True):
     name: str
     workers: int
     pods: tuple[int, ...]
+    # The workers in each of those. If it is empty, they are split evenly.
+    split: tuple[int, ...] = ()
     start: float
     target_loss: float
     max_accumulation: int | None
@@ -56,6 +59,8 @@ class ScenarioJob(Struct, frozen=True, kw_only=True):
     def pod_of(self, rank: int) -> int:
         """Neighbouring ranks share a pod."""
         pods = self.pods_used
+        if self.split:
+            return pods[sum(rank >= end for end in accumulate(self.split))]
         return pods[rank * len(pods) // self.workers]
 
     @property

@@ -157,6 +157,7 @@ class JobTable(Table):
     count: Annotated[Integer, Field(ge=1, le=MAX_JOBS)] | None = None
     workers: Annotated[Integer, Field(ge=1, le=MAX_WORKERS)]
     pods: Pods | None = None
+    pod_sizes: tuple[Annotated[Integer, Field(ge=1)], ...] = ()
     start: Seconds = 0.0
     start_every: Seconds = 0.0
     target_loss: Number | None = None
