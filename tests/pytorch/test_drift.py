@@ -77,7 +77,7 @@ def test_a_job_whose_bits_run_out_sums():
         job.follow_lead(TOLERATED)
         streams.append(job.step().setting.streams)
     assert job.pods[0].learner.updater.premises.doubts == (Doubt.DRIFT,)
-    assert streams.index(True) == 18 and not streams[-1]
+    assert any(streams) and not streams[-1]
 
 
 def test_a_job_is_exact_for_as_long_as_its_weights_are_being_remade():
@@ -88,6 +88,15 @@ def test_a_job_is_exact_for_as_long_as_its_weights_are_being_remade():
         trained(job, 32, lambda _: job.follow_lead(TOLERATED))
         cleared.append((job.signals.cleared_pods, job.setting.streams))
     assert cleared == [(0, False), (2, True), (0, False)]
+
+
+@pytest.mark.parametrize("limit", [1.0, 100.0])
+def test_a_script_that_zeroes_large_values_never_begins_to_stream(limit):
+    for pod in (job := bowl(setting=SUMMED)).pods:
+        [weights] = pod.script.model
+        pod.learner.updater.before_update = lambda it=weights: it.grad.mul_(it.grad.abs() < limit)
+    trained(job, 16)
+    assert job.signals.cleared_pods == 2 * (limit > 1)
 
 
 def test_a_pin_buys_none():

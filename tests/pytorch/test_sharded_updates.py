@@ -393,7 +393,7 @@ def streams_factors():
     layout.SHARD_VALUES, landed, land = 2**18, [], tiles.land
     tiles.land = lambda *given: landed.append(given[1].number) or land(*given)
     # Factors begin once the pin's opening has fallen under 2 bits.
-    states = train(ADAMW, (0.25, 1, "split"), until=lambda step: step >= 8 + STEPS)[1]
+    states = train(ADAMW, (0.25, 1, "split"), until=lambda step: step >= 16 + STEPS)[1]
     return [each["weight"] for each in states], set(landed)
 
 

@@ -49,8 +49,8 @@ _LEAST_BLOCK_BITS = 0.3
 # the second share at least, and only one step in so many waits. journal/streaming-step.md has data.
 _CALM_RATE, _LEAST_CALM_BITS, _CALM_ON_TIME_EVERY = 0.5, 0.3, 4
 # Weights move fastest at first. So until this step a pin's bits go as one over the step, up to so
-# many: journal/one-moment.md.
-OPENING_STEPS, _MOST_OPENING_BITS = 64, 4.0
+# many: journal/drift.md.
+OPENING_STEPS, _MOST_OPENING_BITS = 128, 4.0
 # A job that streams to its target sends what fits its link, down to this share of its bits.
 LEAST_FITTING_SHARE = 1 / 8
 # On a scarce link, a setting of up to so many bits goes on down to this share.

@@ -153,7 +153,7 @@ class Learner(Generic[Batch]):
         weights = *self.gradients.parameters, *self.gradients.frozen
         self.loss_scale.has_fp16 = any(each.dtype == torch.float16 for each in weights)
         self._churn = Churn(self.gradients.parameters)
-        self.travel = Travel(self.gradients.parameters)
+        self.travel = Travel(self.gradients.parameters, optimizer)
         self._forget_statistics()
         self.aim_for(self.goal)
 
@@ -538,6 +538,7 @@ class Learner(Generic[Batch]):
             return Signals(loss, own_steps=own_steps, ends_sound=self._ends_sound(result, tally))
         held_out_loss, self.held_out_loss = self.held_out_loss, None
         is_cleared = self.travel.allows_streaming if self.allowance else None
+        is_cleared = is_cleared and not self.updater.edits.are_odd
         return Signals(
             loss=result.loss,
             noise_scale=self.state.progress.noise_scale,

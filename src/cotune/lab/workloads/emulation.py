@@ -52,6 +52,7 @@ class EmulatedPod(Alone):
         with patch.dict(os.environ, launch | {"COTUNE_TICKET": "", "COTUNE_RESUME": ""}):
             self.script = Script(workload, seed, **options)
         self.learner = self._learner = self.script.job._learner
+        self.learner.updater.could_round = True
         self.streamed, self.drive = Streamed(self.learner, rank), self.learner.updater.drive
         self._kinds, self._hooks = by_kind(self.learner, self.streamed), ExitStack()
         self._hooks.enter_context(self.learner.gradients.collected_during_backward())

@@ -646,10 +646,9 @@ class Streamed:
         made = self._matching if gradient is not None else None
 
         def code(shard: int) -> list[Piece]:
-            part, taken = (
-                self._moments.part(made, late or on_time, shard, shards) if made else (b"", 0)
-            )
-            bits = (on_time, late - taken) if late else (on_time - taken, late)
+            room = max(on_time, late)
+            part, taken = self._moments.part(made, room, shard, shards) if made else (b"", 0)
+            bits = (on_time, late - taken) if late >= on_time else (on_time - taken, late)
             given = shard, gradient, *bits, seed, self._match.noise_share
             *first, last = self._stream.code(*given, factors=sending.factors, spares=sending.spares)
             return [*(with_metadata(piece, b"") for piece in first), with_metadata(last, part)]

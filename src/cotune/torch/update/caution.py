@@ -98,6 +98,10 @@ class GradientEdits:
     def are_seen(self) -> bool:
         return self.has_turned or self._is_uneven
 
+    @property
+    def are_odd(self) -> bool:
+        return self._odd_share > _ODD_SHARE
+
     def clips_otherwise(self, norm: float) -> bool:
         """After a step that showed the script that `norm`. Whether its mask too often moves, or its
         factor is neither steady nor a clip's of the norm. Those depend on more than pods share."""
@@ -108,7 +112,7 @@ class GradientEdits:
             self._odd_share += ((is_odd or self._mask_has_moved) - self._odd_share) / _ODD_STEPS
             self._scalings.append(now)
             self._multiples, self._mask_has_moved = [], False
-        return self._odd_share > _ODD_SHARE
+        return self.are_odd
 
     def sample(self, weights: Sequence[Tensor]) -> None:
         self._given = {each: sample_of(each.grad) for each in weights if each.grad is not None}

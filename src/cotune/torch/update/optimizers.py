@@ -176,6 +176,11 @@ def keeps_one_moment(optimizer: Optimizer) -> bool:
     return all(map(moments_of, members(optimizer)))
 
 
+def has_long_momentum(optimizer: Optimizer) -> bool:
+    groups = (group for each in members(optimizer) for group in each.param_groups)
+    return min(map(momentum_of, groups)) >= _LONG_BETAS[0]
+
+
 def forgets_fast(optimizer: Optimizer) -> bool:
     """With two short memories, matched moments are still mostly a pod's own noise."""
     groups = (group for each in members(optimizer) for group in each.param_groups)

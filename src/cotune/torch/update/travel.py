@@ -10,20 +10,24 @@ from collections.abc import Sequence
 
 import torch
 from torch import Tensor
+from torch.optim import Optimizer
 
 from cotune.torch.tensors.memory import local
 from cotune.torch.update.caution import sample_of
+from cotune.torch.update.optimizers import has_long_momentum
 
 # The weights are sampled at every so many steps, and compared with so many samples before.
 _EVERY, _SPAN = 8, 2
-# The travel at which a job may begin to stream, over the harm that its owner allows.
+# The travel at which a job may begin to stream, over the harm that its owner allows. A short
+# momentum covers it in longer steps, and has half.
 _BUDGET = 5.0
 # Going back has a cost, so it streams on at up to so many times that.
 _SLACK = 2.0
 
 
 class Travel:
-    def __init__(self, weights: Sequence[Tensor]) -> None:
+    def __init__(self, weights: Sequence[Tensor], optimizer: Optimizer) -> None:
+        self._optimizer = optimizer
         self._weights = [each for each in weights if local(each).numel()]
         self._samples = deque[list[Tensor]](maxlen=_SPAN + 1)
         self._steps, self.reading = 0, 0.0
@@ -41,7 +45,8 @@ class Travel:
         self.reading = sum(size * it for size, it in zip(sizes, shares, strict=True)) / sum(sizes)
         if span := len(self._samples) - 1:
             self.reading *= (_SPAN / span) ** 2
-            self.allows_streaming = self.reading <= _BUDGET * allowance * (_SLACK if streams else 1)
+            budget = _BUDGET if has_long_momentum(self._optimizer) else _BUDGET / 2
+            self.allows_streaming = self.reading <= budget * allowance * (_SLACK if streams else 1)
 
 
 def _share(old: Tensor, new: Tensor) -> float:
