@@ -14,17 +14,16 @@ was orderly, and whether the machine answered a call. A fourth mechanism took a 
 
 **Costs.** When all of a job's workers are killed at once, it reads `out-of-reach`, and strands half of its grant. A relaunch on other machines runs at the other half until a release.
 That holds for any ceiling below the link's capacity, with or without a cap. [Leases](leases.md) rejected this for its cost, but the grant is a promise and the speed is not.
-The halves used to compound, as each launch may be alive. A model measured 4.83, 2.5, 1.25 and 0.58 steps a second over three kills, each with a relaunch elsewhere (live training). In simulation, eight jobs that were each killed once left a ninth 0.4% of the cap.
+The halves compound, as each launch may be alive. A model measured 4.83, 2.5, 1.25 and 0.58 steps a second over three kills, each with a relaunch elsewhere (live training). In simulation, eight jobs that were each killed once left a ninth 0.4% of the cap.
 0.5.1 lost nothing in either case. Clusters soon use a machine again, so the leader now has any job that runs on one try the silent launch's doors, by the same proof that a relaunch uses.
 That job's word frees the half and changes nothing else, as it could pass the cap by itself anyway. It needs a match among the four machines that are on file for each launch, and a lead of 0.6.
 Where every launch gets new addresses, or large jobs seldom share those four, only a release frees a half.
 Such a job also counts among the 4,096 until it is launched, released or cancelled. A replaced launch of 0.5.1 says no goodbye, so its half needs a release too.
 
-**Halves no longer compound.** No message can prove that a machine which has vanished is dead, so each silent launch must be booked at what it would send if it lived.
-That amount is ours to choose. The leader now tells each lead what to keep when it is cut off: half while nothing is stranded, falling in a line to a thousandth when 60% is, but never less than its pings need.
-The lead repeats the figure, and may raise it only with a later entry, so the leader always has an upper bound. A new leader that has not heard the lead, and any lead of 0.5.1, count as half.
-In the controller's own tests, eight kills with moves leave the next launch over 39% of the cap, where they left 0.4%; it was not measured live.
-The cost is the third promise's rate: beside a stranded half, a job that loses the controllers trains on at a twelfth of its rate.
+**Keeping less than half was tried, and undone.** No message can prove that a machine which has vanished is dead, so each silent launch must be booked at what it would send if it lived.
+That amount is ours to choose. In 2c8a72a5 the leader told each lead what to keep when it is cut off: half while nothing is stranded, falling in a line to a thousandth when 60% is, but never less than its pings need.
+In the controller's own tests, eight kills with moves then left the next launch over 39% of the cap, in place of 0.4%; it was not measured live.
+But that narrows the third promise. After one kill of another job, a healthy job that lost the controllers kept a twelfth of its saved rate, and after six under a hundredth, by a figure that no ledger held.
 A rate that decays with time was rejected, as it would slow every capped job in a long outage, and would not help against kills in quick succession.
 
 **Also weighed.** A new `goodbye` field would be more explicit, but every signal to a job of 0.5.1 would then strand half a grant. Waiting the full lease of 120 s after a close would hold up a killed job's neighbours for nothing.

@@ -52,7 +52,6 @@ SILENCE_S = 3 * HEARTBEAT_S
 # A lead that has heard no leader for this long, though there may be one, halves its rate. That
 # leaves the other half of its grant to a launch that takes its place. See journal/leases.md.
 CUT_OFF_S = 2.25 * HEARTBEAT_S
-HALF = 0.5
 
 
 class GenerationRequest(Struct, frozen=True):
@@ -163,8 +162,6 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     winding_down_s: float = WINDING_DOWN_S
     # Pods that are new to the job, and whose workers wait to join it.
     joining: frozenset[int] = frozenset()
-    # As in `Update`. It does not rise until the lead has seen a later entry than `witnessed`.
-    kept: float = HALF
     # For how long its launch has been waiting for its first generation.
     waited_s: float = 0.0
     # The token of an earlier launch's request, for which this one does not give way.
@@ -202,8 +199,6 @@ class Update(Struct, frozen=True, tag=True, omit_defaults=True):
     doors: tuple[Address, ...] = ()
     # Of the grant, that this launch may use. The rest is left to earlier ones that fell silent.
     share: float = 1.0
-    # Of that share, what it keeps when it is cut off. Less than half, if others have fallen silent.
-    kept: float = HALF
     # The capacity of the job's links, unless one has a cap. A ceiling as high is never halved.
     capacity: float = inf
     # Of the job that has the name, if any has.

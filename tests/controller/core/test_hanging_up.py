@@ -9,7 +9,6 @@ from cotune.controller.core.job import FORSAKEN_AFTER_S
 from cotune.controller.core.vacancies import TRIED_EVERY_S
 from cotune.controller.core.work import Cancel, Release
 from cotune.core.tickets import Address, Ticket
-from cotune.worker.core.lead import Lead
 from cotune.worker.core.lead_work import Knock, Regroup
 from cotune.worker.membership import controller_link
 from cotune.worker.membership.controller_link import ControllerLink
@@ -247,26 +246,10 @@ def killed_and_moved(world, job, name):
 
 
 @pytest.mark.parametrize("names", [["job"] * 8, "abcdefgh"])
-def test_killed_launches_leave_a_part_of_the_cap_and_could_not_pass_it_if_they_lived(names):
+def test_launches_keep_half_when_cut_off_and_killed_ones_could_not_pass_the_cap(names):
     launches = [(world := World(fleet_of(cap=CAP))).start()]
     for name in names:
         launches.append(killed_and_moved(world, launches[-1], name))
         cut_off = sum(sending(each, is_cut_off=True) for each in launches[:-1])
         assert cut_off + sending(launches[-1]) <= CAP * (1 + 1e-9)
-    assert sending(launches[-1]) > 0.39 * CAP
-
-
-def test_a_lead_that_does_not_say_that_it_keeps_less_is_booked_at_half(monkeypatch):
-    monkeypatch.setattr(Lead, "_kept", property(lambda _: 0.5, lambda *_: None), raising=False)
-    world = World(fleet_of(cap=CAP))
-    second = killed_and_moved(world, world.start(), "job")
-    assert sending(killed_and_moved(world, second, "job")) == CAP / 4
-
-
-def test_a_launch_keeps_half_again_once_nothing_is_stranded():
-    world = World(fleet_of(cap=CAP))
-    second = killed_and_moved(world, world.start(), "job")
-    assert sending(second, is_cut_off=True) == pytest.approx(CAP / 24)
-    world.command(Release("job"))
-    run(world, 5)
-    assert (sending(second), sending(second, is_cut_off=True)) == (CAP, CAP / 2)
+        assert sending(launches[-1], is_cut_off=True) == sending(launches[-1]) / 2 > 0

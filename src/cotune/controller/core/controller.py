@@ -356,9 +356,8 @@ class Controller:
         update = replace(job.update(resend, refusal), capacity=capacity, life=life)
         gap = min(max(REPORT_GAP, self.tuner.planned / _REPORTS_AN_INTERVAL), 1.0)
         job.progress.reports_every(gap * self.fleet.control_interval)
-        links = self.links
-        update = replace(update, kept=job.may_keep(links.kept(job)), room_for=links.room_for(job))
-        return Send(job.name, replace(update, report_gap=gap, makes_way=links.awaits_cut_of(job)))
+        update = replace(update, report_gap=gap, room_for=self.links.room_for(job))
+        return Send(job.name, replace(update, makes_way=self.links.awaits_cut_of(job)))
 
     def _delete(self, now: float, name: str, findings: Findings) -> None:
         job = self.find(now, name)

@@ -31,7 +31,6 @@ from cotune.core.entries import END_LOST, EXITED, Ending, JobOutcome, Manifest
 from cotune.core.jobs import FleetSpec, JobSpec
 from cotune.core.measurements import Measurement
 from cotune.core.messages import (
-    HALF,
     LONGEST_WINDING_DOWN_S,
     ORIGIN,
     GenerationRequest,
@@ -105,8 +104,6 @@ class Job:
         self.has_waiters = False
         # As in `Report`.
         self.joining, self.is_refused = frozenset[int](), False
-        # Its newest launch has been told to keep no more of its rate when it is cut off.
-        self._kept = HALF
         self.ended_generation = 0
         # Set when the newest one's own lead says so, unless it was only to save.
         self.winds_down_until, self._has_rounds = -inf, True
@@ -415,8 +412,6 @@ class Job:
             return self.must_save
         self.in_touch = self.surveyed = True
         self.joining, self.is_refused = report.joining, report.is_refused
-        if report.witnessed == self.number and 0 < report.kept <= HALF:
-            self._kept = report.kept
         self.unbook(newest.generation)
         if report.announced >= self.progress.announced:
             self.progress.reached(now, report.announced)
@@ -472,19 +467,12 @@ class Job:
         self._has_silent_door = report.unanswered == self.generation
 
     def fell_silent(self) -> None:
-        """Its newest launch is dead, or sends at half its rate or less."""
+        """Its newest launch is dead, or sends at half its rate."""
         assert self.latest.spec
         pods = tuple(self.latest.spec.pod_sizes)
         rest = self.rations.share, pods, self.latest.token or 0, self.latest.doors
-        launch = SilentLaunch(self.generation, self.granted, *rest)
-        self.rations = self.rations.with_silent(launch, self._kept)
+        self.rations = self.rations.with_silent(SilentLaunch(self.generation, self.granted, *rest))
         self.lapsed, self.must_save = "silent", True
-
-    def may_keep(self, kept: float) -> float:
-        """What to tell its lead. One that is silent is booked at what it was told before."""
-        kept = kept if self.holds_share else self._kept
-        self._kept = max(self._kept, kept)
-        return kept
 
     def widen(self) -> None:
         self.rations, self.must_save = self.rations.widened(), True
@@ -647,7 +635,7 @@ class Job:
         if self.confirmed and self.confirmed.version == configuration.version:
             # It keeps the version, but others may have taken some of its ceiling.
             self.confirmed = replace(self.confirmed, grant=configuration.grant)
-        self.winds_down_until, self._kept = -inf, HALF
+        self.winds_down_until = -inf
         self._has_rounds = not (self.request and self.request.only_saves)
         if self.latest.end_is_unknown and not (self.is_stopped or success_in(self.ending)):
             self.concluded = END_LOST

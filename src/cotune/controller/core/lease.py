@@ -2,8 +2,7 @@
 
 A launch that is cut off trains on at half its rate, and looks just like a dead one. So silence
 frees only the other half, and a closed connection is silence. The rest takes its lead's goodbye,
-evidence that a worker is gone, or an operator's word. So that such halves do not compound, launches
-keep less, the more is stranded already.
+evidence that a worker is gone, or an operator's word.
 """
 
 from math import inf
@@ -12,7 +11,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cotune.core.messages import CUT_OFF_S, HALF, HEARTBEAT_S, KEEPALIVE_S
+from cotune.core.messages import CUT_OFF_S, HEARTBEAT_S, KEEPALIVE_S
 from cotune.core.tickets import Address
 
 Lapse = Literal["exited", "silent"]
@@ -33,14 +32,6 @@ HOLDING_BACK_S = 7.0
 LOST_LEAD_S = 10.0
 # For a lead to tell its gateways.
 _TELLING_S = 1.0
-# Of a cap or a grant, silent launches together come close to holding this much.
-_MOST_STRANDED = 0.6
-_LEAST_KEPT = 0.001
-
-
-def kept_beside(stranded: float) -> float:
-    """Of its rate, what a launch keeps when it is cut off, if that share is stranded already."""
-    return max(HALF * (1 - stranded / _MOST_STRANDED), _LEAST_KEPT)
 
 
 class SilentLaunch(Struct, frozen=True):
@@ -65,14 +56,14 @@ class Rations(Struct, frozen=True, omit_defaults=True):
     @property
     def due(self) -> float:
         """What `share` rises to, once its links have the room."""
-        return 1.0 - sum(launch.share for launch in self.silent)
+        return min((launch.share for launch in self.silent), default=1.0)
 
     def widened(self) -> "Rations":
         return replace(self, share=self.due)
 
-    def with_silent(self, launch: SilentLaunch, kept: float) -> "Rations":
-        # Not of `share`: the launch may not have heard that it was lowered.
-        share = min(launch.share, self.due * kept)
+    def with_silent(self, launch: SilentLaunch) -> "Rations":
+        # Not half of `share`: the launch may not have heard that it was lowered.
+        share = min(launch.share, self.due / 2)
         return Rations(share, (*self.silent, replace(launch, share=share)))
 
     def without(self, generation: int) -> "Rations":

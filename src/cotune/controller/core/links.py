@@ -7,11 +7,11 @@ from math import inf, isfinite
 from msgspec.structs import replace
 
 from cotune.controller.core.job import Job
-from cotune.controller.core.lease import HOLDING_BACK_S, LOST_LEAD_S, kept_beside
+from cotune.controller.core.lease import HOLDING_BACK_S, LOST_LEAD_S
 from cotune.core.configuration import Grant
 from cotune.core.jobs import FleetSpec, JobSpec
 from cotune.core.measurements import LinkSample
-from cotune.core.messages import HALF, GenerationRequest
+from cotune.core.messages import GenerationRequest
 from cotune.tuning.grants import LOWEST_CEILING, Claims
 
 # A monitor that has been silent for this many control intervals is stale.
@@ -93,14 +93,6 @@ class Links:
     def stranded(self, job: Job, pod: int) -> float:
         silent = job.rations.silent
         return sum(it.ceiling * it.share for it in silent if pod in self._used(it.pods))
-
-    def kept(self, job: Job) -> float:
-        """As in `Update`. It leaves room for pings."""
-        if not (job.granted and (spec := job.latest.spec)):
-            return HALF
-        caps = (sum(self._use[it].stranded.values()) / self.caps[it] for it in self._capped(spec))
-        pings = self._fleet.least_ceiling(spec) / (job.granted * job.rations.due)
-        return min(max(kept_beside(max([1 - job.rations.due, *caps])), pings), HALF)
 
     def capacity(self, spec: JobSpec) -> float:
         known = [self.specs[pod].capacity for pod in spec.pod_sizes if pod in self.specs]

@@ -22,7 +22,6 @@ from cotune.core.entries import Ending, Entry, LossCause, Manifest
 from cotune.core.jobs import JobSpec, StartCause
 from cotune.core.measurements import Measurement
 from cotune.core.messages import (
-    HALF,
     KEEPALIVE_S,
     LEDGER_BEHIND,
     MAX_TEXT,
@@ -127,7 +126,7 @@ class Lead:
         self._room_for: frozenset[int] | None = None
         self._in_the_way_since = self._refused_since = inf
         self._share, self._capacity, self._unanswered = 1.0, inf, 0
-        self._hurried, self._trusted_from, self._kept = False, 0, HALF
+        self._hurried, self._trusted_from = False, 0
         self._snapshots, self._restores = Snapshots(0.0, 0, HEALTHY_STEPS), 0
 
     @property
@@ -247,7 +246,7 @@ class Lead:
         """Of its grant, that the job may use. A launch may begin beside one that is cut off."""
         versions = filter(None, (self._in_force, self._taken))
         is_capped = any(each.grant.ceiling < self._capacity for each in versions)
-        return self._share * self._kept if is_cut_off and is_capped else self._share
+        return self._share / 2 if is_cut_off and is_capped else self._share
 
     def knows_later(self, generation: int) -> bool:
         """Whether another lead has begun one since."""
@@ -470,7 +469,6 @@ class Lead:
         entry, known = update.entry, self._entry
         if entry and entry.number >= self._witnessed:
             self._share, self._capacity = update.share, update.capacity
-            self._kept = min(update.kept, self._kept if entry.number == self._witnessed else HALF)
             self._report_gap = update.report_gap
             self._room_for = update.room_for
             self._in_the_way_since = min(now, self._in_the_way_since) if update.makes_way else inf
@@ -703,7 +701,6 @@ class Lead:
                     standstill=self._standstill,
                     winding_down_s=self._winding_down_s,
                     joining=self._joining,
-                    kept=self._kept,
                     is_refused=self._refused_since < inf,
                     waited_s=0.0 if self._generation else self._age_s(now),
                     supersedes=self._supersedes,
