@@ -6,6 +6,7 @@ import sys
 import lightning
 import peft
 import pytest
+import safetensors.torch
 import tokenizers
 import torch
 import transformers
@@ -150,3 +151,19 @@ def test_an_adapter_that_peft_computes_gets_no_config_and_still_trains(tmp_path,
     assert "from_pretrained will not open" in caplog.text
     with pytest.raises(ValueError, match=r"config\.json"):
         transformers.AutoModel.from_pretrained(tmp_path)
+
+
+@pytest.mark.parametrize("case", ["pissa", "olora", "two", "another later"])
+def test_adapters_that_from_pretrained_would_get_wrong_are_exported_as_trained(tmp_path, case):
+    first = case if case in ("pissa", "olora") else True
+    base = transformers.GPT2LMHeadModel(transformers.GPT2Config(**GPT2))
+    model = peft.get_peft_model(base, peft.LoraConfig(**LORA, init_lora_weights=first))
+    if case == "two":
+        model.add_adapter("other", ADAPTERS["lora"])
+    job = Job(model, torch.optim.Adam(model.parameters()), loader(), epochs=1)
+    if case == "another later":
+        model.add_adapter("other", ADAPTERS["lora"])
+    job.export(tmp_path)
+    assert [it.name for it in tmp_path.iterdir() if it.suffix != ".shard"] == ["model.safetensors"]
+    exported = safetensors.torch.load_file(tmp_path / "model.safetensors")
+    torch.testing.assert_close(exported, dict(model.state_dict()), rtol=0, atol=0)

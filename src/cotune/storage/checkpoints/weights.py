@@ -45,6 +45,8 @@ class Pretrained(msgspec.Struct, frozen=True):
 
     files: dict[_FileName, bytes] = {}
     weights: dict[_FileName, dict[str, str]] = {}
+    # All that the model had when it was described.
+    names: frozenset[str] = frozenset()
 
     def pack(self) -> bytes:
         return zlib.compress(msgspec.msgpack.encode(self), 1)
@@ -77,7 +79,8 @@ def model_files(shards: Iterable[bytes]) -> dict[str, bytes]:
             told = msgspec.msgpack.decode(plain, type=Pretrained)
         if not (model := _model(tensors)):
             return {}
-        if any(old not in model for names in told.weights.values() for old in names.values()):
+        named = {old for names in told.weights.values() for old in names.values()}
+        if not named <= model.keys() <= told.names:
             told = Pretrained()  # The script has changed its model's form since it began.
         weights = {
             file: {new: model[old] for new, old in names.items()}

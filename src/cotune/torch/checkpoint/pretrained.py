@@ -17,6 +17,8 @@ from cotune.storage.checkpoints.weights import MODEL_FILE, Pretrained, uncompile
 _PEFT_PREFIX = "base_model.model."
 # Where PEFT moves a layer that it wraps.
 _WRAPPED = re.compile(r"\.(base_layer|original_module|token_adapter)(?=\.)")
+# Of LoRA's initialisations. PiSSA and its like would be taken out of the saved base a second time.
+_LEAVE_THE_BASE = True, False, "gaussian", "orthogonal", "eva"
 
 _log = logging.getLogger(__name__)
 
@@ -24,13 +26,13 @@ _log = logging.getLogger(__name__)
 def describe(model: nn.Module, tokenizer: Any) -> bytes:
     """Empty if it has no such model. One that is a part of it gets a folder named by its path."""
     try:
-        return _describe(models, tokenizer) if (models := dict(_outermost(model))) else b""
+        return _describe(model, parts, tokenizer) if (parts := dict(_outermost(model))) else b""
     except Exception as error:  # That is no reason not to train.
         _log.warning("from_pretrained will not open this job's exports: %r", error)
         return b""
 
 
-def _describe(models: dict[str, Any], tokenizer: Any) -> bytes:
+def _describe(whole: nn.Module, models: dict[str, Any], tokenizer: Any) -> bytes:
     weights: dict[str, dict[str, str]] = {}
     with tempfile.TemporaryDirectory() as root:
         for path, each in models.items():
@@ -43,7 +45,8 @@ def _describe(models: dict[str, Any], tokenizer: Any) -> bytes:
         saved = filter(Path.is_file, Path(root).rglob("*"))
         texts = {str(it.relative_to(root)): it.read_bytes() for it in saved}
     # A name that an export would refuse must not get into a checkpoint.
-    return convert({"files": texts, "weights": weights}, Pretrained).pack()
+    had = [*map(uncompiled_name, whole.state_dict())]
+    return convert({"files": texts, "weights": weights, "names": had}, Pretrained).pack()
 
 
 def _outermost(module: nn.Module, path: str = "") -> Iterator[tuple[str, Any]]:
@@ -69,12 +72,13 @@ def _save(model: Any, tokenizer: Any, folder: Path) -> dict[str, dict[str, str]]
         tokenizer.save_pretrained(folder)
     if not (adapters := getattr(model, "peft_config", None)):
         return {MODEL_FILE: {name: name for name in state}}
-    (active,) = model.active_adapters() if base is model else model.active_adapters
+    (active, adapter), *others = copy.deepcopy(adapters).items()
+    if others or getattr(adapter, "init_lora_weights", True) not in _LEAVE_THE_BASE:
+        raise ValueError("it has several adapters, or one that changes its base at each load")
     own = sys.modules["peft"].get_peft_model_state_dict(model, dict(state), active)
     names = {id(tensor): name for name, tensor in state.items()}
     if any(id(tensor) not in names for tensor in own.values()):
-        raise ValueError(f"PEFT computes what a {adapters[active].peft_type} adapter saves")
-    adapter = copy.deepcopy(adapters[active])
+        raise ValueError(f"PEFT computes what a {adapter.peft_type} adapter saves")
     adapter.inference_mode = True
     adapter.save_pretrained(folder)
     prefix, plain = _PEFT_PREFIX * (base is model), {}
