@@ -257,8 +257,12 @@ class Account(Struct, omit_defaults=True):
     usage: dict[str, Usage] = {}
     straggler: Straggler | None = None
     work: Work | None = None
+    # How releases up to 0.5.1 stored `suggestions`, with a range of gains.
+    advice: tuple[tuple[str, Setting, float, float, bool], ...] = ()
 
     def __post_init__(self) -> None:
+        earlier, self.advice = (Suggestion(*it[:2], it[-1]) for it in self.advice), ()
+        self.suggestions += tuple(earlier)
         race, forecast = self.race, self.forecast
         if not race.most_twin:
             race.most_tuned, race.least_twin, race.most_twin = race.tuned, race.own, race.most_own

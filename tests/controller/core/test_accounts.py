@@ -9,7 +9,7 @@ from cotune.controller.core import retention
 from cotune.controller.core.bookkeeper import Bookkeeper
 from cotune.controller.core.status import explain, fleet_status, job_status
 from cotune.controller.live import Recent
-from cotune.core.accounts import Account, Price, Quote
+from cotune.core.accounts import Account, Price, Quote, Suggestion
 from cotune.core.configuration import Reason
 from cotune.core.measurements import Measurement, Parts, Signals, Transfer
 from cotune.core.messages import Report
@@ -148,6 +148,13 @@ def test_a_clock_that_is_a_little_behind_hides_no_part_of_a_stop():
     assert (totals.faults_s, totals.faults_s + totals.disputed_s) == pytest.approx((30, 40))
     assert savings.time_by_part(totals).endswith("faults at least 94%")
     assert savings.time_by_part(stop_booked(0, uptime_s=5000.0)).endswith("faults 95%")
+
+
+def test_advice_that_an_earlier_release_stored_is_kept_once():
+    stored = msgpack.encode({"advice": [["min_bits=8", FAST, 0.1, 0.5, True]]})
+    for _ in range(2):
+        stored = msgpack.encode(account := msgpack.decode(stored, type=Account))
+        assert account.suggestions == (Suggestion("min_bits=8", FAST, can_hurt=True),)
 
 
 def test_a_retried_round_is_a_fault():
