@@ -62,7 +62,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: The store refuses the checkpoints of {{ $labels.name }}, which stops after an hour of that.
+          summary: The store refuses the checkpoints of {{ $labels.name }}, which stops after three intervals of that.
 
       - alert: CotuneCheckpointsLate
         expr: >

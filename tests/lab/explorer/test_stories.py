@@ -213,7 +213,6 @@ def refuse_puts(monkeypatch, world, is_refused):
         return await put(*arguments)
 
     monkeypatch.setattr(Store, "put", put)
-    monkeypatch.setattr("cotune.worker.core.lead.REFUSALS_BORNE_S", 60)
 
 
 def test_a_job_trains_on_through_refusals_which_the_leader_knows_of_while_they_last(monkeypatch):
@@ -228,11 +227,12 @@ def test_a_job_trains_on_through_refusals_which_the_leader_knows_of_while_they_l
     assert first.at < 65 and last.step == 80 and last.at > 135
 
 
-def test_at_the_limit_of_refusals_it_stashes_its_step_and_fails(monkeypatch):
-    world = calm(steps=1000, step_s=1, checkpoint_every=8)
+@pytest.mark.parametrize(("every", "limit_s"), [(8, 60), (30, 120)])
+def test_at_the_limit_of_refusals_it_stashes_its_step_and_fails(monkeypatch, every, limit_s):
+    world = calm(steps=1000, step_s=1, checkpoint_every=every)
     refuse_puts(monkeypatch, world, lambda _: True)
-    assert world.run(deadline=90) and world.loop.time() > 60
-    assert all("refused its saves for an hour: 403" in str(each.error) for each in world.workers)
+    assert world.run(deadline=limit_s + 30) and world.loop.time() > limit_s
+    assert all("keeps refusing its saves: 403" in str(each.error) for each in world.workers)
     last = max(each.stamp.step for each in world.of(RoundApplied))
     assert last in {label.state.position[1] for disk in world.disks.values() for label in disk}
 

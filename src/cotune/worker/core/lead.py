@@ -64,8 +64,8 @@ HEALTHY_STEPS = 3
 # first have to find that their own lead is silent.
 LATER_STEPS_AWAITED_S = 15.0
 _LAST_SAVE_AWAITED_S = 10.0
-# A job stashes its step and fails, once the store has refused its saves for so long.
-REFUSALS_BORNE_S = 3600.0
+# A job stashes its step and fails once refusals have cost it so many saves, and lasted so long.
+_SAVES_MISSED, _LEAST_REFUSED_S = 3, 60.0
 REPLACED = Reason("fenced", "another lead has begun to start this job, and takes its place")
 
 
@@ -402,11 +402,11 @@ class Lead:
         """If it has no round left. Its last save then begins again, so a short one is let end."""
         return now - self._in_the_way_since >= _LAST_SAVE_AWAITED_S
 
-    def refused(self, now: float) -> bool:
+    def refused(self, now: float, checkpoint_every: float) -> bool:
         """The store would not take a snapshot. Return whether it is time to give up."""
         self._refused_since = min(now, self._refused_since)
         self._snapshots.retry_soon()
-        return now - self._refused_since >= REFUSALS_BORNE_S
+        return now - self._refused_since >= max(_SAVES_MISSED * checkpoint_every, _LEAST_REFUSED_S)
 
     def drop_snapshot(self) -> None:
         self._snapshots.drop()

@@ -495,8 +495,8 @@ class JobLead:
                 self._perform(self._lead.uploaded(self._clock(), None))
                 if self.saving:
                     return self._shutdown.release(None)
-                if is_refused and self._lead.refused(self._clock()):
-                    why = f"the store has refused its saves for an hour: {error}"
+                if is_refused and self._lead.refused(self._clock(), self._placement.checkpoint_every):
+                    why = f"the store keeps refusing its saves: {error}"
                     return self._shutdown.wind_up(Stop(self._unsaved(step, why)))
         is_stored = self._course.state == "storing" and not self._uploads.is_awaited
         if is_stored and self._launch.allows("close"):
