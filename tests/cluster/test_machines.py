@@ -12,13 +12,15 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from cotune.cluster import create_cluster, ledger_supervisor, programs
-from cotune.cluster.calls import GetReport
+from cotune.cli import operate
+from cotune.cluster import admin, create_cluster, ledger_supervisor, programs
+from cotune.cluster.calls import GetReport, NodeReport, Unreachable
 from cotune.cluster.children import running
 from cotune.cluster.model import read_s3_key
 from cotune.cluster.programs import ensure_programs, etcd_programs
 from cotune.cluster.store import s3_port
 from cotune.core.errors import CotuneError, InputError
+from cotune.core.overrides import Overrides
 from cotune.core.tickets import Address, Ticket, read_ticket
 from cotune.storage import rejoin
 
@@ -150,6 +152,17 @@ def test_a_store_whose_name_means_loopback_takes_shards_on_every_address(
     monkeypatch.setattr(s3_port, "context", Mock())
     monkeypatch.setattr(s3_port, "issue", Mock())
     asyncio.run(run())
+
+
+def test_no_terms_are_given_while_a_replica_would_drop_them(monkeypatch, tmp_path):
+    cluster = create_cluster(tmp_path / "cluster")
+    reports = [NodeReport(state="serving", machine="a"), Unreachable("is down")]
+    old = NodeReport(state="serving")
+    monkeypatch.setattr(admin, "gather_reports", AsyncMock(return_value=[*reports, old]))
+    with pytest.raises(InputError, match="upgrade controller:2 first"):
+        operate.terms("job", ["tolerance=0"], folder=tmp_path / "cluster")
+    with pytest.raises(InputError, match="upgrade controller:2 first"):
+        asyncio.run(admin.issue_ticket(cluster, "job", defaults=Overrides(tolerance=0)))
 
 
 def test_a_ticket_of_the_first_release_says_to_issue_it_again(tmp_path):

@@ -119,9 +119,12 @@ def terms(
     json: JsonFlag = False,
 ) -> None:
     """Change what a running job may trade for speed. What its script says is a limit."""
+    from cotune.cluster import admin, find_cluster
+
     given = Overrides.parse(words or ())
     if not (given.given or reset):
         raise InputError("give terms, such as tolerance=0.05, or --reset; `explain` shows a job's")
+    asyncio.run(admin.require_terms_kept(find_cluster(folder)))
     _save(folder, work.Override(job, given, reset))
     _tell({"job": job, "terms": given}, f"Saved. {job} takes them up after its next step.", json)
 

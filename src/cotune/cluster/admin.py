@@ -84,6 +84,8 @@ async def issue_ticket(
     """
     check_job_name(job)
     check_job_name(owner or job, "an owner's")
+    if defaults.given:
+        await require_terms_kept(cluster)
     cluster = await with_running_stores(cluster)
     if job in await revoked_jobs(cluster):
         raise InputError(
@@ -108,6 +110,13 @@ async def issue_ticket(
             raise InputError(f"a trial of the S3 key {s3_key.key_id} failed: {error}") from None
     form = FORMAT_WITH_TERMS if defaults.given else TICKET_FORMAT
     return replace(cluster.ticket(job, s3_key), format=form, owner=owner, defaults=defaults)
+
+
+async def require_terms_kept(cluster: Cluster) -> None:
+    nodes = cluster.nodes_of("controller")
+    for node, report in zip(nodes, await gather_reports(cluster, nodes), strict=True):
+        if isinstance(report, NodeReport) and not report.machine:
+            raise InputError(f"upgrade {node} first: cotune 0.5.1 would drop these terms if it led")
 
 
 def check_job_name(job: str, whose: str = "a job's") -> None:

@@ -495,7 +495,9 @@ class JobLead:
                 self._perform(self._lead.uploaded(self._clock(), None))
                 if self.saving:
                     return self._shutdown.release(None)
-                if is_refused and self._lead.refused(self._clock(), self._placement.checkpoint_every):
+                if is_refused and self._lead.refused(
+                    self._clock(), self._placement.checkpoint_every
+                ):
                     why = f"the store keeps refusing its saves: {error}"
                     return self._shutdown.wind_up(Stop(self._unsaved(step, why)))
         is_stored = self._course.state == "storing" and not self._uploads.is_awaited
