@@ -34,7 +34,8 @@ def bowl(floor=100.0, centre=1.0, rate=0.01, setting=TOLERATED, **options):
         given = torch.optim.SGD(model.parameters(), rate), DataLoader(range(999), shuffle=True)
         return Script(model, *given, loss_of, **{"tolerance": 0.02, **options})
 
-    return emulated(script, setting)
+    (job := emulated(script, setting)).opens = False
+    return job
 
 
 def state_of(job):
@@ -60,10 +61,9 @@ def test_a_job_buys_as_many_bits_as_keep_its_drift_at_its_budget(word):
     assert 0.02 < state_of(stiff).reading < 0.04
 
 
-def test_a_wider_tolerance_buys_fewer():
-    jobs = [bowl(rate=0.05, tolerance=it) for it in (0.02, 0.05)]
-    strict, wide = (trained(job, 150) and job.signals.bought_bits for job in jobs)
-    assert wide < strict / 2
+def test_a_wider_tolerance_has_as_much_wider_a_budget():
+    trained(job := bowl(rate=0.05, tolerance=0.05), 150)
+    assert job.signals.bought_bits > 0 and 0.05 < state_of(job).reading < 0.1
 
 
 def test_distances_that_are_long_beside_the_weights_buy_bits_however_flat_the_loss():

@@ -13,6 +13,9 @@ from msgspec import Struct
 _BUDGET, _SPREAD = 1.5, 0.5
 # The gain of the reading's running means.
 _GAIN = 1 / 16
+# A reading is a pass over three arrays. A job that buys no bits takes it only in one step of so
+# many, which is odd, as a stiff model swings from step to step. Each then has twice the gain.
+_CALM_EVERY = 5
 # At a drift of twice the budget or more, or of none, the bits' logarithm moves by this in a step.
 _PACE = 1 / 12
 # Bits are bought over the least. Beyond the most, a sum is hardly dearer.
@@ -42,12 +45,16 @@ class Drift(Struct):
     def has_run_out(self) -> bool:
         return self.strained_steps >= _PATIENCE
 
+    def is_due(self, step: int) -> bool:
+        return bool(self.bought_bits) or step % _CALM_EVERY == 0
+
     def observe(self, rise: float, loss: float, spread: float, allowance: float) -> None:
-        """Of a streamed step. Both are means over all pods' samples."""
+        """Of a streamed step that `is_due`. The first two are means over all pods' samples."""
         if not math.isfinite(rise + loss + spread):
             return
-        self.rise += _GAIN * (rise - self.rise)
-        self.loss += _GAIN * (abs(loss) - self.loss)
+        gain = _GAIN if self.bought_bits else 2 * _GAIN
+        self.rise += gain * (rise - self.rise)
+        self.loss += gain * (abs(loss) - self.loss)
         excess = min(max(self.reading / _BUDGET, spread / _SPREAD) / allowance - 1, 1)
         self.bits = min(max(self.bits * (1 + _PACE * excess), _LEAST_BITS), _MOST_BITS)
         self.strained_steps = max(self.strained_steps + (1 if self.bits == _MOST_BITS else -1), 0)

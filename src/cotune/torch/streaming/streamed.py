@@ -182,7 +182,7 @@ class Streamed:
             return self._take_back(result, ends=True)
         if heard.is_void:
             return self._take_back(result)
-        if learner.allowance and tally.count and not arrivals.non_finite_ranks:
+        if self._reads_drift and tally.count and not arrivals.non_finite_ranks:
             means = heard.rise / tally.count, tally.loss / tally.count, heard.spread
             (drift := learner.state.progress.drift).observe(*means, learner.allowance)
             learner.updater.premises.note(Doubt.DRIFT, drift.has_run_out)
@@ -428,6 +428,12 @@ class Streamed:
         return self._learner.state.progress.step
 
     @property
+    def _reads_drift(self) -> bool:
+        """In the step under way."""
+        drift = self._learner.state.progress.drift
+        return bool(self._learner.allowance) and drift.is_due(self._step + 1)
+
+    @property
     def _clip_limit(self) -> float:
         updater = self._learner.updater
         return 0.0 if updater.script_sees_gradient else updater.max_grad_norm or math.inf
@@ -560,7 +566,7 @@ class Streamed:
         if tally.count > 0:  # A job may end with an empty round.
             self._bounded = None
         if tally.count > 0 and not commit.non_finite_ranks:
-            if learner.allowance:
+            if self._reads_drift:
                 drift = self._started().read_drift(learner.gradients, result.step)
             heard = {pod: Summary.unpack(it) for pod, it in sorted(commit.summaries.items())}
             result = yield from self._apply(tally, result, heard)

@@ -9,6 +9,7 @@ The workers of a machine can `share` them. Each change is then a phase that fill
 """
 
 import math
+import random
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import cached_property, partial
 from itertools import accumulate
@@ -120,7 +121,8 @@ class PodWeights:
         weights'. A large model's chunks take turns."""
         own, agreed, shared = self.own.values, self.agreed.values, gradients.shared
         turns, rise, spread = math.ceil(len(gradients.local) / _MOST_READ), 0.0, 0.0
-        for at, there, size in self._chunks[step % turns :: turns]:
+        turn = random.Random(step).randrange(turns) if turns > 1 else 0
+        for at, there, size in self._chunks[turn::turns]:
             part = shared.take(np.arange(at, at + size)) if shared else gradients.total[at:][:size]
             distance = own[there : there + size] - (weights := agreed[there : there + size])
             rise += float(part @ distance)
