@@ -6,12 +6,15 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from cotune.core.configuration import FULL_BITS, LANDINGS, MIRROR, REST, Setting
+from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.kinds import KINDS
 
 Reals = NDArray[np.float64]
 Indices = NDArray[np.intp]
 Mask = NDArray[np.bool_]
+
+# For each value, and fewer than any other setting sends.
+_HASH_BITS = 1e-4
 
 
 def knobs(settings: Iterable[Setting]) -> Reals:
@@ -30,8 +33,8 @@ BITS, ACCUMULATION, STREAMING = range(3)
 
 
 def code(setting: Setting) -> float:
-    """Equal for equal settings, in every process, which a string's hash is not."""
-    landing = ("", *LANDINGS, MIRROR, REST).index(setting.landing)
+    """Equal for settings that train alike, in every process, which a string's hash is not."""
+    landing = setting.lateness * bool(setting.landing)
     return hash((setting.bits, setting.accumulation, setting.local_steps, landing))
 
 
@@ -48,11 +51,13 @@ class Grid:
         self.of_kind = {kind: np.array([each is kind for each in kinds]) for kind in KINDS}
         self.pods_differ: Mask = np.array([each.pods_differ for each in kinds])
         self.sends_weights: Mask = np.array([each.sends_weights for each in kinds])
+        self.mirrors: Mask = np.array([each.repeats_compute for each in kinds])
         # Of a streamed step's bits, the share that the next step waits for.
         self.on_time: Reals = np.array([each.parts()[0] / each.bits for each in self.settings])
         # The ways to ask less of a link: the logarithms of two, and a later landing.
         lateness = [each.lateness for each in self.settings]
-        self.thrift: Reals = np.c_[-np.log(self.bits), np.log(self.accumulation), lateness]
+        sent_bits = np.where(self.mirrors, _HASH_BITS, self.bits)
+        self.thrift: Reals = np.c_[-np.log(sent_bits), np.log(self.accumulation), lateness]
         summed_bits = [each.gradient_bits for each in self.settings]
         self.rungs, self.rung_of = np.unique(summed_bits, return_inverse=True)
 

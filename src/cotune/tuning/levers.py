@@ -10,6 +10,7 @@ class Levers(Struct, frozen=True):
     # Holds a knob at the offered value nearest to this.
     bits: float | None = None
     accumulation: int | None = None
+    mirrors: bool = True
     prices: bool = True
     priority: bool = True
     learning: bool = True
@@ -17,7 +18,7 @@ class Levers(Struct, frozen=True):
     checks: bool = True
 
     def off_limits(self, grid: Grid) -> Mask:
-        held = np.zeros(len(grid), dtype=bool)
+        held = grid.mirrors & (not self.mirrors)
         for values, wanted in (grid.bits, self.bits), (grid.accumulation, self.accumulation):
             if wanted is not None:
                 # Of two that are equally near, the larger.

@@ -13,9 +13,11 @@ from cotune.tuning.search import SearchPolicy
 # The search with some of its levers taken away: the rivals, and then the ablations.
 SEARCHES = {
     "joint": Levers(),
-    "precision-only": Levers(accumulation=1, priority=False),
-    "accumulation-only": Levers(bits=16.0, priority=False),
+    "precision-only": Levers(accumulation=1, mirrors=False, priority=False),
+    "accumulation-only": Levers(bits=16.0, mirrors=False, priority=False),
+    "mirror-knob": Levers(accumulation=1, priority=False),
     "selfish": Levers(prices=False, priority=False),
+    "joint-no-mirror": Levers(mirrors=False),
     "joint-no-prices": Levers(prices=False),
     "joint-no-priority": Levers(priority=False),
     "joint-no-trials": Levers(checks=False),

@@ -17,7 +17,7 @@ from cotune.tuning.grants import is_stale, spine_pods
 from cotune.tuning.learning.belief import LEAST_GAIN, Belief
 from cotune.tuning.learning.family import Heritage
 from cotune.tuning.learning.knowledge import Knowledge, decode, encode
-from cotune.tuning.learning.timing import is_free
+from cotune.tuning.learning.timing import is_free, repeats
 from cotune.tuning.levers import Levers
 from cotune.tuning.outlook import Outlook
 from cotune.tuning.planning.assessing import assess
@@ -51,6 +51,8 @@ class SearchPolicy:
         self._seats: dict[str, JobEntry] = {}
         self._planner: Planner | None = None
         self._is_reseated = False
+        # The links of the jobs that have begun to sum since the last pass.
+        self._newcomers: dict[str, Reals] = {}
 
     def admit(self, now: float, spec: JobSpec, memory: bytes | None) -> None:
         self.retire(now, spec.name)
@@ -95,14 +97,19 @@ class SearchPolicy:
             # Only a new job opens on trial: to undo that is to start again.
             bars = seat.barred() + RULED_OUT / 2 * seat.outlook.unproven * (cause != "first")
             bars += 0.75 * RULED_OUT * belief.hazards.diverged_in_family()
+            if belief.spec.opens_as_written and not view:
+                bars += RULED_OUT / 4 * belief.rounds_gradient
             charges = self._opening(now, belief) + seat.outlook.reluctance + bars
             setting = seat.grid.settings[int(charges.argmin())]
             risky = seat.is_trial(setting)
+        self._newcomers[job] = seat.uses * (not setting.kind.sums_in_pod)
         why = "its owner's recipe" if setting == belief.spec.default else "best by what is known"
         reason = Reason("opening", f"{setting} is {why}")
         if failure:
             reason = Reason(failure.kind, f"{failure.reason.text}; it starts again at {setting}")
         grant = self._granter.shares.of(belief.spec)
+        if setting.kind.repeats_compute:
+            grant = replace(grant, priority=self._granter.of_votes)
         if view:  # Or jobs that restart together would all change their grants together.
             held = (view.pending or view.current).grant
             grant = replace(grant, priority=held.priority) if is_stale(held, grant) else held
@@ -115,6 +122,7 @@ class SearchPolicy:
         if not self._beliefs:
             return []
         self._knowledge.learn()
+        self._newcomers.clear()
         board = self._board()
         renewed = self._renew_outlooks(board)
         self._follow(board, jobs)
@@ -193,7 +201,11 @@ class SearchPolicy:
             is_safe = np.array([each.is_cautious_within(spec.safe_bound) for each in grid.settings])
             quick_s[is_safe & ~outlook.unproven] = min(LONG_CROSSING_S, long_s)
         delay = np.log(np.maximum(crossing_s, quick_s) / long_s)
-        distance = np.abs(grid.thrift - grid.thrift[belief.default]) @ (0.1, 10, 0)
+        distance = np.abs(grid.thrift - grid.thrift[belief.default]) * (0.1, 10, 0)
+        # A mirrored step's delay is its compute, which has yet to be timed.
+        for index in np.flatnonzero(grid.mirrors):
+            distance[index, 0] = math.log(repeats(spec, grid.settings[index].kind))
+        distance = distance.sum(axis=1)
         can_stream = grid.pods_differ & (grid.accumulation == spec.default.accumulation)
         if delay[belief.default] and spec.averages and (can_stream & ~seat.off_limits).any():
             # No sum would make up for the average, and its workers send only what fits.
@@ -212,6 +224,9 @@ class SearchPolicy:
     def _timed_opening(self, now: float, belief: Belief) -> Reals:
         seat = self._seats[belief.spec.name]
         outlook, (pace, price) = seat.outlook, self._terms(now, seat)
+        if (seat.grid.mirrors & ~seat.off_limits).any():  # Or a burst would all find the link free.
+            crowd = sum(self._newcomers.values(), 0 * seat.uses)
+            pace += float((crowd * seat.uses / self._capacity(now)).max(initial=0.0))
         round_s = round_times(outlook, pace)
         if is_free(round_s[outlook.recipe], outlook.recipe_work_s, is_at_recipe=True):
             round_s[outlook.recipe] *= math.exp(-AS_WRITTEN)
@@ -262,7 +277,8 @@ class SearchPolicy:
         share *= rate / board.ceiling < 0.8 * share
         busy_s, sent_bytes = np.array([b.memory.timing.crossing for b in beliefs]).T
         share *= self._network.tells(now, board.uses, busy_s, sent_bytes)
-        traffic = Traffic(board.uses, planner.congestion.blame, share, rate, board.floor)
+        mirrors = board.mirroring
+        traffic = Traffic(board.uses, planner.congestion.blame, share, rate, board.floor, mirrors)
         self._network.observe_transfers(now, traffic)
         planner.revalue(weights, trained_s)
         return planner
@@ -302,6 +318,9 @@ class SearchPolicy:
             return Reason("as-written", f"the exchange costs no time at {new}, the owner's setting")
         if board.seats[move.row].outlook.ruled_out[belief.grid.index[move.old]]:
             return Reason("harm", f"more of {move.old} could raise the final loss")
+        if new.kind.repeats_compute:
+            why = f"each pod computes the whole step, as the link is too slow for {move.old}"
+            return Reason("mirror", why)
         unites = move.old.kind.pods_differ and not new.kind.pods_differ
         # The gain also counts risk and other jobs' time, which have no bound.
         gain = f"{move.gain:.0%}" if move.gain < 0.95 else "much"

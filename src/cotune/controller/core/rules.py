@@ -78,7 +78,8 @@ def _objection(
         )
     if decision.warrant == "rival":
         return None
-    is_untried = spec.opens_as_written or decision.warrant != "evidence"
+    is_as_written = wanted.kind.repeats_compute and wanted.accumulation == spec.default.accumulation
+    is_untried = (spec.opens_as_written and not is_as_written) or decision.warrant != "evidence"
     if is_untried and held is None and wanted != spec.default:
         return spec.default, Reason("opening", "a job starts from its owner's recipe")
     if decision.warrant != "evidence":

@@ -9,6 +9,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from msgspec import Struct
 
+from cotune.core.configuration import Setting
 from cotune.history.results.links import STEADY_WITHIN, level_stretches
 from cotune.history.results.timeline import JobTimeline, LinkTimeline, Timeline
 
@@ -62,8 +63,8 @@ def herding(run: Timeline) -> Herding:
 
 def _moves(job: JobTimeline) -> Iterator[Move]:
     for (_, old), (at, new) in pairwise(job.versions):
-        if (bits := new.setting.step_bits) != old.setting.step_bits:
-            yield Move(at, job.name, "precision", bits > old.setting.step_bits)
+        if (bits := _sent_bits(new.setting)) != _sent_bits(old.setting):
+            yield Move(at, job.name, "precision", bits > _sent_bits(old.setting))
         if (accumulation := new.setting.accumulation) != old.setting.accumulation:
             yield Move(at, job.name, "accumulation", accumulation < old.setting.accumulation)
         if (lateness := new.setting.lateness) != old.setting.lateness:
@@ -72,6 +73,10 @@ def _moves(job: JobTimeline) -> Iterator[Move]:
             yield Move(at, job.name, "rate", new.grant.ceiling > old.grant.ceiling)
         if new.grant.priority != old.grant.priority:
             yield Move(at, job.name, "priority", new.grant.priority > old.grant.priority)
+
+
+def _sent_bits(setting: Setting) -> float:
+    return 0.0 if setting.kind.repeats_compute else setting.step_bits
 
 
 def _reversals(moves: list[Move]) -> int:

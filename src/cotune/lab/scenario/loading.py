@@ -154,7 +154,7 @@ class _Loader:
             ),
             **fields,
         )
-        whole = job.recording
+        whole = job.recording.with_mirroring() if table.mirror else job.recording
         in_one_pod = whole.in_one_pod if job.workers > 1 else whole.on_one_worker
         job = replace(job, recording=whole.across_pods if len(job.pods_used) > 1 else in_one_pod)
         coded = [run for run in job.recording.runs if run.setting.form and run.sent_bits]

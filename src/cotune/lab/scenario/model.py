@@ -88,6 +88,10 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
     max_steps: int | None = None
     pin: Setting | None = None
 
+    def lane_batches(self, accumulation: int) -> int:
+        """The most micro-batches that a worker computes in a mirrored step."""
+        return accumulation * ceil(self.workers / min(self.pod_sizes.values()))
+
     @property
     def limits(self) -> Limits:
         """With a target, it stands for a script that has given `max_accumulation`."""

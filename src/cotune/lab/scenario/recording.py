@@ -13,7 +13,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.configuration import FULL_BITS, MIRROR, Setting
 
 
 class Row(NamedTuple):
@@ -143,6 +143,16 @@ class Recording(Struct, frozen=True, dict=True):
             old = run.setting
             setting = Setting.of(old.bits, old.accumulation, old.landing or old.local_steps)
             runs[setting] = replace(run, setting=setting)
+        return Recording(self.path, tuple(runs[setting] for setting in sorted(runs)))
+
+    def with_mirroring(self) -> "Recording":
+        """A mirrored step trains as the most precise sum does, if that is one of floats."""
+        sums = [run for run in self.in_one_pod.runs if not run.setting.can_harm]
+        finest = {run.setting.accumulation: run for run in sorted(sums, key=lambda it: it.setting)}
+        runs = self.by_setting | {
+            (setting := Setting(FULL_BITS, n, landing=MIRROR)): replace(run, setting=setting)
+            for n, run in finest.items()
+        }
         return Recording(self.path, tuple(runs[setting] for setting in sorted(runs)))
 
     @cached_property

@@ -1,6 +1,8 @@
 """How long a job's steps take: its workers compute, and then a round crosses the spine.
 
-A streamed step waits only for its on-time bytes, behind the late ones of the step before.
+A streamed step waits only for its on-time bytes, behind the late ones of the step before. A
+mirrored one deals the whole batch to as many workers of each pod as the smallest has, and waits for
+no other pod.
 """
 
 from collections.abc import Callable
@@ -32,7 +34,7 @@ class Steps:
         self._clock = world.clock
         self._gateways = gateways
         self._done = done
-        self._pods = job.pods_used
+        self._pods, self._lane_batches = job.pods_used, job.lane_batches
         self._queue_s = world.scenario.network.buffer if len(self._pods) > 1 else 0.0
         self._round_trip_s = world.scenario.network.round_trip if len(self._pods) > 1 else 0.0
         self._micro_batch_s, self._mean_compute_s = job.compute, 0.0
@@ -66,8 +68,11 @@ class Steps:
             return
         self.began, self.attempts = self._clock.now + pause_s, 1
         self._cost = self._cost_of(setting)
+        usual = setting.accumulation
+        if setting.kind.repeats_compute:
+            micro_batches, usual = map(self._lane_batches, (micro_batches, usual))
         self.compute_s = self._compute_times.slowest_worker(micro_batches)
-        self._mean_compute_s = self._micro_batch_s * setting.accumulation
+        self._mean_compute_s = self._micro_batch_s * usual
         self._computed_at = self.began + self.compute_s
         self._attempt(self.began + max(self.compute_s - self._overlap_s, 0.0))
 
@@ -98,8 +103,14 @@ class Steps:
             self._timer = self._clock.at(ready_at + exchange.before_s, self._sum)
 
     def _sum(self) -> None:
+        assert self._setting
         exchange = self._cost.exchange
-        self._outbox.post(exchange.wire_bytes, partial(self._settle, exchange.after_s))
+        if self._setting.kind.sums_in_pod:
+            self.transfers = ()
+            done_at = self._unhindered_at + VERDICT_S + self._closing_s
+            self._timer = self._clock.at(done_at, self._done)
+        else:
+            self._outbox.post(exchange.wire_bytes, partial(self._settle, exchange.after_s))
 
     def _stream(self, stream: StreamCost) -> None:
         setting, outbox = self._setting, self._outbox

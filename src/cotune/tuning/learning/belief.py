@@ -30,6 +30,8 @@ _UNAFFORDABLE = 100
 # Going back to one model must save this much, beyond sending a state of so many gradients' size,
 # which counts so many times over, as it holds up the other jobs too.
 _REUNION_GAIN, _STATE_SIZE, _HELD_UP = 0.25, 3, 4
+# A mirroring job's time is known and holds under any load, so a return to the link must save this.
+_RETURN_GAIN = 0.05
 # The gain that a move must show while the job waits for its loss to fall, and just after a move.
 _INERTIA, _HASTE = 0.5, 0.2
 # Workers that send what fits ride out a spike by themselves, and the rest of their bits use what is
@@ -52,6 +54,9 @@ class Belief:
         self.default = grid.index.get(spec.default, len(grid) - 1)
         self._observer = Observer(memory)
         self._other_batch = grid.accumulation != spec.default.accumulation
+        # All but the owner's own step, and its mirrored twin.
+        self.rounds_gradient: Mask = self._other_batch | ~grid.mirrors
+        self.rounds_gradient[self.default] = False
         self._least_fitting_bits = spec.least_fitting_bits
         # Of the newest step that had a learning rate.
         self._signals = Signals(None)
@@ -174,7 +179,7 @@ class Belief:
         return Outlook(
             log_rounds=slowdown - np.log(grid.accumulation) - averaging,
             reluctance=self.hazards.charges() + _AMPLE_GAIN * ample,
-            switching=reunion,
+            switching=reunion + _RETURN_GAIN * (grid.mirrors[present] & ~grid.mirrors),
             own_s=own_s,
             hidden_s=hidden_s,
             sent_bytes=sent_bytes * (self.planned_share + bought),

@@ -2,6 +2,7 @@
 
     summed:    compute + update + max(pod + coding, crossing)
     streamed:  trip + crossing on time + max(compute + the rest of the step, late crossing)
+    mirrored:  a lane's compute + the rest of the step + the crossing of any step that is redone
 
 A crossing takes its round trips, and then its bytes' time on the link. A rung that has not been run
 is scaled from the nearest that has, by its bytes and its coding as workers timed it.
@@ -24,7 +25,7 @@ from cotune.core.configuration import (
     in_pod_bits,
 )
 from cotune.core.jobs import JobSpec, RungCost
-from cotune.core.kinds import MIRRORED, RESTED, STREAMED, SUMMED
+from cotune.core.kinds import MIRRORED, STREAMED, SUMMED, StepKind
 from cotune.core.measurements import Measurement, Parts, trips_s
 from cotune.tuning.arrays import Grid, Mask, Reals, shared_grid
 from cotune.tuning.learning.trace import Mean
@@ -47,6 +48,8 @@ _MOST_DISTANCE = 0.9
 _MISS = 1.1
 # A bounded coder's first so many steps take more bits.
 _WARY_ROUNDS = 10
+# A mirrored step that sent so many bits a value was redone as a sum.
+_LEAST_REDONE_BITS = 2.0
 
 _Amount = TypeVar("_Amount", float, Reals)
 
@@ -91,6 +94,9 @@ class Timing(Struct, array_like=True):
     # By rung: what the bounded coder really took for each value.
     sent_bits: dict[float, Mean] = {}
     round_trip_s: float = 0.0
+    # What a mirrored step takes beyond its compute and any redone sum; and the bytes of such sums.
+    mirrored_s: Mean = field(default_factory=Mean)
+    redone_bytes: Mean = field(default_factory=Mean)
 
     @property
     def is_measured(self) -> bool:
@@ -111,18 +117,22 @@ class Timing(Struct, array_like=True):
         return (busy_s.value, sent.value) if sent.count else (0.0, 0.0)
 
     def observe(self, step: Measurement, spec: JobSpec) -> None:
-        if step.attempts > 1:
-            return
         setting, exchange_s = step.setting, max(step.step_s - step.compute_s, 0.0)
+        mirrors = setting.kind.repeats_compute
+        if step.attempts > 1 and not mirrors:
+            return
         parts = step.parts or Parts(step.compute_s, 0.0, 0.0, 0.0, exchange_s, 0.0)
         busy_s = max([transfer.busy_s for transfer in step.transfers], default=0.0)
         sent = max([transfer.sent_bytes for transfer in step.transfers], default=0)
         longest_s = max([transfer.round_trip_s for transfer in step.transfers], default=0.0)
-        self.round_trip_s = min(longest_s, busy_s)
+        self.round_trip_s = (longest_s or self.round_trip_s) if mirrors else min(longest_s, busy_s)
+        if mirrors and sent < _payload_bytes(spec, _LEAST_REDONE_BITS):
+            sent, busy_s = 0, 0.0  # Votes say nothing of what a sum would take.
         distance_s = min(float(trips_s(sent, self.round_trip_s)), _MOST_DISTANCE * busy_s)
         busy_s -= distance_s
-        for mean, value in zip(self.latest, (step.step_s, busy_s, sent), strict=True):
-            mean.add(value, 2)
+        self.latest[0].add(step.step_s, 2)
+        for mean, value in zip(self.latest[1:], (busy_s, sent), strict=True):
+            mean.add(value, 2 if sent or not mirrors else 1)
         if sent > self.largest[1].value * 2:
             self.largest = Mean(), Mean()
         if sent > _or_zero(self.largest[1]) * 0.75:
@@ -134,6 +144,7 @@ class Timing(Struct, array_like=True):
             is_capped = capped_s > _CAPPED_SHARE * step.step_s + _TICK_S
             self.patience = Mean(self._patience_after(step.step_s, waited_s) * (not is_capped), 1)
         batches = setting.accumulation * (1 + spec.terms.make_up(setting))
+        batches *= repeats(spec, setting.kind)
         _add(self.micro_batch_s, setting.accumulation, step.compute_s / batches)
         if (own := self.micro_batch_s[setting.accumulation]).count % _STALE_ROUNDS == 0:
             self.micro_batch_s = {setting.accumulation: own}
@@ -142,10 +153,17 @@ class Timing(Struct, array_like=True):
         observe = {
             SUMMED: self._observe_summed,
             STREAMED: self._observe_streamed,
-            MIRRORED: lambda *_: None,
-            RESTED: lambda *_: None,
+            MIRRORED: self._observe_mirrored,
         }[setting.kind]
         observe(step, spec, parts, _Crossing(sent, busy_s, distance_s))
+
+    def _observe_mirrored(
+        self, step: Measurement, spec: JobSpec, parts: Parts, crossing: _Crossing
+    ) -> None:
+        rest_s = max(step.step_s - step.compute_s - crossing.bytes_s, 0.0)
+        # One long stall must not send the job to the link.
+        _warmly(self.mirrored_s, min(rest_s, _or_zero(self.mirrored_s) + step.compute_s))
+        self.redone_bytes.add(crossing.sent_bytes, _MEMORY_ROUNDS)
 
     def _observe_streamed(
         self, step: Measurement, spec: JobSpec, parts: Parts, crossing: _Crossing
@@ -181,16 +199,12 @@ class Timing(Struct, array_like=True):
         make_up = [spec.terms.make_up(each) for each in grid.settings] if spec.extra_training else 0
         compute_s = self.compute_s(grid.accumulation) * np.add(1, make_up)
         own_s, hidden_s, sent = times = np.empty((3, len(grid)))
-        costs = {
-            SUMMED: self._summed,
-            STREAMED: self._streamed,
-            MIRRORED: self._summed,
-            RESTED: self._summed,
-        }
+        costs = {SUMMED: self._summed, STREAMED: self._streamed, MIRRORED: self._mirrored}
         for kind, cost in costs.items():
-            np.copyto(times, cost(grid, spec, compute_s), where=grid.of_kind[kind])
+            if (where := grid.of_kind[kind]).any():
+                np.copyto(times, cost(grid, spec, compute_s * repeats(spec, kind)), where=where)
         # The round trips come first, and use up time in which the bytes would have hidden.
-        distance_s = trips_s(sent, self.round_trip_s)
+        distance_s = trips_s(sent, self.round_trip_s) * ~grid.mirrors
         return Times(own_s + distance_s, np.maximum(hidden_s - distance_s, 0.0), sent)
 
     def predict_whole(self, setting: Setting, spec: JobSpec) -> Times:
@@ -220,6 +234,13 @@ class Timing(Struct, array_like=True):
             compute_s + np.maximum(self._streamed_s(spec) + _streaming_s(spec, grid.bits), 0.0),
             spec.gradient_bytes * grid.bits / FULL_BITS * (len(spec.pod_sizes) - 1),
         )
+
+    def _mirrored(self, grid: Grid, spec: JobSpec, compute_s: Reals) -> Times:
+        """The lead's pod does not wait for the others' votes, so distance costs nothing."""
+        rest_s, each = self.mirrored_s.value, np.ones(len(grid))
+        if not self.mirrored_s.count:
+            rest_s = _or_zero(self.update_s) + self._pod_s(spec, np.array([FULL_BITS]))[0]
+        return Times(compute_s + rest_s, 0 * each, _or_zero(self.redone_bytes) * each)
 
     @property
     def pace(self) -> float:
@@ -285,9 +306,11 @@ class Timing(Struct, array_like=True):
 
     def _pod_s(self, spec: JobSpec, rungs: Reals) -> Reals:
         """A pod whose time did not fall with the rung sums in shared memory."""
-        if self.streamed_s.count and not self.pod_s and spec.workers > len(spec.pod_sizes):
-            # It has only streamed, and a rung would sum in the same pods.
-            return np.full(len(rungs), max(self.streamed_s.value - _or_zero(self.update_s), 0.0))
+        has_streamed = self.streamed_s.count and spec.workers > len(spec.pod_sizes)
+        if not self.pod_s and (has_streamed or self.mirrored_s.count):
+            # It has never summed across pods, and a rung would sum in the same pods.
+            rest_s = self.mirrored_s if self.mirrored_s.count else self.streamed_s
+            return np.full(len(rungs), max(rest_s.value - _or_zero(self.update_s), 0.0))
         coarsest, finest = min(self.pod_s, default=0), max(self.pod_s, default=0)
         if coarsest < finest and self.pod_s[coarsest].value > 0.7 * self.pod_s[finest].value:
             return _between(self.pod_s, rungs, 0.0)
@@ -308,6 +331,12 @@ def is_free(round_s: Reals | float, work_s: Reals | float, is_at_recipe: Mask | 
     """Whether the exchange costs the owner's own setting no time."""
     allowed_s = np.maximum(_FREE_EXCHANGE * work_s, _TICK_S) / (2 - np.asarray(is_at_recipe))
     return np.asarray(round_s <= work_s + allowed_s)
+
+
+def repeats(spec: JobSpec, kind: StepKind) -> int:
+    """How many ranks' micro-batches the busiest worker computes."""
+    lanes = min(spec.pod_sizes.values(), default=0) * kind.repeats_compute
+    return math.ceil(spec.workers / lanes) if lanes else 1
 
 
 def _payload_bytes(spec: JobSpec, bits: float) -> float:

@@ -96,6 +96,11 @@ class Board:
     def setting(self, row: int) -> Setting:
         return self.seats[row].grid.settings[int(self.choice[row])]
 
+    @property
+    def mirroring(self) -> Mask:
+        pairs = zip(self.seats, self.choice.tolist(), strict=True)
+        return np.array([seat.grid.mirrors[index] for seat, index in pairs])
+
     def chosen(self, table: Reals) -> Reals:
         """Each job's entry at its present setting."""
         return np.asarray(table[np.arange(len(self.seats)), self.choice])

@@ -4,6 +4,7 @@ import math
 from collections import deque
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from cotune.core.jobs import LinkSpec
 from cotune.core.measurements import LinkSample
@@ -20,6 +21,7 @@ _STALE_AFTER_S = 10.0
 # A link about which nothing is known yet.
 _USUAL_FREE_SHARE, _LEAST_FREE_SHARE = 0.25, 0.003
 _TRANSFERS_MEMORY_S, _TELLING_BUSY = 3.0, 0.4
+_HOPE_DOUBLES_S = 30.0
 
 
 class LinkMemory(Struct, array_like=True):
@@ -106,6 +108,12 @@ class LinkForecast:
         memory.implied *= (implied / memory.implied) ** (weight / self._evidence)
         if not self.monitored(now):
             self._observe(now, seconds, memory.implied)
+
+    def observe_nothing(self, now: float, seconds: float) -> None:
+        """Jobs keep off the link. With no monitor, hope grows until one of them tries it again."""
+        if not self.monitored(now):
+            hope = self.capacity(now) * 2 ** (seconds / _HOPE_DOUBLES_S)
+            self.memory = replace(self.memory, level=hope, level_s=0.0, implied=math.nan)
 
     def observe_sample(self, now: float, sample: LinkSample, fleet_rate: float) -> None:
         """`fleet_rate` stands in where the counters do not tell the fleet's bytes apart."""

@@ -29,6 +29,8 @@ _HIGHEST = 16.0
 class Granter:
     def __init__(self, fleet: FleetSpec, ranked: bool) -> None:
         self._ranked = ranked
+        # The priority of a job that mirrors. Its few bytes delay nobody.
+        self.of_votes = _HIGHEST if ranked else 1.0
         self.shares = FairGrants(fleet, ())
 
     def decisions(
@@ -42,6 +44,7 @@ class Granter:
         rows = ((board.setting(row), beliefs[name]) for name, row in board.row.items())
         fits = np.array([s.kind.sends_weights and s.bits > b.least_fitting_bits for s, b in rows])
         ranks = priorities(board.value, board.chosen(board.sent_bytes) * self._ranked * ~fits)
+        ranks[board.mirroring] = self.of_votes
         for row, (seat, priority) in enumerate(zip(board.seats, ranks.tolist(), strict=True)):
             view, belief = jobs.get(seat.name), beliefs[seat.name]
             # A version that is pending when a job diverges carries its setting into the restart.

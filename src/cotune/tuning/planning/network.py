@@ -28,6 +28,8 @@ class Traffic(NamedTuple):
     rate: Reals
     # As far as it is thought to be honoured.
     floor: Reals
+    # Whether it keeps off its links.
+    mirrors: Mask
 
 
 class Network:
@@ -92,24 +94,30 @@ class Network:
             self._forecasts[sample.pod].observe_sample(now, sample, self._fleet_rates[sample.pod])
 
     def observe_transfers(self, now: float, traffic: Traffic) -> None:
-        uses, blame, share, rate, _ = traffic
+        uses, blame, share, rate, _, mirrors = traffic
         seconds, self._observed_at = self._fleet.control_interval, now
         self._fleet_rates = dict(zip(self.pods, (rate @ uses).tolist(), strict=True))
         self._observe_floors(traffic)
         links = np.c_[
-            implied_capacity(uses, share, rate * (share > 0)), share @ uses, share @ blame
+            implied_capacity(uses, share, rate * (share > 0)),
+            share @ uses,
+            share @ blame,
+            mirrors @ uses,
         ].tolist()
         log_yield = total = 0.0
-        for forecast, (capacity, busy, weight) in zip(self._forecasts.values(), links, strict=True):
+        for forecast, link in zip(self._forecasts.values(), links, strict=True):
+            capacity, busy, weight, shunned = link
             if math.isnan(capacity):
+                if shunned:
+                    forecast.observe_nothing(now, seconds)
                 continue
             forecast.observe_transfers(now, capacity, busy, seconds)
             if forecast.monitored(now):
                 log_yield += weight * math.log(capacity / forecast.capacity(now))
                 total += weight
-        if total:
+        if total or mirrors.any():  # With no sender to show otherwise, it goes back to 1.
             least, most = _YIELD_BOUNDS
-            seen = min(max(math.exp(log_yield / total), least), most)
+            seen = min(max(math.exp(log_yield / (total or 1)), least), most)
             self._yield *= (seen / self._yield) ** min(1.0, seconds / _YIELD_MEMORY_S)
 
     def _observe_floors(self, traffic: Traffic) -> None:
