@@ -1,0 +1,83 @@
+import pytest
+from msgspec.structs import replace
+
+from cotune.core.configuration import Setting
+from cotune.core.measurements import Measurement, Signals, Transfer
+from cotune.history.results import results
+from cotune.history.results.timeline import Timeline
+from cotune.lab.scenario.generator import write_toml
+from cotune.lab.scenario.loading import load
+from cotune.lab.simulator.simulation import simulate
+from cotune.tuning.arrays import Grid
+from cotune.tuning.learning.timing import Timing
+
+from tests.tuning.toy import settings_of, spec
+
+MIRRORED, PLAIN, PACKED = Setting(32.0, 1, landing="mirror"), Setting(32.0, 1), Setting(16.0, 1)
+JOB = {"workers": 2, "gradient": "4 MB", "compute": "100 ms", "max_steps": 200, "mirror": True}
+
+
+def run(folder, loads, jobs=({},), policy="joint", faults=(), spine="800 Mb/s", **network):
+    tables = [
+        ("", {"name": "mirroring", "seed": 1}),
+        ("[network]", {"pods": 2, "spine": spine} | network),
+        ("[[background]]", {"load": [[f"{at} s", share] for at, share in loads]}),
+        *(("[[faults]]", fault) for fault in faults),
+        *(("[[jobs]]", JOB | {"name": "abc"[index]} | keys) for index, keys in enumerate(jobs)),
+    ]
+    write_toml(folder / "mirroring.toml", tables)
+    events = simulate(load(folder / "mirroring.toml"), policy)
+    outcome = results(events)
+    assert outcome.geomean_s and not outcome.violations
+    return outcome, list(Timeline.of(events).jobs.values())
+
+
+def stays(job):
+    every = settings_of(job)
+    return [now for now, before in zip(every, [None, *every], strict=False) if now != before]
+
+
+def test_new_jobs_on_a_slow_link_open_mirrored_and_take_twice_their_compute(tmp_path):
+    outcome, jobs = run(tmp_path, [(0, 0.95)], [{"count": 12}])
+    assert all(stays(job) == [MIRRORED] for job in jobs)
+    assert 2 < outcome.geomean_s / 20 < 2.1
+
+
+@pytest.mark.parametrize("monitor", [True, False])
+def test_no_job_mirrors_on_an_idle_link(tmp_path, monitor):
+    _, jobs = run(tmp_path, [(0, 0.0)], [{"count": 12}], spine="100 Gb/s", monitor=monitor)
+    assert all(stays(job) == [PLAIN] for job in jobs)
+
+
+@pytest.mark.parametrize("monitor", [True, False])
+def test_a_job_mirrors_only_while_the_link_is_slow_and_comes_back_packed(tmp_path, monitor):
+    loads = (0, 0.4), (10, 0.95), (40, 0.4)
+    _, (job,) = run(tmp_path, loads, [{"max_steps": 1200}], monitor=monitor)
+    assert stays(job)[-3:] == [PACKED, MIRRORED, PACKED]
+
+
+@pytest.mark.parametrize("policy", ["precision-only", "accumulation-only"])
+def test_the_single_knobs_never_mirror(tmp_path, policy):
+    _, (job,) = run(tmp_path, [(0, 0.95)], policy=policy)
+    assert MIRRORED not in stays(job)
+
+
+def timed(job, setting, compute_s, sent=1500, attempts=1):
+    timing, transfers = Timing(), (Transfer(0, sent, sent / 1e9),)
+    times = compute_s + 0.01 + sent / 1e9, compute_s, 0.0
+    for step in range(1, 20):
+        measured = Measurement("job", 1, step, 1, setting, *times, transfers, Signals(1.0))
+        timing.observe(replace(measured, attempts=attempts), job)
+    return timing.predict(Grid([PLAIN, MIRRORED]), job)
+
+
+@pytest.mark.parametrize(("sizes", "times"), [((4, 4), 2), ((3, 1), 4), ((3, 2), 3), ((1,) * 4, 4)])
+def test_mirrored_steps_tell_a_sums_compute_but_not_its_bytes(sizes, times):
+    job = spec(pod_sizes=dict(enumerate(sizes)))
+    own_s, _, (summed, mirrored) = timed(job, MIRRORED, 0.3 * times)
+    assert own_s == pytest.approx([0.3, 0.3 * times + 0.01], abs=1e-3)
+    assert summed >= job.gradient_bytes and not mirrored
+
+
+def test_redone_steps_count_against_mirroring():
+    assert timed(spec(), MIRRORED, 0.6, sent=750_000_000, attempts=2).sent_bytes[1] == 750_000_000
