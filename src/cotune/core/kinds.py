@@ -23,6 +23,11 @@ class StepKind(NamedTuple):
     # Only rank 0's pod takes part. The others miss its steps, and must later fetch its state.
     rests: bool = False
 
+    @property
+    def keeps_off_spine(self) -> bool:
+        """Its steps are exact, and take more compute in place of bytes."""
+        return self.repeats_compute or self.rests
+
 
 SUMMED = StepKind("summed", False, False, False, harmless_bits=16)
 STREAMED = StepKind("streamed", True, True, True, harmless_bits=inf)

@@ -25,7 +25,7 @@ from cotune.collective.core.plan import (
 from cotune.core.configuration import FULL_BITS, HALF_BITS, IN_POD_BITS, Setting, in_pod_bits
 from cotune.core.gradients import Shapes
 from cotune.core.jobs import RungCost
-from cotune.core.kinds import MIRRORED, STREAMED, SUMMED
+from cotune.core.kinds import MIRRORED, RESTED, STREAMED, SUMMED
 from cotune.lab.hardware import VALUE_BYTES, Hardware, chunk_values, passes, transformer
 from cotune.worker.core.handover import shard_count, uploaders
 
@@ -234,7 +234,8 @@ def step_cost(stand_in: StandIn, setting: Setting, pod_sizes: Collection[int]) -
     update_s = stand_in.passes_s(GATHER_PASSES + shared / sharers)
     kind, in_pod = setting.kind, (IN_POD_BITS, [max(pod_sizes)])
     whole = setting.bits, pod_sizes
-    sums = {SUMMED: whole, STREAMED: in_pod, MIRRORED: (setting.bits, [min(pod_sizes)])}
+    lanes, first = ((setting.bits, [size]) for size in (min(pod_sizes), next(iter(pod_sizes))))
+    sums = {SUMMED: whole, STREAMED: in_pod, MIRRORED: lanes, RESTED: first}
     exchange = round_cost(stand_in, *sums[kind])
     stream = stream_cost(stand_in, *setting.parts(), pod_sizes) if kind.sends_weights else None
     return StepCost(exchange, update_s, stream)

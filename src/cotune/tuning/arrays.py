@@ -51,12 +51,13 @@ class Grid:
         self.of_kind = {kind: np.array([each is kind for each in kinds]) for kind in KINDS}
         self.pods_differ: Mask = np.array([each.pods_differ for each in kinds])
         self.sends_weights: Mask = np.array([each.sends_weights for each in kinds])
-        self.mirrors: Mask = np.array([each.repeats_compute for each in kinds])
+        self.keeps_off: Mask = np.array([each.keeps_off_spine for each in kinds])
+        self.rests: Mask = np.array([each.rests for each in kinds])
         # Of a streamed step's bits, the share that the next step waits for.
         self.on_time: Reals = np.array([each.parts()[0] / each.bits for each in self.settings])
         # The ways to ask less of a link: the logarithms of two, and a later landing.
         lateness = [each.lateness for each in self.settings]
-        sent_bits = np.where(self.mirrors, _HASH_BITS, self.bits)
+        sent_bits = np.where(self.keeps_off, _HASH_BITS, self.bits)
         self.thrift: Reals = np.c_[-np.log(sent_bits), np.log(self.accumulation), lateness]
         summed_bits = [each.gradient_bits for each in self.settings]
         self.rungs, self.rung_of = np.unique(summed_bits, return_inverse=True)

@@ -18,7 +18,7 @@ class Levers(Struct, frozen=True):
     checks: bool = True
 
     def off_limits(self, grid: Grid) -> Mask:
-        held = grid.mirrors & (not self.mirrors)
+        held = grid.keeps_off & (not self.mirrors)
         for values, wanted in (grid.bits, self.bits), (grid.accumulation, self.accumulation):
             if wanted is not None:
                 # Of two that are equally near, the larger.

@@ -102,13 +102,14 @@ class SearchPolicy:
             charges = self._opening(now, belief) + seat.outlook.reluctance + bars
             setting = seat.grid.settings[int(charges.argmin())]
             risky = seat.is_trial(setting)
-        self._newcomers[job] = seat.uses * (not setting.kind.sums_in_pod)
+        kind = setting.kind
+        self._newcomers[job] = seat.uses * (not (kind.sums_in_pod or kind.rests))
         why = "its owner's recipe" if setting == belief.spec.default else "best by what is known"
         reason = Reason("opening", f"{setting} is {why}")
         if failure:
             reason = Reason(failure.kind, f"{failure.reason.text}; it starts again at {setting}")
         grant = self._granter.shares.of(belief.spec)
-        if setting.kind.repeats_compute:
+        if kind.keeps_off_spine:
             grant = replace(grant, priority=self._granter.of_votes)
         if view:  # Or jobs that restart together would all change their grants together.
             held = (view.pending or view.current).grant
@@ -203,9 +204,9 @@ class SearchPolicy:
         delay = np.log(np.maximum(crossing_s, quick_s) / long_s)
         distance = np.abs(grid.thrift - grid.thrift[belief.default]) * (0.1, 10, 0)
         # A mirrored step's delay is its compute, which has yet to be timed.
-        for index in np.flatnonzero(grid.mirrors):
+        for index in np.flatnonzero(grid.keeps_off):
             distance[index, 0] = math.log(repeats(spec, grid.settings[index].kind))
-        distance = distance.sum(axis=1)
+        distance = distance.sum(axis=1) + outlook.switching * grid.rests
         can_stream = grid.pods_differ & (grid.accumulation == spec.default.accumulation)
         if delay[belief.default] and spec.averages and (can_stream & ~seat.off_limits).any():
             # No sum would make up for the average, and its workers send only what fits.
@@ -224,7 +225,9 @@ class SearchPolicy:
     def _timed_opening(self, now: float, belief: Belief) -> Reals:
         seat = self._seats[belief.spec.name]
         outlook, (pace, price) = seat.outlook, self._terms(now, seat)
-        if (seat.grid.mirrors & ~seat.off_limits).any():  # Or a burst would all find the link free.
+        if (
+            seat.grid.keeps_off & ~seat.off_limits
+        ).any():  # Or a burst would all find the link free.
             crowd = sum(self._newcomers.values(), 0 * seat.uses)
             pace += float((crowd * seat.uses / self._capacity(now)).max(initial=0.0))
         round_s = round_times(outlook, pace)
@@ -277,8 +280,9 @@ class SearchPolicy:
         share *= rate / board.ceiling < 0.8 * share
         busy_s, sent_bytes = np.array([b.memory.timing.crossing for b in beliefs]).T
         share *= self._network.tells(now, board.uses, busy_s, sent_bytes)
-        mirrors = board.mirroring
-        traffic = Traffic(board.uses, planner.congestion.blame, share, rate, board.floor, mirrors)
+        traffic = Traffic(
+            board.uses, planner.congestion.blame, share, rate, board.floor, board.keeping_off
+        )
         self._network.observe_transfers(now, traffic)
         planner.revalue(weights, trained_s)
         return planner
@@ -318,9 +322,10 @@ class SearchPolicy:
             return Reason("as-written", f"the exchange costs no time at {new}, the owner's setting")
         if board.seats[move.row].outlook.ruled_out[belief.grid.index[move.old]]:
             return Reason("harm", f"more of {move.old} could raise the final loss")
-        if new.kind.repeats_compute:
-            why = f"each pod computes the whole step, as the link is too slow for {move.old}"
-            return Reason("mirror", why)
+        if new.kind.keeps_off_spine and not move.old.kind.keeps_off_spine:
+            who = "one pod" if new.kind.rests else "each pod"
+            why = f"{who} computes the whole step, as the link is too slow for {move.old}"
+            return Reason("off-spine", why)
         unites = move.old.kind.pods_differ and not new.kind.pods_differ
         # The gain also counts risk and other jobs' time, which have no bound.
         gain = f"{move.gain:.0%}" if move.gain < 0.95 else "much"

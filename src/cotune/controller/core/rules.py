@@ -78,7 +78,7 @@ def _objection(
         )
     if decision.warrant == "rival":
         return None
-    is_as_written = wanted.kind.repeats_compute and wanted.accumulation == spec.default.accumulation
+    is_as_written = wanted.kind.keeps_off_spine and wanted.accumulation == spec.default.accumulation
     is_untried = (spec.opens_as_written and not is_as_written) or decision.warrant != "evidence"
     if is_untried and held is None and wanted != spec.default:
         return spec.default, Reason("opening", "a job starts from its owner's recipe")

@@ -76,7 +76,7 @@ def _moves(job: JobTimeline) -> Iterator[Move]:
 
 
 def _sent_bits(setting: Setting) -> float:
-    return 0.0 if setting.kind.repeats_compute else setting.step_bits
+    return 0.0 if setting.kind.keeps_off_spine else setting.step_bits
 
 
 def _reversals(moves: list[Move]) -> int:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from cotune.core.configuration import IN_POD_BITS, Setting
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, FleetSpec, JobSpec, LinkSpec
+from cotune.core.kinds import StepKind
 from cotune.core.terms import Limits, Trend, decide_terms
 from cotune.lab.costs import StandIn, coding_cores, rung_costs
 from cotune.lab.hardware import Hardware
@@ -88,9 +89,12 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
     max_steps: int | None = None
     pin: Setting | None = None
 
-    def lane_batches(self, accumulation: int) -> int:
-        """The most micro-batches that a worker computes in a mirrored step."""
-        return accumulation * ceil(self.workers / min(self.pod_sizes.values()))
+    def places(self, kind: StepKind) -> int:
+        """The most ranks whose micro-batches one worker computes."""
+        if not kind.keeps_off_spine:
+            return 1
+        sizes = self.pod_sizes
+        return ceil(self.workers / (sizes[self.pod_of(0)] if kind.rests else min(sizes.values())))
 
     @property
     def limits(self) -> Limits:
@@ -115,7 +119,7 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
 
     def spec(self) -> JobSpec:
         offered = self.offered
-        default = max(offered, key=lambda it: (not it.kind.sums_in_pod, it.bits, -it.accumulation))
+        default = max(offered, key=lambda it: (not it.landing, it.bits, -it.accumulation))
         summed = {IN_POD_BITS if each.kind.sums_in_pod else each.bits for each in offered}
         rungs = tuple(sorted(summed, reverse=True))
         spec = JobSpec(
@@ -131,6 +135,7 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
             family=self.family,
             recipe=f"{self.recording.digest:x}-{self.stand_in.gradient_bytes:x}",
             weight=self.weight,
+            first_pod=self.pod_of(0),
         )
         return decide_terms(spec, self.limits).placed(self.pod_sizes)
 

@@ -18,6 +18,7 @@ from cotune.lab.simulator.hindsight import (
     BEST_FIXED,
     BEST_PER_JOB,
     BEST_SINGLE_KNOB,
+    ONE_POD,
     Entrant,
     entrants,
 )
@@ -32,6 +33,8 @@ POLICIES = (
     BEST_SINGLE_KNOB,
     "precision-only",
     "accumulation-only",
+    "mirror-knob",
+    ONE_POD,
     "selfish",
     "bandit",
     "independent",

@@ -49,8 +49,7 @@ def pace(job: ReplayJob, setting: Setting) -> Pace:
     cost, stream = whole.exchange, whole.stream
     # Blom's approximation to the largest of so many normal deviations.
     slowest = NormalDist().inv_cdf((job.workers - 0.375) / (job.workers + 0.25))
-    batches = setting.accumulation
-    batches = job.lane_batches(batches) if setting.kind.repeats_compute else batches
+    batches = setting.accumulation * job.places(setting.kind)
     compute_s = job.compute * (batches + job.compute_jitter * math.sqrt(batches) * slowest)
     ready_s = compute_s - job.stand_in.overlap_s
     rounds, closing_s = float(np.ceil(steps_to_target(job, setting))), VERDICT_S + whole.update_s

@@ -26,6 +26,7 @@ from cotune.lab.simulator.simulation import replay_jobs
 from cotune.tuning.fixed import nearest
 
 BEST_FIXED, BEST_PER_JOB, BEST_SINGLE_KNOB = "best-fixed", "best-per-job", "best-single-knob"
+ONE_POD = "one-pod"
 # A finalist is estimated to be at most this much slower than the best of its kind.
 MARGIN = 1.12
 FIXED_FINALISTS, KNOB_FINALISTS = 4, 2
@@ -47,6 +48,8 @@ class Entrant(NamedTuple):
     menus: tuple[tuple[Setting, ...], ...] = ()
 
     def narrow(self, scenario: Scenario) -> Scenario:
+        if self.label == ONE_POD:
+            return replace(scenario, jobs=tuple(map(_in_largest_pod, replay_jobs(scenario))))
         if not self.menus:
             return scenario
         jobs = map(_narrowed, replay_jobs(scenario), self.menus)
@@ -58,9 +61,17 @@ def _narrowed(job: ReplayJob, menu: Sequence[Setting]) -> ReplayJob:
     return replace(job, recording=Recording(job.recording.path, runs))
 
 
+def _in_largest_pod(job: ReplayJob) -> ReplayJob:
+    """With the same batch, which its workers share evenly."""
+    pod, size = max(job.pod_sizes.items(), key=lambda pair: pair[1])
+    recording = job.recording.in_one_pod if size > 1 else job.recording.on_one_worker
+    job = replace(job, compute=job.compute * job.workers / size, recording=recording, pin=None)
+    return replace(job, workers=size, pods=(pod,), split=())
+
+
 def entrants(scenario: Scenario, policies: Sequence[str]) -> dict[str, list[Entrant]]:
     """What to simulate for each policy. It is then the best of these."""
-    found = {policy: [Entrant(policy, policy)] for policy in policies}
+    found = {it: [Entrant(it, "untuned" if it == ONE_POD else it)] for it in policies}
     if found.keys() & {BEST_FIXED, BEST_PER_JOB, BEST_SINGLE_KNOB}:
         search = _Search(scenario)
         fixed = search.fixed()

@@ -2,7 +2,7 @@
 
 A streamed step waits only for its on-time bytes, behind the late ones of the step before. A
 mirrored one deals the whole batch to as many workers of each pod as the smallest has, and waits for
-no other pod.
+no other pod. Nor does a rested one, which the first pod takes alone.
 """
 
 from collections.abc import Callable
@@ -34,7 +34,7 @@ class Steps:
         self._clock = world.clock
         self._gateways = gateways
         self._done = done
-        self._pods, self._lane_batches = job.pods_used, job.lane_batches
+        self._pods, self._places = job.pods_used, job.places
         self._queue_s = world.scenario.network.buffer if len(self._pods) > 1 else 0.0
         self._round_trip_s = world.scenario.network.round_trip if len(self._pods) > 1 else 0.0
         self._micro_batch_s, self._mean_compute_s = job.compute, 0.0
@@ -62,17 +62,16 @@ class Steps:
         """`micro_batches` are those of the worker that has most."""
         before, self._setting = self._setting, setting
         self._begin = partial(self.begin, setting, micro_batches, pause_s)
-        self._is_uniting = bool(before and before.kind.pods_differ and not setting.kind.pods_differ)
+        was, kind = (before or setting).kind, setting.kind
+        self._is_uniting = was.pods_differ > kind.pods_differ or was.rests > kind.rests
         if self._is_uniting:  # One pod's state goes to the others, between two steps.
             self._outbox.post(WIRE_OVERHEAD * self._state_bytes, self._unite)
             return
         self.began, self.attempts = self._clock.now + pause_s, 1
         self._cost = self._cost_of(setting)
-        usual = setting.accumulation
-        if setting.kind.repeats_compute:
-            micro_batches, usual = map(self._lane_batches, (micro_batches, usual))
-        self.compute_s = self._compute_times.slowest_worker(micro_batches)
-        self._mean_compute_s = self._micro_batch_s * usual
+        places = self._places(setting.kind)
+        self.compute_s = self._compute_times.slowest_worker(places * micro_batches)
+        self._mean_compute_s = self._micro_batch_s * places * setting.accumulation
         self._computed_at = self.began + self.compute_s
         self._attempt(self.began + max(self.compute_s - self._overlap_s, 0.0))
 
@@ -105,7 +104,7 @@ class Steps:
     def _sum(self) -> None:
         assert self._setting
         exchange = self._cost.exchange
-        if self._setting.kind.sums_in_pod:
+        if self._setting.kind.keeps_off_spine:
             self.transfers = ()
             done_at = self._unhindered_at + VERDICT_S + self._closing_s
             self._timer = self._clock.at(done_at, self._done)

@@ -32,6 +32,8 @@ _UNAFFORDABLE = 100
 _REUNION_GAIN, _STATE_SIZE, _HELD_UP = 0.25, 3, 4
 # A mirroring job's time is known and holds under any load, so a return to the link must save this.
 _RETURN_GAIN = 0.05
+# And this to set pods aside or bring them back. So mirroring, which outlives a pod, wins ties.
+_REGROUP_GAIN = 0.1
 # The gain that a move must show while the job waits for its loss to fall, and just after a move.
 _INERTIA, _HASTE = 0.5, 0.2
 # Workers that send what fits ride out a spike by themselves, and the rest of their bits use what is
@@ -55,7 +57,7 @@ class Belief:
         self._observer = Observer(memory)
         self._other_batch = grid.accumulation != spec.default.accumulation
         # All but the owner's own step, and its mirrored twin.
-        self.rounds_gradient: Mask = self._other_batch | ~grid.mirrors
+        self.rounds_gradient: Mask = self._other_batch | ~grid.keeps_off
         self.rounds_gradient[self.default] = False
         self._least_fitting_bits = spec.least_fitting_bits
         # Of the newest step that had a learning rate.
@@ -172,6 +174,13 @@ class Belief:
         reunion = np.where(grid.pods_differ, 0.0, self._reunion(steps_left) if streams else 0.0)
         if streams:  # One model would make the same trip, and wait for the same slow pod.
             own_s = np.where(grid.pods_differ, own_s, own_s + own_s[present])
+        returns = grid.keeps_off[present] & ~grid.keeps_off
+        # Pods that rest must fetch the state once, which is spread over the steps that are left.
+        regroups = grid.rests != grid.rests[present]
+        state_bytes = _STATE_SIZE * self.spec.gradient_bytes * (len(self.spec.pod_sizes) - 1)
+        sent_bytes = (
+            sent_bytes * (self.planned_share + bought) + regroups * state_bytes / steps_left
+        )
         larger = np.log(grid.accumulation / self.spec.default.accumulation).clip(0)
         averages = self.spec.averages * grid.pods_differ
         averaging = (_AVERAGING_GAIN - _AVERAGING_LOST * larger) * averages
@@ -179,10 +188,10 @@ class Belief:
         return Outlook(
             log_rounds=slowdown - np.log(grid.accumulation) - averaging,
             reluctance=self.hazards.charges() + _AMPLE_GAIN * ample,
-            switching=reunion + _RETURN_GAIN * (grid.mirrors[present] & ~grid.mirrors),
+            switching=reunion + _RETURN_GAIN * returns + _REGROUP_GAIN * regroups,
             own_s=own_s,
             hidden_s=hidden_s,
-            sent_bytes=sent_bytes * (self.planned_share + bought),
+            sent_bytes=sent_bytes,
             exposed=(grid.on_time + bought) / (1 + bought),
             recipe=self.default,
             recipe_work_s=0.0 if streams else self.timing.work_s(grid.accumulation)[self.default],

@@ -3,6 +3,7 @@
     summed:    compute + update + max(pod + coding, crossing)
     streamed:  trip + crossing on time + max(compute + the rest of the step, late crossing)
     mirrored:  a lane's compute + the rest of the step + the crossing of any step that is redone
+    rested:    the same, with a lane for each worker of the first pod
 
 A crossing takes its round trips, and then its bytes' time on the link. A rung that has not been run
 is scaled from the nearest that has, by its bytes and its coding as workers timed it.
@@ -25,7 +26,7 @@ from cotune.core.configuration import (
     in_pod_bits,
 )
 from cotune.core.jobs import JobSpec, RungCost
-from cotune.core.kinds import MIRRORED, STREAMED, SUMMED, StepKind
+from cotune.core.kinds import MIRRORED, RESTED, STREAMED, SUMMED, StepKind
 from cotune.core.measurements import Measurement, Parts, trips_s
 from cotune.tuning.arrays import Grid, Mask, Reals, shared_grid
 from cotune.tuning.learning.trace import Mean
@@ -94,8 +95,8 @@ class Timing(Struct, array_like=True):
     # By rung: what the bounded coder really took for each value.
     sent_bits: dict[float, Mean] = {}
     round_trip_s: float = 0.0
-    # What a mirrored step takes beyond its compute and any redone sum; and the bytes of such sums.
-    mirrored_s: Mean = field(default_factory=Mean)
+    # What a mirrored or rested step takes beyond its compute and any redone sum; such sums' bytes.
+    off_spine_s: Mean = field(default_factory=Mean)
     redone_bytes: Mean = field(default_factory=Mean)
 
     @property
@@ -118,21 +119,23 @@ class Timing(Struct, array_like=True):
 
     def observe(self, step: Measurement, spec: JobSpec) -> None:
         setting, exchange_s = step.setting, max(step.step_s - step.compute_s, 0.0)
-        mirrors = setting.kind.repeats_compute
-        if step.attempts > 1 and not mirrors:
+        keeps_off = setting.kind.keeps_off_spine
+        if step.attempts > 1 and not keeps_off:
             return
         parts = step.parts or Parts(step.compute_s, 0.0, 0.0, 0.0, exchange_s, 0.0)
         busy_s = max([transfer.busy_s for transfer in step.transfers], default=0.0)
         sent = max([transfer.sent_bytes for transfer in step.transfers], default=0)
         longest_s = max([transfer.round_trip_s for transfer in step.transfers], default=0.0)
-        self.round_trip_s = (longest_s or self.round_trip_s) if mirrors else min(longest_s, busy_s)
-        if mirrors and sent < _payload_bytes(spec, _LEAST_REDONE_BITS):
+        self.round_trip_s = (
+            (longest_s or self.round_trip_s) if keeps_off else min(longest_s, busy_s)
+        )
+        if keeps_off and sent < _payload_bytes(spec, _LEAST_REDONE_BITS):
             sent, busy_s = 0, 0.0  # Votes say nothing of what a sum would take.
         distance_s = min(float(trips_s(sent, self.round_trip_s)), _MOST_DISTANCE * busy_s)
         busy_s -= distance_s
         self.latest[0].add(step.step_s, 2)
         for mean, value in zip(self.latest[1:], (busy_s, sent), strict=True):
-            mean.add(value, 2 if sent or not mirrors else 1)
+            mean.add(value, 2 if sent or not keeps_off else 1)
         if sent > self.largest[1].value * 2:
             self.largest = Mean(), Mean()
         if sent > _or_zero(self.largest[1]) * 0.75:
@@ -153,16 +156,17 @@ class Timing(Struct, array_like=True):
         observe = {
             SUMMED: self._observe_summed,
             STREAMED: self._observe_streamed,
-            MIRRORED: self._observe_mirrored,
+            MIRRORED: self._observe_off_spine,
+            RESTED: self._observe_off_spine,
         }[setting.kind]
         observe(step, spec, parts, _Crossing(sent, busy_s, distance_s))
 
-    def _observe_mirrored(
+    def _observe_off_spine(
         self, step: Measurement, spec: JobSpec, parts: Parts, crossing: _Crossing
     ) -> None:
         rest_s = max(step.step_s - step.compute_s - crossing.bytes_s, 0.0)
         # One long stall must not send the job to the link.
-        _warmly(self.mirrored_s, min(rest_s, _or_zero(self.mirrored_s) + step.compute_s))
+        _warmly(self.off_spine_s, min(rest_s, _or_zero(self.off_spine_s) + step.compute_s))
         self.redone_bytes.add(crossing.sent_bytes, _MEMORY_ROUNDS)
 
     def _observe_streamed(
@@ -199,12 +203,17 @@ class Timing(Struct, array_like=True):
         make_up = [spec.terms.make_up(each) for each in grid.settings] if spec.extra_training else 0
         compute_s = self.compute_s(grid.accumulation) * np.add(1, make_up)
         own_s, hidden_s, sent = times = np.empty((3, len(grid)))
-        costs = {SUMMED: self._summed, STREAMED: self._streamed, MIRRORED: self._mirrored}
+        costs = {
+            SUMMED: self._summed,
+            STREAMED: self._streamed,
+            MIRRORED: self._off_spine,
+            RESTED: self._off_spine,
+        }
         for kind, cost in costs.items():
             if (where := grid.of_kind[kind]).any():
                 np.copyto(times, cost(grid, spec, compute_s * repeats(spec, kind)), where=where)
         # The round trips come first, and use up time in which the bytes would have hidden.
-        distance_s = trips_s(sent, self.round_trip_s) * ~grid.mirrors
+        distance_s = trips_s(sent, self.round_trip_s) * ~grid.keeps_off
         return Times(own_s + distance_s, np.maximum(hidden_s - distance_s, 0.0), sent)
 
     def predict_whole(self, setting: Setting, spec: JobSpec) -> Times:
@@ -235,12 +244,12 @@ class Timing(Struct, array_like=True):
             spec.gradient_bytes * grid.bits / FULL_BITS * (len(spec.pod_sizes) - 1),
         )
 
-    def _mirrored(self, grid: Grid, spec: JobSpec, compute_s: Reals) -> Times:
+    def _off_spine(self, grid: Grid, spec: JobSpec, compute_s: Reals) -> Times:
         """The lead's pod does not wait for the others' votes, so distance costs nothing."""
-        rest_s, each = self.mirrored_s.value, np.ones(len(grid))
-        if not self.mirrored_s.count:
+        rest_s = self.off_spine_s.value
+        if not self.off_spine_s.count:
             rest_s = _or_zero(self.update_s) + self._pod_s(spec, np.array([FULL_BITS]))[0]
-        return Times(compute_s + rest_s, 0 * each, _or_zero(self.redone_bytes) * each)
+        return Times(compute_s + rest_s, 0 * compute_s, _or_zero(self.redone_bytes) * ~grid.rests)
 
     @property
     def pace(self) -> float:
@@ -307,9 +316,9 @@ class Timing(Struct, array_like=True):
     def _pod_s(self, spec: JobSpec, rungs: Reals) -> Reals:
         """A pod whose time did not fall with the rung sums in shared memory."""
         has_streamed = self.streamed_s.count and spec.workers > len(spec.pod_sizes)
-        if not self.pod_s and (has_streamed or self.mirrored_s.count):
+        if not self.pod_s and (has_streamed or self.off_spine_s.count):
             # It has never summed across pods, and a rung would sum in the same pods.
-            rest_s = self.mirrored_s if self.mirrored_s.count else self.streamed_s
+            rest_s = self.off_spine_s if self.off_spine_s.count else self.streamed_s
             return np.full(len(rungs), max(rest_s.value - _or_zero(self.update_s), 0.0))
         coarsest, finest = min(self.pod_s, default=0), max(self.pod_s, default=0)
         if coarsest < finest and self.pod_s[coarsest].value > 0.7 * self.pod_s[finest].value:
@@ -335,7 +344,8 @@ def is_free(round_s: Reals | float, work_s: Reals | float, is_at_recipe: Mask | 
 
 def repeats(spec: JobSpec, kind: StepKind) -> int:
     """How many ranks' micro-batches the busiest worker computes."""
-    lanes = min(spec.pod_sizes.values(), default=0) * kind.repeats_compute
+    sizes = [size for pod, size in spec.pod_sizes.items() if pod == spec.first_pod and kind.rests]
+    lanes = min(sizes or spec.pod_sizes.values(), default=0) * kind.keeps_off_spine
     return math.ceil(spec.workers / lanes) if lanes else 1
 
 

@@ -97,9 +97,9 @@ class Board:
         return self.seats[row].grid.settings[int(self.choice[row])]
 
     @property
-    def mirroring(self) -> Mask:
+    def keeping_off(self) -> Mask:
         pairs = zip(self.seats, self.choice.tolist(), strict=True)
-        return np.array([seat.grid.mirrors[index] for seat, index in pairs])
+        return np.array([seat.grid.keeps_off[index] for seat, index in pairs])
 
     def chosen(self, table: Reals) -> Reals:
         """Each job's entry at its present setting."""

@@ -44,7 +44,7 @@ class Granter:
         rows = ((board.setting(row), beliefs[name]) for name, row in board.row.items())
         fits = np.array([s.kind.sends_weights and s.bits > b.least_fitting_bits for s, b in rows])
         ranks = priorities(board.value, board.chosen(board.sent_bytes) * self._ranked * ~fits)
-        ranks[board.mirroring] = self.of_votes
+        ranks[board.keeping_off] = self.of_votes
         for row, (seat, priority) in enumerate(zip(board.seats, ranks.tolist(), strict=True)):
             view, belief = jobs.get(seat.name), beliefs[seat.name]
             # A version that is pending when a job diverges carries its setting into the restart.
