@@ -52,7 +52,6 @@ def test_no_job_mirrors_on_an_idle_link(tmp_path, monitor):
 def test_a_job_mirrors_only_while_the_link_is_slow_and_comes_back_packed(tmp_path, monitor):
     loads = (0, 0.4), (10, 0.95), (40, 0.4)
     _, (job,) = run(tmp_path, loads, [{"max_steps": 1200}], monitor=monitor)
-    print(stays(job))
     assert stays(job)[-3:] == [PACKED, MIRRORED, PACKED]
 
 

@@ -204,7 +204,7 @@ class SearchPolicy:
         delay = np.log(np.maximum(crossing_s, quick_s) / long_s)
         distance = np.abs(grid.thrift - grid.thrift[belief.default]) * (0.1, 10, 0)
         # A mirrored step's delay is its compute, which has yet to be timed.
-        for index in np.flatnonzero(grid.keeps_off):
+        for index in np.flatnonzero(grid.keeps_off).tolist():
             distance[index, 0] = math.log(repeats(spec, grid.settings[index].kind))
         distance = distance.sum(axis=1) + outlook.switching * grid.rests
         can_stream = grid.pods_differ & (grid.accumulation == spec.default.accumulation)
@@ -299,7 +299,7 @@ class SearchPolicy:
         for name in jobs if self._levers.checks else ():
             belief, row = self._beliefs[name], planner.board.row[name]
             is_checking = any(self._beliefs[each].memory.check for each in belief.family.histories)
-            if not is_checking and belief.inertia() <= 3 * LEAST_GAIN:
+            if not is_checking and belief.inertia().max() <= 3 * LEAST_GAIN:
                 outlook = self._seats[name].outlook
                 belief.memory.check = due_check(belief, outlook, planner.costs(row))
 

@@ -56,6 +56,7 @@ class Belief:
         self.default = grid.index.get(spec.default, len(grid) - 1)
         self._observer = Observer(memory)
         self._other_batch = grid.accumulation != spec.default.accumulation
+        self._is_exact = ~(self._other_batch | [each.can_harm for each in grid.settings])
         # All but the owner's own step, and its mirrored twin.
         self.rounds_gradient: Mask = self._other_batch | ~grid.keeps_off
         self.rounds_gradient[self.default] = False
@@ -200,14 +201,17 @@ class Belief:
             progress_left=progress_left,
         )
 
-    def inertia(self) -> float:
-        """The further gain that any move must show, while the last has yet to show its effect."""
+    def inertia(self) -> Reals:
+        """The further gain that each move must show, while the last has yet to show its effect."""
         trace = self.memory.trace
         rounds = sum(block.rounds for block in trace.stay)
         is_opening = len(trace.stay) == len(trace.blocks)
         settling = FEWEST_ROUNDS / 2 + self.memory.step / 30
         haste = 0.0 if is_opening else _HASTE * math.exp(-rounds / settling)
-        return max(haste, _INERTIA * min(self.hazards.losses.awaited_steps() / 10, 1.0))
+        waiting = _INERTIA * min(self.hazards.losses.awaited_steps() / 10, 1.0)
+        # Between exact steps of the owner's batch, the loss has nothing to show.
+        is_exact = self._is_exact[self.grid.index.get(self.memory.setting or self.spec.default, 0)]
+        return np.asarray(np.maximum(haste, waiting * ~(is_exact & self._is_exact)))
 
     def _reunion(self, steps_left: float) -> float:
         """What going back to one model adds to the logarithm of the time that is left."""

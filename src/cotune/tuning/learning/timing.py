@@ -249,7 +249,11 @@ class Timing(Struct, array_like=True):
         rest_s = self.off_spine_s.value
         if not self.off_spine_s.count:
             rest_s = _or_zero(self.update_s) + self._pod_s(spec, np.array([FULL_BITS]))[0]
-        return Times(compute_s + rest_s, 0 * compute_s, _or_zero(self.redone_bytes) * ~grid.rests)
+        return Times(
+            compute_s + rest_s,
+            0 * compute_s,
+            np.where(grid.rests, 0.0, _or_zero(self.redone_bytes)),
+        )
 
     @property
     def pace(self) -> float:

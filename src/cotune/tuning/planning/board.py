@@ -31,7 +31,7 @@ class JobEntry:
     uses: Reals
     off_limits: Mask
     first_outlook: Callable[[], Outlook]
-    inertia: Callable[[], float]
+    inertia: Callable[[], Reals | float]
     momentum: Momentum = field(default_factory=Momentum)
 
     @cached_property

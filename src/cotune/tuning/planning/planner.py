@@ -89,6 +89,7 @@ class Planner:
         new = int(net.argmin())
         if net[new] < 0:
             net += seat.inertia()
+            new = int(net.argmin())
         least, gain = net[new], -float(np.expm1(min(extra[new], 1.0)))
         streams, unproven = seat.grid.pods_differ, seat.outlook.unproven
         if streams[present] and not streams[new] and unproven[new]:
