@@ -20,7 +20,7 @@ from cotune.torch.update.rates import Rates
 
 
 class AcceleratorJob(TrainerAdapter):
-    script_steps = True
+    script_steps = counts_own_steps = True
 
     def __init__(
         self, accelerator: Any, prepared: Any, others: OtherLoaders, options: Mapping[str, Any]

@@ -38,7 +38,7 @@ class Limits:
     tolerance: float | None = None
     extra_training: float | None = None
     average_weights: bool = True
-    # Its `lr` has not been said to follow only its argument, so it might lag at a larger batch.
+    # Its `lr`, or the end of its loop, may follow a count that would lag at a larger batch.
     may_count_steps: bool = False
 
     @classmethod
@@ -72,7 +72,7 @@ class Limits:
             if not own.accumulation <= value <= largest:
                 return f"its script runs at accumulations from {own.accumulation} to {largest}"
             if self.may_count_steps and value > own.accumulation:
-                return "its script's lr may count steps, and it does not pass stateful_schedule"
+                return "its script may count steps, and passes no budget or no stateful_schedule"
         return ""
 
     @property

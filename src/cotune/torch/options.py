@@ -141,7 +141,13 @@ class Options:
         ends = self.target_loss, self.max_samples, self.epochs
         return Goal(*ends, self.stop_at_target, self.max_steps)
 
-    def limits(self, global_micro_batch: int | None, rate: Trend, has_lr: bool = False) -> Limits:
+    def limits(
+        self,
+        global_micro_batch: int | None,
+        rate: Trend,
+        has_lr: bool = False,
+        counts: bool = False,
+    ) -> Limits:
         """Given a step's samples at accumulation 1, where the loader tells."""
         largest = self.max_accumulation
         if self.max_global_batch is not None:
@@ -165,7 +171,7 @@ class Options:
             tolerance=self.tolerance,
             extra_training=self.extra_training,
             average_weights=self.average_weights,
-            may_count_steps=has_lr and self._lr_may_lag,
+            may_count_steps=(has_lr and self._lr_may_lag) or (counts and not self.has_budget),
         )
 
     def length(

@@ -82,6 +82,8 @@ class Session(Generic[Batch]):
     # opens each epoch, and says when a step is whole. Each rank saves its own of `hosts_state`.
     is_hosted: ClassVar[bool] = False
     hosts_state: Mapping[str, Stateful] = {}
+    # With no budget, the host's loop ends by a count that another batch would upset.
+    counts_own_steps: ClassVar[bool] = False
     # One rank may ask for all of that state, as it needs no collective.
     snapshots_alone = True
 
@@ -127,7 +129,8 @@ class Session(Generic[Batch]):
         recipe = Recipe(self.rates, opened.identity, self.rank, self.workers, options.stage)
         self._learner = learner = make_learner(script, opened, recipe)
         self.data, self.gradients, self.buffers = opened.source, learner.gradients, learner.buffers
-        self._limits = options.limits(global_micro_batch, self.rates.trend, bool(self.rates.lr))
+        counts = bool(self.rates.lr), self.counts_own_steps
+        self._limits = options.limits(global_micro_batch, self.rates.trend, *counts)
         name = ticket.job if ticket else ""
         self._spec = make_spec(script, learner, recipe, self._limits, name, opened)
         if options.extra_training:
