@@ -44,7 +44,7 @@ MODELS = [
 def run_schedule(options, seed):
     try:
         kinds = {"has_rank_state": options.rank_state, "shares_memory": options.machines}
-        kinds["marks_steps"] = not options.no_snapshots
+        kinds |= {"marks_steps": not options.no_snapshots, "mirrors": options.mirrors}
         return explore(seed, **kinds, grows=options.grows, is_patient=options.patient)
     except Exception:
         return Outcome(seed, [f"crash: {traceback.format_exc()}"], Counter())
@@ -69,6 +69,7 @@ def main():
     parser.add_argument("--grows", action="store_true", help="extra workers come and go")
     parser.add_argument("--patient", action="store_true", help="rare checkpoints, long evaluations")
     parser.add_argument("--no-snapshots", action="store_true", help="busy scripts have none")
+    parser.add_argument("--mirrors", action="store_true", help="most steps are mirrored")
     parser.add_argument("--exhaustive", action="store_true")
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--json", action="store_true")

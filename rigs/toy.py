@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import xxhash
 
-from cotune.core.configuration import LANDINGS, Configuration, Setting
+from cotune.core.configuration import LANDINGS, MIRROR, Configuration, Setting
 from cotune.core.gradients import Floats, Shapes
 from cotune.core.jobs import JobSpec
 from cotune.core.measurements import Signals
@@ -19,10 +19,14 @@ JOB = "toy"
 POD_SHARD = 255
 
 
-def toy_spec(bits: Iterable[float] = (32, 16), values: int = 8, streams: bool = False) -> JobSpec:
+def toy_spec(
+    bits: Iterable[float] = (32, 16), values: int = 8, streams: bool = False, mirrors: bool = False
+) -> JobSpec:
     offered = tuple(Setting(float(each), count) for each in bits for count in (1, 2))
     if streams:
         offered += tuple(Setting(0.5, n, landing=it) for it in LANDINGS for n in (1, 2))
+    if mirrors:
+        offered += tuple(Setting(32.0, n, landing=MIRROR) for n in (1, 2))
     return JobSpec(
         name=JOB, offered=offered, default=offered[0], harmless=offered, gradient_bytes=4 * values
     )
@@ -91,11 +95,15 @@ class Toy(Hooks):
         return (rank % 4 + 1) * self.assignment.quota(rank, self._accumulation) / self._accumulation
 
     async def compute(self, step: int) -> None:
-        """Tests override this and the next two."""
+        """Tests override this and the next three."""
         await asyncio.sleep(0)
 
     def is_finite(self, step: int) -> bool:
         return True
+
+    def slip(self, step: int) -> float:
+        """By how much its mirrored gradient is off."""
+        return 0
 
     def doom(self, step: int) -> int | None:
         return None
@@ -110,11 +118,12 @@ class Toy(Hooks):
         self._step, self._accumulation = step, configuration.setting.accumulation
         self.configuration = configuration
         self.accumulated.append(step)
-        finite = self.is_finite(step)
-        self.gradient[:] = self._pattern() * self._weight(self.rank) if finite else math.nan
+        finite, places = self.is_finite(step), self.assignment.places(self.rank)
+        weight = sum(map(self._weight, places)) + self.slip(step) * self.assignment.mirrors
+        self.gradient[:] = self._pattern() * weight if finite else math.nan
         ready(1)
         await self.compute(step)
-        return Contribution(np.array([1, step], np.float32), finite, 0.01)
+        return Contribution(len(places) * np.array([1, step], np.float32), finite, 0.01)
 
     def is_right(self, commit: Commit, ranks: Collection[int]) -> bool:
         """Whether the tally and `result` are the sums over these ranks."""

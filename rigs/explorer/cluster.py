@@ -68,6 +68,8 @@ class Restless(FixedPolicy):
         undo = self._random.random() < self.regret
         offered = self._specs[job].offered
         # Going back to one model ends the generation, so it must not be all that happens.
+        if mirrored := [it for it in offered if it.kind.repeats_compute]:
+            offered = mirrored if self._random.random() < 0.75 else offered
         stays = self._last.streams and self._random.random() < 0.8
         setting = self._last = self._random.choice(
             [it for it in offered if it.streams >= stays] or offered

@@ -12,11 +12,12 @@ from functools import reduce
 from typing import Any
 
 import numpy as np
+import xxhash
 
 from cotune.codecs.spec import CodecSpec
 from cotune.collective.core.inbox import Inbox, Ruling
 from cotune.collective.core.plan import Plan
-from cotune.collective.interface import Buffers, Courier, Events, Report
+from cotune.collective.interface import Buffers, Courier, Events, Keeper, Report
 from cotune.core.configuration import Grant, Stamp
 from cotune.core.gradients import Floats
 from cotune.core.labels import Kind, Label
@@ -185,10 +186,19 @@ class Exchange:
         assert self.plan
         return self.plan.can_keep(spec.expected_bits)
 
-    def begin(self, stamp: Stamp, spec: CodecSpec, courier: Courier | None = None) -> Attempt:
+    def begin(
+        self,
+        stamp: Stamp,
+        spec: CodecSpec,
+        courier: Courier | None = None,
+        keeper: Keeper | None = None,
+    ) -> Attempt:
         self.abort()
-        self._attempt = Attempt(self, stamp, spec.expected_bits, courier)
-        if self.plan and len(self.plan.pods) > 1:
+        self._attempt = Attempt(self, stamp, spec.expected_bits, courier, keeper)
+        if keeper:
+            self.seen["attempts: mirrored"] += 1
+            self.seen["attempts: with the lead's sum"] += keeper.fetches
+        elif self.plan and len(self.plan.pods) > 1:
             self.seen[f"attempts: in {'one trip' if courier else 'two trips'}"] += 1
             self.seen["attempts: redone by one pod"] += bool(courier and stamp.attempt)
         self._unsent = {}
@@ -270,11 +280,17 @@ class Attempt:
     """With a courier, the tree ends at each pod's head, and the heads swap their sums."""
 
     def __init__(
-        self, exchange: Exchange, stamp: Stamp, bits: float, courier: Courier | None
+        self,
+        exchange: Exchange,
+        stamp: Stamp,
+        bits: float,
+        courier: Courier | None,
+        keeper: Keeper | None,
     ) -> None:
+        self._keeper, self._hash = keeper, 0
         self._exchange, self.stamp, self._bits, self._courier = exchange, stamp, bits, courier
         assert exchange.plan
-        self._far = exchange.plan.counterparts(exchange.rank) if courier else ()
+        self._far = exchange.plan.counterparts(exchange.rank) if courier or keeper else ()
         self._parent = None if exchange.parent in self._far else exchange.parent
         self._children = [child for child in exchange.children if child not in self._far]
         self._far = self._far if self._parent is None else ()
@@ -299,9 +315,7 @@ class Attempt:
     async def finished(self) -> Report:
         await self._done
         finite = bool(np.isfinite(self._exchange.buffers.result).all())
-        return Report(
-            codec_s=0.0, transfer=None, foreign_stamps=tuple(self._foreign), finite=finite
-        )
+        return Report(0.0, None, tuple(self._foreign), finite, sum_hash=self._hash)
 
     async def departed(self) -> None:
         for head in self._far:
@@ -317,6 +331,13 @@ class Attempt:
         await asyncio.sleep(ADDING_S)
         self._spread(np.divide(total, self._bits, dtype=np.float32))
 
+    async def _mirror(self, own: Floats) -> None:
+        heads = tuple(pod.head for pod in self._exchange.plan.pods.values())
+        total = await self._keeper.stand(0, heads, (own / np.float32(self._bits)).tobytes())
+        self._hash = xxhash.xxh3_64_intdigest(total)
+        await asyncio.sleep(ADDING_S)
+        self._spread(np.frombuffer(total, np.float32))
+
     def _add(self, origin: int, values: Floats) -> None:
         exchange = self._exchange
         self._parts[origin] = values
@@ -324,7 +345,9 @@ class Attempt:
             return
         total = reduce(np.add, self._parts.values())
         if self._far:
-            self.swapping = asyncio.create_task(self._swap(total))
+            self.swapping = asyncio.create_task(
+                (self._mirror if self._keeper else self._swap)(total)
+            )
         elif self._parent is None:
             self._spread(np.divide(total, self._bits, dtype=np.float32))
         else:

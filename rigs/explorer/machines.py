@@ -10,7 +10,6 @@ import numpy as np
 
 from cotune.codecs.spec import CodecSpec
 from cotune.collective.core.plan import Plan
-from cotune.collective.interface import Courier
 from cotune.collective.slots import Slots, Stale
 from cotune.core.configuration import Stamp
 from cotune.core.gradients import Floats
@@ -66,11 +65,11 @@ class SharingExchange(Exchange):
             self.process.on_death.append(lambda: setattr(self, "_slots", None))
         super().join(generation, plan, addresses)
 
-    def begin(self, stamp: Stamp, spec: CodecSpec, courier: Courier | None = None) -> Attempt:
+    def begin(self, stamp: Stamp, spec: CodecSpec, *ways: Any) -> Attempt:
         self.abort()
         if self._slots:
             self._slots.begin(self._memory.gradient)
-        return super().begin(stamp, spec, courier)
+        return super().begin(stamp, spec, *ways)
 
     def commit(self) -> None:
         if self._slots and self._attempt:

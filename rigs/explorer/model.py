@@ -153,7 +153,8 @@ class Model(Toy):
             self.hangs_until = self.hung_at + world.hangs.pop(self.rank)
         await self._hang()
         seconds = world.long_steps.pop((self.rank, step), world.step_s)
-        seconds *= self._weight(self.rank) / (self.rank % 4 + 1) * world.slowness.get(self.rank, 1)
+        shares = (self._weight(it) / (it % 4 + 1) for it in self.assignment.places(self.rank))
+        seconds *= sum(shares) * world.slowness.get(self.rank, 1)
         await asyncio.sleep(seconds * world.random.uniform(0.5, 1.5))
 
     async def apply(self, commit: Commit) -> Applied:
@@ -186,6 +187,11 @@ class Model(Toy):
 
     def is_finite(self, step: int) -> bool:
         return (self.rank, step) not in self._world.bad_batches
+
+    def slip(self, step: int) -> float:
+        """Only outside the lead's pod, whose sum is the right one by definition."""
+        pods, ranks = self._world.pods, self.assignment.participants
+        return step in self._world.slips.get(self.rank, ()) and pods[self.rank] != pods[ranks[0]]
 
     def doom(self, step: int) -> int | None:
         lag = self._world.poison.get((self.configuration.generation, step))

@@ -13,6 +13,7 @@ from cotune.core.errors import CotuneError
 from cotune.history.check import check
 from cotune.history.events import EntrySaved, Regrouped, RoundAborted, RoundApplied, StepMeasured
 from cotune.worker.core.lead import HEALTHY_STEPS
+from cotune.worker.core.mirror import UNLIKE
 from rigs.explorer.losses import judge_losses, late_landings
 from rigs.explorer.model import BUG, MISSING_FILE
 from rigs.explorer.network import CONTROLLER, STORE, Blocks
@@ -279,6 +280,7 @@ def explore(
     is_patient: bool = False,
     repeats_evaluations: bool | None = None,
     marks_steps: bool = True,
+    mirrors: bool = False,
 ) -> Outcome:
     draw = random.Random(f"the job of schedule {seed}")
     workers = workers or draw.choice([2, 2, 3, 3, 4, 5, draw.randint(6, 16)])
@@ -307,6 +309,9 @@ def explore(
     if is_patient:
         world.checkpoint_every = 600
         kinds += PATIENT_FAULTS * (1 + len(kinds) // 8)
+    if mirrors:
+        world.mirrors, first = True, draw.randint(1, steps)
+        world.slips[draw.randrange(workers)] = range(first, first + draw.choice([0, 1, 1, steps]))
     span = 1.5 * steps * (step_s + 3 * world.network.latency)
     for _ in range(draw.randint(1, 14)):
         world.at(0.001 + draw.random() * span, injector.fire, draw.choice(kinds))
@@ -467,6 +472,7 @@ def _seen(world: World) -> Counter[str]:
     seen["empty rounds"] = len({each.stamp for each in world.of(RoundApplied) if each.empty})
     seen.update(f"given up: {e.given_up.cause}" for e in world.cluster.entries if e.given_up)
     seen["streamed steps"] = sum(each.setting.streams for each in world.of(RoundApplied))
+    seen["generations: mirroring ended"] = sum(it.why == UNLIKE for it in world.of(Regrouped))
     seen["generations: united"] = sum("one model" in each.why for each in world.of(Regrouped))
     seen.update(
         f"took another pod's state: {why} behind"

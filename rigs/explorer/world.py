@@ -188,7 +188,7 @@ class Worker:
 
     async def _run(self, world: World, placement: Placement) -> None:
         try:
-            spec = toy_spec(values=world.values, streams=world.streams)
+            spec = toy_spec(values=world.values, streams=world.streams, mirrors=world.mirrors)
             await run_worker(placement, spec, self.model, self._exchange, self._notice)
             self.returned = True
         except Exception as error:
@@ -239,7 +239,9 @@ class World:
         # By rank, an address that it shares with another.
         self.hosts: dict[int, str] = {}
         self.faults: set[str] = set()
-        self.restarts_failed = self.streams = self.has_rank_state = False
+        self.restarts_failed = self.streams = self.mirrors = self.has_rank_state = False
+        # By rank, the steps in which its mirrored gradient is wrong.
+        self.slips: dict[int, Collection[int]] = {}
         # What the job says that it has. This sets the numbers of gateways and shards.
         self.values = 8
         # The most in each pod, if workers share memory; and faults that wait for an access to it.

@@ -2,8 +2,13 @@
 
 import asyncio
 
+import numpy as np
+from xxhash import xxh3_64_intdigest
+
+from cotune.codecs.interface import Payload
+from cotune.codecs.kernels import add_up
 from cotune.collective.core.duties import Duty
-from cotune.collective.interface import Courier, Report
+from cotune.collective.interface import Courier, Keeper, Report
 from cotune.collective.post import Endpoint, Post
 from cotune.collective.reducer import PodReducer
 from cotune.collective.slots import Stale
@@ -18,7 +23,15 @@ class TreeAttempt:
     Each chunk has a task of its own, so chunks pass through the stages independently.
     """
 
-    def __init__(self, seat: Endpoint, stamp: Stamp, spine: Spine, courier: Courier | None) -> None:
+    def __init__(
+        self,
+        seat: Endpoint,
+        stamp: Stamp,
+        spine: Spine,
+        courier: Courier | None,
+        keeper: Keeper | None = None,
+    ) -> None:
+        self.keeper, self._hash = keeper, 0
         self.stamp, self.post = stamp, Post(seat, stamp, courier)
         self.reducer = PodReducer(self.post, spine.is_exact)
         self._seat, self._spine = seat, spine
@@ -40,9 +53,11 @@ class TreeAttempt:
         work = self.post.work
         if self._seat.duties:
             await self._done
+        stamps, finite = tuple(sorted(self.post.foreign_stamps)), self.reducer.is_finite
+        if self.keeper:
+            return Report(work.coding.read(), None, stamps, finite, sum_hash=self._hash)
         with work.spine:
             await self._drain_spine()
-        stamps, finite = tuple(sorted(self.post.foreign_stamps)), self.reducer.is_finite
         transfer, usage = self._seat.transfer(), self._spine.usage()
         return Report(work.coding.read(), transfer, stamps, finite, work.spine.read(), usage)
 
@@ -82,7 +97,9 @@ class TreeAttempt:
         post, reducer = self.post, self.reducer
         try:
             terms = await reducer.reduce_scatter(duty)
-            if duty.parent is None:
+            if self.keeper:
+                terms = terms and [await self._mirror(self.keeper, duty, terms)]
+            elif duty.parent is None:
                 own = reducer.gradient[duty.chunk.start : duty.chunk.stop]
                 terms = await self._spine.sum(post, duty, own, terms)
             else:
@@ -94,6 +111,24 @@ class TreeAttempt:
             self._left -= 1
             if not self._left:
                 self._conclude(None)
+
+    async def _mirror(self, keeper: Keeper, duty: Duty, terms: list[Payload]) -> Payload:
+        seat, chunk, total = self._seat, duty.chunk, terms[0]
+        by_rank = dict(zip((seat.rank, *duty.children), terms, strict=True))
+        terms = [by_rank[rank] for rank in sorted(by_rank)]
+        values = chunk.stop - chunk.start
+        if len({len(pod.ranks) for pod in seat.plan.pods.values()}) > 1:
+            # A worker with no lane adds zeros, which turn a -0 into 0. So every pod adds some.
+            terms.append(np.zeros(values, np.float32).data)
+        if len(terms) > 1 or keeper.keeps:
+            total = self.post.take(4 * values, is_lent=False)
+            await self.post.work.add(chunk, add_up, terms, np.frombuffer(total, np.float32))
+        if seat.slots:
+            seat.slots.check()
+        total = await keeper.stand(duty.number, duty.owners, total)
+        hashed = await self.post.work.add(chunk, xxh3_64_intdigest, total, duty.number)
+        self._hash ^= hashed
+        return total
 
     def _conclude(self, error: Exception | None) -> None:
         """After a stale read neither a result nor an error stands, and the attempt never ends."""

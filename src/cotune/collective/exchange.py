@@ -11,7 +11,7 @@ from cotune.collective.attempt import TreeAttempt
 from cotune.collective.core.duties import assign, assign_own_shard, departures
 from cotune.collective.core.layout import layout_of
 from cotune.collective.core.plan import Plan
-from cotune.collective.interface import Buffers, Courier, Events
+from cotune.collective.interface import Buffers, Courier, Events, Keeper
 from cotune.collective.post import Endpoint
 from cotune.collective.slots import Slots
 from cotune.collective.spine import Spine
@@ -94,7 +94,13 @@ class TreeExchange:
     def can_keep(self, spec: CodecSpec) -> bool:
         return self._seat.plan.can_keep(spec.expected_bits)
 
-    def begin(self, stamp: Stamp, spec: CodecSpec, courier: Courier | None = None) -> TreeAttempt:
+    def begin(
+        self,
+        stamp: Stamp,
+        spec: CodecSpec,
+        courier: Courier | None = None,
+        keeper: Keeper | None = None,
+    ) -> TreeAttempt:
         self.abort()
         if self._spine is None or spec != self._spine.spec:
             if not self._has_all_shards(self._seat.plan):
@@ -104,10 +110,11 @@ class TreeExchange:
             self._arrivals.memory.clear()
             share = self.pacer.share if self.pacer else 0
             self._expected = RoundBytes(int(self._spine.payload_bytes * share))
-        if self.pacer and not (courier and courier is self._courier):  # Its crossing goes on.
+        goes_on = keeper or (courier and courier is self._courier)
+        if self.pacer and not goes_on:
             self.pacer.begin(self._expected)
         self._courier = courier
-        attempt = TreeAttempt(self._seat, stamp, self._spine, courier)
+        attempt = TreeAttempt(self._seat, stamp, self._spine, courier, keeper)
         self._arrivals.begin(attempt)
         return attempt
 
@@ -115,7 +122,7 @@ class TreeExchange:
         if self._arrivals.attempt and self._spine:
             for coder in self._spine.coders.values():
                 coder.commit()
-            if self.pacer:
+            if self.pacer and not self._arrivals.attempt.keeper:
                 self._expected = self.pacer.usage.progress.again()
         self.abort()
 

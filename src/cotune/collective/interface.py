@@ -63,6 +63,8 @@ class Report(Struct, frozen=True):
     spine_s: float = 0.0
     # Of the chunks that this worker owns, unless the codec is a floating one.
     usage: Usage = Usage()
+    # Of the same chunks, in an attempt with a `Keeper`.
+    sum_hash: int = 0
 
 
 class Events(Protocol):
@@ -97,6 +99,16 @@ class Courier(Protocol):
 
     async def receive(self, label: Label) -> Payload:
         """As often as it is asked for. A worker also has those that it relays."""
+
+
+class Keeper(Protocol):
+    """Makes an attempt mirrored: its result is one pod's sum, added in the order of the ranks."""
+
+    # It holds on to each `total`.
+    keeps: bool
+
+    async def stand(self, chunk: int, owners: tuple[int, ...], total: Payload) -> Payload:
+        """On a chunk's owner. Returns its pod's sum, or another's that is to stand for it."""
 
 
 class Attempt(Protocol):
@@ -145,10 +157,16 @@ class Exchange(Protocol):
     def can_keep(self, spec: CodecSpec) -> bool:
         """Whether a step with this codec can have a courier. All workers say the same."""
 
-    def begin(self, stamp: Stamp, spec: CodecSpec, courier: Courier | None = None) -> Attempt:
+    def begin(
+        self,
+        stamp: Stamp,
+        spec: CodecSpec,
+        courier: Courier | None = None,
+        keeper: Keeper | None = None,
+    ) -> Attempt:
         """Call it before the gradient is ready, as this worker may have to relay.
 
-        With a `courier`, the attempt is this pod's alone.
+        With a `courier` or a `keeper`, the attempt is this pod's alone.
         """
 
     def commit(self) -> None:

@@ -113,6 +113,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     # Each `Doubt` that it has raised; and all that its owner's options do not overrule.
     doubts: tuple[str, ...] = ()
     heeded: tuple[str, ...] = ()
+    # What has ended mirroring in this launch, if anything has.
+    why_unmirrored: str = ""
     # The limits that its owner gave, as they are typed. Workers of 0.5.1 do not say.
     given: str | None = None
     # The script's `Limits`, if its workers can follow other terms. Those of 0.5.1 cannot.
@@ -147,6 +149,10 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     @property
     def may_stream(self) -> bool:
         return any(setting.kind.pods_differ for setting in self.offered)
+
+    @property
+    def may_mirror(self) -> bool:
+        return any(setting.kind.repeats_compute for setting in self.offered)
 
     @property
     def must_mind_drift(self) -> bool:
@@ -254,8 +260,9 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     def as_one_model(self) -> "JobSpec":
         return self._at_full_bits(lambda setting: setting.kind.pods_differ)
 
-    def without_mirroring(self) -> "JobSpec":
-        return self._at_full_bits(lambda setting: setting.kind.repeats_compute)
+    def without_mirroring(self, why: str = "") -> "JobSpec":
+        spec = self._at_full_bits(lambda setting: setting.kind.repeats_compute)
+        return replace(spec, why_unmirrored=why or self.why_unmirrored)
 
     def without_rest(self) -> "JobSpec":
         return self._at_full_bits(lambda setting: setting.kind.rests)

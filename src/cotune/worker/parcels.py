@@ -40,8 +40,8 @@ class Parcels:
             if not waiter.done():
                 waiter.set_result(parcel)
 
-    def move_to(self, step: int) -> None:
-        self._send(self._crossing.move_to(step))
+    def move_to(self, step: int, lag: int = 0) -> None:
+        self._send(self._crossing.move_to(step, lag))
 
     def relink(self, peer: int) -> None:
         self._send(self._crossing.relink(peer))

@@ -13,6 +13,7 @@ from cotune.collective import Report
 from cotune.collective.core.plan import Plan
 from cotune.collective.interface import Buffers
 from cotune.core.configuration import Configuration, Grant, Stamp
+from cotune.core.errors import WeightsDiffer
 from cotune.core.labels import Label
 from cotune.history.events import GrantHeard, RoundAborted
 from cotune.transport.mesh import SILENT_TICKS, TICK_S
@@ -20,6 +21,7 @@ from cotune.worker.context import Context
 from cotune.worker.core.barrier import PASSES, Barrier
 from cotune.worker.core.crossing import Parcel
 from cotune.worker.core.halting import Halting
+from cotune.worker.core.mirror import SUMS_DIFFER, Mirror
 from cotune.worker.core.own_parts import OwnParts
 from cotune.worker.core.reach import Reach
 from cotune.worker.core.round import TALLY_TYPE, Decide, Obey, Send, Work
@@ -28,10 +30,14 @@ from cotune.worker.core.round_messages import (
     Arrived,
     Committed,
     Cut,
+    Followed,
     Halted,
     Hurry,
+    Led,
     LinksDown,
     Note,
+    Objection,
+    Owed,
     OwnPart,
     Ready,
     Start,
@@ -44,6 +50,7 @@ from cotune.worker.machine import Machine
 from cotune.worker.parcels import Parcels
 from cotune.worker.trainer import Commit, Contribution
 from cotune.worker.trip import Trip
+from cotune.worker.twin import Twin
 
 # It may raise `WeightsDiffer`.
 Voting = Coroutine[Any, Any, None]
@@ -60,7 +67,7 @@ _log = logging.getLogger(__name__)
 class Settled(NamedTuple):
     commit: Committed
     foreign_stamps: tuple[Stamp, ...]
-    # On a pod's head, after a step of one trip: the vote of all workers.
+    # On a pod's head: the vote of all workers after a step of one trip, or a mirrored pod's.
     vote: Ready | None
 
 
@@ -89,7 +96,13 @@ def vote_of(stamp: Stamp, rank: int, own: Contribution, digest: int, report: Rep
         usage=report.usage,
         leads_word=own.leads_word,
         slowest=rank,
+        sum_hash=report.sum_hash,
+        needs_all=own.needs_all,
     )
+
+
+async def _raise(error: Exception) -> None:
+    raise error
 
 
 class Rounds:
@@ -138,6 +151,9 @@ class Rounds:
         self._voter: asyncio.Task[None] | None = None
         # If the round is to make one trip, its attempts are this pod's own.
         self.trip: Trip | None = None
+        # So they are if it is mirrored. This holds until the next round begins.
+        self.mirrors = False
+        self._held: Ready | None = None
         self._caster: asyncio.Task[None] | None = None
         self._foreign_stamps: tuple[Stamp, ...] = ()
         self._verdict: asyncio.Future[Committed | None] | None = None
@@ -154,6 +170,7 @@ class Rounds:
         self._round = self._pair.whole
         self._parts = OwnParts(rank, parent, children)
         self.parcels = Parcels(self.exchange, plan, rank, self.stamp.step)
+        self.mirror, self._twin = Mirror(plan, rank, decide), Twin(self.parcels, plan, rank)
         self.machine = Machine(plan, rank, self._send)
         self._neighbours = children if parent is None else (parent, *children)
         self.halting = Halting(self._neighbours, self.stamp.step)
@@ -198,17 +215,20 @@ class Rounds:
         self, digest: int, offer: bytes | None = None, tally: bytes = b""
     ) -> Committed | None:
         """A round with no data. None: not all hold these weights, and the round is still open."""
-        self._verdict = self._loop.create_future()
+        self._verdict, self.mirrors = self._loop.create_future(), False
         offered = None if offer is None else (self._placement.rank, offer)
         vote = Ready(self.stamp, digest, tally, offer=offered)
         self._perform(self._pair.ready(vote))
         return await self._verdict
 
-    def begin(self, spec: CodecSpec, in_one_trip: bool = False) -> None:
+    def begin(self, spec: CodecSpec, in_one_trip: bool = False, mirrors: bool = False) -> None:
         """Only a step can go `in_one_trip`, as the lead then decides on its own pod's vote."""
-        self._spec, self._final_tensors = spec, 0
+        self._spec, self._final_tensors, self.mirrors = spec, 0, mirrors
         self._defers_last = spec.is_plain and self.plan.gradient_bytes <= _MOST_DEFERRED_BYTES
-        if in_one_trip and self.exchange.can_keep(spec):
+        if mirrors:
+            self.parcels.in_use = True
+            self._twin.begin(self.stamp)
+        elif in_one_trip and self.exchange.can_keep(spec):
             self.trip = Trip(self.parcels, self.plan, self._placement.rank, self.stamp)
         self._begin_attempt(spec)
 
@@ -221,7 +241,7 @@ class Rounds:
     async def settle(self, contribution: Contribution, digest: int) -> Settled:
         """Wait for the commit. `digest` is of the weights that the gradient was computed on."""
         verdict = self._verdict = self._loop.create_future()
-        self._ballot = contribution, digest
+        self._ballot, self._held = (contribution, digest), None
         self.ready(self._tensors)
         if trip := self.trip:
             vote = vote_of(self.stamp, self._placement.rank, contribution, digest, NOTHING_SENT)
@@ -230,7 +250,7 @@ class Rounds:
         self._start_voter()
         commit = await verdict
         assert commit
-        return Settled(commit, self._foreign_stamps, trip.vote if trip else None)
+        return Settled(commit, self._foreign_stamps, trip.vote if trip else self._held)
 
     def fail(self, error: Exception) -> None:
         """In place of the verdict, so that `settle` raises it."""
@@ -239,6 +259,7 @@ class Rounds:
 
     def take(self, commit: Committed) -> None:
         """The commit of a streamed step, which needs neither `begin` nor `settle`."""
+        self.mirrors = False
         self._perform(self._pair.take(commit))
 
     def hand_up(self, part: OwnPart, sender: int) -> None:
@@ -268,7 +289,7 @@ class Rounds:
         self._news.set()
 
     def halt(self) -> None:
-        self._spread(self.halting.halt())
+        self._spread(self.halting.halt(self.mirrors and not self.mirror.leads))
 
     def note_applied(self, step: int) -> None:
         self._spread(self.halting.note_applied(step))
@@ -308,6 +329,10 @@ class Rounds:
                     self._spread(self._barrier.receive(peer, decoded))
                 case LinksDown():
                     self._spread(self._reach.receive(peer, decoded))
+                case Led() | Followed() | Owed():
+                    self.mirror.receive(peer, decoded)
+                    self._spread_mirror()
+                    self._perform(self._pair.recount() if self._mirroring else [])
                 case _:
                     self._perform(self._pair.receive(peer, decoded))
         except Exception as error:  # The event loop would only log it, and the job would hang.
@@ -353,6 +378,8 @@ class Rounds:
         self._perform([*self._reach.link(peer), *self._parts.relink(peer)])
         self._perform([*self._pair.relink(peer), *self.halting.relink(peer)])
         self._perform([*self._barrier.relink(peer)])
+        self.mirror.relink(peer)
+        self._spread_mirror()
         for pod in sorted(self.hurried):
             self._send((peer,), Hurry(pod))
 
@@ -362,8 +389,8 @@ class Rounds:
         if self._closed:
             return
         self.worry()
-        if not (self.trip and peer in self._far):  # Or else its parcels are sent again.
-            self._perform(self._pair.object_to(stamp, why, in_pod=bool(self.trip)))
+        if not (self._in_pod and peer in self._far):  # Or else its parcels are sent again.
+            self._perform(self._pair.object_to(stamp, why, self._in_pod))
 
     def worry(self) -> None:
         if not self.troubled:
@@ -377,13 +404,21 @@ class Rounds:
             self._news.set()
             self._send(self._neighbours, Hurry(pod))
 
+    @property
+    def _mirroring(self) -> bool:
+        return self.mirrors and self._spec is not None
+
+    @property
+    def _in_pod(self) -> bool:
+        return bool(self.trip) or self._mirroring
+
     def _begin_attempt(self, spec: CodecSpec) -> None:
-        stamp = self._pair.stamp(in_pod=bool(self.trip))
-        self._attempt = self.exchange.begin(stamp, spec, self.trip)
+        stamp, keeper = self._pair.stamp(self._in_pod), self._twin if self.mirrors else None
+        self._attempt = self.exchange.begin(stamp, spec, self.trip, keeper)
 
     def _start_voter(self) -> None:
         assert self._ballot
-        stamp = self._pair.stamp(in_pod=bool(self.trip))
+        stamp = self._pair.stamp(self._in_pod)
         self._voter = self._tasks.start(self._vote(stamp, *self._ballot))
 
     def _stop_voter(self) -> None:
@@ -405,11 +440,25 @@ class Rounds:
         self._voter = None
         self._foreign_stamps = report.foreign_stamps
         vote = vote_of(stamp, self._placement.rank, contribution, digest, report)
-        self._perform(self._pair.ready(vote, in_pod=bool(self.trip)))
+        self._perform(self._pair.ready(vote, self._in_pod))
 
-    def _conclude(self, held: Ready) -> Committed:
-        assert self.trip
-        return self.trip.conclude(held, self.troubled)
+    def _conclude(self, held: Ready) -> Committed | Objection | None:
+        if self.trip:
+            return self.trip.conclude(held, self.troubled)
+        self._held = held
+        try:
+            return self.mirror.conclude(held)
+        except WeightsDiffer as error:
+            self._tasks.start(self._comparing(_raise(error)))
+            return None
+        finally:
+            self._spread_mirror()
+
+    def _spread_mirror(self) -> None:
+        news, self.mirror.outbox = self.mirror.outbox, []
+        self._perform([*news])
+        self._twin.serve(self.mirror.owed)
+        self._news.set()
 
     def _perform(self, work: Work) -> None:
         for item in work:
@@ -456,13 +505,15 @@ class Rounds:
             )
 
     def _commit(self, commit: Committed) -> None:
-        if commit.result_finite and not commit.non_finite_ranks:
+        if not commit.is_skipped:
             self.exchange.commit()
         else:  # A skipped step must leave the codecs' residuals as they were.
             self.exchange.abort()
         self._spec = self._ballot = self.trip = None
         self.troubled = False
-        self.parcels.move_to(commit.stamp.step + 1)
+        lag = (self.mirror.window + 1) * (self.mirrors and self.mirror.leads)
+        self.parcels.move_to(commit.stamp.step + 1, lag)
+        self._twin.forget(before=commit.stamp.step + 1 - lag)
         if self._broken and self.parcels.in_use:
             self.worry()
         self._announce(commit)
@@ -472,8 +523,11 @@ class Rounds:
         if self._spec is None:
             self._announce(None)
             return
-        self.worry()
-        if self._leads or (self.trip and self._is_head):
+        if abort.why == SUMS_DIFFER:
+            self._twin.fetches = True
+        else:
+            self.worry()
+        if self._leads or (self._in_pod and self._is_head):
             _log.warning("redoing step %d: %s", abort.stamp.step, abort.why)
         self._stop_voter()
         self.exchange.abort()

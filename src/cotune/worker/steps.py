@@ -24,6 +24,7 @@ from cotune.transport.control_traffic import CONTROL_TRAFFIC
 from cotune.worker.context import Context
 from cotune.worker.core.ballots import NO_DIGEST
 from cotune.worker.core.heartbeat import TICK_S, Doubt, Patience, Usual
+from cotune.worker.core.mirror import AHEAD_S
 from cotune.worker.core.pod_state import LONGEST_WAIT_S
 from cotune.worker.core.round import TALLY_TYPE
 from cotune.worker.core.round_messages import (
@@ -39,6 +40,7 @@ from cotune.worker.core.round_messages import (
     Start,
 )
 from cotune.worker.core.snapshots import is_in_doubt
+from cotune.worker.kinds.mirroring import Mirroring
 from cotune.worker.kinds.pod_round import PodRound
 from cotune.worker.kinds.step import Stepping, hand_up_backup
 from cotune.worker.kinds.streaming import Streaming
@@ -105,7 +107,7 @@ class Generation:
             SUMMED: Summing(context, self._rounds),
             STREAMED: self._streaming,
             RESTED: Summing(context, self._rounds),
-            MIRRORED: Summing(context, self._rounds),
+            MIRRORED: Mirroring(context, self._rounds),
         }
         # It ends when training has.
         self.training: asyncio.Task[None] | None = None
@@ -168,6 +170,7 @@ class Generation:
         )
         self._lead, rank = lead, self._placement.rank
         self._has_latecomers, self._is_latecomer = start.has_latecomers, start.is_latecomer
+        self._can_mirror = plan.can_mirror and not start.has_rank_state
         self._first_step = start.configuration.effective_step
         self._holdings.neighbours = (plan.vote_parent(rank), *plan.vote_children(rank))
         self._rounds.join(start, plan, lead.decide if lead else None)
@@ -211,9 +214,11 @@ class Generation:
             return
         began = self._clock()
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(context.winding_down_s):
+            async with asyncio.timeout(context.winding_down_s + AHEAD_S * rounds.mirrors):
                 await rounds.until(lambda: rounds.halting.is_over or rounds.down)
-                if self._may_have_committed(committed):
+                if rounds.halting.follows:
+                    await rounds.until(lambda: not self._can_follow(committed))
+                elif self._may_have_committed(committed):
                     await rounds.until(lambda: not rounds.halting.may_lag)
                 if rounds.parcels.in_use:
                     await rounds.exchange.drained()
@@ -237,12 +242,21 @@ class Generation:
         if self.training:
             self._rounds.hear_of_leaver(*held)
 
+    def _can_follow(self, committed: Position | None) -> bool:
+        """Whether its pod is whole, and has mirrored steps left that the lead's has committed."""
+        rounds, plan, pod = self._rounds, self._plan, self._placement.pod
+        last = rounds.mirror.owed.get(pod, 0)
+        if committed and committed[0] == rounds.stamp.generation and plan.lead not in rounds.down:
+            last = max(last, committed[1])
+        is_whole = all(plan.pod_of[rank] != pod for rank in rounds.down)
+        return is_whole and rounds.halting.applied < last and not rounds.halting.is_over
+
     def _may_have_committed(self, committed: Position | None) -> bool:
         """With a link down there is no agreement. Whether its last vote is worth waiting on."""
         rounds, voted = self._rounds, self._rounds.halting.voted
         if self._context.has_rank_state and (committed is None or rounds.stamp.step > voted):
             return True
-        if rounds.configuration.setting.kind.sums_in_pod:
+        if rounds.configuration.setting.kind.pods_differ:
             # Every pod has taken the step, so another may have landed it.
             return rounds.parcels.has_all(rounds.stamp, Kind.BALLOT)
         # In one trip the lead decides on its own pod's vote, which a lost worker's may not be.
@@ -281,7 +295,7 @@ class Generation:
             return await self._run_empty_round(start.configuration)
         self._stepping = True
         while not (self.finished or verdict.orders.last):
-            if self._rounds.halting.has_halted:
+            if self._rounds.halting.has_halted and not self._rounds.halting.follows:
                 return
             verdict = await self._step(start, verdict.orders)
             await self._obey(replace(verdict, snapshot=verdict.snapshot or self.finished), shards)
@@ -339,8 +353,7 @@ class Generation:
         self.usual_step.add((now := self._clock()) - began)
         self.usual_update.add(now - committed)
         verdict = step.verdict
-        skipped = bool(verdict.non_finite_ranks or not verdict.result_finite)
-        self._note(applied, verdict.stamp, configuration, skipped, step.foreign_stamps)
+        self._note(applied, verdict.stamp, configuration, verdict.is_skipped, step.foreign_stamps)
         rounds.note_applied(verdict.stamp.step)
         self._holdings.forget_backups(before=configuration.generation)
         rounds.exchange.scale_residuals(applied.residual_share)
@@ -402,7 +415,8 @@ class Generation:
 
     def _assign(self, orders: Orders) -> Assignment:
         work = self._plan.ranks, orders.quotas, self._plan.pod_of, orders.sizes
-        assignment = Assignment(*work, self._is_latecomer, self._spec)
+        mirrors = orders.mirrors and self._can_mirror
+        assignment = Assignment(*work, self._is_latecomer, self._spec, mirrors)
         self._trainer.assign(assignment)
         return assignment
 

@@ -157,6 +157,8 @@ class Applied(Struct, frozen=True):
     doubts: tuple[Doubt, ...] = ()
     # Each pass writes to the weights, so a slow worker must keep its micro-batches.
     needs_all_passes: bool = False
+    # Why this launch must mirror no more, if it must not.
+    no_mirror: str = ""
 
 
 class Sending(Struct, frozen=True):

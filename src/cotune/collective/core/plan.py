@@ -9,6 +9,7 @@ Only gateways cross the spine; they relay for the owners.
 
 from collections import defaultdict
 from collections.abc import Sequence
+from functools import cached_property
 from math import ceil
 
 from cotune.codecs.streaming import shard_count
@@ -50,6 +51,12 @@ class Pod:
     @property
     def head(self) -> int:
         return self.ranks[0]
+
+    @property
+    def layout(self) -> tuple[tuple[int, int, bool], ...]:
+        """Equal for pods whose trees are alike, but for their ranks."""
+        index = {rank: n for n, rank in enumerate(sorted(self.ranks))}
+        return tuple((index[it], self._numbers[it], it in self._machines) for it in self.ranks)
 
     def machine(self, rank: int) -> tuple[int, ...]:
         """The workers that share memory with `rank`, itself included."""
@@ -181,6 +188,13 @@ class Plan:
         """Whether gateways have room to keep a step's payloads until all pods have committed it."""
         each = spine_bytes(self.gradient_bytes, bits, len(self.pods)) / self.gateways_per_pod
         return 0 < each <= max(MOST_KEPT_BYTES, MOST_KEPT_SHARE * self.gradient_bytes)
+
+    @cached_property
+    def can_mirror(self) -> bool:
+        """Whether several pods would add their workers' gradients in the same order."""
+        pods = self.pods.values()
+        is_flat = all(len(pod.groups) == 1 for pod in pods)
+        return len(pods) > 1 and (is_flat or len({pod.layout for pod in pods}) == 1)
 
     def next_hop(self, rank: int, target: int, chunk: int) -> int:
         if self.pod_of[rank] == self.pod_of[target]:

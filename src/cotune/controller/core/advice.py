@@ -120,6 +120,8 @@ def terms_of(spec: JobSpec) -> str:
         terms.append("streaming only while its drift keeps to its budget")
     if spec.target_is_held_out:
         terms.append(f"held_out_target={spec.target_loss:g}")
+    if spec.why_unmirrored:
+        terms.append(f"no mirroring, as {spec.why_unmirrored}")
     for doubt in spec.doubts:
         kept_to = "its owner's setting" if doubt == Doubt.STALLED else "sums of floats"
         terms.append(f"{kept_to} only, as {doubt}")

@@ -24,15 +24,11 @@ class CheckVectors:
     A worker left out or counted twice changes the sum, as does data of another step or version.
     """
 
-    def __init__(self, job: str, rank: int, workers: int) -> None:
+    def __init__(self, job: str, workers: int) -> None:
         self._by_rank = _small_integers(job, workers)
-        self._own = self._by_rank[rank]
 
-    def own_and_sum(
-        self, step: int, configuration: Configuration, ranks: Sequence[int] = ()
-    ) -> tuple[Floats, Floats]:
-        """The sum is over `ranks`, by default all."""
+    def sum_of(self, step: int, configuration: Configuration, ranks: Sequence[int]) -> Floats:
         name = f"{configuration.job}/{step}/{configuration.version}/{configuration.setting}"
-        of_round = _small_integers(name, 1)[0]
-        summed = self._by_rank[list(ranks)] if ranks else self._by_rank
-        return self._own + of_round, summed.sum(axis=0) + len(summed) * of_round
+        total: Floats = len(ranks) * _small_integers(name, 1)[0]
+        total += self._by_rank[list(ranks)].sum(axis=0)
+        return total

@@ -15,7 +15,7 @@ from cotune.collective.arrivals import SPARE_FRAME_BYTES
 from cotune.collective.attempt import TreeAttempt
 from cotune.collective.core.duties import Duty
 from cotune.collective.core.plan import Plan
-from cotune.collective.interface import Buffers, Courier, Events
+from cotune.collective.interface import Buffers, Courier, Events, Keeper
 from cotune.collective.post import Endpoint, Post
 from cotune.collective.spine import Spine
 from cotune.core.configuration import Stamp
@@ -53,7 +53,7 @@ class StandInExchange(TreeExchange):
         self._stand_in = stand_in
 
     def post(self, peer: int, stamp: Stamp, label: Label, payload: bytes | memoryview) -> None:
-        if label.kind is not Kind.BALLOT:
+        if label.kind.is_streamed and label.kind is not Kind.BALLOT:
             size, pod_of = _ACTED.unpack_from(payload)[0], self._seat.plan.pod_of
             crosses = pod_of[peer] != pod_of[self._rank]
             payload = acted(acted_text(payload), size).ljust(size * crosses)
@@ -63,10 +63,17 @@ class StandInExchange(TreeExchange):
         """The filler is of an attempt, so a summed step makes two trips."""
         return False
 
-    def begin(self, stamp: Stamp, spec: CodecSpec, courier: Courier | None = None) -> TreeAttempt:
-        attempt = super().begin(stamp, spec)
+    def begin(
+        self,
+        stamp: Stamp,
+        spec: CodecSpec,
+        courier: Courier | None = None,
+        keeper: Keeper | None = None,
+    ) -> TreeAttempt:
+        attempt = super().begin(stamp, spec, None, keeper)
         assert isinstance(self._spine, _ActedSpine)
-        self._spine.begin(attempt.post)
+        if not keeper:
+            self._spine.begin(attempt.post)
         return attempt
 
     def _cuts(self, plan: Plan) -> list[tuple[Chunk, ...]]:

@@ -70,7 +70,7 @@ class ReplayTrainer(Hooks):
         self._record = record
         self._assignment = Assignment(tuple(range(job.workers)))
         self._replay = Replay(job, seed)
-        self._vectors = CheckVectors(job.name, rank, job.workers)
+        self._vectors = CheckVectors(job.name, job.workers)
         self._jitter = random.Random(f"{seed}/{job.name}/{rank}")
         self._digest = 0
         self._step = 0
@@ -85,18 +85,21 @@ class ReplayTrainer(Hooks):
     ) -> Contribution:
         started = time.monotonic()
         setting, self._step, self._configuration = configuration.setting, step, configuration
-        self.gradient[:], _ = self._vectors.own_and_sum(step, configuration, (self._rank,))
-        quota = self._assignment.quota(self._rank, setting.accumulation)
+        places = self._assignment.places(self._rank)
+        self.gradient[:] = self._vectors.sum_of(step, configuration, places)
+        quota = sum(self._assignment.quota(place, setting.accumulation) for place in places)
         ends = started + self._compute_time(quota)
         if overlap_s := self._job.stand_in.overlap_s:
             await _sleep_until(ends - overlap_s)
             ready(len(SHAPES))
         await _sleep_until(ends)
-        return Contribution(np.ones(1, np.float32), True, time.monotonic() - started)
+        return Contribution(np.full(1, len(places), np.float32), True, time.monotonic() - started)
 
     async def apply(self, commit: Commit) -> Applied:
         self._check_sum(commit, self._assignment.participants)
-        await asyncio.sleep(self._cost.update_s)
+        # The exchange acts out no mirrored pod's sum.
+        cost = self._cost
+        await asyncio.sleep(cost.update_s + cost.exchange.least_s * self._assignment.mirrors)
         return self._advance(self.result.data)
 
     async def update(self, commit: Commit, sending: Sending) -> tuple[Contribution, list[Piece]]:
@@ -156,7 +159,7 @@ class ReplayTrainer(Hooks):
         ]
 
     def _check_sum(self, commit: Commit, ranks: Sequence[int]) -> None:
-        _, right_sum = self._vectors.own_and_sum(self._step, self._configuration, ranks)
+        right_sum = self._vectors.sum_of(self._step, self._configuration, ranks)
         if commit.tally[0] != len(ranks) or not np.array_equal(self.result, right_sum):
             who = f"rank {self._rank} of {self._job.name}"
             raise WrongSum(f"{who} got a wrong sum in step {self._step}")

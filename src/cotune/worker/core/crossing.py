@@ -41,10 +41,12 @@ class Crossing:
         self._delayed: Post = []
         # By pod, the step that it is known to have reached, and this worker too.
         self._reached: dict[int, int] = {}
+        # Other pods may be so many more steps behind, as they follow mirrored ones.
+        self._lag = 0
 
     def add(self, parcel: Parcel) -> Post:
         key = parcel.stamp, parcel.label
-        if key in self._held or parcel.due < self._step:
+        if key in self._held or parcel.due < self._step - self._lag:
             return []
         self._held[key] = parcel
         if not parcel.label.kind.is_streamed:
@@ -53,10 +55,10 @@ class Crossing:
             self._delayed.append((peer, parcel))
         return self._release()
 
-    def move_to(self, step: int) -> Post:
-        """The step before has committed. That took all workers' votes, so none is further back."""
-        self._step = step
-        self._held = {key: held for key, held in self._held.items() if held.due >= step - 1}
+    def move_to(self, step: int, lag: int = 0) -> Post:
+        """The step before has committed. That took all workers' votes, but for `lag` steps."""
+        self._step, self._lag = step, lag
+        self._held = {key: it for key, it in self._held.items() if it.due >= step - 1 - lag}
         self._note_step(self._pod, step)
         return self._release()
 

@@ -4,8 +4,10 @@ A worker that halts casts no further vote. A step needs the votes of all, so the
 apply is the least of their last votes. They find that along the vote tree, and in the same way
 that all have applied it. Until then, each keeps its links open for the others. One that has left
 without that agreement has fixed the last step for the rest, who hear of it from the lead.
+A pod that follows mirrored steps may be several behind, so it goes on to the lead's last.
 """
 
+import sys
 from collections.abc import Sequence
 
 from cotune.worker.core.round import Send
@@ -18,7 +20,7 @@ class Halting:
     def __init__(self, neighbours: Sequence[int], step: int) -> None:
         self._neighbours = neighbours
         self.voted = self.applied = step
-        self.has_halted = False
+        self.has_halted = self.follows = False
         # The last step of a worker that has left.
         self.left_after: int | None = None
         self._heard: dict[int, Halted] = {}
@@ -27,7 +29,12 @@ class Halting:
     @property
     def may_lag(self) -> bool:
         """Whether another worker may apply a step that this one has not."""
-        return self.applied < min([self.voted, *(its.voted for its in self._heard.values())])
+        return self.applied < min([self.last, *(its.voted for its in self._heard.values())])
+
+    @property
+    def last(self) -> int:
+        """The last step for which it may vote, once it has halted."""
+        return sys.maxsize if self.follows else self.voted
 
     @property
     def must_apply(self) -> bool:
@@ -42,11 +49,11 @@ class Halting:
 
     def vote(self, step: int) -> bool:
         """Whether it may."""
-        self.voted = self.voted if self.has_halted else step
+        self.voted = self.voted if self.has_halted and not self.follows else step
         return step <= self.voted
 
-    def halt(self) -> list[Send]:
-        self.has_halted = True
+    def halt(self, follows: bool = False) -> list[Send]:
+        self.follows, self.has_halted = self.follows if self.has_halted else follows, True
         return self._news()
 
     def note_applied(self, step: int) -> list[Send]:
@@ -66,7 +73,7 @@ class Halting:
         others = [peer for peer in self._neighbours if peer != without]
         if not (self.has_halted and self._heard.keys() >= {*others}):
             return None
-        words = [Halted(self.voted, self.applied), *(self._heard[peer] for peer in others)]
+        words = [Halted(self.last, self.applied), *(self._heard[peer] for peer in others)]
         return Halted(min(its.voted for its in words), min(its.applied for its in words))
 
     def _news(self) -> list[Send]:

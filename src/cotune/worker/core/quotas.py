@@ -46,7 +46,7 @@ class Quotas:
         pods: Sequence[int] = (),
         even: bool = False,
     ) -> None:
-        self._workers, self._keeps_batch, self._is_even = workers, keeps_batch, even
+        self._workers, self._keeps_batch, self.is_even = workers, keeps_batch, even
         self._ratios: dict[int, deque[float]] = defaultdict(lambda: deque(maxlen=_TIMINGS))
         # By slow rank: how many times slower, and when it was last timed.
         self.slowness: dict[int, float] = {}
@@ -60,10 +60,10 @@ class Quotas:
     @property
     def far_slower(self) -> set[int]:
         slow = {rank for rank, times in self.slowness.items() if times >= _FAR_SLOWER}
-        return set() if self._is_even else slow.intersection(self._participants if slow else ())
+        return set() if self.is_even else slow.intersection(self._participants if slow else ())
 
     def keep_even(self) -> None:
-        self._is_even, self._by_accumulation = True, {}
+        self.is_even, self._by_accumulation = True, {}
 
     def regroup(
         self, participants: Sequence[int], pods: Sequence[int], new: Iterable[int] = ()
@@ -167,7 +167,7 @@ class Quotas:
 
     def _choose(self, accumulation: int, by_pod: bool) -> tuple[int, ...]:
         costs = {
-            rank: 1.0 if self._is_even else self.slowness.get(rank, 1.0)
+            rank: 1.0 if self.is_even else self.slowness.get(rank, 1.0)
             for rank in self._participants
         }
         rate = partial(_rate, costs=costs)

@@ -13,8 +13,9 @@ Only after one can a child be ahead.
 """
 
 from collections.abc import Callable, Sequence
+from functools import reduce
 from itertools import chain
-from operator import attrgetter
+from operator import attrgetter, xor
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -96,6 +97,10 @@ class Round:
     def ready(self, vote: Ready) -> Work:
         """This worker holds the result, and will keep it until the verdict."""
         return self._count(None, vote)
+
+    def recount(self) -> Work:
+        """`decide` gave no verdict, and may have one now."""
+        return self._count(None, self._votes[None]) if self._decide and None in self._votes else []
 
     def take(self, commit: Committed) -> Work:
         """The step has committed without this round."""
@@ -208,14 +213,14 @@ class Round:
         return [self.obeyed]
 
 
-def commit_of(total: Ready, sequel: Sequel) -> Committed:
-    following, snapshot, orders = sequel
+def commit_of(total: Ready, sequel: Sequel | None = None) -> Committed:
+    following, snapshot, orders = sequel or (None, False, Orders())
     return Committed(
         total.stamp,
         total.tally,
         total.non_finite_ranks,
         total.result_finite,
-        switch_to=None if following.version == total.stamp.version else following,
+        switch_to=following if following and following.version != total.stamp.version else None,
         snapshot=snapshot,
         offer=total.offer[1] if total.offer else b"",
         orders=orders,
@@ -252,4 +257,6 @@ def combine(votes: Sequence[Ready]) -> Ready:
         Usage.total([usage for usage in each.usage if usage.values]),
         max(each.leads_word),
         max(votes, key=attrgetter("compute_s")).slowest,
+        reduce(xor, each.sum_hash),
+        any(each.needs_all),
     )

@@ -54,6 +54,9 @@ class Ready(Message, frozen=True):
     leads_word: bytes = b""
     # The rank that took `compute_s`.
     slowest: int | None = None
+    # In a mirrored step: a hash of the chunks that the subtree owns; and as in `Contribution`.
+    sum_hash: int = 0
+    needs_all: bool = False
 
 
 class Objection(Message, frozen=True):
@@ -83,6 +86,8 @@ class Orders(Struct, frozen=True, array_like=True, omit_defaults=True):
     uploaders: tuple[int, ...] = ()
     # Of the next step's sum.
     packing: Packing = Packing.NONE
+    # The next step is mirrored, if the pods' layouts let them add in one order.
+    mirrors: bool = False
 
 
 class Committed(Message, frozen=True):
@@ -97,6 +102,35 @@ class Committed(Message, frozen=True):
     offer: bytes = b""
     orders: Orders = Orders()
     leads_word: bytes = b""
+
+    @property
+    def is_skipped(self) -> bool:
+        return bool(self.non_finite_ranks) or not self.result_finite
+
+
+class Led(Message, frozen=True):
+    """From the lead to the other pods' heads: its pod has committed a mirrored step."""
+
+    commit: Committed
+    # Both as in `Ready`.
+    digest: int | None
+    sum_hash: int
+
+
+class Followed(Message, frozen=True):
+    """From a head to the lead: its pod's vote on a mirrored step. The rest is as in `Ready`."""
+
+    step: int
+    digest: int | None
+    sum_hash: int
+    needs_all: bool
+
+
+class Owed(Message, frozen=True):
+    """Down a pod's tree: `pod` is to follow this step. In the lead's: and it needs the sum."""
+
+    pod: int
+    step: int
 
 
 class Ballot(Struct, frozen=True, array_like=True):
@@ -185,7 +219,8 @@ class Hurry(Message, frozen=True):
 
 
 _OfRounds = Ready | Objection | Committed | Aborted | InPod | Cut
-TreeMessage = _OfRounds | Worry | LinksDown | OwnPart | Note | Halted | Arrived | Hurry
+_OfMirror = Led | Followed | Owed
+TreeMessage = _OfRounds | _OfMirror | Worry | LinksDown | OwnPart | Note | Halted | Arrived | Hurry
 
 
 # At a worker's door.

@@ -6,7 +6,7 @@ its workers hold the result and it has every pod's ballot, and all heads derive 
 Whichever round commits a step, the other is told to `take` it.
 """
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -25,7 +25,7 @@ class RoundPair:
         children: Sequence[int],
         far: Collection[int],
         decide: Decide | None,
-        conclude: Callable[[Ready], Committed],
+        conclude: Decide,
     ) -> None:
         self.whole = Round(configuration, parent, children, decide)
         heads, near = parent is None or parent in far, [it for it in children if it not in far]
@@ -45,6 +45,9 @@ class RoundPair:
         if in_pod:
             return self._of_pod(self._pod.object_to(stamp, why))
         return self._of_whole(self.whole.object_to(stamp, why))
+
+    def recount(self) -> Work:
+        return self._of_pod(self._pod.recount())
 
     def take(self, commit: Committed) -> Work:
         return self._of_whole(self.whole.take(commit))

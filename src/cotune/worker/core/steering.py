@@ -65,7 +65,13 @@ class Steering:
         return self.pods_differ and not (following.kind.pods_differ and self.spec.may_stream)
 
     def order(
-        self, now: float, sequel: Sequel, opening: bool, last: bool, resizable: int = 0
+        self,
+        now: float,
+        sequel: Sequel,
+        opening: bool,
+        last: bool,
+        resizable: int = 0,
+        may_mirror: bool = True,
     ) -> Sequel:
         """`resizable`: the samples in a micro-batch, if workers can be given other numbers."""
         setting = sequel.configuration.setting
@@ -78,6 +84,9 @@ class Steering:
             quotas = self._quotas.of_redone(self._redone) if self._elastic else ()
             accumulation = math.ceil(self._redone / self._workers)
             orders = replace(orders, quotas=quotas, accumulation=accumulation)
+        elif setting.kind.repeats_compute and may_mirror and self._can_mirror:
+            quotas = self._quotas.of_redone(setting.accumulation * self._workers)
+            orders = replace(orders, quotas=quotas, mirrors=True)
         elif self._elastic:
             sizes = self._quotas.sizes(resizable, setting.accumulation, self.pods_differ)
             quotas = () if sizes else self._quotas.of(setting.accumulation, self.pods_differ)
@@ -92,6 +101,13 @@ class Steering:
         settle |= self._shares is not None and (sequel.snapshot or shares != self._shares)
         self._apart, self._shares = None, shares
         return sequel._replace(orders=replace(orders, settle=settle))
+
+    @property
+    def _can_mirror(self) -> bool:
+        sizes = Counter(self._active_pods)
+        is_even = len(set(sizes.values())) == 1 and sizes.total() == self._workers
+        is_able = self._elastic and (is_even or not self._quotas.is_even)
+        return is_able and len(sizes) > 1 and not self.spec.why_unmirrored
 
     def measure(
         self,

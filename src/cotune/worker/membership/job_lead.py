@@ -244,7 +244,7 @@ class JobLead:
             sequel = self._lead.decide(
                 now, step, self._placement.checkpoint_every if saves else None
             )
-            sequel = self._order(now, sequel, opening, stays)
+            sequel = self._order(now, sequel, opening, stays, vote.needs_all)
             if sequel.snapshot and (
                 chosen := self._uploads.choose(self._uploaders, self._gateways)
             ):
@@ -253,14 +253,16 @@ class JobLead:
             self._uploads.expect(step)
         return sequel
 
-    def _order(self, now: float, sequel: Sequel, opening: bool, stays: bool) -> Sequel:
+    def _order(
+        self, now: float, sequel: Sequel, opening: bool, stays: bool, needs_all: bool
+    ) -> Sequel:
         course = self._course
         if unites := self._steering.unites(sequel.configuration.setting):
             course.regroup("rejoined", "the pods go back to one model")
         if course.allows("stop") and (unites or not opening) and not stays:
             course.on("stop")
-        resizable = self._trainer.resizable
-        return self._steering.order(now, sequel, opening, course.is_stopping, resizable)
+        given = opening, course.is_stopping, self._trainer.resizable, not needs_all
+        return self._steering.order(now, sequel, *given)
 
     def applied(
         self,
@@ -281,6 +283,11 @@ class JobLead:
             if self.running and not setting.kind.pods_differ and len(set(self._convener.pods)) > 1:
                 # So that the tuner hears of it.
                 self._course.regroup("rejoined", "the optimizer needs one model")
+        if applied.no_mirror and steering.spec.may_mirror:
+            _log.warning("the job mirrors no more, as %s", applied.no_mirror)
+            steering.spec = steering.spec.without_mirroring(applied.no_mirror)
+            if self.running and not applied.finished:
+                self._course.regroup("rejoined", applied.no_mirror)
         for doubt in (it for it in applied.doubts if it not in steering.spec.doubts):
             steering.spec = steering.spec.doubted(doubt)
         told = (self._convener.rendezvous or steering).spec.doubts

@@ -1,0 +1,46 @@
+"""A mirrored step: every pod computes the whole batch, and only a hash of its sum crosses."""
+
+from functools import partial
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from cotune.codecs.spec import FP32
+from cotune.worker.broadcast import broadcast_buffers
+from cotune.worker.context import Context
+from cotune.worker.core.mirror import UNLIKE
+from cotune.worker.core.round_messages import Orders
+from cotune.worker.kinds.step import Decided, contribute
+from cotune.worker.kinds.summing import Summing
+from cotune.worker.rounds import Rounds, as_commit
+from cotune.worker.trainer import Applied, Assignment, Commit
+
+
+class Mirroring(NamedTuple):
+    context: Context
+    rounds: Rounds
+
+    async def step(
+        self, assignment: Assignment, orders: Orders, digest: int, pod_digest: int
+    ) -> Decided:
+        context, rounds = self
+        if not assignment.mirrors:
+            return await Summing(*self).step(assignment, orders, digest, pod_digest)
+        await broadcast_buffers(context, rounds)
+        context.trainer.sums_in_bf16, plan = False, rounds.plan
+        rounds.begin(FP32, mirrors=True)
+        given = assignment, orders, rounds.ready, rounds.exchange.take_transfer
+        own = await contribute(context, rounds, *given)
+        contributed = rounds.clock()
+        verdict, foreign_stamps, vote = await rounds.settle(own, digest)
+        ranks = tuple(sorted(plan.pod(plan.lead).ranks))
+        commit = replace(as_commit(verdict, ranks), ranks=ranks)
+        if vote:  # It is of one pod's lanes, and is to stand for all workers.
+            lanes = min(len(pod.ranks) for pod in plan.pods.values())
+            vote = replace(vote, all_compute_s=vote.all_compute_s * len(plan.ranks) / lanes)
+        busy_s = own.compute_s + rounds.clock() - contributed
+        return Decided(verdict, foreign_stamps, partial(self._apply, commit), busy_s, vote)
+
+    async def _apply(self, commit: Commit) -> Applied:
+        applied = await self.context.trainer.apply(commit)
+        return replace(applied, no_mirror=UNLIKE) if self.rounds.mirror.is_unlike else applied
