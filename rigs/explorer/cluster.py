@@ -203,6 +203,8 @@ class Replica:
 class Uplink:
     """Reports and updates are repeated, reordered and lost. A loss ends in a new connection."""
 
+    older = ()
+
     def __init__(
         self,
         cluster: Cluster,

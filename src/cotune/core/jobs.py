@@ -12,6 +12,8 @@ from cotune.core.configuration import (
     FINEST_BOUND,
     FULL_BITS,
     HALF_BITS,
+    MIRROR,
+    REST,
     SAFE_BOUND,
     Setting,
     Warrant,
@@ -206,6 +208,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         """Whether this launch's options let it run so. The controller and the lead both ask."""
         if setting == self.default or warrant == "pin":
             return setting == self.default or self.allows(setting)
+        if self.default.landing in (MIRROR, REST) and setting == self.for_0_5_1().default:
+            return True
         if self.mode != "full" or setting not in self.offered:
             return False
         if not self.needs_evidence(setting) or warrant == "rival":
@@ -266,6 +270,11 @@ class JobSpec(Struct, frozen=True, kw_only=True):
 
     def without_rest(self) -> "JobSpec":
         return self._at_full_bits(lambda setting: setting.kind.rests)
+
+    def for_0_5_1(self) -> "JobSpec":
+        """A controller of that release refuses a whole spec that names a later kind of step."""
+        why = "a controller replica runs cotune 0.5.1" * self.may_mirror
+        return self.without_mirroring(why).without_rest()
 
     def _at_full_bits(self, applies: Callable[[Setting], bool]) -> "JobSpec":
         def changed(*settings: Setting) -> tuple[Setting, ...]:

@@ -29,6 +29,7 @@ from cotune.core.messages import (
     Update,
     Vacant,
 )
+from cotune.core.releases import RELEASE
 from cotune.core.tickets import Address, Ticket
 from cotune.transport.certificates import Key
 from cotune.transport.channel import Channel, ChannelClosed, connect
@@ -93,6 +94,8 @@ class Uplink:
         self._term: int | None = None
         self._refusals: dict[Address, Refused] = {}
         self._accepted = False
+        # The replicas that ran an earlier release when they were last heard.
+        self.older: set[Address] = set()
         self._led_at = time.monotonic()
         # Of each replica. A refused call says nothing, as a firewall may refuse it too.
         self._heard_at = dict.fromkeys(replicas, self._led_at)
@@ -174,6 +177,7 @@ class Uplink:
 
     async def _listen(self, channel: Channel, address: Address) -> None:
         self._open.add(channel)
+        (self.older.add if channel.release < RELEASE else self.older.discard)(address)
         try:
             while True:
                 async with asyncio.timeout(SILENCE_S):

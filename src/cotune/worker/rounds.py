@@ -288,8 +288,8 @@ class Rounds:
             self.is_in_doubt = False
         self._news.set()
 
-    def halt(self) -> None:
-        self._spread(self.halting.halt(self.mirrors and not self.mirror.leads))
+    def halt(self, follows: bool) -> None:
+        self._spread(self.halting.halt(follows))
 
     def note_applied(self, step: int) -> None:
         self._spread(self.halting.note_applied(step))

@@ -170,7 +170,6 @@ class Generation:
         )
         self._lead, rank = lead, self._placement.rank
         self._has_latecomers, self._is_latecomer = start.has_latecomers, start.is_latecomer
-        self._can_mirror = plan.can_mirror and not start.has_rank_state
         self._first_step = start.configuration.effective_step
         self._holdings.neighbours = (plan.vote_parent(rank), *plan.vote_children(rank))
         self._rounds.join(start, plan, lead.decide if lead else None)
@@ -209,7 +208,7 @@ class Generation:
 
     async def _stop_together(self, committed: Position | None) -> None:
         rounds, context = self._rounds, self._context
-        rounds.halt()
+        rounds.halt(follows=rounds.mirrors and not (rounds.mirror.leads or context.has_rank_state))
         if not (self._stepping or rounds.halting.voted >= self._first_step):
             return
         began = self._clock()
@@ -415,7 +414,7 @@ class Generation:
 
     def _assign(self, orders: Orders) -> Assignment:
         work = self._plan.ranks, orders.quotas, self._plan.pod_of, orders.sizes
-        mirrors = orders.mirrors and self._can_mirror
+        mirrors = orders.mirrors and self._plan.can_mirror
         assignment = Assignment(*work, self._is_latecomer, self._spec, mirrors)
         self._trainer.assign(assignment)
         return assignment

@@ -6,6 +6,7 @@ late, and waits only when it is too far ahead. journal/mirrored-rounds.md has th
 """
 
 from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
 from cotune.collective.core.plan import Plan
 from cotune.core.errors import WeightsDiffer
@@ -41,6 +42,8 @@ class Mirror:
         self.step = self._entered = self._calm_from = -1
         self._mismatched: set[int] = set()
         self._differs = self._is_called = False
+        # By timed step, the ranks' paces so far.
+        self._paces: dict[int, dict[int, float]] = {}
 
     @property
     def is_unlike(self) -> bool:
@@ -53,6 +56,11 @@ class Mirror:
         votes = map(self._followed.get, self._heads)
         return min((vote.step if vote else -1 for vote in votes), default=self.step)
 
+    def take_paces(self) -> tuple[tuple[int, float], ...]:
+        """On the lead: of the timed steps for which all pods have now voted."""
+        done = [step for step in self._paces if step <= min(self.followed, self.step)]
+        return tuple(pace for step in done for pace in self._paces.pop(step).items())
+
     def conclude(self, held: Ready) -> Committed | Objection | None:
         """A head's pod has voted. None: ask again after the next message."""
         return self._lead(held) if self._decide else self._follow(held)
@@ -62,9 +70,11 @@ class Mirror:
             case Followed(step):
                 self._followed[peer] = max(self._followed.get(peer, message), message, key=_step)
                 self._is_called |= message.needs_all and step >= self._entered
+                self._note_paces(step, message.paces)
                 self._check(peer, message)
             case Led(commit):
-                self._led[commit.stamp.step] = message
+                if commit.offer or commit.stamp.step not in self._led:
+                    self._led[commit.stamp.step] = message
                 self._owe(self._pod, commit.stamp.step)
             case Owed(pod, step):
                 self._owe(pod, step)
@@ -86,21 +96,27 @@ class Mirror:
             self.step, self._is_called = step - 1, False
         if step - self.followed > self._most_ahead(step, held.compute_s):
             return None
-        led = Led(commit_of(held), held.digest, held.sum_hash)
+        led = Led(commit_of(held), held.digest, held.sum_hash, xxh3_64_intdigest(_offer(held)))
         for vote in (it for it in self._followed.values() if it.step == step):
             self._judge(led, vote)
-        needs_all, digest = self._is_called or self.is_unlike, None if self._differs else led.digest
+        needs_all = held.needs_all or self._is_called or self.is_unlike
+        digest = None if self._differs else led.digest
         sequel = self._decide(replace(held, digest=digest, needs_all=needs_all))
         if not isinstance(sequel, Sequel):  # The generation has ended.
             return None
         commit, self.step = commit_of(held, sequel), step
+        self._note_paces(step, held.paces)
         self._led = {n: it for n, it in self._led.items() if n >= self.followed}
         self._led[step] = replace(led, commit=commit)
-        self.outbox.append(Send(self._heads, self._led[step]))
+        self.outbox.append(Send(self._heads, replace(led, commit=replace(commit, offer=b""))))
         for head, vote in self._followed.items():
             if vote.step == step:
                 self._check(head, vote)
         return commit
+
+    def _note_paces(self, step: int, paces: tuple[tuple[int, float], ...]) -> None:
+        if paces and (step >= self.step or step in self._paces):
+            self._paces.setdefault(step, {}).update(paces)
 
     def _most_ahead(self, step: int, compute_s: float) -> float:
         """It opens as steps match. All pods' weights vouch for a snapshot, in the step after it."""
@@ -109,20 +125,26 @@ class Mirror:
         return min(self.window, (step - self._calm_from) // 2, AHEAD_S / max(compute_s, 1e-9))
 
     def _check(self, head: int, vote: Followed) -> None:
-        if (led := self._led.get(vote.step)) and self._judge(led, vote):
-            self._owe(self._plan.pod_of[head], vote.step)
+        """Sends a pod what it lacks of a step that the lead has committed."""
+        if led := self._led.get(vote.step):
+            self._judge(led, vote)
+            if not (self._differs or _fits(led, vote.sum_hash)):
+                self._owe(self._plan.pod_of[head], vote.step)
+            if vote.offer_hash != led.offer_hash:
+                self.outbox.append(Send((head,), led))
 
-    def _judge(self, led: Led, vote: Followed) -> bool:
-        """Whether that pod needs the lead's sum."""
+    def _judge(self, led: Led, vote: Followed) -> None:
         self._differs |= vote.digest != led.digest
-        if is_mismatch := not (self._differs or _fits(led, vote.sum_hash)):
+        is_alike = (vote.sum_hash, vote.offer_hash) == (led.sum_hash, led.offer_hash)
+        if not (is_alike or led.commit.is_skipped):
             self._mismatched.add(vote.step)
             self._calm_from = max(self._calm_from, self.step + 1)
-        return is_mismatch
 
     def _follow(self, held: Ready) -> Committed | Objection | None:
         step = held.stamp.step
-        if (vote := Followed(step, held.digest, held.sum_hash, held.needs_all)) != self._told:
+        offers = {xxh3_64_intdigest(_offer(held)): _offer(held)}
+        vote = Followed(step, held.digest, held.sum_hash, min(offers), held.needs_all, held.paces)
+        if vote != self._told:
             self._told = vote
             self.outbox.append(Send((self._plan.lead,), vote))
         self._led = {n: it for n, it in self._led.items() if n >= step}
@@ -132,7 +154,9 @@ class Mirror:
             raise WeightsDiffer(f"the workers' weights differ after step {step - 1}")
         if not _fits(led, held.sum_hash):
             return Objection(held.stamp, SUMS_DIFFER)
-        return replace(led.commit, stamp=held.stamp)
+        offers[xxh3_64_intdigest(led.commit.offer)] = led.commit.offer
+        offer = offers.get(led.offer_hash)
+        return None if offer is None else replace(led.commit, stamp=held.stamp, offer=offer)
 
     def _owe(self, pod: int, step: int) -> None:
         if step > self.owed.get(pod, 0):
@@ -143,6 +167,10 @@ class Mirror:
 def _fits(led: Led, sum_hash: int) -> bool:
     """Any sum will do for a step that all skip."""
     return sum_hash == led.sum_hash or bool(led.commit.is_skipped)
+
+
+def _offer(vote: Ready) -> bytes:
+    return vote.offer[1] if vote.offer else b""
 
 
 def _step(vote: Followed) -> int:

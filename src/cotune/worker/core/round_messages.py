@@ -111,19 +111,23 @@ class Committed(Message, frozen=True):
 class Led(Message, frozen=True):
     """From the lead to the other pods' heads: its pod has committed a mirrored step."""
 
+    # Without its offer, unless the other pod may not have the same.
     commit: Committed
-    # Both as in `Ready`.
+    # The first two are as in `Ready`.
     digest: int | None
     sum_hash: int
+    offer_hash: int
 
 
 class Followed(Message, frozen=True):
-    """From a head to the lead: its pod's vote on a mirrored step. The rest is as in `Ready`."""
+    """From a head to the lead: its pod's vote on a mirrored step. The rest is as above."""
 
     step: int
     digest: int | None
     sum_hash: int
+    offer_hash: int
     needs_all: bool
+    paces: tuple[tuple[int, float], ...] = ()
 
 
 class Owed(Message, frozen=True):

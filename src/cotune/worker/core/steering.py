@@ -86,12 +86,11 @@ class Steering:
             orders = replace(orders, quotas=quotas, accumulation=accumulation)
         elif setting.kind.repeats_compute and may_mirror and self._can_mirror:
             quotas = self._quotas.of_redone(setting.accumulation * self._workers)
-            orders = replace(orders, quotas=quotas, mirrors=True)
+            orders = replace(orders, quotas=quotas, timed=self._times(now), mirrors=True)
         elif self._elastic:
             sizes = self._quotas.sizes(resizable, setting.accumulation, self.pods_differ)
             quotas = () if sizes else self._quotas.of(setting.accumulation, self.pods_differ)
-            timed = self.spec.mode != "observe" and self._quotas.wants_timing(now)
-            orders = replace(orders, quotas=quotas, sizes=sizes, timed=timed)
+            orders = replace(orders, quotas=quotas, sizes=sizes, timed=self._times(now))
         # A distance lands at the share for which it was earned, and a checkpoint lacks none.
         shares = (
             landing_shares(self._participants, orders.quotas, self._pods)
@@ -102,12 +101,16 @@ class Steering:
         self._apart, self._shares = None, shares
         return sequel._replace(orders=replace(orders, settle=settle))
 
+    def _times(self, now: float) -> bool:
+        return self.spec.mode != "observe" and self._quotas.wants_timing(now)
+
     @property
     def _can_mirror(self) -> bool:
+        """No other worker could take over the lane of one that crawls."""
         sizes = Counter(self._active_pods)
         is_even = len(set(sizes.values())) == 1 and sizes.total() == self._workers
         is_able = self._elastic and (is_even or not self._quotas.is_even)
-        return is_able and len(sizes) > 1 and not self.spec.why_unmirrored
+        return is_able and len(sizes) > 1 and not (self.spec.why_unmirrored or self.far_slower)
 
     def measure(
         self,

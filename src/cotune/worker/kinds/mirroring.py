@@ -37,7 +37,8 @@ class Mirroring(NamedTuple):
         commit = replace(as_commit(verdict, ranks), ranks=ranks)
         if vote:  # It is of one pod's lanes, and is to stand for all workers.
             lanes = min(len(pod.ranks) for pod in plan.pods.values())
-            vote = replace(vote, all_compute_s=vote.all_compute_s * len(plan.ranks) / lanes)
+            all_s, paces = vote.all_compute_s * len(plan.ranks) / lanes, rounds.mirror.take_paces()
+            vote = replace(vote, all_compute_s=all_s, paces=paces)
         busy_s = own.compute_s + rounds.clock() - contributed
         return Decided(verdict, foreign_stamps, partial(self._apply, commit), busy_s, vote)
 

@@ -59,7 +59,8 @@ async def contribute(
         own = await trainer.accumulate(rounds.stamp.step, configuration, ready)
     finally:
         trainer.on_backup = bool
-    quota = assignment.quota(rank, configuration.setting.accumulation)
+    accumulation = configuration.setting.accumulation
+    quota = sum(assignment.quota(place, accumulation) for place in assignment.places(rank))
     hand_up_backup(context, rounds)
     pace = own.compute_s / quota / own.load if orders.timed and quota else 0.0
     return replace(own, pace=pace, transfer=transfer())

@@ -98,6 +98,10 @@ class ControllerLink:
 
     def _write(self, report: Report) -> None:
         report = replace(report, epoch=_EPOCH)
+        if self._uplink.older:
+            report = replace(report, spec=report.spec and report.spec.for_0_5_1())
+            if request := report.request:
+                report = replace(report, request=replace(request, spec=request.spec.for_0_5_1()))
         if self._proxy and not self._uplink.connected:
             return self._proxy.send(msgspec.msgpack.encode(report))
         self._uplink.send(report)

@@ -1,0 +1,183 @@
+"""Mirrored steps over real sockets."""
+
+import asyncio
+from functools import partial
+
+import msgspec
+import numpy as np
+import pytest
+
+from cotune.collective.core.plan import Plan
+from cotune.core.configuration import Setting
+from cotune.history.check import check
+from cotune.history.events import Regrouped, RoundAborted
+from cotune.history.files import read_history
+from cotune.transport import mesh
+from cotune.worker import run_worker
+from cotune.worker.core.lanes import places_by_rank
+from cotune.worker.core.mirror import SUMS_DIFFER, UNLIKE
+from rigs.toy import Toy, toy_spec
+from tests.worker.test_alone import places
+from tests.worker.test_one_trip import Spine
+
+MIRRORED, VALUES = Setting(32.0, 1, landing="mirror"), 300_000
+
+
+def pinned(values=VALUES):
+    only = (MIRRORED,)
+    return msgspec.structs.replace(
+        toy_spec([32], values), offered=only, harmless=only, default=MIRRORED
+    )
+
+
+async def train(pods, trainers, **options):
+    spec = pinned(trainers[0].gradient.size)
+    await asyncio.gather(*map(run_worker, places(pods, **options), [spec] * len(pods), trainers))
+
+
+def run(pods, kind=Toy, steps=12, **options):
+    trainers = [kind(rank, len(pods), steps, values=VALUES) for rank in range(len(pods))]
+    asyncio.run(train(pods, trainers, **options))
+    assert len({each.state.weights for each in trainers}) == 1
+    return trainers
+
+
+def mirrored_steps(trainer):
+    return [step for step, commit in enumerate(trainer.commits, 1) if commit.ranks]
+
+
+@pytest.fixture
+def crossed(monkeypatch):
+    """The sizes of all that is sent between pods."""
+    sizes = []
+
+    def count(send, size, link, item):
+        sizes.extend([size(item)] * bool(link.pacer))
+        send(link, item)
+
+    for name, size in ("send_frame", lambda it: len(it.payload)), ("send_message", len):
+        counting = partial(count, getattr(mesh.Link, name), size)
+        monkeypatch.setattr(mesh.Link, name, lambda *given, counting=counting: counting(*given))
+    return sizes
+
+
+class Rounding(Toy):
+    """Its sum depends on the order of adding, and has a -0. It offers 10 kB."""
+
+    def is_right(self, commit, ranks):
+        return commit.offer == bytes([self._step]) * 10_000
+
+    async def accumulate(self, step, configuration, ready):
+        own = await super().accumulate(step, configuration, lambda _: None)
+        for place in self.assignment.places(self.rank):
+            self.gradient += np.random.default_rng([step, place]).normal(size=VALUES)
+        self.gradient[0] = -0.0 if self.assignment.places(self.rank) else 0.0
+        return msgspec.structs.replace(own, offer=bytes([step]) * 10_000)
+
+
+@pytest.mark.parametrize("kind", [Toy, Rounding])
+@pytest.mark.parametrize("pods", [[0, 1], [0, 1, 2, 3], [0, 0, 0, 1], [0, 1, 0, 1, 0, 1, 1]])
+def test_only_votes_and_hashes_cross(crossed, pods, kind):
+    trainers = run(pods, kind)
+    assert all(not it.wrong and mirrored_steps(it) == [*range(1, 13)] for it in trainers)
+    assert 0 < max(crossed) < 200
+
+
+@pytest.mark.parametrize("pods", [[0, 1], [0, 0, 1, 1, 2]])
+def test_no_step_waits_for_a_trip_once_a_few_have_matched(monkeypatch, pods):
+    spine, began_at = Spine(monkeypatch), {}
+
+    class Counting(Toy):
+        async def compute(self, step):
+            began_at.setdefault(step, spine.trips)
+
+    async def main():
+        crossing = asyncio.create_task(spine.run())
+        await train(pods, [Counting(rank, len(pods), 110) for rank in range(len(pods))])
+        crossing.cancel()
+
+    asyncio.run(main())
+    # Nothing crosses here until the lead stands still, which it does only when its window is full.
+    assert began_at[108] - began_at[40] == 2 * 68 // 17
+
+
+@pytest.mark.parametrize("pods", [[0, 1], [0, 0, 1, 1], [0, 0, 0, 1, 2, 2]])
+def test_a_mismatch_costs_one_gradient_and_no_pass(crossed, tmp_path, pods):
+    class Slipping(Toy):
+        def slip(self, step):
+            return (self.rank, step) == (pods.index(1), 20)
+
+    trainers = run(pods, Slipping, 30, history=tmp_path)
+    assert all(not it.wrong and it.accumulated == [*range(1, 31)] for it in trainers)
+    assert mirrored_steps(trainers[0]) == [*range(1, 31)]
+    assert sum(size for size in crossed if size > 200) == 4 * VALUES
+    events = read_history(tmp_path)
+    assert {it.why for it in events if isinstance(it, RoundAborted)} == {SUMS_DIFFER}
+    assert not check(events).violations
+
+
+def test_repeated_mismatches_end_mirroring(tmp_path):
+    class Unlike(Toy):
+        def slip(self, step):
+            return self.rank
+
+    trainers = run([0, 1], Unlike, history=tmp_path)
+    assert not any(it.wrong for it in trainers) and mirrored_steps(trainers[1]) == [1, 2]
+    assert [it.why for it in read_history(tmp_path) if isinstance(it, Regrouped)][1:] == [UNLIKE]
+
+
+def test_a_pod_with_other_buffers_takes_the_leads():
+    class Other(Rounding):
+        async def accumulate(self, step, configuration, ready):
+            own = await super().accumulate(step, configuration, ready)
+            return msgspec.structs.replace(own, offer=b"?") if (self.rank, step) == (1, 5) else own
+
+    assert not any(it.wrong for it in run([0, 1], Other))
+
+
+def test_a_vote_that_all_must_hear_brings_one_plain_sum():
+    class Calling(Toy):
+        async def accumulate(self, step, configuration, ready):
+            own = await super().accumulate(step, configuration, ready)
+            was_heard = any(not commit.ranks for commit in self.commits)
+            return msgspec.structs.replace(own, needs_all=self.rank and step > 5 and not was_heard)
+
+    trainers = run([0, 1], Calling, 30)
+    assert len(mirrored_steps(trainers[0])) == 29 and not any(it.wrong for it in trainers)
+
+
+def test_a_pod_with_other_weights_applies_no_further_step():
+    class Drifting(Toy):
+        def advance(self, non_finite_ranks):
+            self.state.weights += (self.rank, self._step) == (1, 6)
+            return super().advance(non_finite_ranks)
+
+    trainers = [Drifting(rank, 2, 100) for rank in range(2)]
+    with pytest.raises(Exception, match="weights differ") as caught:
+        asyncio.run(train([0, 1], trainers))
+    assert trainers[1].state.step == 6, caught
+
+
+def test_every_pod_computes_each_place_once_and_in_the_same_lanes():
+    pods = 0, 0, 0, 1, 1, 2, 2, 2
+    for absent in None, 0, 4:
+        ranks = tuple(rank for rank in range(8) if rank != absent)
+        found = places_by_rank(ranks, (), pods)
+        lanes = {
+            tuple(filter(None, (found[it] for it in ranks if pods[it] == n))) for n in range(3)
+        }
+        (only,) = lanes
+        assert len(only) == (1 if absent == 4 else 2) and sorted(sum(only, ())) == [*ranks]
+
+
+def test_pods_that_would_add_in_other_orders_do_not_mirror():
+    pods = [0] * 4 + [1] * 4
+    assert Plan(pods, 8, machine_of=[1, 1, 2, 2, 3, 3, 4, 4]).can_mirror
+    assert Plan(pods, 8, range(7), machine_of=[1, 1, 1, 1, 0, 2, 3, 4]).can_mirror
+    assert not Plan(pods, 8, machine_of=[1, 1, 1, 1, 3, 3, 4, 4]).can_mirror
+
+
+def test_a_controller_of_0_5_1_is_offered_no_mirrored_setting():
+    spec = pinned()
+    assert b'mirror"' not in msgspec.json.encode(spec.for_0_5_1())
+    assert spec.permits(spec.for_0_5_1().default, None) and not spec.permits(Setting(16, 1), None)
