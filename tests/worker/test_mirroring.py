@@ -10,7 +10,7 @@ import pytest
 from cotune.collective.core.plan import Plan
 from cotune.core.configuration import Setting
 from cotune.history.check import check
-from cotune.history.events import Regrouped, RoundAborted
+from cotune.history.events import RoundAborted
 from cotune.history.files import read_history
 from cotune.transport import mesh
 from cotune.worker import run_worker
@@ -116,14 +116,14 @@ def test_a_mismatch_costs_one_gradient_and_no_pass(crossed, tmp_path, pods):
     assert not check(events).violations
 
 
-def test_repeated_mismatches_end_mirroring(tmp_path):
+def test_repeated_mismatches_end_mirroring(caplog):
     class Unlike(Toy):
         def slip(self, step):
             return self.rank
 
-    trainers = run([0, 1], Unlike, history=tmp_path)
+    trainers = run([0, 1], Unlike)
     assert not any(it.wrong for it in trainers) and mirrored_steps(trainers[1]) == [1, 2]
-    assert [it.why for it in read_history(tmp_path) if isinstance(it, Regrouped)][1:] == [UNLIKE]
+    assert f"generation 2 resumes after step 3, with 2 workers: {UNLIKE}" in caplog.text
 
 
 def test_a_pod_with_other_buffers_takes_the_leads():
@@ -140,7 +140,9 @@ def test_a_vote_that_all_must_hear_brings_one_plain_sum():
         async def accumulate(self, step, configuration, ready):
             own = await super().accumulate(step, configuration, ready)
             was_heard = any(not commit.ranks for commit in self.commits)
-            return msgspec.structs.replace(own, needs_all=self.rank and step > 5 and not was_heard)
+            return msgspec.structs.replace(
+                own, needs_all=self.rank > 0 and step > 5 and not was_heard
+            )
 
     trainers = run([0, 1], Calling, 30)
     assert len(mirrored_steps(trainers[0])) == 29 and not any(it.wrong for it in trainers)

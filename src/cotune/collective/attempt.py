@@ -113,16 +113,12 @@ class TreeAttempt:
                 self._conclude(None)
 
     async def _mirror(self, keeper: Keeper, duty: Duty, terms: list[Payload]) -> Payload:
-        seat, chunk, total = self._seat, duty.chunk, terms[0]
+        """Even one term is added to 0, so that no -0 tells it from a sum with idle workers."""
+        seat, chunk = self._seat, duty.chunk
         by_rank = dict(zip((seat.rank, *duty.children), terms, strict=True))
         terms = [by_rank[rank] for rank in sorted(by_rank)]
-        values = chunk.stop - chunk.start
-        if len({len(pod.ranks) for pod in seat.plan.pods.values()}) > 1:
-            # A worker with no lane adds zeros, which turn a -0 into 0. So every pod adds some.
-            terms.append(np.zeros(values, np.float32).data)
-        if len(terms) > 1 or keeper.keeps:
-            total = self.post.take(4 * values, is_lent=False)
-            await self.post.work.add(chunk, add_up, terms, np.frombuffer(total, np.float32))
+        total: Payload = self.post.take(4 * (chunk.stop - chunk.start), is_lent=False)
+        await self.post.work.add(chunk, add_up, terms, np.frombuffer(total, np.float32))
         if seat.slots:
             seat.slots.check()
         total = await keeper.stand(duty.number, duty.owners, total)

@@ -104,9 +104,6 @@ class Courier(Protocol):
 class Keeper(Protocol):
     """Makes an attempt mirrored: its result is one pod's sum, added in the order of the ranks."""
 
-    # It holds on to each `total`.
-    keeps: bool
-
     async def stand(self, chunk: int, owners: tuple[int, ...], total: Payload) -> Payload:
         """On a chunk's owner. Returns its pod's sum, or another's that is to stand for it."""
 

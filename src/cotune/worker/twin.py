@@ -16,7 +16,7 @@ class Twin:
     def __init__(self, parcels: Parcels, plan: Plan, rank: int) -> None:
         self._parcels, self._rank, self._pods = parcels, rank, list(plan.pods)
         self._lead_pod = plan.pod_of[plan.lead]
-        self.keeps = plan.pod_of[rank] == self._lead_pod
+        self._keeps = plan.pod_of[rank] == self._lead_pod
         # By step: its stamp, and by number each chunk that this worker owns, with its owners.
         self._kept: dict[int, tuple[Stamp, dict[int, tuple[tuple[int, ...], Payload]]]] = {}
         self._served: dict[int, int] = {}
@@ -26,7 +26,7 @@ class Twin:
         self._kept[stamp.step] = stamp, {}
 
     async def stand(self, chunk: int, owners: tuple[int, ...], total: Payload) -> Payload:
-        if self.keeps:
+        if self._keeps:
             self._kept[self._stamp.step][1][chunk] = owners, total
         elif self.fetches:
             label = Label(Kind.POD_SUM, owners[self._pods.index(self._lead_pod)], self._rank, chunk)
@@ -35,7 +35,7 @@ class Twin:
 
     def serve(self, owed: Mapping[int, int]) -> None:
         """By pod, a step whose sum it needs."""
-        for pod, step in owed.items() - self._served.items() if self.keeps else ():
+        for pod, step in owed.items() - self._served.items() if self._keeps else ():
             stamp, chunks = self._kept.get(step) or (self._stamp, {})
             for chunk, (owners, total) in chunks.items():
                 label = Label(Kind.POD_SUM, self._rank, owners[self._pods.index(pod)], chunk)
