@@ -109,7 +109,7 @@ class Steering:
         """No other worker could take over the lane of one that crawls."""
         sizes = Counter(self._active_pods)
         is_even = len(set(sizes.values())) == 1 and sizes.total() == self._workers
-        is_able = self._elastic and (is_even or not self._quotas.is_even)
+        is_able = is_even or (self._elastic and not self._quotas.is_even)
         return is_able and len(sizes) > 1 and not (self.spec.why_unmirrored or self.far_slower)
 
     def measure(
