@@ -96,7 +96,8 @@ def arguments():
     add("--four-pods", action="store_true", help="half of the jobs split their batch over four")
     add("--pods", type=layout_of, metavar="3+1", help="each job's workers by pod (default: 1+1)")
     add("--round-trip", type=positive, default=0, metavar="MS", help="between the pods")
-    who = f"alone, the limit; exact, for DDP's losses; one-pod; ddp-bf16; {contenders.HELP}"
+    who = "alone, the limit; exact, for DDP's losses; one-pod; one-pod-crowded, which keeps the"
+    who += f" freed cores busy; ddp-bf16; {contenders.HELP}"
     who += f" (default: {' '.join(DEFAULT_CONTENDERS)})"
     add("--contenders", nargs="+", type=contender, default=DEFAULT_CONTENDERS, help=who)
     add("--against", type=Path, help="an earlier --json: its fleet, its spine, and its other runs")

@@ -44,7 +44,7 @@ from cotune.tuning.policies import SEARCHES
 
 DEFAULT_CONTENDERS = ("alone", "joint", *SINGLE_KNOBS, BEST_FIXED, "diloco")
 MIXED_CONTENDERS = ("alone", "joint", *SINGLE_KNOBS, BEST_FIXED, MIRROR_KNOB, ONE_POD)
-POLICIES = "|".join([*SEARCHES, "bandit", "independent", "untuned", contenders.FIXED])
+POLICIES = "|".join([*SEARCHES, "bandit", "independent", "untuned", contenders.FIXED_BY_TERMS])
 LIVE_ONLY = "|".join([*PEERS, "exact", "[+@]"])
 CORES_A_JOB = 0.8
 

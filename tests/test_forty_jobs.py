@@ -8,10 +8,12 @@ from torch.utils.data import DataLoader
 from benchmarks.races import forty_runs
 from benchmarks.races.forty import MODELS, Forty
 from benchmarks.races.forty_figures import figures
+from benchmarks.races.forty_parts import label
 from benchmarks.races.timing import gradient_bytes
 from cotune.lab.scenario.loading import load
 from cotune.lab.workloads.catalogue import find
 from cotune.torch import Job
+from cotune.tuning.policies import make_policy
 
 FLEET = Forty(list(MODELS["seen"]), seed=1)
 MIXED = Forty(FLEET.models, seed=1, mixed=True)
@@ -51,6 +53,23 @@ def test_the_simulator_gets_the_same_fleet(tmp_path, fleet):
     assert scenario.backgrounds[0].points == fleet.spine.loads
     told = [(job.arrives_s, dict(enumerate(job.pod_sizes)), job.has_budget) for job in fleet.jobs]
     assert [(job.start, job.pod_sizes, bool(job.max_steps)) for job in scenario.jobs] == told
+
+
+def test_a_list_of_fixed_settings_keeps_to_each_owners_terms(tmp_path):
+    scenario, taken = load(MIXED.replayed(tmp_path)), set()
+    name = "fixed:0.125:1:split/0.35:1:split/2.7:1/16:4/32:1:mirror"
+    policy = make_policy(name, scenario.fleet(name))
+    for member, job in zip(MIXED.jobs, scenario.jobs, strict=True):
+        policy.admit(0.0, job.spec(), None)
+        if member.pod_sizes == (1, 1):
+            taken.add((member.terms, label(policy.assess(job.name)[0].setting)))
+    assert dict(taken) == {
+        "exact": "32mx1",
+        "batch": "16x4",
+        "coded": "2.7x1",
+        "tolerance": "0.35sx1",
+        "target": "0.125sx1",
+    }
 
 
 def test_one_pod_spreads_a_jobs_compute_over_its_largest_pod():

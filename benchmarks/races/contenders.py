@@ -14,7 +14,9 @@ HELP = (
     " the last three add +OPTION=VALUE for each further option of the Job, and then @FOLDER for"
     " another checkout"
 )
-FIXED = r"fixed:\d+(\.\d+)?:\d+(:(\d+|on-time|split|late))?"
+_SETTING = r"\d+(\.\d+)?:\d+(:(\d+|on-time|split|late|mirror|rest))?"
+FIXED = f"fixed:{_SETTING}"
+FIXED_BY_TERMS = f"{FIXED}(/{_SETTING})*"
 # cotune is stopped at this many times the owner's compute; a pin sooner, as most are poor.
 GIVE_UP = {"joint": 30, "default": 60, "fixed": 6}
 # A peer whose estimated time is more than this many times the best one's is not worth running.

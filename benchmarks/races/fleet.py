@@ -27,7 +27,10 @@ FLEETS = SUITES | {"seen": ("lion-lm", "lstm-words", "resnet", "vit", "gru-waves
 FOUR_PODS = (1, 1, 1, 1)
 SEEDS_A_FLEET = 1000
 _TIMES = "seconds", "passes_s"
-STOCK = REFERENCES | {"ddp-bf16": ("ddp", {"hook": "bf16"}), ONE_POD: REFERENCES["exact"]}
+# Fewer workers run faster where cores are hyperthreads. Here copies of the jobs use the freed ones.
+CROWDED = "one-pod-crowded"
+STOCK = REFERENCES | {"ddp-bf16": ("ddp", {"hook": "bf16"})}
+STOCK |= dict.fromkeys((ONE_POD, CROWDED), REFERENCES["exact"])
 
 
 def best_options(model, peer, race):
@@ -113,7 +116,11 @@ class Fleet:
             compute_s = budget * self.speeds[model]["step_s"]
             way = STOCK.get(contender) or ("cotune", cotune_options(contender, compute_s))
             entries.append(arena.Entry(model, RACE, *way, budget, seed, layout))
-        return [entry.in_one_pod() for entry in entries] if contender == ONE_POD else entries
+        return (
+            [entry.in_one_pod() for entry in entries]
+            if contender in (ONE_POD, CROWDED)
+            else entries
+        )
 
     def _lengthened(self, peer, exact):
         if not exact:
@@ -135,9 +142,13 @@ class Fleet:
     def run(self, contender, entries, out, part=1.0):
         """Jobs take only a `part` of their steps, and their times are scaled to the whole."""
         whole, entries = entries, [it._replace(batches=ceil(part * it.batches)) for it in entries]
+        copies, spare = [], sum(map(sum, self.layouts)) - sum(it.workers for it in entries)
+        while contender == CROWDED and sum(it.workers for it in copies) < spare:
+            copies.append(entries[len(copies) % len(entries)])
         try:
             spine = arena.Spine.congested(self.rate, self.round_trip_s)
-            outcomes = arena.run(entries, spine, checkout(contender), out).outcomes
+            outcomes = arena.run(entries + copies, spine, checkout(contender), out).outcomes
+            del outcomes[len(entries) :]
         except arena.RunFailed as error:
             say(f"{contender} failed: {error}")
             return {"contender": contender, "error": str(error)}
@@ -219,8 +230,9 @@ def figures(runs):
     for name, row in rows.items():
         if row["finished"] and "alone" in times:
             row["over_compute"] = times[name] / times["alone"]
-        if row["finished"] and rows.get(ONE_POD, {}).get("finished") and is_ours(name):
-            row["over_one_pod"] = times[name] / times[ONE_POD]
+        for rival in ONE_POD, CROWDED:
+            if row["finished"] and rows.get(rival, {}).get("finished") and is_ours(name):
+                row[f"over_{rival.replace('-', '_')}"] = times[name] / times[rival]
         if row["finished"] and best and is_ours(name):
             row["best_peer_over"] = times[best] / times[name]
     joint, default = rows.get("joint", {}), rows.get("default", {})

@@ -154,8 +154,13 @@ class Forty:
     def replayed(self, folder):
         """Writes the same fleet as a scenario of its models' recordings, and gives its path."""
         folder.mkdir(parents=True, exist_ok=True)
-        with_targets = {job.model for job in self.jobs if not job.has_budget}
-        recorded = {it: _recorded(it, folder) | {"rate": _trend(it)} for it in with_targets}
+        with_targets = {(job.model, job.terms) for job in self.jobs if not job.has_budget}
+        recorded = {it: _recorded(*it, folder) | {"rate": _trend(it[0])} for it in with_targets}
+        recorded |= {
+            (job.model, job.terms): {"max_steps": job.usual_batches}
+            for job in self.jobs
+            if job.has_budget
+        }
         spine, pods = self.spine, max(len(job.pod_sizes) for job in self.jobs)
         jobs = [
             {
@@ -165,8 +170,10 @@ class Forty:
                 "gradient": f"{gradient_bytes(job.model)} B",
                 "compute": f"{job.micro_batch_s * CROWDING:.3f} s",
                 "compute_jitter": COMPUTE_JITTER,
+                "mirror": True,
+                "rest": True,
                 **TERMS[job.terms].options,
-                **({"max_steps": job.usual_batches} if job.has_budget else recorded[job.model]),
+                **recorded[job.model, job.terms],
             }
             for number, job in enumerate(self.jobs)
         ]
@@ -181,9 +188,12 @@ def _trend(model):
     return trend_of(workload.scheduled_optimizer(workload.model())[1])
 
 
-def _recorded(model, folder):
-    """Of the raced recipe; failing that, the corpus's, whose rate and target are others."""
-    if "loss_noise" in (goal := goal_of(model, "mid-curve")):
+def _recorded(model, terms, folder):
+    """Of the raced recipe; failing that, the corpus's, whose rate and target are others.
+
+    Only the corpus has sums of larger batches.
+    """
+    if terms == "target" and "loss_noise" in (goal := goal_of(model, "mid-curve")):
         write_recording(folder / f"{model}.csv", filled(model))
         keys = {"target_loss": goal["loss"], "loss_noise": goal["loss_noise"], "averages": True}
         return {"recording": f"{model}.csv", **keys}

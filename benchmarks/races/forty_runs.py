@@ -3,6 +3,7 @@
 import os
 import tempfile
 from collections import defaultdict
+from itertools import product
 from pathlib import Path
 
 from msgspec import to_builtins
@@ -31,6 +32,14 @@ from .timing import time_parts
 
 # These are timed for some steps, and those that use no link for only so long.
 EXTRAPOLATED, LINKLESS_S = (*REFERENCES, ONE_POD), 30
+# One setting cannot suit the mixed fleet's owners, so its best-fixed tries a list with one choice
+# from each row: for jobs that may stream, that may code, whose batch may grow, and for the rest.
+BY_TERMS = (
+    ["0.125:1:split/0.35:1:split/0.5:1:split/1:1:split"],
+    ["2.7:1", ""],
+    ["16:2", "16:4", "16:8", "16:16", ""],
+    ["32:1:rest/32:1:mirror", "32:1:mirror", "16:1"],
+)
 # What is kept of `cotune run --json`.
 OF_THE_RUN = ("tenants_kept", "tenants_kept_worst_10s", "herding", "settling", "failovers")
 OF_THE_RUN += ("repeated_bad_trials", "violations", "promises_checked", "notes")
@@ -113,10 +122,13 @@ def simulated(fleet, contender):
 def best_fixed(fleet, count):
     """The fixed settings that do best in the simulator, of those that a `Job` is offered."""
     scenario = _scenario(fleet)
-    offered = set(runnable(Setting(FULL_BITS, 1), Limits()))
-    menus = tuple(tuple(each for each in job.offered if each in offered) for job in scenario.jobs)
-    scenario = Entrant(BEST_FIXED, BEST_FIXED, menus).narrow(scenario)
-    finalists = [each.policy for each in entrants(scenario, [BEST_FIXED])[BEST_FIXED]]
+    if fleet.mixed:
+        finalists = ["fixed:" + "/".join(filter(None, each)) for each in product(*BY_TERMS)]
+    else:
+        offered = set(runnable(Setting(FULL_BITS, 1), Limits()))
+        menus = tuple(tuple(it for it in job.offered if it in offered) for job in scenario.jobs)
+        scenario = Entrant(BEST_FIXED, BEST_FIXED, menus).narrow(scenario)
+        finalists = [each.policy for each in entrants(scenario, [BEST_FIXED])[BEST_FIXED]]
     compared = compare(scenario, finalists, None)
     for name, result in compared.items():
         say(f"simulated, {name}: {result.geomean_s} s")

@@ -22,19 +22,29 @@ def nearest(offered: Sequence[Setting], wanted: Setting) -> Setting:
     return min(offered, key=distance)
 
 
-class FixedPolicy:
-    """Gives each job the offered setting nearest to one for all, and learns nothing."""
+def _chosen(spec: JobSpec, wanted: Sequence[Setting]) -> Setting:
+    """Of several, the first that its owner's terms allow. One alone overrules those."""
+    if len(wanted) == 1:
+        return nearest(spec.offered, wanted[0])
+    offered = (it for it in wanted if it in spec.offered)
+    return next(
+        (it for it in offered if not spec.needs_word(it) or spec.terms.allow(it)), spec.default
+    )
 
-    def __init__(self, fleet: FleetSpec, setting: Setting) -> None:
+
+class FixedPolicy:
+    """Keeps each job at one setting, and learns nothing."""
+
+    def __init__(self, fleet: FleetSpec, *wanted: Setting) -> None:
         self._fleet = fleet
-        self._setting = setting
+        self._wanted = wanted
         self._specs: dict[str, JobSpec] = {}
         self._settings: dict[str, Setting] = {}
 
     def admit(self, now: float, spec: JobSpec, memory: bytes | None) -> None:
         self._specs[spec.name] = spec
         tuned = spec.mode == "full"
-        self._settings[spec.name] = nearest(spec.offered, self._setting) if tuned else spec.default
+        self._settings[spec.name] = _chosen(spec, self._wanted) if tuned else spec.default
 
     def retire(self, now: float, job: str) -> None:
         self._specs.pop(job, None)

@@ -35,7 +35,7 @@ def make_policy(name: str, fleet: FleetSpec) -> Policy:
     if name == "untuned":
         return FixedPolicy(fleet, Setting(FULL_BITS, 1))
     if name.startswith("fixed:"):
-        return FixedPolicy(fleet, _fixed_setting(name))
+        return FixedPolicy(fleet, *(_fixed_setting(name, it) for it in name[6:].split("/")))
     if name in FORETOLD:
         raise InputError(f"{name} must be told the future, so it runs only in the simulator")
     added = entry_points(group="cotune.policies")
@@ -46,9 +46,9 @@ def make_policy(name: str, fleet: FleetSpec) -> Policy:
     raise InputError(f"unknown policy {name!r}; the policies are {known}")
 
 
-def _fixed_setting(name: str) -> Setting:
+def _fixed_setting(name: str, text: str) -> Setting:
     try:
-        _, bits, accumulation, *rest = name.split(":")
+        bits, accumulation, *rest = text.split(":")
         (way,) = rest or ["1"]
         landing = next((each for each in (*LANDINGS, MIRROR, REST) if each == way), None)
         counts = int(accumulation), 1 if landing else int(way)
