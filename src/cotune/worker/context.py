@@ -48,6 +48,12 @@ class Context(NamedTuple):
         return self.trainer.elastic and not self.has_rank_state
 
     @property
+    def may_rest(self) -> bool:
+        """If the pod that computes is lost, only a checkpoint has its steps."""
+        place = self.placement
+        return self.may_lack_ranks and place.quorum < 1 and place.keeps_checkpoints
+
+    @property
     def least(self) -> int:
         """The fewest workers with which the job trains, besides any extra ones."""
         place, share = self.placement, self.placement.quorum if self.may_lack_ranks else 1.0

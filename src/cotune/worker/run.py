@@ -71,6 +71,8 @@ async def run_worker(
         context = Context(
             placement, trainer, recorder, tasks, randomness, exchange, spec, holdings, find
         )
+        if not context.may_rest:
+            context = context._replace(spec=spec.without_rest())
         if placement.extras and not context.may_lack_ranks:
             raise InputError(_NO_EXTRAS)
         member = Member(context, hello, notice or Notice())

@@ -315,6 +315,8 @@ class Tuned(Engine):
         self._custody.on("end")
         if ended.error is not None:
             raise ended.error
+        if self._notice.is_left_behind:  # Its weights are stale, so its script must not go on.
+            raise SystemExit(0)
 
     def _apply(self, request: Apply, setting: Setting) -> Updating[StepResult | None]:
         self._custody.on("update")
@@ -343,6 +345,8 @@ class Tuned(Engine):
                     self._reach(Phase.STEPPED)
                     self._peers.leave()
                 may_follow = self._learner.workers > 1 and not preemption.pending
+                if may_follow and not isinstance(error, Exception):
+                    self._loop.tell(self._notice.leave)
                 with preemption.deaf_to_children():
                     time.sleep(SIGNAL_LAG_S * may_follow)
                     if preemption.pending:

@@ -46,7 +46,7 @@ class Quotas:
         pods: Sequence[int] = (),
         even: bool = False,
     ) -> None:
-        self._workers, self._keeps_batch, self.is_even = workers, keeps_batch, even
+        self._workers, self.keeps_batch, self.is_even = workers, keeps_batch, even
         self._ratios: dict[int, deque[float]] = defaultdict(lambda: deque(maxlen=_TIMINGS))
         # By slow rank: how many times slower, and when it was last timed.
         self.slowness: dict[int, float] = {}
@@ -174,7 +174,7 @@ class Quotas:
         chosen = self._whole(accumulation * self._workers, costs, by_pod)
         fewer = {rank: int(accumulation * _NOTABLE / cost) for rank, cost in costs.items()}
         fewer = {rank: min(count, accumulation) for rank, count in fewer.items()}
-        may_shrink = not self._keeps_batch and any(fewer.values())
+        may_shrink = not self.keeps_batch and any(fewer.values())
         if may_shrink and rate(fewer) > _WORTH_SHRINKING * rate(chosen):
             chosen = fewer
         even = dict.fromkeys(range(self._workers), accumulation)

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Mapping
+from copy import copy as shallow_copy
 from itertools import cycle
 
 from msgspec.structs import replace
@@ -77,10 +78,40 @@ class Rendezvous:
         borrowed = (self.pods[rank] if rank in answers else next(hosts) for rank in others)
         sizes = dict(Counter((*regulars, *borrowed)))
         self.spec = replace(spec.placed(sizes), first_pod=self.pods[0])
-        machines = _machines(answers, len(pods))
-        self.plan = Plan(
-            self.pods, self.spec.gradient_bytes, self.participants, machines, inventory.slices
+        self.plan = self._plan()
+
+    @property
+    def awake_pods(self) -> frozenset[int]:
+        """If the others rest. Scripts evaluate, log and save on rank 0, so its pod does not."""
+        return frozenset({self.pods[0], self.pods[self.participants[0]]})
+
+    def awake_part(self, begin: Begin) -> "Rendezvous | None":
+        """The ranks of those pods, unless the generation needs the others too.
+
+        All open the first, so that they know the heirs; and all end with the last step's state.
+        """
+        live, pods = self._inventory.live, self.awake_pods
+        is_ending = live and live.finished and not self.saving
+        if not (begin.configuration.setting.kind.rests and self.after) or is_ending:
+            return None
+        part = shallow_copy(self)
+        part.participants = tuple(rank for rank in self.participants if self.pods[rank] in pods)
+        part.answers = {rank: its for rank, its in self.answers.items() if its.pod in pods}
+        part._inventory, part.awaited = (
+            self._inventory.of(part.answers),
+            self.awaited & {*part.answers},
         )
+        part.absent = tuple(rank for rank in range(len(self.pods)) if rank not in part.answers)
+        part.plan = part._plan()
+        if not begin.carried:
+            return part if part.giver(begin) == self.giver(begin) else None
+        # Streaming pods must unite first.
+        has_state = live and not live.pods and part._inventory.live == live
+        return part if has_state and part._inventory.is_live(begin.carried) else None
+
+    def _plan(self) -> Plan:
+        machines, size = _machines(self.answers, len(self.pods)), self.spec.gradient_bytes
+        return Plan(self.pods, size, self.participants, machines, self._inventory.slices)
 
     @property
     def held(self) -> tuple[Position | None, Position | None]:

@@ -589,6 +589,10 @@ class Goodbye(Message, frozen=True):
     """Its sender lives, and ends the channel on purpose."""
 
 
+class Left(Message, frozen=True):
+    """This rank's script has left its loop by itself, before the job's end."""
+
+
 class Differing(Message, frozen=True):
     """The workers' weights differ. A roll call may show that only latecomers are at fault."""
 
@@ -597,7 +601,7 @@ class Differing(Message, frozen=True):
 
 
 _Answers = Present | Given | Pong | Probed
-ToLead = _Answers | Leaving | Uploaded | Differing | Finished | Stop | Ping | Goodbye
+ToLead = _Answers | Leaving | Left | Uploaded | Differing | Finished | Stop | Ping | Goodbye
 
 
 # From the lead straight to a rank.
@@ -729,9 +733,17 @@ class Probe(Message, frozen=True):
     seconds: float
 
 
+class Rest(Message, frozen=True):
+    """In place of a `Start`: other pods take the steps. `heirs` are as there."""
+
+    heirs: dict[int, Address]
+    # All of their scripts have left their loops, as the receiver's would have.
+    is_over: bool = False
+
+
 class Hung(Message, frozen=True):
     """If your script is still in its micro-batches, stay away until it is out of them."""
 
 
-_News = Setback | Ration | Spare | Released | Probe | Hung | StandBy | Leaving
+_News = Setback | Ration | Spare | Released | Probe | Hung | StandBy | Leaving | Rest
 FromLead = Goodbye | RollCall | Wanted | Start | _News | Finished | Stop | Ping | Pong

@@ -24,6 +24,7 @@ from cotune.worker.core.round_messages import (
     Present,
     Ration,
     Released,
+    Rest,
     RollCall,
     Setback,
     Start,
@@ -115,6 +116,11 @@ class Roster:
         # Some are in pods on whose links the job has no room yet.
         self.unbooked_pods, self._has_started = frozenset[int](), False
         self._pods: dict[int, int] = {}
+        # The pods that are to take part, or none if all are; and what the other ranks were told.
+        self.awake = frozenset[int]()
+        self._rest: Rest | None = None
+        # Of the last group that trained, those whose scripts are still in their loops.
+        self._looping: set[int] = set()
         # Others cannot reach all the rest. By rank, until when a roll call waits for their answer.
         self._apart: dict[int, float] = {}
         # By rank that has been set apart, since when it has been cut off.
@@ -168,7 +174,13 @@ class Roster:
         """They wait for the next generation."""
         if len(self._starts) in (0, self._workers):
             return set()
-        return self.connected - self._starts.keys() - self._left_out
+        return self.connected - self._starts.keys() - self._left_out - self.resting
+
+    @property
+    def resting(self) -> set[int]:
+        """They are in touch and count towards a quorum, but wait for no generation."""
+        outside = self.connected - self._starts.keys() if self.awake else ()
+        return {rank for rank in outside if self._pods.get(rank) not in self.awake}
 
     @property
     def unanswered(self) -> int:
@@ -394,7 +406,19 @@ class Roster:
         if rank in self._starts and not stays:
             did = "has come back" if before == hello.process else "was restarted"
             return self.end_generation("lost-worker", f"rank {rank} {did}")
-        return [(rank, self._ration), (rank, self._starts[rank])] if stays else []
+        if stays:
+            return [(rank, self._ration), (rank, self._starts[rank])]
+        return self._tell_resting(self.resting & {rank})
+
+    def note_left(self, rank: int) -> Mail:
+        self._looping.discard(rank)
+        if self._rest and not self._looping:
+            self._rest = replace(self._rest, is_over=True)
+            return self._tell_resting(self.resting)
+        return []
+
+    def _tell_resting(self, ranks: set[int]) -> Mail:
+        return [(rank, self._rest) for rank in sorted(ranks) if self._rest]
 
     def found(self, now: float, rank: int) -> None:
         if rank in self._sought:
@@ -485,7 +509,11 @@ class Roster:
         self.isolations += self._was_isolated
         self.strays, self.stashless, self._silenced, self.predecessors = set(), set(), set(), {}
         self._apart = {rank: until for rank, until in self._apart.items() if rank not in starts}
-        return [*(self.share(self._ration) if self._ration.share < 1 else ()), *starts.items()]
+        if purpose != "save":
+            heirs = next(iter(starts.values())).heirs if self.awake else None
+            self._rest, self._looping = Rest(heirs) if heirs else None, set(starts)
+        rationed = self.share(self._ration) if self._ration.share < 1 else ()
+        return [*rationed, *starts.items(), *self._tell_resting(self.resting)]
 
     def ration(self, share: float) -> Mail:
         before, self._ration = self._ration, Ration(share)

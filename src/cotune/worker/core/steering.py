@@ -43,6 +43,7 @@ class Steering:
         redone: int,
         carried: Held | None,
         new: set[int],
+        others_rest: bool = False,
     ) -> None:
         """`redone`: the micro-batches of the first step, if some pod has updated with them."""
         self._active_pods, self._redone, self.pods_differ = (
@@ -56,6 +57,7 @@ class Steering:
         self._apart = carried if carried and carried.apart else None
         # Of the last streamed step that was ordered, or that any pod has updated for.
         self._shares = self._apart.spread.shares if self._apart and self._apart.spread else None
+        self._quotas.keeps_batch = self.spec.keeps_batch or others_rest
         self._quotas.regroup(participants, pods, new)
 
     def unites(self, following: Setting) -> bool:

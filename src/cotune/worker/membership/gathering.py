@@ -19,6 +19,7 @@ from cotune.worker.core.round_messages import (
     Goodbye,
     Hello,
     Leaving,
+    Left,
     Ping,
     Pong,
     Present,
@@ -327,6 +328,8 @@ class Gathering:
                     self.post([(other, message) for other in self._channels])
                 self._roster.note_leaving(self._clock(), rank, is_so)
                 self._on_arrival()
+            case Left():
+                self.post(self._roster.note_left(rank))
             case Uploaded():
                 self._on_uploaded(message)
             case Ping(nap):

@@ -45,6 +45,7 @@ from cotune.worker.core.round_roster import RESTART_S, Roster
 from cotune.worker.core.round_uploads import Uploads
 from cotune.worker.core.solo_lead import SoloLead
 from cotune.worker.core.spine_wait import SpineWait
+from cotune.worker.core.standstill import listed
 from cotune.worker.core.steering import Steering
 from cotune.worker.membership.controller_link import ControllerLink
 from cotune.worker.membership.convener import Convener
@@ -259,10 +260,28 @@ class JobLead:
         course = self._course
         if unites := self._steering.unites(sequel.configuration.setting):
             course.regroup("rejoined", "the pods go back to one model")
-        if course.allows("stop") and (unites or not opening) and not stays:
+        rests = self._rest_or_wake(sequel.configuration.setting.kind.rests)
+        if course.allows("stop") and (unites or rests or not opening) and not stays:
             course.on("stop")
         given = opening, course.is_stopping, self._trainer.resizable, not needs_all
         return self._steering.order(now, sequel, *given)
+
+    def _rest_or_wake(self, rests: bool) -> bool:
+        """Whether some of the group are to rest. Until they do, its steps are plain sums."""
+        roster, group = self._roster, self._convener.rendezvous
+        if not (group and rests):
+            if roster.awake:
+                self._wake()
+            return False
+        if pods := sorted(group.plan.pods.keys() - group.awake_pods):
+            self._course.regroup("rejoined", f"pods {pods} are to rest")
+        return bool(pods)
+
+    def _wake(self) -> None:
+        resting, self._roster.awake = self._roster.resting, frozenset()
+        if resting and resting <= self._roster.joiners:
+            self._course.regroup("rejoined", f"ranks {listed(resting)} have rested, and return")
+        self._admit_joiners()
 
     def applied(
         self,
@@ -301,7 +320,10 @@ class JobLead:
             self._course.on("finish")
             self._roster.probation.pardon(now, range(self._placement.workers))  # All get the end.
             self._watchdog.is_outnumbered = False
-            self._admit_joiners()
+            self._wake()
+        elif len(self._roster.awake) > 1:
+            # Its own pod can rest once one of rank 0's leads.
+            self._watchdog.is_outnumbered |= 0 in self._roster.participants
         self._reached = applied.reached
         self._wants_proof = applied.signals.unproven and not applied.finished
         self._shutdown.has_veterans = True
@@ -429,6 +451,15 @@ class JobLead:
         if rendezvous.giver(begin) is None:
             self._note_lack_of_start(generation)
             return self._perform(self._lead.end_generation(self._clock()))
+        roster.awake = frozenset()
+        if awake := rendezvous.awake_part(begin):
+            rendezvous = self._convener.rendezvous = awake
+            roster.awake = awake.awake_pods
+            if begin.upload and not self._uploads.survivor(
+                awake.senders(self._placement.near_pods)
+            ):
+                self._lead.drop_snapshot()
+                begin = replace(begin, upload=None)
         if self._may_lose_start(rendezvous) and not (self._lead.saved_step or rendezvous.saving):
             self._lead.save_soon()
         self._convener.pods, carried = (
@@ -445,7 +476,12 @@ class JobLead:
         self._gateways = list(filter(rendezvous.plan.share, self._uploaders))
         self._wants_proof = bool(carried and carried.wants_proof)
         self._steering.enter(
-            rendezvous.participants, rendezvous.pods, rendezvous.redone(begin), carried, new
+            rendezvous.participants,
+            rendezvous.pods,
+            rendezvous.redone(begin),
+            carried,
+            new,
+            bool(awake),
         )
         purpose: CourseEvent = "save" if rendezvous.saving else "train"
         if rendezvous.saving:

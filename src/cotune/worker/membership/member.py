@@ -27,12 +27,14 @@ from cotune.worker.core.round_messages import (
     Hello,
     Hung,
     Leaving,
+    Left,
     Ping,
     Pong,
     Present,
     Probe,
     Ration,
     Released,
+    Rest,
     RollCall,
     Setback,
     Spare,
@@ -56,6 +58,11 @@ from cotune.worker.trainer import TakesSnapshots, is_in_step
 _LOOK_AGAIN_S = 1.0
 # For a lead that has failed to close its door.
 _LEAD_GOES_S = 0.2
+
+_LEFT_BEHIND = (
+    "rank %d exits, as it rested while the others' scripts left their loops. Call job.stop() in"
+    " place of a break, if it is to run the rest of its script with the last weights"
+)
 
 _decode = msgspec.msgpack.Decoder(FromLead).decode
 _log = logging.getLogger(__name__)
@@ -83,6 +90,7 @@ class Member:
         self._doubting, self._waking, self._patience = asyncio.Event(), Usual(), Patience()
         # Of the last generation that this process was in.
         self._start: Start | None = None
+        self._rest: Rest | None = None
         self._setback = Setback(())
         self._saved_step: int | None = None
         # A new lead would take it for another group's, and wait for that.
@@ -158,6 +166,9 @@ class Member:
         await self._holdings.stash.load()
         self._context.tasks.start(self._look_for_stash())
         ending = await self._follow_leads()
+        if self._notice.is_left_behind:
+            _log.warning(_LEFT_BEHIND, self._placement.rank)
+            return self._context.tasks.settle()
         if isinstance(ending, Stop) and ending.is_handed_on:
             ending = await self._save_after(ending)
         self._send(ending)
@@ -181,6 +192,8 @@ class Member:
             self._channel, self._came_new = await self._succession.reach(), self._is_new
             ending = await self._follow(self._channel) if self._channel else self._give_up()
             self._liveness.stop()
+            if self._rest and self._rest.is_over and not ending:
+                self._notice.is_left_behind, ending = True, Finished()
         return ending
 
     async def _sit_out(self) -> None:
@@ -254,6 +267,8 @@ class Member:
         channel.last_word, led_by = msgspec.msgpack.encode(Goodbye()), None
         for uploaded in self._uploader.reports:
             self._send(uploaded)
+        if self._notice.has_left:
+            self._send(Left())
         if self._is_leaving and not self._is_let_go:
             self._send(Leaving())
         self._doubting.set()
@@ -284,6 +299,14 @@ class Member:
                     channel.await_news(False)
                     self._begin(order)
                     led_by = order.participants[0]
+                case Rest():
+                    if not self._rest:
+                        _log.warning(
+                            "rank %d rests, while another pod trains", self._placement.rank
+                        )
+                    self._rest = order
+                    channel.await_news(False)
+                    self._succession.rest(order)
                 case Ration(share) if self._generation:
                     self._generation.ration(share)
                 case Spare() if self._holdings.live and self._placement.keeps_checkpoints:
@@ -296,6 +319,8 @@ class Member:
                     self._hello = replace(self._hello, standby=order)
                 case Setback():
                     self._setback = order
+                case Released() if self._rest and self._rest.is_over:
+                    return None
                 case Released():
                     self._saved_step = saved_step = order.saved_step
                     self._holdings.signals_began_at = -inf
@@ -459,6 +484,7 @@ class Member:
                 words = "rank %d gives up steps %d to %d, as the job goes on from before them"
                 _log.warning(words, self._placement.rank, first, live.position[1])
             self._hello = replace(self._hello, is_spare=False, standby=None)
+            self._rest = self._rest if start.saving else None
             self._holdings.exited.clear()
             self._holdings.beginning = start.beginning
             self._holdings.job_has_rank_state |= start.has_rank_state
@@ -477,6 +503,8 @@ class Member:
             self._context.tasks.settle(self._notice.error)
         if self._notice.error or self._exit.is_final:
             return
+        if self._notice.has_left:
+            self._send(Left())
         if self._departure and not (self._notice.given or self._inherited):
             self._exit.on("stay")
             self._departure.cancel()

@@ -15,6 +15,8 @@ class Notice:
     def __init__(self, on_released: Callable[[], None] = lambda: None) -> None:
         self._signal = Signal()
         self.error: Exception | None = None
+        # Its script has left its loop. Or it rests, and those of all that computed have.
+        self.has_left = self.is_left_behind = False
         self.on_change: Callable[[], None] = lambda: None
         self._on_released = on_released
 
@@ -32,6 +34,10 @@ class Notice:
 
     def give(self) -> None:
         self._signal.on("give")
+        self.on_change()
+
+    def leave(self) -> None:
+        self.has_left = True
         self.on_change()
 
     def withdraw(self) -> None:

@@ -16,7 +16,7 @@ from cotune.worker.core.heartbeat import Senses
 from cotune.worker.core.life import Exit, Standing
 from cotune.worker.core.pod_state import LONGEST_WAIT_S
 from cotune.worker.core.probation import wait_after
-from cotune.worker.core.round_messages import Hello, Proxy, Start, Whereabouts
+from cotune.worker.core.round_messages import Hello, Proxy, Rest, Start, Whereabouts
 from cotune.worker.membership.discovery import Door
 from cotune.worker.membership.inquiry import Inquiry
 from cotune.worker.membership.job_lead import JobLead
@@ -31,6 +31,8 @@ _LOOK_AROUND_S = 1.0
 _APART_S = LONGEST_WAIT_S + 30.0
 # How long one that has held up its job lets the others find another lead.
 _ABSTAINS_S = 10.0
+# And one whose pod rests, as it lacks the last steps and would keep that pod awake.
+_RESTING_ABSTAINS_S = 2.0
 # For this long after a lead has fallen silent, its machine is hardly waited for.
 _SUSPECTED_S = 4.0
 # A worker that finds no heir leads itself after this, and a second more for every eight workers.
@@ -70,7 +72,7 @@ class Succession:
         # When a channel to a lead was last reset, and that one's rank.
         self._reset = -math.inf, 0
         # Until when it leaves the lead to others.
-        self._abstains = -math.inf
+        self._abstains, self._rests = -math.inf, False
         # How often it has made way for a larger group, and when it may again.
         self._made_way, self._may_make_way_at = 0, -math.inf
         self._inquiry: asyncio.Task[None] | None = None
@@ -108,10 +110,15 @@ class Succession:
         return tuple({*extras} - {*start.participants}) if start and self.bequeathed_pods else ()
 
     def started(self, start: Start) -> None:
-        self._start = start
+        self._start, pods = start, start.pods
+        self._rests = start.configuration.setting.kind.rests and pods[0] != self._placement.pod
         if self._inquiry:
             self._inquiry.cancel()
         self.door.known |= {rank: door for rank, door in start.heirs.items() if rank}
+
+    def rest(self, order: Rest) -> None:
+        self._rests = True
+        self.door.known |= {rank: door for rank, door in order.heirs.items() if rank}
 
     def note_reset(self, lead: int) -> None:
         self._reset = self._clock(), lead
@@ -157,6 +164,8 @@ class Succession:
         deadline, remind_at = clock() + self._placement.patience, clock() + REMINDER_S
         waits = pauses(_FIRST_PAUSE_S, _LONGEST_PAUSE_S, self._context.randomness)
         self._followed, self._is_stranded = None, False
+        if self._rests:
+            self._abstains = max(self._abstains, clock() + _RESTING_ABSTAINS_S)
         stranded_at = clock() + _STRANDED_S + self._placement.workers / _WORKERS_A_SECOND
         while clock() < deadline:
             chosen = (
