@@ -71,6 +71,8 @@ class Restless(FixedPolicy):
         if mirrored := [it for it in offered if it.kind.repeats_compute]:
             offered = mirrored if self._random.random() < 0.75 else offered
         stays = self._last.streams and self._random.random() < 0.8
+        rested = tuple(it for it in offered if it.kind.rests)
+        offered = rested if rested and self._random.random() < 0.7 else offered
         setting = self._last = self._random.choice(
             [it for it in offered if it.streams >= stays] or offered
         )

@@ -281,17 +281,23 @@ def explore(
     repeats_evaluations: bool | None = None,
     marks_steps: bool = True,
     mirrors: bool = False,
+    rests: bool = False,
 ) -> Outcome:
     draw = random.Random(f"the job of schedule {seed}")
     workers = workers or draw.choice([2, 2, 3, 3, 4, 5, draw.randint(6, 16)])
     pods = draw.randint(1, min(workers, 4))
     steps, step_s = draw.randint(15, 40), draw.choice([0.03, 0.2, 0.6])
-    world = World(seed, [draw.randrange(pods) for _ in range(workers)], steps, step_s=step_s)
+    by_rank = [draw.randrange(pods) for _ in range(workers)]
+    if rests and len(set(by_rank)) == 1:
+        by_rank[-1] += 1
+    world = World(seed, by_rank, steps, step_s=step_s)
     world.checkpoint_every = step_s * draw.choice([1, 5, 20])
     world.restarts_failed, world.has_rank_state = True, has_rank_state
     if draw.random() < 0.2:
         world.first_weights = lambda rank: rank + 1
     world.quorum, world.elastic = draw.choice([0.01, 0.5, 0.5, 0.75, 1]), draw.random() < 0.9
+    if rests:
+        world.quorum, world.elastic = min(world.quorum, 0.75), True
     world.streams = seed % 2 == 1
     # At the last, a summed step makes two trips at 32 bits, or at 16 too, unless pods are large.
     sizes = [8, 5_000_000, 50_000_000] if world.streams else [8, 12_000_000, 24_000_000]
@@ -299,7 +305,7 @@ def explore(
     # Drawn apart, so that a seed has the same faults with either kind of evaluation.
     repeats = random.Random(f"the scripts of schedule {seed}").random() < 0.5
     world.repeats_evaluations = repeats if repeats_evaluations is None else repeats_evaluations
-    world.marks_steps = marks_steps
+    world.marks_steps, world.rests = marks_steps, rests
     injector = PatientFaults(world)
     # A few kinds at a time reach corners that a mix of all would keep leaving.
     kinds = draw.sample(faults, draw.randint(1, len(faults)))
@@ -473,6 +479,7 @@ def _seen(world: World) -> Counter[str]:
     seen.update(f"given up: {e.given_up.cause}" for e in world.cluster.entries if e.given_up)
     seen["streamed steps"] = sum(each.setting.streams for each in world.of(RoundApplied))
     seen["generations: mirroring ended"] = sum(it.why == UNLIKE for it in world.of(Regrouped))
+    seen["rested steps"] = sum(each.setting.kind.rests for each in world.of(RoundApplied))
     seen["generations: united"] = sum("one model" in each.why for each in world.of(Regrouped))
     seen.update(
         f"took another pod's state: {why} behind"

@@ -16,9 +16,11 @@ from types import SimpleNamespace
 from typing import Any, TypeVar
 from unittest import mock
 
+from msgspec.structs import replace
+
 from cotune.collective import OpenExchange
 from cotune.controller.core.status import job_status
-from cotune.core.configuration import Position
+from cotune.core.configuration import REST, Position, Setting
 from cotune.core.jobs import FleetSpec, LinkSpec
 from cotune.core.messages import REDONE_STEPS
 from cotune.core.tickets import Address, StoreAccess, Ticket
@@ -189,6 +191,9 @@ class Worker:
     async def _run(self, world: World, placement: Placement) -> None:
         try:
             spec = toy_spec(values=world.values, streams=world.streams, mirrors=world.mirrors)
+            if world.rests:
+                offered = (*spec.offered, *(Setting(32, it, landing=REST) for it in (1, 2)))
+                spec = replace(spec, offered=offered, harmless=offered)
             await run_worker(placement, spec, self.model, self._exchange, self._notice)
             self.returned = True
         except Exception as error:
@@ -240,6 +245,7 @@ class World:
         self.hosts: dict[int, str] = {}
         self.faults: set[str] = set()
         self.restarts_failed = self.streams = self.mirrors = self.has_rank_state = False
+        self.rests = False
         # By rank, the steps in which its mirrored gradient is wrong.
         self.slips: dict[int, Collection[int]] = {}
         # What the job says that it has. This sets the numbers of gateways and shards.

@@ -153,6 +153,10 @@ class Lead:
         return self.saved.step if self.saved else 0
 
     @property
+    def expects_rest(self) -> bool:
+        return bool(self._entry and self._entry.configuration.setting.kind.rests)
+
+    @property
     def doors(self) -> tuple[Address, ...]:
         return self._doors
 
@@ -195,17 +199,19 @@ class Lead:
         unheard_pods: int = 0,
         upload: Position | None = None,
         lost: LossCause | None = None,
+        rested_in: int = 0,
     ) -> list[Work]:
         """Call only with a group that is gathered and out of the old generation.
 
         `token` is random, and `after` is the newest generation that any of them has been in.
         `held` is their last step and their copy. Unless `unopposed`, the other ranks may be a group
         too. Both then ask for the generation after the same one, which the ledger gives once.
+        One that they `rested_in` is no other group's, so the controller alone waits for its steps.
         """
         self._leave_generation()
         if after and not self._generation:  # It has joined a launch of unknown age.
             self._launched_at = None
-        self._doors, self._search, self._unbeaten = doors, Search(), 0
+        self._doors, self._search, self._unbeaten = doors, Search(), rested_in
         self._spec, self._left = spec, max(self._left, after)
         self._tokens.add(token)
         self._launch = token >> TOKEN_BITS

@@ -78,21 +78,26 @@ class Rendezvous:
         borrowed = (self.pods[rank] if rank in answers else next(hosts) for rank in others)
         sizes = dict(Counter((*regulars, *borrowed)))
         self.spec = replace(spec.placed(sizes), first_pod=self.pods[0])
-        self.plan = self._plan()
+        self.plan, self.may_rest = self._plan(), False
 
     @property
     def awake_pods(self) -> frozenset[int]:
         """If the others rest. Scripts evaluate, log and save on rank 0, so its pod does not."""
-        return frozenset({self.pods[0], self.pods[self.participants[0]]})
+        needed = self.participants if self._inventory.has_rank_state else (0, self.participants[0])
+        return frozenset(self.pods[rank] for rank in needed)
+
+    @property
+    def sure_to_work(self) -> dict[int, Present]:
+        """A request names only their doors, as a vacant one is to prove its generation over."""
+        pods, answers = self.awake_pods, self.gathered.items()
+        return {rank: its for rank, its in answers if its.pod in pods or not self.may_rest}
 
     def awake_part(self, begin: Begin) -> "Rendezvous | None":
-        """The ranks of those pods, unless the generation needs the others too.
-
-        All open the first, so that they know the heirs; and all end with the last step's state.
-        """
+        """The ranks of those pods, unless the others are needed, or must get the job's end."""
         live, pods = self._inventory.live, self.awake_pods
         is_ending = live and live.finished and not self.saving
-        if not (begin.configuration.setting.kind.rests and self.after) or is_ending:
+        rests = begin.configuration.setting.kind.rests and not begin.configuration.why_empty
+        if not (rests and self.may_rest) or is_ending:
             return None
         part = shallow_copy(self)
         part.participants = tuple(rank for rank in self.participants if self.pods[rank] in pods)

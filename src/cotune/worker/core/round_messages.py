@@ -490,6 +490,8 @@ class Present(Message, frozen=True):
     absent_extras: tuple[int, ...] = ()
     # As in `Holdings`.
     beginning: Beginning | None = None
+    # The last generation that it was gathered for, and then told to rest in.
+    rested_in: int = 0
 
 
 class Given(Message, frozen=True):
@@ -736,6 +738,7 @@ class Probe(Message, frozen=True):
 class Rest(Message, frozen=True):
     """In place of a `Start`: other pods take the steps. `heirs` are as there."""
 
+    generation: int
     heirs: dict[int, Address]
     # All of their scripts have left their loops, as the receiver's would have.
     is_over: bool = False

@@ -120,7 +120,7 @@ class Roster:
         self.awake = frozenset[int]()
         self._rest: Rest | None = None
         # Of the last group that trained, those whose scripts are still in their loops.
-        self._looping: set[int] = set()
+        self._looping: set[int] | None = None
         # Others cannot reach all the rest. By rank, until when a roll call waits for their answer.
         self._apart: dict[int, float] = {}
         # By rank that has been set apart, since when it has been cut off.
@@ -411,7 +411,7 @@ class Roster:
         return self._tell_resting(self.resting & {rank})
 
     def note_left(self, rank: int) -> Mail:
-        self._looping.discard(rank)
+        self._looping = self._looping and self._looping - {rank}
         if self._rest and not self._looping:
             self._rest = replace(self._rest, is_over=True)
             return self._tell_resting(self.resting)
@@ -509,9 +509,10 @@ class Roster:
         self.isolations += self._was_isolated
         self.strays, self.stashless, self._silenced, self.predecessors = set(), set(), set(), {}
         self._apart = {rank: until for rank, until in self._apart.items() if rank not in starts}
-        if purpose != "save":
-            heirs = next(iter(starts.values())).heirs if self.awake else None
-            self._rest, self._looping = Rest(heirs) if heirs else None, set(starts)
+        if purpose != "save" or self._looping is None:
+            self._looping = set(starts)
+        if self.awake and (start := next(iter(starts.values()))):
+            self._rest = Rest(start.configuration.generation, start.heirs, not self._looping)
         rationed = self.share(self._ration) if self._ration.share < 1 else ()
         return [*rationed, *starts.items(), *self._tell_resting(self.resting)]
 

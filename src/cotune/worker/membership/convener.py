@@ -155,6 +155,8 @@ class Convener:
             place.rank, answers, held, self.pods, spec, self.launch_id, *save, place.extras
         )
         self.rendezvous, self.launch_id = rendezvous, rendezvous.launch
+        # All open a launch, so that they know its heirs.
+        rendezvous.may_rest = self._lead.expects_rest and bool(rendezvous.after)
         self._lead.inherit(rendezvous.setbacks)
         if held.without_state and newest > self._lead.checkpoint_step:
             words = "step %d can be neither saved nor trained on without the `state` of ranks %s"
@@ -184,13 +186,14 @@ class Convener:
             rendezvous.held,
             unopposed,
             whole,
-            landmarks(place, answers),
+            landmarks(place, rendezvous.sure_to_work),
             rendezvous.stashed,
             rendezvous.stashed_life,
             rendezvous.saving,
             len(self._unheard_pods(rendezvous.after)),
             self._uploads.survivor(senders) if senders else None,
             rendezvous.lost,
+            max(its.rested_in for its in answers.values()),
         )
         self._recorder.record(
             GenerationAsked, rendezvous.launch, cause, rendezvous.after, rendezvous.spec

@@ -459,6 +459,7 @@ class Member:
             is_unfinished=has_doubt or holdings.was_left_out,
             first_step=holdings.first_step or ORIGIN,
             absent_extras=self._succession.absent_extras,
+            rested_in=self._rest.generation if self._rest else 0,
         )
 
     async def _leave_generation(self, call: RollCall | None) -> None:

@@ -165,7 +165,7 @@ class Succession:
         waits = pauses(_FIRST_PAUSE_S, _LONGEST_PAUSE_S, self._context.randomness)
         self._followed, self._is_stranded = None, False
         if self._rests:
-            self._abstains = max(self._abstains, clock() + _RESTING_ABSTAINS_S)
+            self._abstains, self._rests = max(self._abstains, clock() + _RESTING_ABSTAINS_S), False
         stranded_at = clock() + _STRANDED_S + self._placement.workers / _WORKERS_A_SECOND
         while clock() < deadline:
             chosen = (
