@@ -489,6 +489,11 @@ def quorum_waived_at_once() -> Build:
     return mock.patch("cotune.worker.core.round_roster.MINORITY_WAITS_S", 0)
 
 
+def rested_pods_take_over() -> Build:
+    """Nothing waits for the pod that computes, once the others have lost touch with it."""
+    return mock.patch.object(origins, "awaited_by", lambda *_: None)
+
+
 def never_held_back() -> Build:
     return mock.patch.object(Rounds, "hold_back", lambda rounds, is_so: None)
 

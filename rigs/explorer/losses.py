@@ -3,6 +3,7 @@
 from itertools import pairwise
 from math import inf
 
+from cotune.core.configuration import Configuration
 from cotune.history.events import (
     GenerationEntered,
     RecipeDeclared,
@@ -66,15 +67,16 @@ def _passed_over(world: World) -> list[str]:
 def _two_sides(world: World) -> list[str]:
     """Each group has a rank of the one before, which cannot go on without it.
 
-    Only once all of that one are dead may others save what is left (W6). A lead that is left
-    behind may still commit the step that all had voted for (W11), but no more.
+    Only once all of that one are dead may others save what is left (W6), or those that rested go
+    on. A lead that is left behind may still commit the step that all had voted for (W11), no more.
     """
+    rested = {it.generation for it in _openings(world) if it.setting.kind.rests}
     worker_groups = sorted(world.of(Regrouped), key=lambda event: event.generation)
     for before, after in pairwise(worker_groups):
         follows = after.generation == before.generation + 1 and before.cause != "pre-empted"
         participants = (it for it in world.workers if it.rank not in before.absent)
         lives = any(it.born_at <= before.at and after.at < it.ended_at for it in participants)
-        follows &= lives or after.cause != "pre-empted"
+        follows &= lives or (after.cause != "pre-empted" and before.generation not in rested)
         if follows and len({*before.absent, *after.absent}) == len(world.pods):
             return [f"two sides: generation {after.generation} has no rank of the one before"]
     # What trains on behind a group of every rank is another copy of the job, and not a side of it.
@@ -87,6 +89,10 @@ def _two_sides(world: World) -> list[str]:
         newest = max(newest, generation)
     both = {first for first, second in pairwise(sorted(late)) if first == second}
     return [f"two sides: generation {each} trained on beside a later one" for each in both]
+
+
+def _openings(world: World) -> list[Configuration]:
+    return [it.configuration for it in world.cluster.entries if it.kind == "generation"]
 
 
 def _unsaved(world: World) -> list[str]:

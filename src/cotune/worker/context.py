@@ -50,8 +50,8 @@ class Context(NamedTuple):
     @property
     def may_rest(self) -> bool:
         """If the pod that computes is lost, only a checkpoint has its steps."""
-        place = self.placement
-        return self.may_lack_ranks and place.quorum < 1 and place.keeps_checkpoints
+        can_lose = self.placement.quorum < 1 and self.placement.keeps_checkpoints
+        return self.may_lack_ranks and can_lose and not self.spec.even_shares
 
     @property
     def least(self) -> int:
