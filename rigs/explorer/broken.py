@@ -491,7 +491,7 @@ def quorum_waived_at_once() -> Build:
 
 def rested_pods_take_over() -> Build:
     """Nothing waits for the pod that computes, once the others have lost touch with it."""
-    return mock.patch.object(origins, "awaited_by", lambda *_: None)
+    return mock.patch("cotune.controller.core.author.awaited_by", lambda *_: None)
 
 
 def never_held_back() -> Build:

@@ -15,7 +15,7 @@ import msgspec
 from cotune.controller.core import records
 from cotune.controller.core.controller import Controller
 from cotune.controller.core.work import Collect, Send, StepDown, Work
-from cotune.core.configuration import Grant, Reason, Setting
+from cotune.core.configuration import Grant, Reason, Setting, Warrant
 from cotune.core.entries import Entry, Shard
 from cotune.core.jobs import FleetSpec, StartCause
 from cotune.core.messages import CUT_OFF_S, Report, Update, Vacant
@@ -76,9 +76,10 @@ class Restless(FixedPolicy):
         setting = self._last = self._random.choice(
             [it for it in offered if it.streams >= stays] or offered
         )
-        return Decision(
-            job, setting, self.grant(), Reason("restless", "for a change"), risky, undo=undo
-        )
+        reason = Reason("restless", "for a change")
+        # With that, a job may open at rest.
+        warrant: Warrant | None = "evidence" if setting.kind.rests else None
+        return Decision(job, setting, self.grant(), reason, risky, warrant, undo=undo)
 
 
 class Cluster:

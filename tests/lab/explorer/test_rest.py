@@ -25,7 +25,10 @@ def resting(monkeypatch):
         world.network.latency, world.network.straggle = 0.002, 0
         world.rests, world.setting = True, RESTED
         grant, reason = Grant(1e8, floor=1e5), Reason("story", "as told")
-        choose = lambda *_, **__: Decision(JOB, world.setting, grant, reason)  # noqa: E731
+
+        def choose(*_, **__):
+            return Decision(JOB, world.setting, grant, reason, warrant="evidence")
+
         monkeypatch.setattr(Restless, "_choose", choose)
         return world
 

@@ -30,6 +30,7 @@ class SoloLead(Lead):
         unheard_pods: int = 0,
         upload: Position | None = None,
         lost: LossCause | None = None,
+        rested_in: int = 0,
     ) -> list[Work]:
         if not unopposed:  # There is no ledger to choose between two groups.
             return []
