@@ -12,6 +12,7 @@ from typing import NamedTuple
 import tomlkit
 
 from cotune.core.errors import InputError
+from cotune.lab.scenario.loading import PACKED_BITS
 from cotune.lab.scenario.recording_csv import write_recording
 from cotune.lab.workloads.catalogue import MORE_UNSEEN, find
 from cotune.torch.update.rates import trend_of
@@ -172,6 +173,7 @@ class Forty:
                 "compute_jitter": COMPUTE_JITTER,
                 "mirror": True,
                 "rest": True,
+                "packed_bits": PACKED_BITS,
                 **TERMS[job.terms].options,
                 **recorded[job.model, job.terms],
             }

@@ -17,7 +17,7 @@ import torch
 import typer
 from msgspec.structs import replace
 
-from cotune.core.configuration import FULL_BITS, Setting
+from cotune.core.configuration import FULL_BITS, HALF_BITS, Setting
 from cotune.lab.scenario.recording import Run
 from cotune.lab.scenario.recording_csv import read_recording, write_recording
 from cotune.lab.workloads import trace
@@ -25,7 +25,7 @@ from cotune.tuning.limits import STREAMED_BITS, TARGET_ONLY_BITS
 
 from .suite import FOUND, goal_of, named, recipe, stored
 
-RACE = "mid-curve"
+RACE, FLOATS = "mid-curve", (FULL_BITS, HALF_BITS)
 STREAMED = ((1 / 4, 1), (1 / 16, 1), (1 / 64, 1), (1 / 256, 1), (1 / 16, 2), (1 / 16, 4))
 RECORDED = [Setting(FULL_BITS, 1), *(Setting(*knobs, landing="split") for knobs in STREAMED)]
 
@@ -43,27 +43,38 @@ def keep(model, traces):
 
 
 def filled(model):
-    """The recorded sums, and every streamed setting of a recorded accumulation."""
+    """Sums of floats and every streamed setting, at each recorded accumulation."""
     target, runs = goal_of(model, RACE)["loss"], read_recording(FOUND / f"{model}.csv").runs
     streamed = sorted((run for run in runs if run.setting.streams), key=lambda run: run.setting)
     single = [run for run in streamed if run.setting.accumulation == 1]
-    # A run that fell short would have needed half as much again, at a guess.
-    needed = [min(run.step_reaching(target), 1.5 * run.steps[-1]) for run in single]
+    needed = [_needed(run, target) for run in single]
 
     def cost(bits):
         known = np.log([run.setting.bits for run in single])
         return math.exp(np.interp(math.log(bits), known, np.log(needed)))
 
-    found = [run for run in runs if not run.setting.streams]
+    exact, found = next(run for run in runs if run.setting == Setting(FULL_BITS, 1)), []
     for accumulation in sorted({run.setting.accumulation for run in streamed}):
         alike = [run for run in streamed if run.setting.accumulation == accumulation]
+        # A larger batch is taken to save a sum the same share of its steps as it saves streaming.
+        saved = _needed(alike[-1], target) / cost(alike[-1].setting.bits)
+        found += [_stretched(exact, Setting(bits, accumulation), saved) for bits in FLOATS]
         for bits in (*STREAMED_BITS, *TARGET_ONLY_BITS):
             run = min(alike[::-1], key=lambda run: abs(math.log2(run.setting.bits / bits)))
             stretch = cost(bits) / cost(run.setting.bits)
-            rows = {math.ceil(row.step * stretch): row for row in run.rows}
-            rows = [row._replace(step=step) for step, row in rows.items()]
-            found.append(Run.of(replace(run.setting, bits=bits), rows, run.diverges_at * stretch))
+            found.append(_stretched(run, replace(run.setting, bits=bits), stretch))
     return found
+
+
+def _needed(run, target):
+    """A run that fell short would have needed half as much again, at a guess."""
+    return min(run.step_reaching(target), 1.5 * run.steps[-1])
+
+
+def _stretched(run, setting, stretch):
+    rows = {math.ceil(round(row.step * stretch, 6)): row for row in run.rows}
+    rows = [row._replace(step=step) for step, row in rows.items()]
+    return Run.of(setting, rows, run.diverges_at * stretch)
 
 
 def main(models: list[str], processes: int = os.cpu_count() or 1):

@@ -79,4 +79,24 @@ def test_mirrored_steps_tell_a_sums_compute_but_not_its_bytes(sizes, times):
 
 
 def test_redone_steps_count_against_mirroring():
-    assert timed(spec(), MIRRORED, 0.6, sent=750_000_000, attempts=2).sent_bytes[1] == 750_000_000
+    times = timed(spec(), MIRRORED, 0.6, sent=750_000_000, attempts=2)
+    assert times.sent_bytes[1] == pytest.approx(750_000_000, rel=0.1)
+
+
+def test_new_jobs_soon_leave_a_link_that_turns_out_to_be_slow(tmp_path):
+    outcome, jobs = run(tmp_path, [(0, 0.8)], [{"count": 20, "gradient": "2 MB"}], monitor=False)
+    assert 0.1 < outcome.herding.largest_move <= 0.2
+    assert sum(MIRRORED in stays(job) for job in jobs) >= 18
+
+
+def test_the_jobs_that_gain_most_for_a_byte_get_the_link(tmp_path):
+    groups = {"count": 3, "gradient": "1 MB", "max_steps": 400}, {"count": 9}
+    outcome, jobs = run(tmp_path, [(0, 0.8)], groups)
+    assert [settings_of(job)[150] for job in jobs] == [PACKED] * 3 + [MIRRORED] * 9
+    assert outcome.herding.reversals_per_job_minute < 0.5
+
+
+@pytest.mark.parametrize(("sizes", "landing"), [([3, 1], "rest"), ([2, 2], "mirror")])
+def test_only_uneven_pods_rest(tmp_path, sizes, landing):
+    _, (job,) = run(tmp_path, [(0, 0.95)], [{"workers": 4, "pod_sizes": sizes, "rest": True}])
+    assert stays(job)[-1].landing == landing

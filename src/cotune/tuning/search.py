@@ -211,7 +211,7 @@ class SearchPolicy:
         if delay[belief.default] and spec.averages and (can_stream & ~seat.off_limits).any():
             # No sum would make up for the average, and its workers send only what fits.
             first_s = crossing_s / belief.planned_share * (_LEAST_OPENING_BITS / grid.bits).clip(1)
-            excess = np.log(first_s / (_OPENING_INTERVALS * interval_s)).clip(0)
+            excess = np.log((first_s / (_OPENING_INTERVALS * interval_s)).clip(1))
             apart = np.abs(np.log(grid.bits / belief.enough_bits)) + 2 * excess
             return np.asarray(apart + RULED_OUT / 10 * ~can_stream)
         if delay[belief.default] and (streamed := _first_streamed(spec)):

@@ -82,10 +82,12 @@ def advise(
         return (Suggestion('mode="full"', preferred.setting, can_hurt=False),) * is_worth
     best: dict[str, tuple[Options, Price]] = {}
     for each in sorted(usable, key=lambda each: each.left_s or 0.0):
-        price, options = prices.get(each.setting), options_for(spec, each.setting)
-        is_open = not (_bar(spec, each.setting) or _upsets_count(spec, each.setting, recent))
+        price = prices.get(each.setting)
         is_quicker = (each.left_s or 0.0) < (assessments[0].left_s or 0.0)
-        if price and options and is_open and is_quicker and beats(price, preferred):
+        if not (price and is_quicker and beats(price, preferred)):
+            continue
+        is_open = not (_bar(spec, each.setting) or _upsets_count(spec, each.setting, recent))
+        if is_open and (options := options_for(spec, each.setting)):
             best.setdefault(_word(spec, each.setting, options), (options, price))
     found = []
     for word, (options, price) in best.items():

@@ -92,6 +92,8 @@ class OraclePolicy(SearchPolicy):
                 float(belief.spec.default.accumulation): Mean(self._future.micro_batch_s(job), 1)
             }
             timing.micro_batch_s = timing.micro_batch_s or told
+        if belief.spec.target_loss is None:  # It runs its budget at any setting.
+            return super()._outlook(belief)
         return self._recordings[job].outlook(
             self._future.best_loss(job), super()._outlook(belief), self._whole_run
         )

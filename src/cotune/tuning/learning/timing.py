@@ -49,8 +49,9 @@ _MOST_DISTANCE = 0.9
 _MISS = 1.1
 # A bounded coder's first so many steps take more bits.
 _WARY_ROUNDS = 10
-# A mirrored step that sent so many bits a value was redone as a sum.
-_LEAST_REDONE_BITS = 2.0
+# A mirrored step that sent so many bits a value had to sum. The cause may pass, so that is
+# forgotten over so many rounds of other kinds.
+_LEAST_REDONE_BITS, _REDONE_ROUNDS = 2.0, 200
 
 _Amount = TypeVar("_Amount", float, Reals)
 
@@ -97,7 +98,7 @@ class Timing(Struct, array_like=True):
     round_trip_s: float = 0.0
     # What a mirrored or rested step takes beyond its compute and any redone sum; such sums' bytes.
     off_spine_s: Mean = field(default_factory=Mean)
-    redone_bytes: Mean = field(default_factory=Mean)
+    redone_bytes: float = 0.0
 
     @property
     def is_measured(self) -> bool:
@@ -148,10 +149,14 @@ class Timing(Struct, array_like=True):
             self.patience = Mean(self._patience_after(step.step_s, waited_s) * (not is_capped), 1)
         batches = setting.accumulation * (1 + spec.terms.make_up(setting))
         batches *= repeats(spec, setting.kind)
-        _add(self.micro_batch_s, setting.accumulation, step.compute_s / batches)
-        if (own := self.micro_batch_s[setting.accumulation]).count % _STALE_ROUNDS == 0:
-            self.micro_batch_s = {setting.accumulation: own}
-        _warmly(self.usual_micro_batch_s, parts.compute_s / batches)
+        # A step that had to sum after all may not have repeated its compute.
+        if not (keeps_off and sent and self.micro_batch_s):
+            _add(self.micro_batch_s, setting.accumulation, step.compute_s / batches)
+            if (own := self.micro_batch_s[setting.accumulation]).count % _STALE_ROUNDS == 0:
+                self.micro_batch_s = {setting.accumulation: own}
+            _warmly(self.usual_micro_batch_s, parts.compute_s / batches)
+        memory = _MEMORY_ROUNDS if keeps_off else _REDONE_ROUNDS
+        self.redone_bytes += (keeps_off * sent - self.redone_bytes) / memory
         _warmly(self.update_s, parts.update_s)
         observe = {
             SUMMED: self._observe_summed,
@@ -167,7 +172,6 @@ class Timing(Struct, array_like=True):
         rest_s = max(step.step_s - step.compute_s - crossing.bytes_s, 0.0)
         # One long stall must not send the job to the link.
         _warmly(self.off_spine_s, min(rest_s, _or_zero(self.off_spine_s) + step.compute_s))
-        self.redone_bytes.add(crossing.sent_bytes, _MEMORY_ROUNDS)
 
     def _observe_streamed(
         self, step: Measurement, spec: JobSpec, parts: Parts, crossing: _Crossing
@@ -252,7 +256,7 @@ class Timing(Struct, array_like=True):
         return Times(
             compute_s + rest_s,
             0 * compute_s,
-            np.where(grid.rests, 0.0, _or_zero(self.redone_bytes)),
+            np.where(grid.rests, 0.0, self.redone_bytes),
         )
 
     @property

@@ -10,6 +10,8 @@ from cotune.tuning.arrays import Grid, Mask, Reals
 _REVERSAL_GAIN, _REVERSAL_S = 0.1, 180.0
 # The share of a link's jobs that may move the same way in one interval, if they are a herd.
 _MOVING_SHARE, _SMALLEST_HERD = 0.1, 7
+# So many times as many may leave an opening that the link cannot bear.
+_URGENCY = 2
 
 
 def most_moves(jobs: float) -> float:
@@ -22,6 +24,10 @@ class Momentum:
 
     def __init__(self) -> None:
         self._ways, self._at = np.zeros(3), np.full(3, -math.inf)
+
+    @property
+    def has_moved(self) -> bool:
+        return bool(self._ways.any())
 
     def moved(self, now: float, ways: Reals) -> None:
         self._ways, self._at = np.where(ways, ways, self._ways), np.where(ways, now, self._at)
@@ -45,13 +51,13 @@ class MoveBudget:
         """For each job, whether it may move one way or the other."""
         return np.asarray(((self._moved >= self._allowed) @ self._uses.T == 0).any(axis=0))
 
-    def take(self, row: int, lighter: bool, heavier: bool) -> bool:
+    def take(self, row: int, lighter: bool, heavier: bool, is_urgent: bool = False) -> bool:
         """Let a job move to send less, more or both, if there is room. A job counts once a way."""
         had_lighter, had_heavier = self._taken.get(row, (False, False))
         added = np.outer(
             (lighter and not had_lighter, heavier and not had_heavier), self._uses[row]
         )
-        if (added * (self._moved + added > self._allowed)).any():
+        if (added * (self._moved + added > self._allowed * _URGENCY**is_urgent)).any():
             return False
         self._moved += added
         self._taken[row] = lighter or had_lighter, heavier or had_heavier

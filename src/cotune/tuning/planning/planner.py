@@ -54,11 +54,11 @@ class Planner:
         jumps = (apart > 1) & (np.abs(batch - batch[present]) > np.log(2.01))
         return np.asarray(costs - costs[present] + jumps * RULED_OUT / 10)
 
-    def move(self, row: int, new: int) -> bool:
+    def move(self, row: int, new: int, is_urgent: bool = False) -> bool:
         """Make a move, unless too many jobs on its links have already moved that way."""
         thrift = self.board.seats[row].grid.thrift
         ways = thrift[new] - thrift[self.board.choice[row]]
-        if not self.budget.take(row, bool((ways > 0).any()), bool((ways < 0).any())):
+        if not self.budget.take(row, bool((ways > 0).any()), bool((ways < 0).any()), is_urgent):
             return False
         self.board.choice[row] = new
         return True
@@ -95,7 +95,8 @@ class Planner:
         if streams[present] and not streams[new] and unproven[new]:
             # Going back to one model ends the generation, and would end a trial with it.
             new = int(np.where(streams | unproven, np.inf, net).argmin())
-        if least >= 0 or not self.move(row, new):
+        is_urgent = gain > 0.5 and seat.grid.keeps_off[new] and not seat.momentum.has_moved
+        if least >= 0 or not self.move(row, new, bool(is_urgent)):
             return None
         old = seat.grid.settings[present]
         seat.momentum.moved(now, seat.grid.thrift[new] - seat.grid.thrift[present])
