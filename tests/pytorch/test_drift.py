@@ -99,6 +99,15 @@ def test_a_script_that_zeroes_large_values_never_begins_to_stream(limit):
     assert job.signals.cleared_pods == 2 * (limit > 1)
 
 
+def test_a_job_that_goes_back_forgets_its_clearance():
+    learner = (job := bowl(setting=SUMMED)).pods[0].learner
+    first = learner.state.shared_shard(), learner.state.pack()[1]
+    trained(job, 16)
+    assert job.signals.cleared_pods == 2
+    learner.restore(first)
+    assert learner.travel.allows_streaming is None
+
+
 def test_a_pin_buys_none():
     trained(job := bowl(rate=0.05, pin=(0.35, 1, "split")), 4)
     assert job.signals.bought_bits == 0

@@ -223,6 +223,17 @@ def test_a_job_sums_once_the_bits_that_it_buys_make_that_faster():
     assert not run.train(40)[-1].streams
 
 
+def test_a_job_that_goes_back_to_before_it_was_cleared_sums_again():
+    run = Run(replace(declared(epochs=50, tolerance=0.02), minds_drift=True), 4.0)
+    run.train(10)
+    run.seen = {"cleared_pods": 2}
+    assert run.train(20)[-1].streams
+    run.steps, run.seen = [], {}
+    run.job.request("lost-worker", after=1)
+    run.world.settle()
+    assert not any(each.streams for each in run.train(20))
+
+
 @pytest.mark.parametrize("passed_on", [(2, 1), (1,), (2, 0, 1)], ids=str)
 def test_a_pass_on_all_pods_holds_while_those_that_are_left_pass(passed_on):
     run = Run(replace(declared(epochs=50, tolerance=0.02), minds_drift=True), CONGESTED_S)
@@ -237,6 +248,7 @@ def test_a_pass_outlasts_no_relaunch_with_a_lower_tolerance(tolerance):
     run = Run(replace(declared(epochs=50, tolerance=0.05), minds_drift=True), 4.0)
     run.seen = {"cleared_pods": 2}
     assert run.train(20)[-1].streams
+    run.job.checkpoint()
     run.steps, run.seen = [], {}
     run.job.spec = replace(declared(epochs=50, tolerance=tolerance), minds_drift=True)
     run.job.request("pre-empted", after=1)

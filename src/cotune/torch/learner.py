@@ -208,6 +208,8 @@ class Learner(Generic[Batch]):
         left, stream = self.state.progress, self.state.load(shards)
         progress = self.state.progress
         self._count_budget()
+        if progress.step != left.step:
+            self.travel.start_over()
         if progress.step and not progress.scales_means:
             self.loss_scale.adapt_to_means(progress.samples_seen / progress.step / self.workers)
             progress.scales_means = True

@@ -29,9 +29,13 @@ class Travel:
     def __init__(self, weights: Sequence[Tensor], optimizer: Optimizer) -> None:
         self._optimizer = optimizer
         self._weights = [each for each in weights if local(each).numel()]
+        self.start_over()
+
+    def start_over(self) -> None:
+        """The job has gone to another step, of which no reading so far says anything."""
         self._samples = deque[list[Tensor]](maxlen=_SPAN + 1)
         self._steps, self.reading = 0, 0.0
-        # None until the launch has two samples.
+        # None until it has two samples.
         self.allows_streaming: bool | None = None
 
     def observe(self, allowance: float, streams: bool) -> None:

@@ -117,6 +117,7 @@ class Belief:
         if (pods := step.signals.cleared_pods) is not None:
             pods = pods and max(pods, memory.cleared_pods)  # A pod may be absent.
             self._unseen += pods != memory.cleared_pods
+            memory.cleared_at = memory.cleared_at if memory.cleared_pods else step.step
             memory.cleared_pods, memory.cleared_allowance = pods, self.spec.terms.allowance
         self._unseen += abs(step.signals.bought_bits - memory.bought_bits) / step.setting.bits
         memory.bought_bits = step.signals.bought_bits
@@ -148,7 +149,10 @@ class Belief:
     def restart(self, cause: StartCause, step: int, given: Configuration | None) -> Failure | None:
         """The job goes back to `step`. Returns what that counts against, if anything."""
         failure = self.hazards.restarted(cause, given)
-        if self.spec.terms.allowance < self.memory.cleared_allowance:
+        if (
+            self.spec.terms.allowance < self.memory.cleared_allowance
+            or step < self.memory.cleared_at
+        ):
             self.memory.cleared_pods = 0
         self._observer.rewind(step)
         self._alarms = -1

@@ -52,6 +52,8 @@ class JobMemory(Struct, array_like=True):
     cleared_allowance: float = math.inf
     # As its last step said.
     bought_bits: float = 0.0
+    # The step at which it was cleared to stream. If it goes back further, it must be cleared anew.
+    cleared_at: int = 0
 
     def under(self, recipe: str) -> "JobMemory":
         """Another recipe or stage has another loss curve, and its steps take another time."""
