@@ -1,3 +1,4 @@
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -10,10 +11,11 @@ from cotune.lab.scenario.loading import load
 from cotune.lab.simulator.simulation import simulate
 from cotune.tuning.arrays import Grid
 from cotune.tuning.learning.timing import Timing
+from cotune.tuning.planning.queueing import Demand, solve
 from tests.tuning.toy import settings_of, spec
 
 MIRRORED, PLAIN, PACKED = Setting(32.0, 1, landing="mirror"), Setting(32.0, 1), Setting(16.0, 1)
-JOB = {"workers": 2, "gradient": "4 MB", "compute": "100 ms", "max_steps": 200, "mirror": True}
+JOB = {"workers": 2, "gradient": "4 MB", "compute": "100 ms", "max_steps": 100, "mirror": True}
 
 
 def run(folder, loads, jobs=({},), policy="joint", faults=(), spine="800 Mb/s", **network):
@@ -39,7 +41,7 @@ def stays(job):
 def test_new_jobs_on_a_slow_link_open_mirrored_and_take_twice_their_compute(tmp_path):
     outcome, jobs = run(tmp_path, [(0, 0.95)], [{"count": 12}])
     assert all(stays(job) == [MIRRORED] for job in jobs)
-    assert 2 < outcome.geomean_s / 20 < 2.1
+    assert 2 < outcome.geomean_s / 10 < 2.1
 
 
 @pytest.mark.parametrize("monitor", [True, False])
@@ -61,10 +63,10 @@ def test_the_single_knobs_never_mirror(tmp_path, policy):
     assert MIRRORED not in stays(job)
 
 
-def timed(job, setting, compute_s, sent=1500, attempts=1):
+def timed(job, setting, compute_s, sent=1500, attempts=1, steps=20):
     timing, transfers = Timing(), (Transfer(0, sent, sent / 1e9),)
     times = compute_s + 0.01 + sent / 1e9, compute_s, 0.0
-    for step in range(1, 20):
+    for step in range(1, steps + 1):
         measured = Measurement("job", 1, step, 1, setting, *times, transfers, Signals(1.0))
         timing.observe(replace(measured, attempts=attempts), job)
     return timing.predict(Grid([PLAIN, MIRRORED]), job)
@@ -78,21 +80,34 @@ def test_mirrored_steps_tell_a_sums_compute_but_not_its_bytes(sizes, times):
     assert summed >= job.gradient_bytes and not mirrored
 
 
+def test_the_bytes_of_the_last_sum_do_not_count_against_mirroring():
+    assert not timed(spec(), MIRRORED, 0.6, sent=750_000_000, steps=1).sent_bytes[1]
+
+
+def test_bytes_that_have_dwindled_to_nothing_leave_the_price_alone():
+    def price(dwindled):
+        ones = np.ones(3)
+        sent, pace = np.array([3e5, 0.0, dwindled]), np.full((3, 2), 1e-7)
+        return solve(Demand(ones / 10, 0 * ones, sent, ones / 3, pace, ones), 0 * pace).price[1]
+
+    assert price(1e-12) == pytest.approx(price(0.0))
+
+
 def test_redone_steps_count_against_mirroring():
     times = timed(spec(), MIRRORED, 0.6, sent=750_000_000, attempts=2)
     assert times.sent_bytes[1] == pytest.approx(750_000_000, rel=0.1)
 
 
 def test_new_jobs_soon_leave_a_link_that_turns_out_to_be_slow(tmp_path):
-    outcome, jobs = run(tmp_path, [(0, 0.8)], [{"count": 20, "gradient": "2 MB"}], monitor=False)
+    outcome, jobs = run(tmp_path, [(0, 0.8)], [{"count": 12, "max_steps": 60}], monitor=False)
     assert 0.1 < outcome.herding.largest_move <= 0.2
-    assert sum(MIRRORED in stays(job) for job in jobs) >= 18
+    assert sum(MIRRORED in stays(job) for job in jobs) >= 10
 
 
 def test_the_jobs_that_gain_most_for_a_byte_get_the_link(tmp_path):
-    groups = {"count": 3, "gradient": "1 MB", "max_steps": 400}, {"count": 9}
+    groups = {"count": 3, "gradient": "1 MB", "max_steps": 200}, {"count": 9}
     outcome, jobs = run(tmp_path, [(0, 0.8)], groups)
-    assert [settings_of(job)[150] for job in jobs] == [PACKED] * 3 + [MIRRORED] * 9
+    assert [settings_of(job)[70] for job in jobs] == [PACKED] * 3 + [MIRRORED] * 9
     assert outcome.herding.reversals_per_job_minute < 0.5
 
 

@@ -99,6 +99,8 @@ class Timing(Struct, array_like=True):
     # What a mirrored or rested step takes beyond its compute and any redone sum; such sums' bytes.
     off_spine_s: Mean = field(default_factory=Mean)
     redone_bytes: float = 0.0
+    # Whether the last step was such a one.
+    kept_off: bool = False
 
     @property
     def is_measured(self) -> bool:
@@ -130,8 +132,10 @@ class Timing(Struct, array_like=True):
         self.round_trip_s = (
             (longest_s or self.round_trip_s) if keeps_off else min(longest_s, busy_s)
         )
-        if keeps_off and sent < _payload_bytes(spec, _LEAST_REDONE_BITS):
-            sent, busy_s = 0, 0.0  # Votes say nothing of what a sum would take.
+        # Votes say nothing of what a sum would take, and the last sum may be counted a step late.
+        if keeps_off and not (self.kept_off and sent >= _payload_bytes(spec, _LEAST_REDONE_BITS)):
+            sent, busy_s = 0, 0.0
+        self.kept_off = keeps_off
         distance_s = min(float(trips_s(sent, self.round_trip_s)), _MOST_DISTANCE * busy_s)
         busy_s -= distance_s
         self.latest[0].add(step.step_s, 2)

@@ -74,7 +74,9 @@ def solve(demand: Demand, shares: Reals) -> Congestion:
         blame = _eighth_power(paces / (pace[:, None] + _TINY))
         # The share by which a step slows, for each share by which its crossing does.
         before_s = demand.exposed * crossing_s
-        behind_s, longer_s = crossing_s - before_s, round_s - demand.own_s - before_s
+        behind_s = crossing_s - before_s
+        # The difference loses a tiny crossing to rounding.
+        longer_s = np.maximum(round_s - demand.own_s - before_s, behind_s)
         exposed = (before_s + (behind_s / (longer_s + _TINY)) ** 3 * behind_s) / round_s
         # How a job's share grows with the other jobs' shares, and then with the link's total.
         growth = updated / stretch * yielding * (1 - blame * exposed[:, None])
