@@ -85,7 +85,7 @@ def worker(folder: Path, seed: int, accumulation: int, slow_rank: int, way: Way,
         if rank == slow_rank:
             time.sleep(time.perf_counter() - began)
         own_s = time.perf_counter() - began
-        script.note(step.commit())
+        step.commit()
         with (folder / f"{rank}.samples").open("a") as file:
             print(
                 time.time(), script.job.progress.samples - before, step._samples, own_s, file=file

@@ -63,6 +63,8 @@ def _vacuous(recipe, runs):
             yield f"rig: {planned} were planned, but {ran.noted('fault')} struck"
         if any(it.count("aborted") < planned.count("abort") for it in ran.noted("redone")):
             yield f"rig: {planned} struck, but these steps were done again: {ran.noted('redone')}"
+    if runs[0].launch.mirrors is not None and not any(all(it.noted("replica")) for it in runs):
+        yield "rig: no step was mirrored"
     is_due = recipe.shares_update and sum(len(_steps(it)) for it in runs if len(it.ends) > 1) > 3
     if is_due and not any(all(ran.noted("shared")) for ran in runs):
         yield "rig: no update was shared"

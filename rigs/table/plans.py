@@ -50,6 +50,8 @@ class Launch:
     epochs: int = 0
     steps: int = 0
     is_stock: bool = False
+    # The seed of the steps that it mirrors, if any.
+    mirrors: int | None = None
 
     @property
     def is_signalled(self):
@@ -60,7 +62,8 @@ class Launch:
 
     def options(self, recipe, **schedulers):
         shared = recipe.shared | {name: it for name, it in schedulers.items() if it}
-        return _EXACT | {"shared": shared, "state": recipe.state, **recipe.options}
+        pin = {} if self.mirrors is None else {"pin": (32, self.size.accumulation, "mirror")}
+        return _EXACT | pin | {"shared": shared, "state": recipe.state, **recipe.options}
 
 
 class Cell(NamedTuple):
@@ -84,6 +87,8 @@ class Cell(NamedTuple):
             return f"{self.interface} cannot express it, as {why}"
         if self.kind in ("resize", "rebatch") and recipe.depends_on_size:
             return f"it has no twin at another size, as {recipe.depends_on_size}"
+        if self.kind == "mirror" and (why := recipe.unlike_if_mirrored):
+            return f"no stock run is a mirrored one's twin, as {why}"
         if self.kind == "rebatch" and (recipe.has("after_step") or recipe.saves_every):
             return "it has no twin at another batch, as it acts once for each step"
         if self.kind == "rebatch" and recipe.patience and not self._is_hosted:
@@ -124,6 +129,14 @@ class Cell(NamedTuple):
                 visit = draw.randrange(2, STEPS - 2, 2) * USUAL.accumulation + 1
                 first = Launch((Fault("signal", "pass", visit),))
                 return [first, Launch(size=draw.choice(_OTHER_BATCH))]
+            case "mirror":
+                sizes = [USUAL] * (self.recipe.shares_update is False)
+                size = draw.choice(sizes + [Size(4, 1, 2)] * (not self.recipe.depends_on_size))
+                faults = (
+                    (self._signal(draw, epochs=EPOCHS - 1),),
+                    _aborts(draw, STEPS // EPOCHS - 1, 1),
+                )
+                return [Launch(it, size, mirrors=draw.getrandbits(16)) for it in faults]
             case "mixed":
                 first = Launch(_aborts(draw, STEPS // EPOCHS, 1), epochs=1)
                 last = self._signal(draw, draw.choice(["signal", "interrupt"]), EPOCHS - 1)
@@ -161,8 +174,8 @@ def _aborts(draw, steps, count):
     return tuple(Fault("abort", "pass", visit) for visit in visits)
 
 
-def cells(seed):
-    return [Cell(*each, seed) for each in product(RECIPES, INTERFACES, KINDS)]
+def cells(seed, kinds=KINDS):
+    return [Cell(*each, seed) for each in product(RECIPES, INTERFACES, kinds)]
 
 
 def sample(seed, each):

@@ -4,6 +4,7 @@ import faulthandler
 import json
 import multiprocessing
 import os
+import random
 import signal
 import sys
 import time
@@ -14,6 +15,7 @@ import torch
 
 from cotune.torch.sharding import update
 from cotune.worker.core.quotas import Quotas
+from cotune.worker.core.steering import Steering
 from rigs.table.recipes import RECIPES
 
 # Only a launch that is broken waits for so long.
@@ -39,11 +41,19 @@ def work(row, interface, launch, folder, files):
     probe = Probe(rank, launch, folder)
     if recipe.shares_update is not False:
         probe.share_small_updates()
+    if launch.mirrors is not None:
+        switch_at_random(launch.mirrors)
     probe.recipe = recipe = recipe(probe, launch.size, files)
     import_module(f"rigs.table.drivers.{interface}").train(recipe, launch)
     torch.save(recipe.final(), folder / f"{rank}.pt")
     recipe.finish()
     probe.note(outcome=getattr(probe.find_job(), "outcome", None))
+
+
+def switch_at_random(seed):
+    """The lead of a job that is pinned to mirror has a third of its steps summed."""
+    draw, stock = random.Random(seed), Steering._can_mirror.fget
+    Steering._can_mirror = property(lambda it: stock(it) and draw.random() < 2 / 3)
 
 
 class Probe:
@@ -70,6 +80,8 @@ class Probe:
                     self.note(redone=self._step.result.outcome)
                     self._visits["pass"] -= len(self._rows) // self._launch.size.batch
                 self._step, self._rows = step, []
+            if step and step.is_replica:
+                return self.note(replica=True)
             self._rows += rows.tolist()
             groups = self.recipe.optimizer.param_groups
             self._rates = [[float(it["lr"]), it.get("momentum", 0)] for it in groups]

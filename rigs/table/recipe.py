@@ -50,6 +50,7 @@ class Recipe:
     shares_update = False
     # Why an interface cannot express it, and why no stock run of another size could be its twin.
     inexpressible, depends_on_size = MappingProxyType({}), ""
+    unlike_if_mirrored = ""
     # By interface: words of the error with which the manual lets it refuse a relaunch.
     refusals = MappingProxyType({})
 

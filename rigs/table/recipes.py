@@ -151,6 +151,7 @@ class DrawsWithReplacement(Row, family="data"):
 
 class MixesUp(Row, family="data"):
     draws, depends_on_size = True, "each rank draws its own random numbers"
+    unlike_if_mirrored = depends_on_size
 
     def make_net(self):
         random.seed(self.rank)
@@ -176,7 +177,7 @@ class _Jittered(Dataset):
 
 
 class JittersInProcess(Row, family="data"):
-    depends_on_size = MixesUp.depends_on_size
+    depends_on_size = unlike_if_mirrored = MixesUp.depends_on_size
 
     def dataset(self):
         return _Jittered()
@@ -339,7 +340,7 @@ class TiesASlice(Row, family="shared update"):
 
 
 class RemembersByRank(Row, family="state"):
-    depends_on_size = "each rank has its own memory"
+    depends_on_size = unlike_if_mirrored = "each rank has its own memory"
     inexpressible = Frozen(
         dict.fromkeys(["session", "job"], "its objects may change only once a step is applied")
     )
@@ -356,6 +357,7 @@ class RemembersByRank(Row, family="state"):
 
 class DriftsByRank(Row, family="state"):
     draws, depends_on_size = True, MixesUp.depends_on_size
+    unlike_if_mirrored = RemembersByRank.depends_on_size
 
     def set_up(self):
         self.state["drift"] = self.drift = Kept(shift=torch.zeros(8))
@@ -378,6 +380,7 @@ class NormalisesTwice(Row, family="state"):
 
 class FollowsATeacher(Row, family="state"):
     depends_on_size = "the teacher moves once for each of a rank's micro-batches"
+    unlike_if_mirrored = "its passes write to the weights"
 
     def make_net(self):
         return nn.ModuleList([net := classifier(), deepcopy(net).requires_grad_(False)])

@@ -89,7 +89,9 @@ def _launch(launcher, cell, launch, home, number):
     (files := home / "files").mkdir(exist_ok=True)
     workers, environment = launch.size.workers, launcher.environment
     environment |= {"WORLD_SIZE": workers, "LOCAL_WORLD_SIZE": workers, "MASTER_PORT": free_port()}
-    if cell.recipe.shares_update is not False:
+    if launch.mirrors is not None:
+        environment["POD_SIZE"] = workers // 2
+    elif cell.recipe.shares_update is not False:
         environment["POD_SIZE"] = workers
     script = partial(work, cell.row, cell.interface, launch, files=files)
     started = [launcher.start(rank, as_torchrun, script, folder) for rank in range(workers)]

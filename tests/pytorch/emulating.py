@@ -26,9 +26,6 @@ class Script:
             loss, count = self._loss_of(self.model, batch)
             step.backward(loss, count=count)
 
-    def note(self, result):
-        pass
-
 
 class InlineTrainer(PostingTrainer):
     """The step loop's trainer for an emulated pod. It serves each call at once."""

@@ -10,6 +10,7 @@ from torch.utils.data import DataLoader, DistributedSampler
 
 from cotune.torch.checkpoint.state import Progress
 from cotune.torch.data.batches import Batches
+from cotune.torch.data.dealing import Deal, rows_of
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.update.schedule import Schedule
 from cotune.torch.update.updater import Updater
@@ -27,7 +28,7 @@ def loader(kind, rank, drop_last):
 def step(ranks, position, quotas, sizes=()):
     taken = []
     for batches, quota in zip(ranks, quotas, strict=True):
-        batches.assign(quotas, PODS, sizes)
+        batches.assign(Deal(rows_of(quotas, WORKERS, PODS), sizes, PODS))
         batches.seek(0, position)
         taken += [batches.take()[0] for _ in range(quota) if batches.more]
     return taken

@@ -11,6 +11,7 @@ from torch.utils.data import DataLoader, IterableDataset
 
 from cotune.core.errors import InputError
 from cotune.torch.data.batches import Batches
+from cotune.torch.data.dealing import Deal, rows_of
 from tests.pytorch.test_generators import LOADERS, noise, seed_all
 
 SAMPLES = 48
@@ -75,7 +76,7 @@ def test_other_quotas_leave_the_sampler_as_the_script_has_set_it():
     for number, quotas in enumerate([(2, 2), (3, 1), (4, 0), (2, 2), (1, 3), (2, 2)]):
         for batches, sampler, quota in zip(ranks, samplers, quotas, strict=True):
             batches.adopt(offer)
-            batches.assign(quotas)
+            batches.assign(Deal(rows_of(quotas, 2)))
             batches.seek(0, 8 * number)
             seen += [each for _ in range(quota) if batches.more for each in batches.take()[0]]
             batches.step_done()

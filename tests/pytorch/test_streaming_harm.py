@@ -91,7 +91,8 @@ def test_running_statistics_fit_the_final_weights_of_a_job_that_has_streamed():
 
     def final_loss(setting, seed):
         job, results = emulated(partial(script, seed), SUMMED), []
-        job.pods[0].script.note = results.append
+        step = job.step
+        job.step = lambda: results.append(step()) or results[-1]
         model = as_tuned(job, 500, setting).eval()
         assert any(each.applied and each.setting.streams for each in results) == setting.streams
         return loss_of(model, torch.arange(50_000, ROWS))[0].item()

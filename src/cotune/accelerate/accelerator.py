@@ -49,6 +49,11 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
         """From `resume` or the first training batch on, if there is a ticket."""
         return self._loop.job if self._loop else None
 
+    @property
+    def is_replica(self) -> bool:
+        """Whether the present batch is also another rank's, which is the one to count it."""
+        return bool(self.job and self.job.step and self.job.step.is_replica)
+
     def resume(self, after_break: AfterBreak | None = None) -> Place:
         """Loads the job's checkpoint into all that is prepared or registered. Call it on all ranks.
 

@@ -43,6 +43,7 @@ class AcceleratorJob(TrainerAdapter):
         own |= {"other loaders": others, "variables": self.old_parts[0]}
         own["registered"] = RanksObjects(self, self.registered)
         own["openings"] = self.openings = Openings()
+        self.asks_to_mirror = bool(options.get("mirror"))
         given = {"iid_data": shuffles(prepared), **options}
         super().__init__(
             model,

@@ -272,7 +272,8 @@ class Loop:
 
     def _leave_early(self, job: AcceleratorJob, epoch: int) -> None:
         """By a `break`, or by an error. A generator cannot tell which."""
-        if self.steps.open_step:  # A relaunch begins that step again, and so decides again.
+        if step := self.steps.open_step:  # A relaunch begins that step again, and so decides again.
+            step.mirror.end_pass()
             job.buffers.undo()
         elif self.steps.step:  # Or else it was aborted.
             job.note()

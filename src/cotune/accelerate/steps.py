@@ -69,9 +69,11 @@ class Steps:
             else:
                 raise CotuneError(NO_BACKWARD)
             self.ahead += 1
+            is_unsure = self.ahead > 1 and (step.mirror.is_on or job.asks_to_mirror)
+            refuse("mirror=True", is_unsure, "the script fetches a batch before its last pass")
             unseen = len(step.loaded) - self.ahead + 1
             self._loader.end_of_dataloader = not (unseen or job.data.more)
-            note_place(self._loader, skipped + job.batches_done + step.taken - unseen)
+            note_place(self._loader, skipped + job.batches_done + _rows(step, unseen))
             yield batch
             self.end_update()
             job.refuse_changes()
@@ -87,7 +89,7 @@ class Steps:
         # As under the stock accelerator, an epoch's short last step has a smaller gradient.
         whole = (job.data.per_epoch or math.inf) - job.epochs.skipped(job.progress.epoch)
         left = whole - job.batches_done // own * own
-        self._weight = len(step.peek(own)) if step.is_own else int(min(own, left))
+        self._weight = len(step.peek_at(job.rank, own)) if step.is_own else int(min(own, left))
         self._losses, self.is_past_end = [], False
         self._begin(step)
 
@@ -124,9 +126,10 @@ class Steps:
         self._accelerator.sync_gradients = bool(self._left_over) or not step.has_more
         self.ahead -= 1
         job.modes.note()
-        self._losses.append(loss.item())
-        own = self._accelerator.gradient_accumulation_steps
-        job.backward(loss / own, self._weight, self._losses[-1], count=1)
+        booked, own = loss.item(), self._accelerator.gradient_accumulation_steps
+        self._losses += [booked] * (not step.is_replica)
+        job.backward(loss / own, self._weight, booked, count=1)
+        step.mirror.end_pass()
         for _ in range(self._left_over):  # They add nothing to this step.
             step.next_batch()
             self._losses.append(self._losses[-1])
@@ -138,7 +141,7 @@ class Steps:
 
     def _keep(self, gradients: dict[int, Tensor]) -> None:
         """The exchange overwrites the job's own sum."""
-        for index, gradient in gradients.items():
+        for index, gradient in () if self.step and self.step.is_replica else gradients.items():
             kept = self._gradient.get(index)
             self._gradient[index] = (
                 gradient if kept is None else kept.to_dense().float().add_(gradient)
@@ -147,7 +150,7 @@ class Steps:
     def _commit(self, step: Step[Any]) -> None:
         job = self._job
         job.others.before_update()
-        batches = job.epochs.skipped(job.progress.epoch) + job.batches_done + step.taken
+        batches = job.epochs.skipped(job.progress.epoch) + job.batches_done + _rows(step)
         batches -= self._left_over
         while True:
             if self._left_over:
@@ -180,7 +183,10 @@ class Steps:
         job.holding.take_back_step()
         done.drop_unchanged()
         self.step, left_over, self._left_over = None, self._left_over, 0
-        if not (step := self._next_step()):
+        while (step := self._next_step()) and step.mirror.is_on:  # It has only its own gradient.
+            step.mirror.objects, step.micro_batches = True, 0
+            step.commit()
+        if not step:
             return None
         self._left_over = left_over
         self._begin(step)
@@ -268,3 +274,8 @@ class Steps:
             self._deferred, self._early = self._deferred + self._early, []
         while self._deferred:
             self._deferred.pop(0)()
+
+
+def _rows(step: Step[Any], unseen: int = 0) -> int:
+    """The batches that each rank has had of it."""
+    return -(-(step.taken - unseen) // len(step.mirror.lane))

@@ -112,7 +112,9 @@ def terms(
     job: JobName,
     words: Annotated[
         list[str] | None,
-        typer.Argument(metavar="NAME=VALUE...", help="tolerance, max_accumulation or min_bits."),
+        typer.Argument(
+            metavar="NAME=VALUE...", help="tolerance, max_accumulation, min_bits or mirror."
+        ),
     ] = None,
     reset: Annotated[bool, typer.Option("--reset", help="First drop any earlier ones.")] = False,
     folder: ClusterOption = None,

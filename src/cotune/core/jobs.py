@@ -39,7 +39,9 @@ Options = dict[str, float]
 
 
 def as_typed(options: Options) -> str:
-    return ", ".join(f"{name}={it is True or format(it, 'g')}" for name, it in options.items())
+    return ", ".join(
+        f"{name}={it if type(it) is bool else format(it, 'g')}" for name, it in options.items()
+    )
 
 
 class RungCost(Struct, frozen=True, array_like=True):
@@ -121,6 +123,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     given: str | None = None
     # The script's `Limits`, if its workers can follow other terms. Those of 0.5.1 cannot.
     limits: dict[str, Any] | None = None
+    # Why it mirrors only if its owner passes `mirror=True`, if that is all that it lacks.
+    mirror_needs: str = ""
     # From its ticket.
     owner: str = ""
     defaults: Overrides = NO_OVERRIDES
@@ -146,7 +150,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
     @property
     def keeps_batch(self) -> bool:
         """Not even a lost or slow worker may shrink its batch."""
-        return self.fixed_batch or self.finite or self.mode != "full" or len(self.offered) == 1
+        is_pinned = len({(it.bits, it.accumulation) for it in self.offered}) == 1
+        return self.fixed_batch or self.finite or self.mode != "full" or is_pinned
 
     @property
     def may_stream(self) -> bool:
@@ -187,6 +192,19 @@ class JobSpec(Struct, frozen=True, kw_only=True):
             return of_data
         least = min(filter(None, map(self.terms.tolerance_for, streamed)), default=None)
         return {"tolerance": least} | of_data if least else {}
+
+    def hint_to_mirror(self, compute_s: float, spine_s: float) -> str:
+        """If only the word is lacking, and such a step's further passes would save far more."""
+        copies = self.workers / min(self.pod_sizes.values(), default=1)
+        is_able = self.mirror_needs and (
+            len({*self.pod_sizes.values()}) == 1 or not self.even_shares
+        )
+        if not (is_able and 0 < (copies - 1) * compute_s < 0.75 * spine_s):
+            return ""
+        return (
+            "With mirror=True every pod computes the whole batch, and no gradient crosses. It "
+            f"needs that word as {self.mirror_needs}. Pass it if the script counts no pass twice"
+        )
 
     def allows(self, setting: Setting | None) -> bool:
         """An operator may pin a job to stream at any bits, down to the fewest on offer."""
@@ -251,7 +269,8 @@ class JobSpec(Struct, frozen=True, kw_only=True):
         least = FULL_BITS if is_exact else HALF_BITS
         harmless = tuple(it for it in self.harmless if it.bits >= least and not it.can_harm)
         if doubt is Doubt.STALLED:  # A larger batch may be to blame too.
-            harmless = ()
+            own = self.default.accumulation
+            harmless = tuple(it for it in harmless if it.landing and it.accumulation == own)
         doubts = (*self.doubts, doubt.value)
         return replace(self, harmless=harmless, finite=True, averages=False, doubts=doubts)
 

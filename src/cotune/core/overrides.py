@@ -15,6 +15,7 @@ class Overrides(Struct, frozen=True, omit_defaults=True):
     tolerance: Annotated[float, Meta(ge=0, le=1)] | None = None
     max_accumulation: Annotated[int, Meta(ge=1, le=2**31)] | None = None
     min_bits: Annotated[float, Meta(ge=0, le=32)] | None = None
+    mirror: bool | None = None
 
     @property
     def given(self) -> dict[str, Any]:

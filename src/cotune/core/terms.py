@@ -10,7 +10,7 @@ from typing import Any, Literal
 from msgspec import convert
 from msgspec.structs import replace
 
-from cotune.core.configuration import FULL_BITS, HALF_BITS, SAFE_BITS, Setting
+from cotune.core.configuration import FULL_BITS, HALF_BITS, MIRROR, SAFE_BITS, Setting
 from cotune.core.harm import CAUTIOUS_BY_DEFAULT, MILD_BITS, USUAL_TOLERANCE, Doubt
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, JobSpec, as_typed
 from cotune.core.overrides import Overrides
@@ -40,6 +40,11 @@ class Limits:
     average_weights: bool = True
     # Its `lr`, or the end of its loop, may follow a count that would lag at a larger batch.
     may_count_steps: bool = False
+    mirror: bool | None = None
+    # Why it needs that word to mirror. Empty if it does not, and None if it cannot mirror at all.
+    mirror_needs: str | None = None
+    # Its passes may meet in collectives, so if it mirrors all ranks must make as many.
+    has_group: bool = False
 
     @classmethod
     def of(cls, spec: JobSpec) -> "Limits":
@@ -67,6 +72,8 @@ class Limits:
             return f"its script says {as_typed({name: said})}, which is a limit"
         if name == "min_bits" and said is None and value < HALF_BITS and self.tolerance == 0:
             return "its script says tolerance=0, which is a limit"
+        if name == "mirror" and value and self.mirror_needs is None:
+            return "its data or its trainer does not let it mirror"
         if name == "max_accumulation":
             largest = said or max(DEFAULT_MAX_ACCUMULATION, own.accumulation)
             if not own.accumulation <= value <= largest:
@@ -78,7 +85,7 @@ class Limits:
     @property
     def typed(self) -> str:
         names = "tolerance", "extra_training", "min_bits", "max_accumulation", "max_local_steps"
-        given = {name: it for name in names if (it := getattr(self, name)) is not None}
+        given = {name: it for name in (*names, "mirror") if (it := getattr(self, name)) is not None}
         return ", ".join(filter(None, ["a pin" * self.is_pinned, as_typed(given)]))
 
     @property
@@ -91,6 +98,11 @@ class Limits:
         if self.max_local_steps == 1:
             return "max_local_steps=1"
         return "tolerance=0" if self.tolerance == 0 and not self.extra_training else None
+
+    @property
+    def may_mirror(self) -> bool:
+        is_allowed = not self.mirror_needs if self.mirror is None else self.mirror
+        return is_allowed and self.mirror_needs is not None
 
     @property
     def opens_coder(self) -> bool:
@@ -133,17 +145,25 @@ class Limits:
             has_floor = self.min_bits is not None and not self.is_finite
             if not (has_floor or self.is_open_ended):
                 return False
+        if setting.kind.repeats_compute:
+            return self.may_mirror
         return not (setting.kind.pods_differ and self.ban_on_streaming)
 
 
 def decide_terms(spec: JobSpec, limits: Limits) -> JobSpec:
     """`spec` offers all that the job is able to run, and says what its optimizer and data are."""
     own, is_finite = spec.default, limits.is_finite
-    offered = (it for it in spec.offered if it == own or limits.offers(it, own.accumulation))
+    exact = (it for it in spec.offered if it == Setting(FULL_BITS, it.accumulation))
+    is_free = not (limits.is_pinned or spec.why_unmirrored)
+    mirrored = (replace(it, landing=MIRROR) for it in exact if is_free)
+    able = dict.fromkeys((*spec.offered, *mirrored))
+    offered = (it for it in able if it == own or limits.offers(it, own.accumulation))
     spec = replace(
         spec,
         offered=tuple(offered),
         given=limits.typed,
+        mirror_needs=(limits.mirror_needs or "") * (is_free and limits.mirror is None),
+        even_shares=spec.even_shares or (limits.has_group and limits.may_mirror),
         finite=is_finite,
         fixed_batch=limits.max_accumulation is None,
         averages=limits.average_weights and limits.target == "held-out" and not is_finite,

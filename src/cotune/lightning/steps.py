@@ -15,6 +15,7 @@ from torch import Tensor
 
 from cotune.core.errors import InputError
 from cotune.lightning.meeting import Meeting
+from cotune.lightning.replicas import Replicas
 from cotune.torch import Step, StepResult
 from cotune.torch.adapter import TrainerAdapter, has_own_hook, refuse
 from cotune.torch.tools import swapped
@@ -33,7 +34,7 @@ class StepLoop(_TrainingEpochLoop):
     """The stock `advance` runs each micro-batch. The last one of a step commits it."""
 
     step: Step[Any]
-    take_batch: Callable[[], None]
+    replicas: Replicas
     meeting: Meeting
 
     def __init__(self, trainer: Any, min_steps: int | None, max_steps: int) -> None:
@@ -117,8 +118,8 @@ class StepLoop(_TrainingEpochLoop):
         if self.measured_epoch != job.progress.epoch:
             length = sized_len(self.trainer.fit_loop._combined_loader)
             self.measured_epoch, self.epoch_length = job.progress.epoch, length or math.inf
-        fetcher: Any = _Fetcher(step, self)
-        self.take_batch = fetcher.take
+        fetcher: Any = _Fetcher(self)
+        self.replicas = Replicas(self, job, step)
         trainer = self.trainer
         # A streaming pod holds its own weights until the commit.
         is_in_step = step.is_own and not step.setting.kind.pods_differ
@@ -130,7 +131,8 @@ class StepLoop(_TrainingEpochLoop):
         with ExitStack() as self._until_commit, ExitStack() as self._after_commit:
             for each in collective:
                 self._until_commit.enter_context(swapped(each, on_train_batch_end=_nothing))
-            while step.has_more:
+            self._until_commit.enter_context(self.replicas.watching())
+            while self.has_batch:
                 try:
                     self.advance(fetcher)
                 except _Aborted:
@@ -146,6 +148,7 @@ class StepLoop(_TrainingEpochLoop):
                         self._outdate_trainer_state()
                         return None
             if not step.committed:  # This worker had no batch.
+                self.replicas.finish_row()
                 self.commit_if_whole()
                 self.update_lr_schedulers("step", update_plateau_schedulers=False)
                 if self.has_ended_epoch:
@@ -166,7 +169,7 @@ class StepLoop(_TrainingEpochLoop):
 
     def _validates_within(self, step: Step[Any]) -> bool:
         every, first = self.trainer.val_check_batch, self._first_batch
-        within = range(first + 1, first + step.micro_batches)
+        within = range(first + 1, first + step.setting.accumulation)
         is_due = _due(within, every) if isinstance(every, int) else within and every is None
         return bool(is_due) and self._should_check_val_epoch()
 
@@ -177,28 +180,35 @@ class StepLoop(_TrainingEpochLoop):
             for logger in trainer.loggers:
                 logger.log_metrics(self._job.metrics(), step=due - 1)
 
-    def backward(self, loss: Tensor) -> None:
+    @property
+    def has_batch(self) -> bool:
+        """Of its own, still to come in this step."""
+        step = self.step
+        return bool(step.peek_at(self._job.rank, 1)) if step.mirror.is_on else step.has_more
+
+    def backward(self, loss: Tensor, rank: int, number: int) -> None:
         """Lightning has divided by the owner's accumulation, and weighs all batches alike. So an
         epoch's short last step has a smaller gradient, though no smaller a loss."""
         whole = loss.item() * self.trainer.accumulate_grad_batches
-        self._job.backward(loss, self._batches_in_own_step(), whole, count=1)
+        self._job.backward(loss, self._batches_in_own_step(rank, number), whole, count=1)
 
     def end_batch(self, has_loss: bool) -> None:
         if not has_loss:
             self._job.pass_over(count=1)
+        self.replicas.finish_row()
         with swapped(self, _had_backward=has_loss):
             self.commit_if_whole()
         if self.step.committed and self._result.outcome == "aborted":
             raise _Aborted
 
-    def _batches_in_own_step(self) -> int:
-        """Of the owner's step that holds the present batch."""
+    def _batches_in_own_step(self, rank: int, number: int) -> int:
+        """Of the owner's step that holds that rank's present batch."""
         own: int = self.trainer.accumulate_grad_batches
         whole = self.epoch_length
         if isinstance(whole, int):
-            number = min(self.batch_idx, whole - 1)  # A quick worker takes others' batches too.
+            number = min(number, whole - 1)  # A quick worker takes others' batches too.
             return min(own, whole - number // own * own)
-        return self.batch_idx % own + 1 + len(self.step.peek(own)) if self.step.is_own else own
+        return number % own + 1 + len(self.step.peek_at(rank, own)) if self.step.is_own else own
 
     def finish_validation(self, job: TrainerAdapter) -> None:
         """Begins it again, if the checkpoint was taken when a signal interrupted it."""
@@ -341,7 +351,7 @@ class StepLoop(_TrainingEpochLoop):
 
 class _Optimization(_AutomaticOptimization):
     def run(self, optimizer: Any, batch_idx: int, kwargs: Any) -> dict[str, Any]:
-        self._steps.take_batch()
+        self._steps.replicas.take()
         closure = self._make_closure(kwargs, optimizer, batch_idx)
         closure()
         result = closure.consume_result()
@@ -351,8 +361,8 @@ class _Optimization(_AutomaticOptimization):
     def _make_backward_fn(self, optimizer: Any) -> Callable[[Tensor], None]:
         def backward(loss: Tensor) -> None:
             _tell(self.trainer, "on_before_backward", loss)
-            self._steps.backward(loss)
-            if self._steps.step.has_more:
+            self._steps.backward(loss, self.trainer.global_rank, self._steps.batch_idx)
+            if self._steps.has_batch:
                 _tell(self.trainer, "on_after_backward")
 
         return backward
@@ -365,23 +375,18 @@ class _Optimization(_AutomaticOptimization):
 
 
 class _Fetcher:
-    def __init__(self, step: Step[Any], loop: StepLoop) -> None:
-        self._step, self._loop, self.done = step, loop, False
-        self._batches = iter(step)
+    def __init__(self, loop: StepLoop) -> None:
+        self._loop, self.done = loop, False
 
     def __next__(self) -> tuple[Any, int, int]:
         number = self._loop.batch_idx + 1
         self.done = number + 1 == self._loop.epoch_length
-        [batch] = self._step.peek(1)
+        batch = self._loop.replicas.fetch()
         why = (
             "the stock trainer would drop a step, or add its gradient to the next; filter the data"
         )
         refuse("a batch that is None", batch is None, why)
         return batch, number, 0
-
-    def take(self) -> None:
-        """Only after `on_train_batch_start`, so that a step's first sees the agreed weights."""
-        next(self._batches)
 
 
 def _tell(trainer: Any, hook: str, *arguments: Any) -> None:

@@ -168,6 +168,16 @@ class Tallies:
         if not before:
             self.back_up()
 
+    @contextmanager
+    def uncounted(self) -> Iterator[None]:
+        """Around a pass that another rank counts."""
+        sums, outputs = {n: _sums(it) for n, it in self._metrics.items()}, self.outputs.now()
+        with swapped(self._results, log=lambda *_, **__: None):
+            yield
+        self.outputs.take_back(outputs)
+        for name, metric in self._metrics.items():
+            _fill(metric, sums[name])
+
     def take_back_step(self) -> None:
         if self._noted:
             self.outputs.take_back(self._noted["outputs"])

@@ -2,8 +2,9 @@
 
 import ctypes
 import random
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from operator import methodcaller
 from types import ModuleType
 from typing import Any, TypeAlias
@@ -61,6 +62,9 @@ class Generators:
         some._all = {name: it for name, it in self._all.items() if isinstance(it, torch.Generator)}
         return some
 
+    def seeding(self, seed: int, without: tuple[str, ...] = ()) -> "Seeding":
+        return Seeding([it for name, it in self._all.items() if not name.startswith(without)], seed)
+
     def capture(self) -> States:
         return {name: _READERS.get(id(it), state_of)(it) for name, it in self._all.items()}
 
@@ -97,6 +101,32 @@ class Generators:
         """For each state another, whose numbers have nothing to do with its own."""
         known = self._by_own_names(states).items()
         return {name: self.from_seed(mix(state, label))[name] for name, state in known}
+
+
+class Seeding:
+    """Gives each generator a seed of its own, until the `end`. It is quicker than `seeded`."""
+
+    def __init__(self, generators: Sequence[Any], seed: int) -> None:
+        self._before = [*map(_undoing, generators)]
+        for number, generator in enumerate(generators):
+            _seed(generator, (seed + number) % 2**32)
+
+    def end(self) -> None:
+        for undo in self._before:
+            undo()
+
+
+def _undoing(generator: Any) -> Callable[[], object]:
+    if isinstance(generator, torch.Generator):
+        return partial(generator.set_state, generator.get_state())
+    if isinstance(generator, np.random.Generator):
+        return partial(setattr, generator.bit_generator, "state", generator.bit_generator.state)
+    if hasattr(generator, "getstate"):
+        return partial(generator.setstate, generator.getstate())
+    state = generator.get_state(legacy=False)
+    if "key" in state["state"]:  # NumPy reads a list five times as fast.
+        state["state"]["key"] = state["state"]["key"].tolist()
+    return partial(generator.set_state, state)
 
 
 def parts_of(

@@ -36,6 +36,7 @@ class Step(SessionStep[Batch]):
     def __iter__(self) -> Iterator[Batch]:
         while self.has_more:
             yield self.next_batch()
+            self.mirror.end_pass()
         self.pass_writes.end()
 
     def peek(self, most: int) -> list[Batch]:
@@ -51,7 +52,7 @@ class Step(SessionStep[Batch]):
 
     def backward(self, loss: Tensor, *, count: float | Tensor) -> None:
         """`loss` is the sum, not the mean, over the micro-batch's `count` samples or tokens."""
-        number = self.taken - len(self.loaded) - 1
+        number = self.given - 1
         if number >= 0 and (weight := self._weights[number]) != 1:
             loss, count = loss * weight, count * weight
         # A sharded pod's other workers wait for this pass.

@@ -5,7 +5,9 @@ import math
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
+from functools import partial
 from itertools import filterfalse
+from operator import attrgetter
 from typing import Any, Generic
 
 import msgspec
@@ -24,8 +26,10 @@ from cotune.torch.checkpoint.optimizer_part import OptimizerPart
 from cotune.torch.checkpoint.replicas import OWN_NAME, OptimizerReplica
 from cotune.torch.checkpoint.shared_order import SharedOrder
 from cotune.torch.checkpoint.state import TrainingState, refuse_differing_state
+from cotune.torch.data.dealing import Deal
 from cotune.torch.gauges import Gauges
 from cotune.torch.generators import States, mix
+from cotune.torch.mirroring import Mirror
 from cotune.torch.pass_writes import PassWrites
 from cotune.torch.source import Batch, Sizes, Source
 from cotune.torch.tensors.buffers import Buffers, Offered, Value, refuse_differing
@@ -51,6 +55,7 @@ from cotune.worker.core.quotas import pod_shares
 from cotune.worker.trainer import Assignment, Blob, Commit, Contribution
 
 NO_BATCH = "the loader gave no batch"
+_WRITES = "its passes write to the weights"
 _ENDED_ALONE = "some ranks ended the training, or exited, while others went on"
 
 _log = logging.getLogger(__name__)
@@ -63,9 +68,10 @@ class Offer(msgspec.Struct, omit_defaults=True):
     next_opening: States
     # At the start, a digest of data that the script may have left unsplit.
     doubted: int | None = None
+    seed: int = 0
 
     def pack(self) -> bytes:
-        is_empty = not (self.buffers or self.next_opening) and self.doubted is None
+        is_empty = not (self.buffers or self.next_opening or self.seed) and self.doubted is None
         return b"" if is_empty else msgspec.msgpack.encode(self)
 
     @classmethod
@@ -134,6 +140,7 @@ class Learner(Generic[Batch]):
     _large_state: dict[str, int] = field(default_factory=dict)
     _budget: StepBudget = field(init=False)
     pass_writes: PassWrites = field(default_factory=PassWrites)
+    mirror: Mirror = field(init=False)
     replica: OptimizerReplica = field(init=False)
     # The step after which the generation began.
     _opened_at: int = 0
@@ -155,6 +162,9 @@ class Learner(Generic[Batch]):
         self._churn = Churn(self.gradients.parameters)
         self.travel = Travel(self.gradients.parameters, optimizer)
         self._forget_statistics()
+        self.mirror = Mirror(
+            self.rank, self.batches, self.buffers, lambda: self.statistics.sample()
+        )
         self.aim_for(self.goal)
 
     def aim_for(self, goal: Goal) -> None:
@@ -254,6 +264,7 @@ class Learner(Generic[Batch]):
         self.forget()
 
     def take_buffers_back(self) -> None:
+        self.mirror.end_pass()
         if self._step_is_open:
             self.buffers.undo()
 
@@ -268,12 +279,14 @@ class Learner(Generic[Batch]):
         """Returns this worker's micro-batches."""
         assignment, accumulation = self.assignment, setting.accumulation
         if assignment.share(accumulation) > 1:  # The job's last step is cut short.
-            assignment = assignment.cut(accumulation, setting.kind.pods_differ)
+            quotas = assignment.cut(accumulation, setting.kind.pods_differ).quotas
+            assignment = msgspec.structs.replace(assignment, quotas=quotas, sizes=())
         extra = 0 if assignment.quotas else self._extra_micro_batches(setting)
         self.updater.counted = accumulation / (accumulation + extra)
         self.updater.share = assignment.share(accumulation) / self.updater.counted
         self.resizer.begin(assignment.sizes, self.state.progress.step)
         self.seek(assignment)
+        self.mirror.begin(assignment, self.state.progress.epoch, self.state.progress.position)
         self.micro_batches = assignment.micro_batches(accumulation) + extra * self.workers
         self.gradients.begin(halved, by_tiles)
         self.buffers.begin()
@@ -281,7 +294,9 @@ class Learner(Generic[Batch]):
         is_due = self.workers > 1 and self.state.progress.step.bit_count() == 1
         self._large_state = self.state.too_large() if is_due else {}
         self._step_is_open, self.voted_digest = True, 0
-        return assignment.quota(self.rank, accumulation) + extra
+        return sum(
+            assignment.quota(it, accumulation) + extra for it in assignment.places(self.rank)
+        )
 
     def _extra_micro_batches(self, setting: Setting) -> int:
         """Spread evenly over the steps by their numbers, so that a restart changes nothing."""
@@ -296,10 +311,17 @@ class Learner(Generic[Batch]):
         if not (micro_batches or self.state.progress.finished):
             self.batches.keep_pace(self.state.progress.position, self.micro_batches)
         more = self.batches.more
-        changes = self.buffers.offer_changes() if self.workers > 1 else {}
+        changes = self.mirror.offer_buffers() if self.workers > 1 else {}
+        if self.mirror.weights is not None:
+            self.voted_digest = self.voted_digest or self.state.digest()
+            if self.voted_digest != self.mirror.weights:
+                if self.is_hosted:  # It may have no copy to go back to.
+                    raise InputError(f"mirror=True is not supported: {_WRITES}")
+                self.mirror.refuse(_WRITES)
         ends = self.ends_together and self.state.progress.finished
         alike = ends, self.batches.fingerprint, self.buffers.too_large(), self._large_state
-        votes = more, self.asks_to_stop, self.claims_target, self.resizer.objects
+        objects = self.mirror.objects or self.resizer.objects
+        votes = more, self.asks_to_stop, self.claims_target, objects
         sums = count, loss, micro_batches, samples
         tally = Tally(*sums, *votes, self.claims_by_latest, spread(mix(*alike)))
         return tally, Offer(changes, {} if more else self.batches.offer())
@@ -323,11 +345,18 @@ class Learner(Generic[Batch]):
         step = self.state.progress.step + 1
         norm, norm_sketch = self.gradients.survey_local(setting, step)
         finite = math.isfinite(loss) and math.isfinite(norm)
-        sizes = self.outliers.measure(self.state.progress.gradient_baseline, norm, count * finite)
+        parts = self.mirror.parts(count * finite, norm, 1 / self.loss_scale.value)
+        # The check remembers the last that it measures, which must be this rank's own.
+        measure = partial(self.outliers.measure, self.state.progress.gradient_baseline)
+        sizes = [
+            measure(it.norm, it.count) for it in sorted(parts, key=attrgetter("is_own", "norm"))
+        ]
+        if not any(it.is_own for it in parts):
+            measure(0.0, 0.0)
         tally = msgspec.structs.replace(
             tally,
-            sizes=np.array(sizes, np.float32),
-            sketch=self.statistics.sketch(count * finite, step, setting.kind.pods_differ),
+            sizes=np.array(sizes, np.float32).sum(0),
+            sketch=self.statistics.sketch(parts, step, setting.kind.pods_differ),
             norm_sketch=norm_sketch,
             replica=self.replica.vote(step - 1 - self._opened_at, self.assignment.is_latecomer),
             order=spread(self.batches.order),
@@ -336,12 +365,16 @@ class Learner(Generic[Batch]):
             edits=np.array([self.updater.edits.has_turned], np.float32),
             used=self.gradients.used,
         )
-        offered = offer.pack() if micro_batches else None
         # A busy rank gives the buffers, but the next epoch's order is still the lead's.
-        gives_order = self.leads and not micro_batches and self.batches.is_used_up
-        word = Offer({}, offer.next_opening).pack() if gives_order else b""
-        load = self.resizer.load
-        return Contribution(tally.pack(), finite, compute_s, offered, load=load, leads_word=word)
+        gives_order = self.mirror.is_on if micro_batches else self.batches.is_used_up
+        word = Offer({}, offer.next_opening).pack() if self.leads and gives_order else b""
+        offer.next_opening = {} if self.mirror.is_on else offer.next_opening  # All pods' are equal.
+        return Contribution(
+            *(tally.pack(), finite, compute_s, offer.pack() if micro_batches else None),
+            load=self.resizer.load,
+            leads_word=word,
+            needs_all=self.asks_to_stop or self.mirror.objects,
+        )
 
     def heed(self, spec: JobSpec) -> None:
         """Keeps the checks that the job's terms call for. All workers change them at one step."""
@@ -369,7 +402,7 @@ class Learner(Generic[Batch]):
         """Moves the model by the sum of all workers' gradients, or skips the step."""
         tally, offer = self.read(commit, setting)
         result = self.skipped_step(setting, commit.non_finite_ranks)
-        workers, average = len(self.assignment.participants), self.state.average
+        workers, average = len(commit.ranks or self.assignment.participants), self.state.average
         if self.some_have_ended(tally, workers):
             return self.refuse_lone_end(result)
         self.check_agreement(tally, offer, workers)
@@ -398,9 +431,13 @@ class Learner(Generic[Batch]):
         self.buffers.begin_broadcasts()
         return aborted
 
-    def redo_uneven(self, setting: Setting, is_matched: bool) -> tuple[StepResult, Signals] | None:
-        """If unequal numbers of passes may be why the ranks' weights are not matched."""
+    def redo_uneven(
+        self, commit: Commit, setting: Setting, is_matched: bool
+    ) -> tuple[StepResult, Signals] | None:
+        """If other numbers of passes than the owner's may have left the wrong weights."""
         ranks, quota = self.assignment.participants, self.assignment.quota
+        if self.mirror.is_on and Tally.unpack(commit.tally, setting).objections:
+            return self._abort(self.skipped_step(setting, ()))
         if is_matched:
             self.pass_writes.tries = 0
             return None
@@ -572,9 +609,8 @@ class Learner(Generic[Batch]):
         if not self.leads:
             return None
         frozen, batches = filterfalse(is_sharded, self.gradients.frozen), self.batches
-        return Offer(
-            self.buffers.offer_all(frozen), batches.offer(), batches.offer_doubted()
-        ).pack()
+        buffers, seed = self.buffers.offer_all(frozen), mix(batches.origin, self.state.stage)
+        return Offer(buffers, batches.offer(), batches.offer_doubted(), seed).pack()
 
     def adopt_start(self, packed: bytes) -> None:
         offer = Offer.unpack(packed)
@@ -583,14 +619,14 @@ class Learner(Generic[Batch]):
         self.batches.adopt(offer.next_opening)
         self.batches.compare_doubted(None if self.leads else offer.doubted)
         progress = self.state.progress
+        progress.seed = progress.seed or offer.seed
         if progress.position or not (progress.step and self.hooks_open_epochs):
             self.seek()
 
     def seek(self, assignment: Assignment | None = None) -> None:
-        self.batches.assign(
-            (assignment or self.assignment).quotas, self.assignment.pods, self.resizer.sizes
-        )
         progress = self.state.progress
+        given = msgspec.structs.replace(assignment or self.assignment, sizes=self.resizer.sizes)
+        self.batches.assign(Deal.of(given, self.rank, self.workers, progress.seed))
         progress.position = self.batches.seek(progress.epoch, progress.position)
 
     def offer_weights(self) -> None:

@@ -1,7 +1,7 @@
 """What a script may ask of its job. docs/options.md describes each option."""
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, fields
 from pathlib import Path
 from typing import Any
@@ -9,6 +9,7 @@ from typing import Any
 from torch.amp.grad_scaler import GradScaler
 from torch.distributed import ProcessGroup
 
+from cotune.core.configuration import MIRROR
 from cotune.core.errors import InputError
 from cotune.core.inputs.files import suggest
 from cotune.core.jobs import DEFAULT_MAX_ACCUMULATION, Mode
@@ -55,6 +56,7 @@ class Options:
     iid_data: bool = False
     average_weights: bool = True
     steady_rate: bool | None = None
+    mirror: bool | None = None
     mode: Mode = "full"
     pin: Pin | None = None
     min_bits: float | None = None
@@ -100,11 +102,15 @@ class Options:
             raise InputError(f"weight must be a number above 0, not {self.weight!r}")
         if not isinstance(self.family, str | None):
             raise InputError(f"family must be a string, not {self.family!r}")
-        words = "fitted_schedule", "stateful_schedule", "steady_rate"
+        words = "fitted_schedule", "stateful_schedule", "steady_rate", "mirror"
         said = [it for it in words if getattr(self, it) is not None]
         for name in "iid_data", "average_weights", *said:
             if not isinstance(value := getattr(self, name), bool):
                 raise InputError(f"{name} is True or False, not {value!r}")
+        if isinstance(self.pin, Sequence) and MIRROR in self.pin:
+            if self.mirror is False:
+                raise InputError("the job is pinned to mirror, but mirror=False forbids that")
+            self.mirror = True
         if not (self.stage is None or (self.stage and isinstance(self.stage, str))):
             raise InputError(f"stage is a name for this part of the training, not {self.stage!r}")
         self.keep = [self.keep] if isinstance(self.keep, str) else self.keep
@@ -172,6 +178,7 @@ class Options:
             extra_training=self.extra_training,
             average_weights=self.average_weights,
             may_count_steps=(has_lr and self._lr_may_lag) or (counts and not self.has_budget),
+            mirror=self.mirror,
         )
 
     def length(

@@ -19,13 +19,16 @@ import msgspec
 import torch
 import torch.distributed as dist
 from torch import nn
+from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+from torch.optim.swa_utils import AveragedModel
 
 from cotune.collective import cores
 from cotune.core.configuration import FULL_BITS, Setting
 from cotune.core.entries import JobOutcome, outcome_of
 from cotune.core.errors import CotuneError, InputError
-from cotune.core.terms import decide_terms
+from cotune.core.terms import Limits, decide_terms
 from cotune.history.events import TargetReached
 from cotune.history.files import HistoryWriter
 from cotune.torch.assembly import Script, make_learner, make_spec, open_data
@@ -39,6 +42,7 @@ from cotune.torch.engines.engine import Engine, OwesEvaluation
 from cotune.torch.engines.plain import Alone, OnDDP
 from cotune.torch.engines.tuned import Tuned
 from cotune.torch.gauges import ScalarWriter
+from cotune.torch.generators import Generator
 from cotune.torch.groups import interruptible_while, seal_groups
 from cotune.torch.holding import Holding
 from cotune.torch.hybrid.pod import ShardedPod
@@ -58,6 +62,12 @@ from cotune.torch.update.optimizers import may_magnify_rounding, may_stream, saf
 from cotune.torch.update.rates import Rates
 from cotune.torch.update.several import as_one
 from cotune.torch.update.updater import Goal, StepResult
+
+# What a script registers that cannot hold a count of its passes.
+_NO_COUNT = LRScheduler | AveragedModel | GradScaler | Generator
+_OWN_COUNT = (
+    "its rate follows a count of the script's own; pass mirror=True if that is not of passes"
+)
 
 _log = logging.getLogger(__name__)
 
@@ -86,6 +96,8 @@ class Session(Generic[Batch]):
     counts_own_steps: ClassVar[bool] = False
     # One rank may ask for all of that state, as it needs no collective.
     snapshots_alone = True
+    # Why its host cannot make another rank's passes, if so.
+    cannot_mirror = ""
 
     def __init__(
         self,
@@ -106,6 +118,7 @@ class Session(Generic[Batch]):
         self._placement = launch.placement(options.checkpoint_every, options.quorum)
         if self._placement and self._placement.extras and self.has_group:
             raise InputError("COTUNE_MIN_WORKERS cannot work with a process group of all ranks")
+        self._script_objects = {**(options.state or {}), **(options.shared or {})}
         if self._placement and pod:  # No machine has the whole state to stash.
             self._placement = msgspec.structs.replace(self._placement, quorum=1.0, stash=None)
         self.ticket = ticket = self._placement.ticket if self._placement else None
@@ -448,8 +461,9 @@ class Session(Generic[Batch]):
         optimizer = learner.updater.schedule.optimizer
         # It may have been given a hook, or momentum, since the job was made.
         traits = {"whitens": may_magnify_rounding(optimizer), "safe_bound": safe_bound(optimizer)}
-        if (spec := msgspec.structs.replace(self._spec, **traits)) != self._spec:
-            self._spec = decide_terms(spec, self._limits)
+        limits = self._with_mirroring()
+        spec = msgspec.structs.replace(self._spec, **traits, limits=limits.plain)
+        self._limits, self._spec = limits, decide_terms(spec, limits)
         if not may_stream(optimizer):
             if self._spec.default.kind.pods_differ and self.rank == 0:
                 _log.warning("the job sums in spite of its pin, as its optimizer cannot stream")
@@ -462,8 +476,30 @@ class Session(Generic[Batch]):
         saving = self.launch.grace_s, self.boundary, self.holding
         return Tuned(learner, self._placement, self._spec, *saving, self._pod, self.peers)
 
+    def _with_mirroring(self) -> Limits:
+        """No hash shows what else a pass does, so a script that might count passes must ask."""
+        limits, data = self._limits, self.data
+        if why := self.cannot_mirror or data.unshared:
+            if limits.mirror and self.workers > 1:
+                raise InputError(f"mirror=True is not supported: {why}")
+            return limits
+        own = [name for name, it in self._script_objects.items() if not isinstance(it, _NO_COUNT)]
+        reasons = {
+            "a trainer or Accelerate runs its loop": self.is_hosted,
+            "it has a process group": self.has_group,
+            "it draws its own batches": not data.elastic,
+            f"its object {min(own, default='')!r} may count micro-batches": own,
+            "its scheduler is stateful": self.rates.is_stateful and not self.rates.lr,
+            "only its script knows where it ends": not limits.has_budget
+            and limits.target == "none",
+        }
+        needs = next((why for why, is_so in reasons.items() if is_so), "")
+        return replace(limits, mirror_needs=needs, has_group=self.has_group or not data.elastic)
+
     def on_commit(self, result: StepResult) -> None:
         learner = self._learner
+        if self._limits.mirror is None and not self._limits.mirror_needs:
+            learner.mirror.refusal = learner.mirror.refusal or _OWN_COUNT * self.rates.has_own_count
         learner.gauges.setting = result.setting
         learner.pass_writes.begin({}, 0)
         if result.outcome == "aborted" and not self.is_hosted:

@@ -8,7 +8,9 @@ from typing import Any, Generic, NamedTuple, Protocol, TypeVar, runtime_checkabl
 
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint.own_state import Stateful
-from cotune.torch.generators import Generators, States, helpers_of, mix, parts_of
+from cotune.torch.data.anatomy import OF_SAMPLERS
+from cotune.torch.data.dealing import Deal
+from cotune.torch.generators import Generators, Seeding, States, helpers_of, mix, parts_of
 
 Batch = TypeVar("Batch")
 Part = TypeVar("Part")
@@ -54,7 +56,12 @@ class Source(ABC, Generic[Batch]):
     order = 0
     batch_size: int | None = None
     workers: int
+    # Of the step that is sought next.
+    deal: Deal
+    _rank: int
     _generators: Generators
+    # PyTorch's global generator as the job was made.
+    origin = 0
 
     @abstractmethod
     def seek(self, epoch: int, position: int) -> int:
@@ -86,6 +93,13 @@ class Source(ABC, Generic[Batch]):
     def per_epoch(self) -> int | None:
         """The micro-batches that a worker takes in an epoch, if that is known."""
         return None
+
+    @property
+    def unshared(self) -> str:
+        """Why another rank could not make this one's micro-batches again, if so."""
+        if not self.elastic:
+            return "each rank reads its own part of the data. Let the job split the loader"
+        return "the dataset or collate function has a state" * self.is_irreplaceable
 
     @property
     def has_state(self) -> bool:
@@ -165,11 +179,19 @@ class Source(ABC, Generic[Batch]):
     def compare_doubted(self, leads: int | None) -> None:
         return
 
-    def assign(
-        self, quotas: Sequence[int], pods: tuple[int, ...] = (), sizes: tuple[int, ...] = ()
-    ) -> None:
-        """By rank, micro-batches a step or their sizes; empty if alike. Call it before `seek`."""
-        return
+    def assign(self, deal: Deal) -> None:
+        """Call it before `seek`."""
+        self.deal = deal
+
+    def turns(self, epoch: int, position: int) -> Iterator[tuple[int, int]]:
+        """For each of this worker's micro-batches from there on: whose it is, and its seed."""
+        deal, size = self.deal, self.batch_size or 1
+        turns = deal.turns(self._rank)
+        return ((rank, mix(deal.seed, epoch, position + n * size)) for n, rank in turns)
+
+    def seeding(self, seed: int, purpose: str) -> Seeding:
+        """Of all generators but those that draw the order."""
+        return self._generators.seeding(mix(seed, purpose), without=OF_SAMPLERS)
 
     def start(self, epochs: int | None, evenly: bool) -> None:
         """Refuses data that could not be resumed over so many epochs, or be shared `evenly`."""
@@ -253,6 +275,7 @@ class OwnData(Source[None]):
             )
         self._reader, self._place, self.workers = reader, [*worker[:2]], worker.workers
         self._generators = worker.generators(parts_of(reader, "data"))
+        self._rank, self.origin = worker.rank, mix(self.drawn()["torch"])
         # What a checkpoint gave waits for the first step, as the script may draw until then.
         self._loaded: Mapping[str, Any] | None = None
         self._mark: Mapping[str, Any] | None = None
@@ -262,6 +285,10 @@ class OwnData(Source[None]):
         if self.keeps_marks and not self._mark:
             self._mark = self.state_dict()
         return position
+
+    @property
+    def unshared(self) -> str:
+        return "" if self._reader is None else "no other rank has the state of this one's reader"
 
     def take(self) -> tuple[None, int]:
         return None, 1

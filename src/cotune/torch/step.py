@@ -46,13 +46,16 @@ class SessionStep(Generic[Batch]):
         self.all_micro_batches, self.progress = learner.micro_batches, learner.state.progress
         self.data, self.sizes = learner.batches, learner.resizer
         self.gradients, self.buffers = learner.gradients, learner.buffers
-        self.pass_writes = learner.pass_writes
+        self.pass_writes, self.mirror = learner.pass_writes, learner.mirror
+        # The present micro-batch is also another worker's, which is the one to count it.
+        self.is_replica = False
 
     def __iter__(self) -> Iterator[Batch]:
         while self.has_more:
             batch = self.next_batch()
             with self.gradients.scripts_micro_batch(), self._engine.backward_pass(self.is_last):
                 yield batch
+            self.mirror.end_pass()
             if self._awaits_loss:
                 raise CotuneError("call step.record(loss) for each micro-batch")
         self.pass_writes.end()
@@ -62,6 +65,8 @@ class SessionStep(Generic[Batch]):
         self.peek(1)
         self._begin()
         self.pass_writes.before_pass()
+        self.is_replica = self.mirror.is_replica(self.given)
+        self.mirror.begin_pass(self.given)
         self._awaits_loss = True
         return self.loaded.popleft()
 
@@ -70,6 +75,14 @@ class SessionStep(Generic[Batch]):
         while len(self.loaded) < most and self.can_load:
             self.loaded.append(self.load())
         return [*islice(self.loaded, most)]
+
+    def peek_at(self, rank: int, most: int) -> list[Batch]:
+        """As `peek`, of one rank's alone. A mirrored step has those of several."""
+        found, ahead = list[Batch](), 0
+        while len(found) < most and (ahead < len(self.loaded) or len(self.peek(ahead + 1)) > ahead):
+            found += [self.loaded[ahead]] * (self.mirror.place_of(self.given + ahead) == rank)
+            ahead += 1
+        return found
 
     def record(self, loss: float | Tensor, *, count: float | Tensor = 1) -> bool:
         """`loss` is a mean, or else the sum over `count` samples or tokens.
@@ -90,6 +103,7 @@ class SessionStep(Generic[Batch]):
             return False
         self._count += count
         self._loss += loss
+        self.mirror.count(count)
         return True
 
     def run_backward(self, loss: Tensor, count: float) -> None:
@@ -102,6 +116,7 @@ class SessionStep(Generic[Batch]):
 
     def forget(self) -> None:
         """Before the last micro-batch's `backward`: this worker then adds nothing to the step."""
+        self.mirror.end_pass()
         self.loaded.clear()
         self.taken = self._samples = 0
         self._count = self._loss = 0.0
@@ -124,6 +139,7 @@ class SessionStep(Generic[Batch]):
         learner, counted = self._learner, self._learner.state.progress.first_batches
         self.committed, self._awaits_loss = True, False
         self._begin()
+        self.mirror.end_pass()
         self.pass_writes.end()
         self._engine.end_backward()
         contribution = learner.contribute(
@@ -164,6 +180,11 @@ class SessionStep(Generic[Batch]):
     def is_aborted(self) -> bool:
         """Before `update`: it is known already that the step will come again."""
         return self._engine.step_is_aborted
+
+    @property
+    def given(self) -> int:
+        """How many micro-batches the script has had."""
+        return self.taken - len(self.loaded)
 
     @property
     def is_under_way(self) -> bool:

@@ -28,12 +28,14 @@ class _Step(msgspec.Struct, array_like=True):
 
 
 class Counts:
-    """Make it on all ranks together. None leaves a step before all have ended their passes."""
+    """Make it on all ranks together. One that mirrors may be a step ahead, so keys alternate."""
 
     def __init__(self) -> None:
-        self._store, self._step = new_store(), _Step(-1, [])
-        self._keys = list(map(str, range(dist.get_world_size())))
-        self._send()
+        self._store, ranks = new_store(), range(dist.get_world_size())
+        self._keys = [[f"{rank}-{parity}" for rank in ranks] for parity in (0, 1)]
+        for number in -2, -1:
+            self.begin(number)
+            self._send()
 
     def begin(self, step: int) -> None:
         self._step = _Step(step, [])
@@ -53,7 +55,7 @@ class Counts:
         number, place = self._step.number, len(self._step.labels) - 1
         began = time.monotonic()
         while not is_aborted():
-            posts = self._store.multi_get(self._keys)
+            posts = self._store.multi_get(self._keys[number % 2])
             self._charge(posts)
             steps = [msgspec.json.decode(each, type=_Step) for each in posts]
             if all(it.number == number and (it.is_whole or it.labels[place:]) for it in steps):
@@ -65,7 +67,7 @@ class Counts:
         post = msgspec.json.encode(self._step)
         self._charge([post])
         with suppress(dist.DistError):  # Its host has gone, which the job will soon hear.
-            self._store.set(self._keys[dist.get_rank()], post.decode())
+            self._store.set(self._keys[self._step.number % 2][dist.get_rank()], post.decode())
 
     def _charge(self, posts: list[bytes]) -> None:
         if limiter := RateLimiter.current:

@@ -78,6 +78,8 @@ class Loop:
             own={"flops": Flops(trainer, self._trainer_state), "evaluations": self._evaluations},
             **{"iid_data": shuffles(prepared), **options, "shared": shared},
         )
+        if any(it.__module__.startswith("trl.") for it in type(trainer).__mro__):
+            self.job.cannot_mirror = "TRL's trainers gather their metrics in every pass"
         follow_accelerate(self.job, trainer.accelerator, prepared, loader, "ddp_broadcast_buffers")
         self.job.fix(
             optimizer=lambda: trainer.optimizer,
@@ -238,7 +240,7 @@ class Loop:
         job.holding.begin_step(step.setting.kind.pods_differ)
         if self._completions:
             self._completions.hand_over()
-        for number, _ in enumerate(passes.run(job, step)):
+        for number, has_batch in enumerate(passes.run(job, step)):
             if number:
                 self._tell("on_substep_end")
                 if trainer.control.should_training_stop and step.is_own:
@@ -253,7 +255,7 @@ class Loop:
                 self._tell("on_step_begin")
                 # An abort does not repeat that hook.
                 job.holding.begin_step(step.setting.kind.pods_differ)
-            done += step.has_more
+            done += has_batch
         refuse(
             _CLIPS_OTHERS, trainer.args.max_grad_norm > 0 and job.has_unsummed_gradients, _FREEZE
         )

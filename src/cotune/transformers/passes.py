@@ -12,6 +12,7 @@ import math
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from itertools import compress, zip_longest
 from typing import Any
 
 import torch
@@ -46,37 +47,47 @@ class Passes:
         self.tokens, self.flops = 0, 0.0
         self.losses: list[float] = []
 
-    def run(self, job: TrainerAdapter, step: Step[Any]) -> Iterator[None]:
-        """Pauses before each pass, or once if there is none."""
+    def run(self, job: TrainerAdapter, step: Step[Any]) -> Iterator[bool]:
+        """Pauses before each of this rank's passes; or once, with False, if it has none."""
         trainer, own = self._trainer, self._trainer.args.gradient_accumulation_steps
         self._job, self.tokens, self.flops, self.losses = job, 0, 0.0, []
         # A worker with no batch must gather the same type as the others.
         trainer.current_flos = float(trainer.current_flos)
         batches = max(1, min(own, self._epoch_batches - job.batches_done // own * own))
-        self._step = step
+        self._step, step.mirror.holders = step, [trainer]
         if self._counts:
             self._counts.begin(job.progress.step)
-        if not step.has_more:
-            yield
-        taken = iter(step)
-        while loaded := step.peek(own):
-            group, labels, shares = self._prepare(loaded)
-            if step.is_own:
-                batches = len(loaded)
-            elif labels is not None:
-                labels = labels * (batches / len(loaded))
-            trainer.current_gradient_accumulation_steps, self._total = batches, None
+        if not step.peek_at(job.rank, 1):
+            yield False
+        while step.has_more:
+            loaded = {rank: step.peek_at(rank, own) for rank in step.mirror.lane}
+            groups = {rank: self._group(it, batches) for rank, it in loaded.items() if it}
+            self._total, labels = None, groups[job.rank][0][1] if job.rank in groups else None
             if self._counts and not step.trial:  # A copy of the process shares its connection.
-                is_last = step.taken >= step.micro_batches and len(loaded) == len(step.loaded)
-                self._counts.post(0.0 if labels is None else float(labels), is_last)
-            for inputs, share in zip(group, shares, strict=True):
-                yield
-                next(taken)
-                trainer.accelerator.sync_gradients = not step.has_more
-                self._pass(inputs, labels, share, batches)
-                self._count(inputs)
+                is_all = sum(map(len, groups.values())) == len(step.loaded)
+                self._counts.post(float(labels or 0), is_all and step.taken >= step.micro_batches)
+            for row in zip_longest(*groups.values()):
+                if job.rank in compress(groups, row):
+                    yield True
+                for inputs, labels, share, whole in filter(None, row):
+                    trainer.current_gradient_accumulation_steps = whole
+                    step.next_batch()
+                    trainer.accelerator.sync_gradients = not step.has_more
+                    self._pass(inputs, labels, share, whole)
+                    step.mirror.end_pass()
+                    if not step.is_replica:
+                        self._count(inputs)
         if self._counts and not step.trial:
             self._counts.end()
+
+    def _group(self, loaded: Sequence[Any], batches: int) -> list[tuple[Any, Any, Any, int]]:
+        """The arguments of each `_pass`, for one rank's batches in one of the owner's steps."""
+        group, labels, shares = self._prepare(loaded)
+        if self._step.is_own:
+            batches = len(loaded)
+        elif labels is not None:
+            labels = labels * (batches / len(loaded))
+        return [(it, labels, share, batches) for it, share in zip(group, shares, strict=True)]
 
     def _prepare(self, loaded: Sequence[Any]) -> tuple[list[Any], Any, Sequence[float | None]]:
         """The inputs, their labels' number, and each one's share if that lacks other workers'."""
@@ -152,7 +163,8 @@ class Passes:
     def _add(self, loss: Tensor, weight: float, count: float, least: float = 0.0) -> None:
         weighed = loss.item() * weight or least
         self._job.backward(loss, weight, weighed, count)
-        self.losses.append(weighed if count else 0.0)
+        if not self._step.is_replica:
+            self.losses.append(weighed if count else 0.0)
 
     def _train(self, inputs: Any, labels: Any, backward: Callable[[Tensor], None]) -> bool:
         """Whether there was a backward pass."""

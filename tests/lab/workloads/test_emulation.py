@@ -49,7 +49,7 @@ def train_for_real(ports):
         script = Script(WORKLOAD, seed=3, pin=(setting.bits, setting.accumulation))
         for step in script.job.steps():
             script.feed(step)
-            script.note(result := step.commit())
+            result = step.commit()
             if result.step == STEPS - 1:
                 script.job.stop()
         ends.append((state(script.model), result))
@@ -72,7 +72,7 @@ def stream_for_real(pin):
     script = Script(WORKLOAD, seed=3, pin=pin, max_steps=STEPS)
     for step in script.job.steps():
         script.feed(step)
-        script.note(result := step.commit())
+        result = step.commit()
     return state(script.model), result
 
 

@@ -116,6 +116,8 @@ def terms_of(spec: JobSpec) -> str:
     terms = ["not told by its release" if spec.given is None else spec.given or "no limit given"]
     if to_stream := spec.options_to_stream:
         terms[0] += f" ({as_typed(to_stream)} would let it stream)"
+    if spec.mirror_needs and len(spec.pod_sizes) > 1:
+        terms.append(f"no mirroring without mirror=True, as {spec.mirror_needs}")
     if spec.streams_unguarded and spec.may_stream:
         terms.append("no streaming, as its pods cannot keep its optimizer's moments alike")
     elif spec.minds_drift and spec.may_stream and not spec.doubts:

@@ -100,6 +100,7 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
     def limits(self) -> Limits:
         """With a target, it stands for a script that has given `max_accumulation`."""
         usual = None if self.max_steps else DEFAULT_MAX_ACCUMULATION
+        mirrors = any(run.setting.kind.repeats_compute for run in self.recording.runs)
         return Limits(
             target="none" if self.max_steps else "held-out" if self.averages else "training",
             has_budget=bool(self.max_steps),
@@ -108,6 +109,7 @@ class ReplayJob(ScenarioJob, frozen=True, kw_only=True, tag="replay"):
             min_bits=self.min_bits,
             max_accumulation=self.max_accumulation or usual,
             tolerance=self.tolerance,
+            mirror_needs="" if mirrors else None,
         )
 
     @property

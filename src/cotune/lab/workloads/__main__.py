@@ -36,7 +36,7 @@ def train(workload: Workload, seed: int, max_batches: int, **options: Any) -> di
     for step in job.steps():
         judge.begin_step()
         script.feed(step)
-        script.note(result := step.commit())
+        result = step.commit()
         if job.rank == 0 and result.applied and outcome is None:
             settings[str(result.setting)] += 1
             judge.end_step(model, result.setting.accumulation)

@@ -133,8 +133,6 @@ class EmulatedJob:
         # A mirrored step's result is that of an exact sum.
         steps = {SUMMED: self._sum, STREAMED: self._stream, MIRRORED: self._sum, RESTED: self._sum}
         outcomes = steps[self.setting.kind](contributions)
-        for pod, (result, _) in zip(self.pods, outcomes, strict=True):
-            pod.script.note(result)
         result, applied = outcomes[0]
         self.spine.scale_residuals(applied.residual_share)
         usage = self.spine.usage if self.setting.form else Usage()

@@ -118,6 +118,8 @@ class Progress(msgspec.Struct):
     gradient_baseline: Baseline = msgspec.field(default_factory=Baseline)
     drift: Drift = msgspec.field(default_factory=Drift)
     second_pass: SecondPass = msgspec.field(default_factory=SecondPass)
+    # Of mirrored micro-batches. It follows from how the first lead's script had seeded PyTorch.
+    seed: int = 0
 
     @property
     def own_steps(self) -> int:

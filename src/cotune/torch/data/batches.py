@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Sized
 from contextlib import contextmanager
 from copy import deepcopy
-from itertools import chain, cycle, islice
+from itertools import chain, cycle, islice, takewhile
 from typing import Any, NamedTuple, cast
 
 from torch.utils.data import BatchSampler
@@ -84,7 +84,8 @@ class Batches(Source[Batch]):
         if strided and (it := self._splitter):
             self.order = mix(it.shuffle, it.shuffle and it.seed, it.total_size)
         self.elastic = self._dealt or strided or workers == 1
-        self._even = self._dealing = dealing.Deal(dealing.rows_of((), workers))
+        self.origin = self._origins["torch"]
+        self._even = self.deal = dealing.Deal(dealing.rows_of((), workers))
         # The batch size, if any worker can also load any part of a batch; else 0.
         by_sample = self.elastic and self._indexed and sys.platform == "linux"
         self.resizable = (self.batch_size or 0) if by_sample else 0
@@ -117,6 +118,8 @@ class Batches(Source[Batch]):
         self._ahead: deque[Any] = deque()
         self._unfed: deque[Any] = deque()
         self._batches: Iterator[Batch] = iter(())
+        # Of the batches to come, if they are mirrored and this process loads them.
+        self._seeds: Iterator[int] | None = None
 
     @property
     def is_irreplaceable(self) -> bool:  # type: ignore[override]
@@ -172,19 +175,20 @@ class Batches(Source[Batch]):
         return bool(self._dealt and self._tape and self._tape.is_at_end)
 
     def keep_pace(self, position: int, micro_batches: int) -> None:
-        if self._dealt and self._tape and not self._has_share:
+        if self._dealt and self._tape and not self.deal.has_share(self._rank):
             self._tape.read_past(position // (self.batch_size or 1) + micro_batches)
-
-    @property
-    def _has_share(self) -> bool:
-        return any(self._rank in row for row in self._dealing.rows)
 
     def take(self) -> tuple[Batch, int]:
         item = self._ahead.popleft()
         if self._indexed:
             # A trainer may load several before it uses the first.
             make = self.reader.kept if self.reader.is_trainers else Loaded
-            item = make(self._count_indices(item), next(self._batches))
+            seeding = self._seeds and self.seeding(next(self._seeds), "load")
+            try:
+                item = make(self._count_indices(item), next(self._batches))
+            finally:
+                if seeding:
+                    seeding.end()
         elif self._tape and self.keeps_marks and not isinstance(self._loader, Sequence):
             self._tape.protect(item)
         return item.batch, self._count_loaded(item)
@@ -201,20 +205,15 @@ class Batches(Source[Batch]):
         cuts = samples, samples[:part], samples[part:]
         return [self._loader.collate_fn(deepcopy(each)) for each in cuts]
 
-    def assign(
-        self, quotas: Sequence[int], pods: tuple[int, ...] = (), sizes: tuple[int, ...] = ()
-    ) -> None:
-        rows = dealing.rows_of(quotas, self.workers, pods)
-        deal = dealing.Deal(rows, sizes, pods if sizes else ())
-        self._deal_is_stale |= deal != self._dealing
-        self._dealing = deal
+    def assign(self, deal: dealing.Deal) -> None:
+        self._deal_is_stale |= deal != self.deal
+        self.deal = deal
 
     def spent(self, progress: Progress, micro_batches: int) -> set[int]:
         """By number, this worker's in a step of so many that must add no gradient."""
         if not progress.spent:
             return set()
-        takers = islice(cycle(chain.from_iterable(self._dealing.rows)), micro_batches)
-        own = (n for n, rank in enumerate(takers) if rank == self._rank)
+        own = takewhile(micro_batches.__gt__, (n for n, _ in self.deal.turns(self._rank)))
         places = enumerate(progress.position + n * (self.batch_size or 1) for n in own)
         return {n for n, at in places if any(start <= at < stop for start, stop in progress.spent)}
 
@@ -547,13 +546,16 @@ class Batches(Source[Batch]):
         self._mine = self._skip(self._done(position))
         if self._dealt:
             self._mine = self._deal(self._mine)
-        elif self._dealing != self._even or self._is_out_of_step(position):
+        elif self.deal != self._even or self._is_out_of_step(position):
             batching = self._loader.batch_sampler
-            self._mine = dealing.strides(batching, position, self._dealing, self._rank)
-        if not self._has_share:
+            self._mine = dealing.strides(batching, position, self.deal, self._rank)
+        if not self.deal.has_share(self._rank):
             self._mine = iter(())
         if self._indexed and self._loading:
-            self._batches = self._loading.indexed(self._feed())
+            turns, is_apart = self.turns(self._epoch or 0, position), self._loader.num_workers
+            seeds = None if self.deal.lane is None else (seed for _, seed in turns)
+            self._seeds, seeds = (None, seeds) if is_apart else (seeds, None)
+            self._batches = self._loading.indexed(self._feed(), seeds)
         else:
             self._read()
 
@@ -569,7 +571,7 @@ class Batches(Source[Batch]):
         return iter(BatchSampler(rest, size, drops))
 
     def _deal(self, order: Iterator[Any]) -> Iterator[Any]:
-        deal = self._dealing
+        deal = self.deal
         hands = dealing.hands(order, deal.rows)
         row, first = next(hands, ((), []))
         if self._indexed:

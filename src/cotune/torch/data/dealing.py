@@ -13,6 +13,8 @@ from typing import Any, NamedTuple, TypeAlias
 
 from torch.utils.data import BatchSampler, DistributedSampler
 
+from cotune.worker.trainer import Assignment
+
 Rows: TypeAlias = tuple[tuple[int, ...], ...]
 
 
@@ -25,12 +27,33 @@ class Deal(NamedTuple):
     # By rank, the samples in a micro-batch; empty if all have the loader's number.
     sizes: tuple[int, ...] = ()
     pods: tuple[int, ...] = ()
+    # In a mirrored step: the ranks whose batches this one takes, and the job's seed.
+    lane: tuple[int, ...] | None = None
+    seed: int = 0
+
+    @classmethod
+    def of(cls, assignment: Assignment, rank: int, workers: int, seed: int) -> "Deal":
+        rows, sizes = rows_of(assignment.quotas, workers, assignment.pods), assignment.sizes
+        if assignment.mirrors:
+            return cls(rows, lane=assignment.places(rank), seed=seed)
+        return cls(rows, sizes, assignment.pods if sizes else ())
+
+    def takers(self, rank: int) -> tuple[int, ...]:
+        return (rank,) if self.lane is None else self.lane
+
+    def has_share(self, rank: int) -> bool:
+        return any(it in row for row in self.rows for it in self.takers(rank))
+
+    def turns(self, rank: int) -> Iterator[tuple[int, int]]:
+        """For each batch that this rank takes: how many all have taken before, and whose it is."""
+        takers = cycle(chain.from_iterable(self.rows) if self.has_share(rank) else ())
+        return (it for it in enumerate(takers) if it[1] in self.takers(rank))
 
     def take(self, rank: int, row: Sequence[int], batches: Sequence[Any]) -> list[Any]:
         """This rank's batches of a row. An epoch's ragged end is left as it is."""
-        sizes = self.sizes
+        sizes, takers = self.sizes, self.takers(rank)
         if not sizes or sum(map(len, batches)) != sum(sizes):
-            return [batch for taker, batch in zip(row, batches, strict=False) if taker == rank]
+            return [batch for taker, batch in zip(row, batches, strict=False) if taker in takers]
         by_pod = _by_pod(len(sizes), self.pods)
         shed = chain.from_iterable(batches[each][sizes[each] :] for each in by_pod)
         *earlier, own = (

@@ -9,13 +9,13 @@ from functools import partial
 from itertools import chain, islice
 from multiprocessing import Pipe
 from multiprocessing.connection import Connection
-from typing import Any
+from typing import Any, ClassVar
 
 import msgspec
 import torch
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
-from cotune.torch.generators import Generators, States, parts_of
+from cotune.torch.generators import Generators, Seeding, States, mix, parts_of
 from cotune.torch.tensors.memory import raw
 
 # Among a process's states, this holds the counts of its own copy of the dataset.
@@ -110,11 +110,13 @@ class Loading:
             told.append(msgspec.msgpack.decode(self._ends.recv_bytes()))
         return told
 
-    def indexed(self, indices: Iterator[Any]) -> Iterator[Any]:
+    def indexed(self, indices: Iterator[Any], seeds: Iterator[int] | None = None) -> Iterator[Any]:
+        """Each of `seeds` is for the process that loads that batch."""
         # PyTorch begins with process 0, so those whose turn is past first load a batch to drop.
         first = list(islice(indices, 1))
         decoys = first * (self.processes.turn % max(self._user_loader.num_workers, 1))
-        self._feed.indices = chain(decoys, first, indices)
+        indices = chain(first, indices)
+        self._feed.indices = chain(decoys, map(_Seeded, indices, seeds) if seeds else indices)
         if self._user_loader.batch_sampler is None:
             return self._batches({"sampler": self._feed, "batch_size": None}, len(decoys), first)
         return self._batches({"batch_sampler": self._feed}, len(decoys), first)
@@ -170,9 +172,26 @@ class _Feed(Iterable[Any]):
 
 
 @dataclass
+class _Seeded:
+    """It turns into its indices as the process takes it from its queue."""
+
+    indices: Any
+    seed: int
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _seed_process, (self.indices, self.seed)
+
+
+def _seed_process(indices: Any, seed: int) -> Any:
+    _InProcess.running.seed(seed)
+    return indices
+
+
+@dataclass
 class _InProcess:
     """Gives a process its generators back, and sends their states along with each batch."""
 
+    running: ClassVar["_InProcess"]
     user_start: Callable[[int], None] | None
     user_collate: Callable[[Any], Any]
     make_batch: Callable[[Any], Any]
@@ -192,6 +211,8 @@ class _InProcess:
         assert info is not None
         self._process, self._dataset, self._batches = process, info.dataset, 0
         self._generators, saved = Generators({}), self.states.get(process, {})
+        self._seeding: Seeding | None = None
+        _InProcess.running = self
         self._find_generators()
         if self.first and saved.keys() - {_COUNTS, *self._generators.capture()}:
             self.make_batch(fetch(info.dataset, self.first[0], self.is_batched))  # It makes them.
@@ -235,8 +256,15 @@ class _InProcess:
             states[_COUNTS] = msgspec.json.encode({name: counts[name] for name in kept})
         return states
 
+    def seed(self, seed: int) -> None:
+        """For one batch."""
+        self._seeding = self._generators.seeding(mix(seed, "load"))
+
     def collate(self, samples: Any) -> tuple[int, States, States | None, Any]:
         batch, self._batches = self.make_batch(samples), self._batches + 1
+        if seeding := self._seeding:
+            self._seeding = None
+            seeding.end()
         if self._batches.bit_count() == 1:  # Ever more seldom. Most come with the first sample.
             self._find_generators()
         if self._process < self.decoys:

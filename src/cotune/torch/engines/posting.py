@@ -204,7 +204,8 @@ class PostingTrainer(Hooks):
         return await request.answer
 
     async def apply(self, commit: Commit) -> Applied:
-        commit, self._is_matched = without_digests(commit, len(self._assignment.participants))
+        ranks = commit.ranks or self._assignment.participants
+        commit, self._is_matched = without_digests(commit, len(ranks))
         applied = await self._apply(commit)
         self._learner.gradients.alternate()
         self._learner.replica.pod = None

@@ -39,7 +39,7 @@ class AgreedStart:
             return None
         own, step = Offer.unpack(packed), self._learner.state.progress.step
         given = (self.is_loaded and self._agreed) or own
-        offer = _StartOffer(given.buffers, given.next_opening, own.doubted, step=step)
+        offer = _StartOffer(given.buffers, given.next_opening, own.doubted, own.seed, step)
         return msgspec.msgpack.encode(offer)
 
     def adopt(self, packed: bytes) -> None:

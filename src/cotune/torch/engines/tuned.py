@@ -236,9 +236,12 @@ class Tuned(Engine):
         is_ours = not (setting.kind.pods_differ or learner.is_hosted)
         has_written = is_ours and self._signs_at_top != self._few.signs_of_writes()
         is_suspect = self._script_writes or has_written or not self._has_summed
-        may_write = is_ours and (is_suspect or self._is_small)
+        may_write = is_ours and (is_suspect or self._is_small or learner.mirror.is_on)
         copies = self._holding.begin_passes(may_write, self._digest if is_ours else None)
         own_passes = setting.accumulation if learner.assignment.quotas else 0
+        if learner.mirror.is_on:
+            is_known = is_ours and not has_written
+            learner.mirror.weights = (is_known and self._digest) or learner.state.digest()
         learner.pass_writes.begin(copies if is_ours else {}, own_passes)
         self._trainer.is_in_step = True
         self._reach(Phase.COMPUTING)

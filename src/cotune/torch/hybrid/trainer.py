@@ -66,7 +66,7 @@ class SlicedTrainer(PostingTrainer):
 
     async def apply(self, commit: Commit) -> Applied:
         tally, hashes = np.split(commit.tally, [-2 * DIGITS * self.pod_shards])
-        replicas = self._learner.workers // self.pod_shards
+        replicas = (len(commit.ranks) or self._learner.workers) // self.pod_shards
         if not all(digits_agree(it, replicas) for it in hashes.reshape(self.pod_shards, -1)):
             raise Unsound(
                 f"the pods' weights differ after step {self._learner.state.progress.step}"

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 from itertools import chain, starmap
 from math import inf
 from operator import attrgetter, methodcaller
-from typing import NamedTuple, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import msgspec
 import torch
@@ -146,7 +146,7 @@ class Buffers:
         self.catch_up()
         self.dynamic.clear()
         values, self._modules, self._parts = self._in_full(offered), {}, None
-        self._write(values)
+        self.write(values)
         self._agreed = self._read()
         self._first = [(name, value.without_data()) for name, value in values.items()]
         self._places = {name: place for place, name in enumerate(values)}
@@ -237,7 +237,7 @@ class Buffers:
             n for n, it in values.items() if not (it.is_late and self.may_redo)
         }
         self._pending = {name: due.pop(name) for name in others}
-        self._write(due, unless_written=True)
+        self.write(due, unless_written=True)
         is_behind = any(not it.equals(self._changed.get(n)) for n, it in self._pending.items())
         if is_behind and not self._hook:
             # On the model itself, it would get into the script's copies of that.
@@ -248,7 +248,7 @@ class Buffers:
         if self._hook:
             self._hook.remove()
         pending, self._pending, self._hook = self._pending, {}, None
-        self._write(pending, unless_written=True)
+        self.write(pending, unless_written=True)
         self._registered.remove()
 
     def offer_broadcast(self) -> bytes:
@@ -258,7 +258,7 @@ class Buffers:
     def adopt_broadcast(self, packed: bytes) -> None:
         """One that is too large to be in it is left for the vote, which compares it."""
         self.offer_broadcast()  # Finds what this worker has written.
-        self._write(self._agree_on(self._in_full(_decode(packed))))
+        self.write(self._agree_on(self._in_full(_decode(packed))))
 
     def _agree_on(self, values: dict[str, Value]) -> dict[str, Value]:
         """Returns them, with the old values of what only this worker has changed."""
@@ -343,7 +343,26 @@ class Buffers:
     def undo(self) -> None:
         old = {name: it for name, it in self._before.items() if not self._has_grown(name)}
         self.notes.undo(_differing(self._hashes(), old))
-        self._write(old)
+        self.write(old)
+
+    @property
+    def has_some(self) -> bool:
+        return bool(self._named)
+
+    def tables(self) -> list[dict[str, Any]]:
+        """Each module's attributes and buffers. A scripted one has no `dict` for those."""
+        modules = self._modules.values()
+        held = [*map(vars, modules), *map(attrgetter("_buffers"), modules)]
+        return [it for it in held if type(it) is dict]
+
+    def written(self) -> dict[str, Value]:
+        """Since the step began."""
+        views, before = self._all_views() if self._before else (), self._before
+        known = ((name, view) for name, _, view in views if name in before)
+        return {name: it.value(inf) for name, it in known if not it.value(0).equals(before[name])}
+
+    def take_back(self, names: Iterable[str]) -> None:
+        self.write({name: self._before[name] for name in names})
 
     def _has_grown(self, name: str) -> bool:
         """As a cache does, whose module may have noted its new length."""
@@ -423,7 +442,7 @@ class Buffers:
             fitted[name] = value if room >= 0 else value.without_data()
         return fitted
 
-    def _write(self, values: Mapping[str, Value], unless_written: bool = False) -> None:
+    def write(self, values: Mapping[str, Value], unless_written: bool = False) -> None:
         for name, value in values.items():
             if name in self._caches:
                 continue

@@ -1,8 +1,9 @@
 """What the tuner wants to know about each step's gradient, at a small part of a step's cost."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from itertools import pairwise
 from math import prod
+from typing import NamedTuple
 
 import numpy as np
 import torch
@@ -10,6 +11,7 @@ from torch.optim import Optimizer
 
 from cotune.collective.core.statistics import BUCKETS, SKETCH_LENGTH, NoiseScale, NoiseSketch
 from cotune.core.gradients import Floats
+from cotune.torch.mirroring import Part
 from cotune.torch.tensors.flat import Copy
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.tensors.memory import local, to_array
@@ -25,6 +27,13 @@ def streams_sketch(step: int) -> bool:
     return step % 4 == 3
 
 
+class _Taken(NamedTuple):
+    values: Floats
+
+    def take(self, _: object, /) -> Floats:
+        return self.values
+
+
 class Statistics:
     """Build it anew after a restore, so that restarted and surviving workers agree."""
 
@@ -36,17 +45,28 @@ class Statistics:
     ) -> None:
         self._gradients, self._optimizer, self._shared_moment = gradients, optimizer, shared_moment
         self._sketch = NoiseSketch(len(gradients.local))
+        self._starts = np.cumsum([0, *map(prod, gradients.shapes)])
+        # By coordinate.
+        self._parameters = np.searchsorted(self._starts, self._sketch.coordinates, "right") - 1
         self._noise_scale = NoiseScale()
         self._weights: Floats | None = None
         self._is_weighed = False
 
-    def sketch(self, count: float, step: int, streams: bool) -> Floats:
+    def sample(self) -> Floats:
+        """Of this worker's sum so far, in a step that is not halved."""
+        values, used = self._gradients.local.take(self._sketch.coordinates), self._gradients.used
+        return values if used.all() else np.where(used[self._parameters], values, np.float32(0))
+
+    def sketch(self, parts: Sequence[Part], step: int, streams: bool) -> Floats:
         if step % REWEIGH_EVERY == 0 or not self._is_weighed:
             self._weights = self._adam_weights()
             self._is_weighed = bool(self._optimizer.state)
         if streams and not streams_sketch(step):
             return _NO_SKETCH
-        tally = self._sketch.tally(self._gradients.own, count, step, self._weights)
+        tally = np.zeros(SKETCH_LENGTH, np.float32)
+        for part in parts:
+            gradient = self._gradients.own if part.sample is None else _Taken(part.sample)
+            tally += self._sketch.tally(gradient, part.count, step, self._weights)
         tally[BUCKETS::2] /= self._gradients.pod_shards  # A sharded pod counts as one worker.
         return tally
 
@@ -57,8 +77,7 @@ class Statistics:
     def _adam_weights(self) -> Floats | None:
         """Squares weighted by 1/sqrt(v) predict Adam's critical batch; plain ones fall short."""
         parameters, coordinates = self._gradients.parameters, self._sketch.coordinates
-        moments = np.zeros(len(coordinates), np.float32)
-        starts = np.cumsum([0, *map(prod, self._gradients.shapes)])
+        moments, starts = np.zeros(len(coordinates), np.float32), self._starts
         edges = np.searchsorted(coordinates, starts)
         places = torch.from_numpy(coordinates - np.repeat(starts[:-1], np.diff(edges)))
         if shared := self._shared_moment("exp_avg_sq"):

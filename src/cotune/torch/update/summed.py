@@ -38,7 +38,7 @@ class Summed(NamedTuple):
         learner = self.learner
         before, learner.voted_digest = learner.voted_digest or learner.state.digest(), 0
         sharding = learner.updater.sharding
-        redone = learner.redo_uneven(setting, is_matched)
+        redone = learner.redo_uneven(commit, setting, is_matched)
         sharding.compare(0 if redone else before)
         result, signals = redone or (yield from learner.apply(commit, setting))
         share = learner.updater.clipping.take_residual_share()
@@ -46,6 +46,7 @@ class Summed(NamedTuple):
         ends = learner.has_ended, learner.reached_target
         one_model = learner.updater.needs_one_model
         applied = Applied(signals, digest, *ends, share, needs_one_model=one_model)
-        applied = replace(applied, needs_all_passes=learner.pass_writes.are_seen)
+        writes, refusal = learner.pass_writes.are_seen, learner.mirror.refusal
+        applied = replace(applied, needs_all_passes=writes, no_mirror=refusal)
         before, doubts = digest if redone else before, learner.updater.premises.doubts
         return result, replace(applied, digest_before=before, doubts=doubts)

@@ -1,4 +1,4 @@
-"""Notices a job that the spine holds up, and that only its owner's word keeps from streaming."""
+"""Notices a job that the spine holds up, and that lacks only its owner's word to send less."""
 
 from cotune.core.harm import IID_ADVICE
 from cotune.core.jobs import JobSpec, as_typed
@@ -11,7 +11,7 @@ _WORTH_SAYING = 0.25
 
 class SpineWait:
     def __init__(self) -> None:
-        self._steps, self._step_s, self._spine_s = 0, 0.0, 0.0
+        self._steps, self._step_s, self._spine_s, self._compute_s = 0, 0.0, 0.0, 0.0
         self._has_said = False
 
     def hint(self, spec: JobSpec, step: Measurement) -> str | None:
@@ -21,15 +21,20 @@ class SpineWait:
         self._steps += 1
         self._step_s += step.step_s
         self._spine_s += step.parts.spine_s
+        self._compute_s += step.compute_s
         if self._steps < _STEPS or self._step_s < _SECONDS:
             return None
         share = self._spine_s / self._step_s
-        self._steps, self._step_s, self._spine_s = 0, 0.0, 0.0
-        waits = share >= _WORTH_SAYING and not step.setting.kind.pods_differ
-        if not waits or not (options := spec.options_to_stream):
+        ways = [spec.hint_to_mirror(self._compute_s, self._spine_s)]
+        self._steps, self._step_s, self._spine_s, self._compute_s = 0, 0.0, 0.0, 0.0
+        if options := spec.options_to_stream:
+            risk = "which sends far less, but can raise its final loss"
+            ways += [
+                f"With {as_typed(options)} it may stream, {risk}",
+                IID_ADVICE * (not spec.iid_data),
+            ]
+        if share < _WORTH_SAYING or step.setting.kind.pods_differ or not any(ways):
             return None
         self._has_said = True
-        return (
-            f"the job waits for the spine for {share:.0%} of its time. With "
-            f"{as_typed(options)} it may stream, which sends far less, but can raise its final loss"
-        ) + f". {IID_ADVICE}" * (not spec.iid_data)
+        wait = f"the job waits for the spine for {share:.0%} of its time"
+        return ". ".join(filter(None, (wait, *ways)))
