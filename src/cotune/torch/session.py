@@ -458,13 +458,8 @@ class Session(Generic[Batch]):
         stack.enter_context(learner.gradients.collected_during_backward())
         if self._placement is None:
             return Alone(learner, default)
-        optimizer = learner.updater.schedule.optimizer
-        # It may have been given a hook, or momentum, since the job was made.
-        traits = {"whitens": may_magnify_rounding(optimizer), "safe_bound": safe_bound(optimizer)}
-        limits = self._with_mirroring()
-        spec = msgspec.structs.replace(self._spec, **traits, limits=limits.plain)
-        self._limits, self._spec = limits, decide_terms(spec, limits)
-        if not may_stream(optimizer):
+        self._decide_terms()
+        if not may_stream(self.rates.optimizer):
             if self._spec.default.kind.pods_differ and self.rank == 0:
                 _log.warning("the job sums in spite of its pin, as its optimizer cannot stream")
             self._spec = self._spec.as_one_model()
@@ -475,6 +470,13 @@ class Session(Generic[Batch]):
         self._spec = msgspec.structs.replace(self._spec, **caution, **given)
         saving = self.launch.grace_s, self.boundary, self.holding
         return Tuned(learner, self._placement, self._spec, *saving, self._pod, self.peers)
+
+    def _decide_terms(self) -> None:
+        """Since the job was made, the script may have added a hook, momentum or a process group."""
+        optimizer, limits = self.rates.optimizer, self._with_mirroring()
+        traits = {"whitens": may_magnify_rounding(optimizer), "safe_bound": safe_bound(optimizer)}
+        spec = msgspec.structs.replace(self._spec, **traits, limits=limits.plain)
+        self._limits, self._spec = limits, decide_terms(spec, limits)
 
     def _with_mirroring(self) -> Limits:
         """No hash shows what else a pass does, so a script that might count passes must ask."""

@@ -7,7 +7,7 @@ from statistics import median
 from msgspec.structs import replace
 
 from cotune.core.accounts import Price, Suggestion
-from cotune.core.configuration import Setting
+from cotune.core.configuration import FULL_BITS, MIRROR, Setting
 from cotune.core.harm import Doubt
 from cotune.core.jobs import JobSpec, Options, as_typed
 from cotune.core.measurements import Measurement
@@ -89,7 +89,10 @@ def advise(
         is_open = not (_bar(spec, each.setting) or _upsets_count(spec, each.setting, recent))
         if is_open and (options := options_for(spec, each.setting)):
             best.setdefault(_word(spec, each.setting, options), (options, price))
-    found = []
+    spine_s = median(step.parts.spine_s if step.parts else 0.0 for step in recent)
+    mirrored = Setting(FULL_BITS, recent[-1].setting.accumulation, landing=MIRROR)
+    would_pay = bool(spec.hint_to_mirror(compute_s * mirrored.batches, spine_s))
+    found = [Suggestion("mirror=True", mirrored, can_hurt=False)] * would_pay
     for word, (options, price) in best.items():
         narrower = best.keys() - {word} if word == "several" else best.keys() & {_LEAST.get(word)}
         if all(beats(price, best[each][1]) for each in narrower):
@@ -116,8 +119,6 @@ def terms_of(spec: JobSpec) -> str:
     terms = ["not told by its release" if spec.given is None else spec.given or "no limit given"]
     if to_stream := spec.options_to_stream:
         terms[0] += f" ({as_typed(to_stream)} would let it stream)"
-    if spec.mirror_needs and len(spec.pod_sizes) > 1:
-        terms.append(f"no mirroring without mirror=True, as {spec.mirror_needs}")
     if spec.streams_unguarded and spec.may_stream:
         terms.append("no streaming, as its pods cannot keep its optimizer's moments alike")
     elif spec.minds_drift and spec.may_stream and not spec.doubts:
