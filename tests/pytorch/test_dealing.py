@@ -10,7 +10,7 @@ from torch.utils.data import DataLoader, DistributedSampler
 
 from cotune.torch.checkpoint.state import Progress
 from cotune.torch.data.batches import Batches
-from cotune.torch.data.dealing import Deal, rows_of
+from cotune.torch.dealing import Deal, rows_of
 from cotune.torch.tensors.gradients import Gradients
 from cotune.torch.update.schedule import Schedule
 from cotune.torch.update.updater import Updater

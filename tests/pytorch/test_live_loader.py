@@ -11,7 +11,7 @@ from torch.utils.data import DataLoader, IterableDataset
 
 from cotune.core.errors import InputError
 from cotune.torch.data.batches import Batches
-from cotune.torch.data.dealing import Deal, rows_of
+from cotune.torch.dealing import Deal, rows_of
 from tests.pytorch.test_generators import LOADERS, noise, seed_all
 
 SAMPLES = 48

@@ -26,7 +26,7 @@ from cotune.torch.checkpoint.optimizer_part import OptimizerPart
 from cotune.torch.checkpoint.replicas import OWN_NAME, OptimizerReplica
 from cotune.torch.checkpoint.shared_order import SharedOrder
 from cotune.torch.checkpoint.state import TrainingState, refuse_differing_state
-from cotune.torch.data.dealing import Deal
+from cotune.torch.dealing import Deal
 from cotune.torch.gauges import Gauges
 from cotune.torch.generators import States, mix
 from cotune.torch.mirroring import Mirror

@@ -8,8 +8,7 @@ from typing import Any, Generic, NamedTuple, Protocol, TypeVar, runtime_checkabl
 
 from cotune.core.errors import InputError
 from cotune.torch.checkpoint.own_state import Stateful
-from cotune.torch.data.anatomy import OF_SAMPLERS
-from cotune.torch.data.dealing import Deal
+from cotune.torch.dealing import Deal
 from cotune.torch.generators import Generators, Seeding, States, helpers_of, mix, parts_of
 
 Batch = TypeVar("Batch")
@@ -60,6 +59,8 @@ class Source(ABC, Generic[Batch]):
     deal: Deal
     _rank: int
     _generators: Generators
+    # How the names of those begin that draw the order.
+    _of_order: tuple[str, ...] = ()
     # PyTorch's global generator as the job was made.
     origin = 0
 
@@ -191,7 +192,7 @@ class Source(ABC, Generic[Batch]):
 
     def seeding(self, seed: int, purpose: str) -> Seeding:
         """Of all generators but those that draw the order."""
-        return self._generators.seeding(mix(seed, purpose), without=OF_SAMPLERS)
+        return self._generators.seeding(mix(seed, purpose), without=self._of_order)
 
     def start(self, epochs: int | None, evenly: bool) -> None:
         """Refuses data that could not be resumed over so many epochs, or be shared `evenly`."""

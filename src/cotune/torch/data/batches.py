@@ -11,9 +11,9 @@ from typing import Any, NamedTuple, cast
 from torch.utils.data import BatchSampler
 
 from cotune.core.errors import InputError
-from cotune.torch import contents
+from cotune.torch import contents, dealing
 from cotune.torch.checkpoint.state import Progress
-from cotune.torch.data import anatomy, dealing
+from cotune.torch.data import anatomy, strides
 from cotune.torch.data.anatomy import OF_SAMPLERS
 from cotune.torch.data.bookmark import Bookmark, Layout, format_1_draws, with_own_paths
 from cotune.torch.data.contract import DataOrder
@@ -80,11 +80,11 @@ class Batches(Source[Batch]):
         # It is taken to hold this worker's own part, unless it turns out to hold the lead's.
         self._doubted = anatomy.whole_loaders_within(parts) if self._guessed and workers > 1 else []
         self._doubted_digest: int | None = None
-        strided = self._indexed and dealing.is_strided(loader, rank, workers)
+        strided = self._indexed and strides.is_strided(loader, rank, workers)
         if strided and (it := self._splitter):
             self.order = mix(it.shuffle, it.shuffle and it.seed, it.total_size)
         self.elastic = self._dealt or strided or workers == 1
-        self.origin = self._origins["torch"]
+        self.origin, self._of_order = self._origins["torch"], OF_SAMPLERS
         self._even = self.deal = dealing.Deal(dealing.rows_of((), workers))
         # The batch size, if any worker can also load any part of a batch; else 0.
         by_sample = self.elastic and self._indexed and sys.platform == "linux"
@@ -548,7 +548,7 @@ class Batches(Source[Batch]):
             self._mine = self._deal(self._mine)
         elif self.deal != self._even or self._is_out_of_step(position):
             batching = self._loader.batch_sampler
-            self._mine = dealing.strides(batching, position, self.deal, self._rank)
+            self._mine = strides.strides(batching, position, self.deal, self._rank)
         if not self.deal.has_share(self._rank):
             self._mine = iter(())
         if self._indexed and self._loading:
@@ -572,7 +572,7 @@ class Batches(Source[Batch]):
 
     def _deal(self, order: Iterator[Any]) -> Iterator[Any]:
         deal = self.deal
-        hands = dealing.hands(order, deal.rows)
+        hands = strides.hands(order, deal.rows)
         row, first = next(hands, ((), []))
         if self._indexed:
             if self._guessed and self._data_digest is None:

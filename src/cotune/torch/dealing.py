@@ -7,11 +7,8 @@ So do the samples that a slow rank sheds from its micro-batch.
 """
 
 from collections.abc import Iterator, Sequence
-from copy import copy
 from itertools import chain, cycle, islice
 from typing import Any, NamedTuple, TypeAlias
-
-from torch.utils.data import BatchSampler, DistributedSampler
 
 from cotune.worker.trainer import Assignment
 
@@ -80,35 +77,3 @@ def rows_of(quotas: Sequence[int], workers: int, pods: Sequence[int] = ()) -> Ro
         tuple(takers[row, rank] for rank in range(workers) if (row, rank) in takers)
         for row in range(depth)
     )
-
-
-def hands(order: Iterator[Any], rows: Rows, each: int = 1) -> Iterator[tuple[Any, list[Any]]]:
-    """Each row, and the items that it takes."""
-    for row in cycle(rows):
-        if not (hand := list(islice(order, each * len(row)))):
-            return
-        yield row, hand
-
-
-def is_strided(loader: Any, rank: int, workers: int) -> bool:
-    """Whether the ranks' batches are known to be strides through one order."""
-    batching = getattr(loader, "batch_sampler", None)
-    sampler = batching.sampler if type(batching) is BatchSampler else None
-    if not isinstance(sampler, DistributedSampler):
-        return False
-    is_stock = type(sampler).__iter__ is DistributedSampler.__iter__
-    return is_stock and (sampler.rank, sampler.num_replicas) == (rank, workers)
-
-
-def strides(batching: Any, done: int, deal: Deal, rank: int) -> Iterator[list[Any]]:
-    """This rank's batches of the whole order, after its first `done` samples."""
-    own, size = batching.sampler, batching.batch_size
-    whole = copy(own)
-    whole.num_replicas, whole.rank, whole.num_samples = 1, 0, own.total_size
-    end = own.num_samples // size * size * own.num_replicas if batching.drop_last else None
-    for row, hand in hands(islice(whole, done, end), deal.rows, size):
-        if batching.drop_last and len(hand) < size * len(row):  # Fewer, and still whole.
-            batches = [hand[place * size : (place + 1) * size] for place in range(len(row))]
-        else:
-            batches = [hand[place :: len(row)] for place in range(len(row))]
-        yield from filter(None, deal.take(rank, row, batches))
