@@ -21,9 +21,9 @@ def main():
     parser.add_argument("--workers", type=int, default=256)
     parser.add_argument("--switches", type=int, default=1000)
     parser.add_argument("--failovers", type=int, default=10)
-    parser.add_argument(
-        "--build", choices=["mixed_rounds", "old_frames_merged"], help="take a defence out"
-    )
+    parser.add_argument("--mirrors", action="store_true", help="half the versions are mirrored")
+    builds = ["mixed_rounds", "old_frames_merged", "hashes_unchecked"]
+    parser.add_argument("--build", choices=builds, help="take a defence out")
     parser.add_argument("--out", type=Path, help="keep the history and logs in this new folder")
     parser.add_argument("--json", action="store_true")
     options = vars(parser.parse_args())

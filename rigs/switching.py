@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from cotune.cluster import Cluster, Node
 from cotune.cluster.node import run_node
 from cotune.collective.arrivals import Arrivals
-from cotune.core.configuration import Grant, Reason, Stamp
+from cotune.core.configuration import Grant, Reason, Setting, Stamp
 from cotune.core.jobs import FleetSpec
 from cotune.core.labels import Label
 from cotune.history.check import check
@@ -25,6 +25,7 @@ from cotune.history.files import read_history
 from cotune.tuning.fixed import FixedPolicy
 from cotune.tuning.policy import Decision, JobView
 from cotune.worker import run_worker
+from cotune.worker.core.mirror import SUMS_DIFFER
 from cotune.worker.placement import Placement
 from cotune.worker.rounds import Rounds
 from cotune.worker.trainer import Applied, Commit
@@ -36,6 +37,8 @@ VALUES = 1024
 # The error that each precision may make, relative to the sum.
 TOLERANCE: dict[float, float] = {32: 0.0, 16: 0.01, 8: 0.05, 4: 0.4, 2: 1.0, 1: 2.0}
 SPEC = toy_spec(TOLERANCE, VALUES)
+# Rarely enough for the job to go on mirroring.
+SLIP_EVERY = 120
 INTERVAL_S = 0.05
 HANG_S = 90.0
 # Time for every worker to log the round that it is in.
@@ -43,6 +46,10 @@ LOGGING_S = 2.0
 # In each step, across the whole job, about this many arrivals are held up; and as many frames come
 # a second time, some steps later. About one attempt in twenty is aborted.
 DELAYS_PER_STEP, LONGEST_DELAY_S, LONGEST_ECHO_S, ABORTS_PER_STEP = 2.0, 0.03, 1.0, 0.05
+
+
+def _way(setting: Setting) -> tuple[float, str]:
+    return setting.bits, setting.landing
 
 
 class Switching(FixedPolicy):
@@ -54,7 +61,9 @@ class Switching(FixedPolicy):
         decisions = []
         for name, view in jobs.items():
             if view.changeable:
-                others = [each for each in SPEC.offered if each.bits != view.current.setting.bits]
+                way, offered = _way(view.current.setting), self._specs[name].offered
+                others = [each for each in offered if _way(each) != way]
+                others = [each for each in others if each.landing] or others
                 grant, reason = Grant(LINK, LINK), Reason("switching", "for a change")
                 decisions.append(Decision(name, self._random.choice(others), grant, reason))
         return decisions
@@ -68,7 +77,12 @@ def switching_node(cluster: Cluster, node: Node) -> None:
 class Switched(Toy):
     def __init__(self, rank: int, workers: int, switches: int, wrong_file: Path) -> None:
         super().__init__(rank, workers, steps=0, values=VALUES)
-        self._switches, self._wrong_file = switches, wrong_file
+        self._switches, self._wrong_file, self._slipped = switches, wrong_file, -SLIP_EVERY
+
+    def slip(self, step: int) -> float:
+        is_due = self.assignment.mirrors and step >= self._slipped + SLIP_EVERY
+        self._slipped = step if is_due else self._slipped
+        return is_due and self.rank == self.workers - 1
 
     async def apply(self, commit: Commit) -> Applied:
         self.tolerance = TOLERANCE[self.configuration.setting.bits]
@@ -115,11 +129,11 @@ def unruly_network(placement: Placement) -> Iterator[None]:
 
 
 def switching_worker(
-    placement: Placement, switches: int, build: str | None, wrong_file: Path
+    placement: Placement, switches: int, build: str | None, wrong_file: Path, mirrors: bool
 ) -> None:
     trainer = Switched(placement.rank, placement.workers, switches, wrong_file)
     with unruly_network(placement), getattr(broken, build)() if build else contextlib.nullcontext():
-        asyncio.run(run_worker(placement, SPEC, trainer))
+        asyncio.run(run_worker(placement, toy_spec(TOLERANCE, VALUES, mirrors=mirrors), trainer))
 
 
 async def _fail_over(live: Live, every: float, done: list[int]) -> None:
@@ -152,16 +166,23 @@ async def _ends(live: Live, workers: int, wrong_file: Path) -> bool:
 
 
 async def run_switches(
-    live: Live, workers: int, switches: int, failovers: int, build: str | None = None
+    live: Live,
+    workers: int,
+    switches: int,
+    failovers: int,
+    build: str | None = None,
+    mirrors: bool = False,
 ) -> dict[str, Any]:
-    """`build` names a function in `rigs.explorer.broken`."""
+    """`build` names a function in `rigs.explorer.broken`. With `mirrors`, half the versions do."""
     wrong_file = live.folder / "wrong-sums"
     killed: list[int] = []
     wrong_file.touch()
     async with live.running():
         began = time.monotonic()
         for placement in await live.placements(workers, checkpoint_every=5.0):
-            live.start(placement.rank, switching_worker, placement, switches, build, wrong_file)
+            live.start(
+                placement.rank, switching_worker, placement, switches, build, wrong_file, mirrors
+            )
         faults = asyncio.create_task(_fail_over(live, switches / failovers, killed))
         ended = await _ends(live, workers, wrong_file)
         faults.cancel()
@@ -171,12 +192,13 @@ async def run_switches(
     events = read_history(live.history)
     leads = [event for event in events if getattr(event, "rank", None) == 0]
     rounds = [event for event in leads if isinstance(event, RoundApplied)]
-    verdict = check(events)
+    verdict, aborts = check(events), [it for it in events if isinstance(it, RoundAborted)]
     return {
         "workers": workers,
         "seconds": round(seconds, 1),
         "steps": len(rounds),
-        "switches": sum(old.setting.bits != new.setting.bits for old, new in pairwise(rounds)),
+        "switches": sum(_way(old.setting) != _way(new.setting) for old, new in pairwise(rounds)),
+        "mismatches": len({it.stamp.step for it in aborts if it.why == SUMS_DIFFER}),
         "deferrals": sum(entry.kind == "deferral" for entry in live.entries.values()),
         "aborts": sum(isinstance(event, RoundAborted) for event in leads),
         "generations": sum(isinstance(event, GenerationEntered) for event in leads),

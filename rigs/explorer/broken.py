@@ -19,7 +19,7 @@ from cotune.controller.core.work import Send, Work
 from cotune.core.configuration import Configuration, Stamp
 from cotune.core.entries import Manifest
 from cotune.core.labels import Kind, Label
-from cotune.worker.core import ballots, handover
+from cotune.worker.core import ballots, handover, mirror
 from cotune.worker.core.crossing import Crossing, Parcel
 from cotune.worker.core.heartbeat import Naps
 from cotune.worker.core.lead import Lead
@@ -41,6 +41,7 @@ from cotune.worker.recovery import landing, shards
 from cotune.worker.recovery.stash import Stash
 from cotune.worker.rounds import NOTHING_SENT, Rounds
 from cotune.worker.trainer import Arrivals
+from cotune.worker.twin import Twin
 from rigs.explorer.cluster import Folder
 from rigs.explorer.exchange import Attempt, Exchange
 from rigs.explorer.model import StreamingModel
@@ -510,6 +511,37 @@ def landed_in_part() -> Build:
 
 # Each build, the kind of breach that must be reported for it, and the faults that bring it out.
 # Those that random schedules seldom catch have a story of their own in the tests.
+def hashes_unchecked() -> Build:
+    return mock.patch.object(mirror, "_fits", lambda *_: True)
+
+
+def sums_forgotten_at_the_commit() -> Build:
+    return mock.patch.object(Twin, "forget", lambda self, before: self._kept.clear())
+
+
+def mirrored_votes_not_resent() -> Build:
+    return mock.patch.object(mirror.Mirror, "relink", lambda *_: None)
+
+
+def lanes_that_do_not_shrink() -> Build:
+    def own_twins(ranks: Any, _: Any, pods: Any) -> dict[int, tuple[int, ...]]:
+        index = {rank: pods[:rank].count(pods[rank]) for rank in ranks}
+        return {rank: tuple(it for it in ranks if index[it] == index[rank]) for rank in ranks}
+
+    return mock.patch("cotune.worker.trainer.places_by_rank", own_twins)
+
+
+def followers_halt_at_once() -> Build:
+    halt = Rounds.halt
+    return mock.patch.object(Rounds, "halt", lambda self, follows: halt(self, False))
+
+
+MIRRORED_BUILDS = [
+    (hashes_unchecked, "one-version", ("fail_over",)),
+    (sums_forgotten_at_the_commit, "liveness", ("fail_over",)),
+    (mirrored_votes_not_resent, "liveness", ("reset",)),
+    (lanes_that_do_not_shrink, "result", ("kill",)),
+]
 BUILDS = [
     (mixed_rounds, "one-version", ("fail_over",)),
     (old_frames_merged, "one-version", ("reset",)),

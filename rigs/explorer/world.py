@@ -11,6 +11,7 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Hashable, Sequence
 from functools import partial
+from itertools import takewhile
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, TypeVar
@@ -36,6 +37,7 @@ from cotune.history.events import (
 )
 from cotune.worker import run_worker
 from cotune.worker.core.life import Machine
+from cotune.worker.core.mirror import MOST_AHEAD
 from cotune.worker.membership.notice import Notice
 from cotune.worker.placement import GRACE_S, Placement
 from cotune.worker.recovery.stash import Label
@@ -437,13 +439,22 @@ class World:
             return
         for worker in self.workers:
             held = worker.model.applied if worker.process.alive else None
-            # W11: one step may be done again.
-            is_ahead = held and held[1] >= begun.effective_step + REDONE_STEPS
+            # W11: one step may be done again, and the mirrored ones that one pod took alone.
+            redone = REDONE_STEPS + (self._led_alone(worker) if held else 0)
+            is_ahead = held and held[1] >= begun.effective_step + redone
             if not (held and is_ahead and worker.model.has_stepped) or self.may_not_save(held):
                 continue
             wait_s = self._holder_awaited_s(held, begun.effective_step, worker.silences.began_at)
             if not worker.silences.have_lasted(wait_s):
                 self.passed_over.append((begun.generation, worker))
+
+    def _led_alone(self, worker: Worker) -> int:
+        """Of its last steps, those that were mirrored and are over one ahead of all other pods."""
+        pod, (generation, step) = self.pods[worker.rank], worker.model.applied
+        others = (it.model.applied for it in self.workers if self.pods[it.rank] != pod)
+        _, theirs = max((it for it in others if it and it[0] == generation), default=(0, step))
+        lone = worker.model.commits[::-1][: min(max(step - theirs - 1, 0), MOST_AHEAD)]
+        return len(list(takewhile(lambda commit: commit.ranks, lone)))
 
     def _holder_awaited_s(self, held: Position, first: int, silent_at: float) -> float:
         """W24: 120 s of silence within one launch, and in a new one as long as the steps took.

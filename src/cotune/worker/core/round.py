@@ -143,10 +143,10 @@ class Round:
 
     def cut(self, cut: Cut) -> Work:
         """Sending less is always allowed, so a saved cut does not wait for its step."""
-        if cut.version <= self.obeyed.version or cut.grant.ceiling >= self.obeyed.grant.ceiling:
+        if cut.version <= max(self.obeyed.version, self._cut.version if self._cut else 0):
             return []
         self._cut = cut
-        return [Send(self._children, cut), *self._obey(cut.version, cut.grant)]
+        return [Send(self._children, cut), *self._obey()]
 
     def _is_early(self, peer: int, message: Ready | Objection) -> bool:
         return peer in self._children and message.stamp.step > self.stamp.step
@@ -185,7 +185,7 @@ class Round:
         self._move_to(
             replace(self.stamp, step=self.stamp.step + 1, attempt=0, version=following.version)
         )
-        return [commit, *self._obey(following.version, following.grant)]
+        return [commit, *self._obey()]
 
     def _on_abort(self, abort: Aborted) -> Work:
         if self._abort and abort.stamp <= self._abort.stamp:
@@ -206,11 +206,13 @@ class Round:
         self._votes = {}
         self._told = None
 
-    def _obey(self, version: int, grant: Grant) -> Work:
-        if version <= self.obeyed.version:
-            return []
-        self.obeyed = Obey(version, grant)
-        return [self.obeyed]
+    def _obey(self) -> Work:
+        """A pod that follows mirrored steps may pass other versions on its way to a cut's."""
+        due, cut = Obey(self.configuration.version, self.configuration.grant), self._cut
+        if cut and cut.version > due.version and cut.grant.ceiling < due.grant.ceiling:
+            due = Obey(cut.version, cut.grant)
+        before, self.obeyed = self.obeyed, due
+        return [due] if due != before else []
 
 
 def commit_of(total: Ready, sequel: Sequel | None = None) -> Committed:

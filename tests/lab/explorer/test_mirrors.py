@@ -1,0 +1,98 @@
+"""Mirrored steps, in which the lead's pod runs ahead of the others."""
+
+from collections import Counter
+
+import pytest
+
+from cotune.core.configuration import Setting
+from cotune.history.events import Regrouped, RoundApplied
+from cotune.worker.core import mirror
+from rigs.explorer import broken, cluster
+from rigs.explorer.schedule import Faults, explore, judge
+from rigs.explorer.world import World
+
+
+@pytest.fixture
+def mirroring(monkeypatch):
+    """Makes a job that always mirrors, and whose last pod is slower and so far behind."""
+
+    def choose(policy, job, risky):
+        setting = Setting(32.0, 1, landing="mirror")
+        return cluster.Decision(job, setting, policy.grant(), cluster.Reason("always", ""))
+
+    def make(pods, steps=120):
+        world = World(0, pods, steps, step_s=0.03, checkpoint_every=600)
+        world.mirrors, world.network.straggle, world.network.latency = True, 0, 0.01
+        world.slowness = {rank: 1.3 for rank, pod in enumerate(pods) if pod == pods[-1]}
+        return world
+
+    monkeypatch.setattr(cluster.Restless, "_choose", choose)
+    return make
+
+
+def steps_of(world, rank):
+    return [it.stamp.step for it in world.of(RoundApplied) if it.rank == rank]
+
+
+def lag_at(world, moment):
+    done = {it.rank: it.stamp.step for it in world.of(RoundApplied) if it.at < moment}
+    return done[0] - done[len(world.pods) - 1]
+
+
+def test_no_schedule_breaks_a_promise_or_hangs():
+    outcomes = [explore(seed, mirrors=True) for seed in (*range(16), 71, 152)]
+    outcomes += [explore(seed, mirrors=True, has_rank_state=True) for seed in range(4)]
+    assert [it[:2] for it in outcomes if it.breaches] == []
+    seen = sum((outcome.seen for outcome in outcomes), Counter())
+    assert seen["attempts: with the lead's sum"] and seen["generations: mirroring ended"]
+
+
+@pytest.mark.parametrize(("build", "kind", "faults"), broken.MIRRORED_BUILDS)
+def test_a_broken_build_is_caught(build, kind, faults):
+    def breaches(seed):
+        return explore(seed, faults, workers=4, deadline=150, mirrors=True).breaches
+
+    with build():
+        seed = next(n for n in range(200) if any(it.startswith(kind) for it in breaches(n)))
+    assert breaches(seed) == []
+
+
+@pytest.mark.parametrize("pods", [[0, 1], [0, 0, 1, 1]])
+def test_the_loss_of_the_leads_pod_costs_no_step(mirroring, pods):
+    world = mirroring(pods)
+    for rank in range(len(pods) // 2):
+        world.at(5, world.kill, rank, 40)
+    assert world.run() and judge(world) == [] and lag_at(world, 5) > 3
+    assert steps_of(world, len(pods) - 1) == [*range(1, 121)]
+    began = next(it for it in world.of(RoundApplied) if it.stamp.generation == 2)
+    assert began.stamp.step > max(steps_of(world, 0)) and began.at < 20
+
+
+def test_a_signal_lets_a_pod_that_is_behind_catch_up_with_no_transfer(mirroring):
+    def skipped():
+        world = mirroring([0, 0, 1, 1])
+        world.at(5, Faults(world).pre_empt_all)
+        assert world.run() and judge(world) == [] and lag_at(world, 5) > 3
+        return {*range(1, 121)} - {*steps_of(world, 3)}
+
+    assert not skipped()
+    with broken.followers_halt_at_once():
+        assert skipped()
+
+
+@pytest.mark.parametrize("lost", [1, 3])
+def test_a_lost_worker_shrinks_the_lanes(mirroring, lost):
+    world = mirroring([0, 0, 1, 1])
+    world.at(2, world.kill, lost, 100)
+    assert world.run() and judge(world) == []
+    assert world.of(Regrouped)[-1].absent == (lost,)
+    last = world.ranks[0].model.assignment
+    assert last.mirrors and last.places(0) == last.places(2) == tuple(sorted(last.participants))
+
+
+def test_the_lead_stops_at_the_end_of_its_window(mirroring):
+    world = mirroring([0, 1])
+    world.at(4, lambda: world.ranks[1].process.pause())
+    world.at(7, lambda: world.ranks[1].process.resume())
+    assert world.run() and judge(world) == []
+    assert mirror.MOST_AHEAD <= lag_at(world, 7) <= mirror.MOST_AHEAD + 1
