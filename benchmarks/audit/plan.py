@@ -78,10 +78,12 @@ JOBS = (
     # A step takes seconds at its grant, which therefore binds on a crowded machine too.
     JobPlan("heavy", (1, 2), ONE_MODEL | {"mode": "rate-only"}, ballast=8),
     JobPlan("coded", (1, 1, 2, 2), {"min_bits": 2.7}, outcome="finished"),
+    JobPlan("mirrored", (1, 1, 2, 2), {"pin": (32, 1, "mirror")}, outcome="finished"),
     # Large enough for its machine to shard the update, and so too large for this spine.
     JobPlan("sharded", (0, 0, 0), {"mode": "rate-only"}, outcome="finished", ballast=256),
 )
 REVOKED, REVOKED_AT = "revoked", (FULL_FROM + FULL_UNTIL) / 2
+STREAMED_LANDINGS = "on-time", "split", "late"
 # The bits and landings that the operator draws from.
 STREAMED = (8, "on-time"), (4, "late"), (2, "split"), (0.5, "split")
 PINS = {

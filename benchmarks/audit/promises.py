@@ -14,6 +14,7 @@ from benchmarks.audit.plan import (
     PINS,
     PODS,
     REVOKED,
+    STREAMED_LANDINGS,
     TOO_LATE,
 )
 from benchmarks.audit.record import (
@@ -273,14 +274,14 @@ def no_harm_by_default(job: JobRecord):
         bits, accumulation, landing = entry.setting
         pods = len(set(job.plan.pods))
         harmless = LEAST_MILD_BITS if "target_loss" in options else LEAST_HARMLESS_BITS
-        if landing:
+        if streamed := landing in STREAMED_LANDINGS:
             may_stream = "target_loss" in options or options.get("tolerance")
             harmless = LEAST_HARMLESS_STREAMED[pods] if may_stream else math.inf
         # With no target the schedule is finite, and no evidence will do.
         is_tried = entry.warrant == "evidence" and "target_loss" in options
         least = options.get("min_bits", 0 if is_tried else harmless)
         allowed = bits >= least and accumulation <= options.get("max_accumulation", 1)
-        allowed &= not (landing and options.get("max_local_steps") == 1)
+        allowed &= not (streamed and options.get("max_local_steps") == 1)
         if pin := options.get("pin"):
             # A group that knows of no other pod does not stream.
             allowed = entry.setting in (list(pin), [32, pin[1], ""])
@@ -390,6 +391,7 @@ OF_EACH_JOB = (
     work.right_sum,
     work.left_out_values_arrive,
     work.each_sample_once,
+    work.pods_repeat_the_batch,
     streams.one_model_between_steps,
     streams.averages_follow,
     streams.pods_count_each_sample_once,

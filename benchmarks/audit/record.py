@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from functools import cache, cached_property, partial
 from itertools import pairwise, product
 
-from benchmarks.audit.plan import PODS, JobPlan
+from benchmarks.audit.plan import PODS, STREAMED_LANDINGS, JobPlan
 
 # The losses are added in fp32.
 LOSS_TOLERANCE = 1e-6
@@ -71,11 +71,20 @@ class Round:
 
     @property
     def streams(self) -> bool:
-        return bool(self.got["setting"][2])
+        return self.got["setting"][2] in STREAMED_LANDINGS
+
+    @property
+    def mirrors(self) -> bool:
+        return bool(self.sends) and self.counted is not self.sends
+
+    @cached_property
+    def counted(self) -> list[dict]:
+        """The contributions that its result has: all, or those of one mirroring pod."""
+        return _counted(self.sends, self.got, self.pods)
 
     @cached_property
     def samples(self) -> list[int]:
-        return sorted(sample for sent in self.sends for sample in sent["samples"])
+        return sorted(sample for sent in self.counted for sample in sent["samples"])
 
     @cached_property
     def by_pod(self) -> dict[int, list[dict]]:
@@ -195,8 +204,7 @@ class JobRecord:
             ]
             worker_groups = (list(filter(None, choice)) for choice in product(*choices))
             sends = next(
-                (participants for participants in worker_groups if _explain(participants, gots[0])),
-                None,
+                (it for it in worker_groups if _counted(it, gots[0], self.plan.pods)), None
             )
             # A script's own count of steps is part of its state, and must come back with the rest.
             is_counted = all(sent["step"] == step for sent in sends or ())
@@ -313,6 +321,12 @@ def _spells(faults: list[dict]) -> list[tuple[float, float]]:
             start, end = spells[-1][0], max(end, spells.pop()[1])
         spells.append((start, end))
     return spells
+
+
+def _counted(sends: list[dict], got: dict, pods: tuple[int, ...]) -> list[dict]:
+    mirroring = set(pods) if got["setting"][2] == "mirror" else ()
+    by_pod = ([sent for sent in sends if pods[sent["rank"]] == pod] for pod in mirroring)
+    return next((each for each in (sends, *by_pod) if _explain(each, got)), [])
 
 
 def _explain(sends: list[dict], got: dict) -> bool:

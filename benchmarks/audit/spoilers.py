@@ -62,6 +62,21 @@ def each_sample_once_streamed(record):
     _summed(record, "thin", 1)["samples"][0] -= 8
 
 
+def _mirrored(record: Record) -> Round:
+    rounds = _job(record, "mirrored").explained_rounds[9:]
+    return next(it for it in rounds if it.mirrors and len(it.gots) == 4)
+
+
+def pods_repeat_the_batch(record):
+    each = _mirrored(record)
+    next(sent for sent in each.sends if sent not in each.counted)["samples"][0] -= 8
+
+
+def right_sum_mirrored(record):
+    """The last pod applies a sum of its own."""
+    _mirrored(record).gots[-1]["sum"] = "other"
+
+
 def one_model_between_steps(record):
     got = record.of("got", job="thin", rank=2, outcome="applied")[9]
     got["after"] = record.of("sent", job="thin", rank=2, step=got["step"] + 1)[0]["own"]

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from benchmarks.audit.plan import STREAMED_LANDINGS
 from benchmarks.audit.record import (
     CLOCKS_AGREE_S,
     JobRecord,
@@ -39,7 +40,7 @@ def one_model_between_steps(job: JobRecord):
         yield unless(alike, f"{each} showed {shown}, and by pod {own}")
     for life in job.lives:
         for sent, got in life.steps:
-            if got and got["outcome"] == "aborted" and sent["setting"][2]:
+            if got and got["outcome"] == "aborted" and sent["setting"][2] in STREAMED_LANDINGS:
                 yield unless(got["after"] == sent["before"], f"an aborted step showed {got}")
 
 
@@ -68,7 +69,8 @@ def _was_united(job: JobRecord, event: dict) -> bool:
     """X20: the latest weights are shown again once it sums, and it saved that step only then."""
     saved = (it for it in job.entries if it.checkpoint == event["step"])
     opening = job.generations.get(next((it.generation for it in saved), 0))
-    return bool(opening) and opening[0].resumes == event["step"] and not opening[0].setting[2]
+    is_resumed = bool(opening) and opening[0].resumes == event["step"]
+    return is_resumed and opening[0].setting[2] not in STREAMED_LANDINGS
 
 
 def _has_followed(job: JobRecord, each: Round, is_last: bool) -> bool:

@@ -17,6 +17,8 @@ OWN_SHARE = {8: (0.9, 1.1), 4: (0.9, 1.1), 2.7: (0.9, 1.1), 2: (0.5, 1.4), 1: (0
 # In the cautious form and the bold, as a mean square over that of one step.
 _MOST_OWED = 2, 16
 _DIVERGED_STEPS = 4
+# Of the lead's pod in mirrored steps: those, and the seconds that the last 16 of them may take.
+_MOST_AHEAD, _AHEAD_S = 16, 5.0
 # A holder whose cut had healed this long before the job went on was within reach.
 _RETURN_S = 10.0
 _LEAST_WAIT_S, _LONGEST_WAIT_S = 8.0, 120.0
@@ -100,6 +102,17 @@ def each_sample_once(job: JobRecord):
         taken.setdefault(each.got["after"], set()).add((each.step, samples[-1] + 1))
 
 
+def pods_repeat_the_batch(job: JobRecord):
+    """Each pod that applies a mirrored step has computed its whole batch, and each sample once."""
+    for each in filter(lambda it: it.mirrors, job.explained_rounds):
+        for pod, sends in each.by_pod.items():
+            samples = sorted(sample for sent in sends for sample in sent["samples"])
+            # A worker that is killed before it logs its result leaves no trace here.
+            has_all = sum(job.pod_of(it) == pod for it in each.sends) == job.plan.pods.count(pod)
+            is_part = not has_all and samples == sorted({*samples} & {*each.samples})
+            yield unless(is_part or samples == each.samples, f"pod {pod} took {samples} in {each}")
+
+
 def rank_state_is_exact(job: JobRecord):
     """Each rank's `state` is its own, and has seen just the steps that the job has kept."""
     for sent in job.of("sent") if job.plan.has_state else ():
@@ -142,6 +155,11 @@ def _why_it_went_back(job: JobRecord, last: Round, following: Round) -> str | No
     is_gone = {*map(process_of, last.gots)}.isdisjoint(map(process_of, left))
     if is_gone and last.step == following.step:
         return "one step's holders lost"  # W11, W12.
+    ahead = [it for it in job.explained_rounds if following.step < it.step <= last.step]
+    ahead = [it for it in ahead if it.began <= last.began and it.got["at"] > since - _AHEAD_S]
+    is_lone = all(it.got["setting"][2] == "mirror" and len(it.by_pod) == 1 for it in ahead)
+    if is_gone and is_lone and len(ahead) == last.step - following.step <= _MOST_AHEAD:
+        return "a pod that was ahead of its mirrors was lost"  # W11.
     awaited_s = _holders_awaited_s(job, last, following)
     if all(job.was_silent(sent, gone, healed_after, awaited_s) for sent in alive):
         return "all holders lost"  # P11, W24.
