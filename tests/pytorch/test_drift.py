@@ -10,6 +10,7 @@ from torch import nn
 from torch.utils.data import DataLoader
 
 from cotune.controller.core.rules import why_empty
+from cotune.core.drift import Drift
 from cotune.core.harm import Doubt
 from cotune.lab.workloads.attention import Lion
 from cotune.torch import Job
@@ -19,7 +20,9 @@ from tests.pytorch.test_premises import run  # noqa: F401
 from tests.pytorch.test_streaming_harm import TOLERATED
 
 
-def bowl(floor=100.0, centre=1.0, rate=0.01, setting=TOLERATED, **options):
+def bowl(
+    floor=100.0, centre=1.0, rate=0.01, setting=TOLERATED, kind=torch.optim.SGD, count=1, **options
+):
     """Noisy gradients of a loss whose curvature is 1 in every direction."""
 
     def script(rank):
@@ -28,10 +31,10 @@ def bowl(floor=100.0, centre=1.0, rate=0.01, setting=TOLERATED, **options):
         def loss_of(model, _):
             offsets = model[0] - centre
             pull = (offsets * torch.randn(64, 64, generator=random)).sum()
-            return floor + offsets.square().sum() / 2 + pull - pull.detach(), 1
+            return floor + offsets.square().sum() / 2 + pull - pull.detach(), count
 
         model = nn.ParameterList([torch.full((64, 64), centre)])
-        given = torch.optim.SGD(model.parameters(), rate), DataLoader(range(999), shuffle=True)
+        given = kind(model.parameters(), rate), DataLoader(range(999), shuffle=True)
         return Script(model, *given, loss_of, **{"tolerance": 0.02, **options})
 
     (job := emulated(script, setting)).opens = False
@@ -108,6 +111,20 @@ def test_a_job_that_goes_back_forgets_its_clearance():
     assert learner.travel.allows_streaming is None
 
 
+def test_an_operators_pin_leaves_the_drift_as_it_was():
+    for pod in (job := bowl(rate=0.05)).pods:
+        pod.sending = lambda *bits, it=pod.sending: replace(it(*bits), is_pinned=True)
+    trained(job, 20)
+    assert state_of(job) == Drift()
+
+
+@pytest.mark.parametrize(("beta", "count"), [(0.95, 8), (0.95, 1024), (0.999, 8)])
+def test_a_short_second_moment_streams_only_on_large_counts(beta, count):
+    kind = partial(torch.optim.Adam, betas=(0.9, beta))
+    trained(job := bowl(setting=SUMMED, kind=kind, count=count), 16)
+    assert bool(job.signals.cleared_pods) == ((beta, count) != (0.95, 8))
+
+
 def test_a_pin_buys_none():
     trained(job := bowl(rate=0.05, pin=(0.35, 1, "split")), 4)
     assert job.signals.bought_bits == 0
@@ -149,11 +166,13 @@ def fit_noise(rate):
     model = nn.Linear(96, 96)
     loader = DataLoader(torch.randn(9000, 2, 96), 16, shuffle=True)
     optimizer, streams = torch.optim.AdamW(model.parameters(), rate), []
-    for step in (job := Job(model, optimizer, loader, max_steps=900, tolerance=0.02)).steps():
+    for step in (
+        job := Job(model, optimizer, loader, max_steps=900, tolerance=0.02, mirror=False)
+    ).steps():
         for batch in step:
             step.backward((model(batch[:, 0]) - batch[:, 1]).square().sum(), count=len(batch))
         streams.append(step.commit().setting.streams)
-        if sum(streams) > 16:
+        if sum(streams) > 16 or (rate > 0.01 and len(streams) > 40):
             job.stop()
     return streams, job._learner.bought_bits
 
@@ -163,3 +182,4 @@ def test_a_job_streams_after_its_exact_start_and_a_relaunch_keeps_its_bits(run):
     assert streams.index(True) >= 16
     streams, later_bits = run("job", fit_noise, 1e-5)
     assert all(streams) and later_bits < bits / 2
+    assert not any(run("remade", fit_noise, 0.1)[0])

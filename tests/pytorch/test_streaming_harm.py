@@ -19,8 +19,16 @@ from tests.pytorch.emulating import SUMMED, Script, emulated, trained
 TOLERATED, STEPS, ROWS, HELD_OUT = Setting(0.35, 1, landing="split"), 400, 60_000, 8000
 
 
-def as_tuned(job, steps, setting=TOLERATED):
-    return trained(job, steps, lambda _: job.follow_lead(setting))
+def as_tuned(job, steps, setting=TOLERATED, least_streamed=1 / 2):
+    streams = []
+
+    def follow(result):
+        streams.append(result.setting.streams)
+        job.follow_lead(setting)
+
+    model = trained(job, steps, follow)
+    assert (sum(streams) > least_streamed * steps) == setting.streams
+    return model
 
 
 def excess(make_model, loss_of, **word):
@@ -93,7 +101,7 @@ def test_running_statistics_fit_the_final_weights_of_a_job_that_has_streamed():
         job, results = emulated(partial(script, seed), SUMMED), []
         step = job.step
         job.step = lambda: results.append(step()) or results[-1]
-        model = as_tuned(job, 500, setting).eval()
+        model = as_tuned(job, 500, setting, least_streamed=0).eval()
         assert any(each.applied and each.setting.streams for each in results) == setting.streams
         return loss_of(model, torch.arange(50_000, ROWS))[0].item()
 

@@ -513,7 +513,8 @@ class Learner(Generic[Batch]):
             smooth_loss(progress, result.loss, tally.micro_batches / self.workers)
             note_step(progress, result.loss, result.grad_norm)
             if self.allowance:
-                self.travel.observe(self.allowance, setting.kind.pods_differ)
+                pod_count = tally.count / len(self.pod_shares)
+                self.travel.observe(pod_count, self.allowance, setting.kind.pods_differ)
             if not setting.kind.pods_differ:
                 progress.drift.rest(progress.step)
             clipped = min(result.grad_norm, self.updater.max_grad_norm or math.inf)

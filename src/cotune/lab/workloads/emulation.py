@@ -142,7 +142,7 @@ class EmulatedJob:
 
     def follow_lead(self, streamed: Setting) -> None:
         """Before each step: streams whenever a tuner on a short link could, two steps late."""
-        lead = self.pods[0].learner
+        lead, self.opens = self.pods[0].learner, False
         is_cleared = self.signals.cleared_pods or not lead.allowance
         self._allowed.append(bool(is_cleared) and not lead.updater.premises.doubts)
         self.setting = streamed if self._allowed.pop(0) else Setting(FULL_BITS, 1)

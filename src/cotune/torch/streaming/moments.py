@@ -13,7 +13,13 @@ from torch import Tensor
 
 from cotune.codecs.streaming import Piece, outliers
 from cotune.codecs.streaming.noise import TensorNoise
-from cotune.torch.update.matching import OUTLIER, Matching, Tensors
+from cotune.torch.update.matching import (
+    OUTLIER,
+    SMALL_COUNT,
+    SMALL_COUNTS_OUTLIER,
+    Matching,
+    Tensors,
+)
 
 # Outliers take at most this share of a step's bits.
 _MOST_SHARE = 1 / 2
@@ -39,7 +45,7 @@ class Moments:
         self._in_common: float | None = None
 
     def matching(
-        self, shares: Mapping[int, float], likeness: float, kept_of_spike: float
+        self, shares: Mapping[int, float], likeness: float, kept_of_spike: float, count: float
     ) -> Matching:
         """For an update, with those `shares` of the batch, and that `likeness` of the gradients.
 
@@ -47,9 +53,10 @@ class Moments:
         """
         share = shares[self._pod]
         kept = share + (1 - share) * (likeness if self._in_common is None else self._in_common)
+        outlier = OUTLIER if count >= SMALL_COUNT else SMALL_COUNTS_OUTLIER
         return Matching(
             self._tensors,
-            OUTLIER**2 / min(filter(None, shares.values())) if share < 1 else math.inf,
+            outlier**2 / min(filter(None, shares.values())) if share < 1 else math.inf,
             self._noise.kept(share, likeness),
             min(max(kept * kept, kept_of_spike), 1.0),
             self._corrections,

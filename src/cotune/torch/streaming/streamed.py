@@ -153,6 +153,8 @@ class Streamed:
         (weights := self._started()).share(self._sharding.group)
         assert not self._update, "an aborted step's update must first be taken back"
         update = yield from self._step_optimizer(commit, tally, setting, len(sending.ranks))
+        if sending.is_pinned:  # It buys no bits, so its drift says nothing of what those would do.
+            update = update._replace(rise=math.nan)
         self._update = update
         weights.keep_writes()
         given = weights, gradients.parameters, learner.updater.schedule.optimizer
@@ -602,7 +604,7 @@ class Streamed:
         if heard and norms.is_spike(self._pod, own := heard[self._pod]):
             kept_of_spike = (norm * own.items / own.norm) ** 2
         alike = norms.likeness if norms.own else likeness
-        matching = self._moments.matching(shares, alike, kept_of_spike)
+        matching = self._moments.matching(shares, alike, kept_of_spike, tally.count)
         # A longer step would overshoot a bound.
         if not (self._will_unite or keeps_one_moment(learner.updater.schedule.optimizer)):
             matching.match = self._match.rate(self._pod)

@@ -29,7 +29,7 @@ _WRAPPERS = {
 # Rprop shrinks its steps whenever a sign flips, which a pod's noise makes more frequent. No pod can
 # match the others' moments, nor centred RMSprop's, and each has ended over 30% high.
 _NEVER_STREAM = {f"torch.optim.{name}" for name in ("rprop", "adadelta", "_adafactor")}
-_LONG_BETAS = 0.8, 0.95
+_LONG_BETAS, _LONGEST_SHORT_BETA = (0.8, 0.95), 0.975
 _USUAL_MOMENTUM = 0.95 + 1e-6
 
 
@@ -181,11 +181,19 @@ def has_long_momentum(optimizer: Optimizer) -> bool:
     return min(map(momentum_of, groups)) >= _LONG_BETAS[0]
 
 
+def has_short_memory(optimizer: Optimizer) -> bool:
+    """Of its second moment."""
+    return any(second < _LONGEST_SHORT_BETA for _, second in _betas(optimizer))
+
+
 def forgets_fast(optimizer: Optimizer) -> bool:
     """With two short memories, matched moments are still mostly a pod's own noise."""
+    return any(a < _LONG_BETAS[0] and b < _LONG_BETAS[1] for a, b in _betas(optimizer))
+
+
+def _betas(optimizer: Optimizer) -> list[tuple[float, float]]:
     groups = (group for each in members(optimizer) for group in each.param_groups)
-    betas = (group.get("betas") or (0, group.get("alpha", 1)) for group in groups)
-    return any(first < _LONG_BETAS[0] and second < _LONG_BETAS[1] for first, second, *_ in betas)
+    return [(it.get("betas") or (0, it.get("alpha", 1)))[:2] for it in groups]
 
 
 def first_state(kind: Moments, group: Mapping[str, Any], weights: Tensor) -> dict[str, Tensor]:

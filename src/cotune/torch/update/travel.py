@@ -14,7 +14,8 @@ from torch.optim import Optimizer
 
 from cotune.torch.tensors.memory import local
 from cotune.torch.update.caution import sample_of
-from cotune.torch.update.optimizers import has_long_momentum
+from cotune.torch.update.matching import SMALL_COUNT
+from cotune.torch.update.optimizers import has_long_momentum, has_short_memory
 
 # The weights are sampled at every so many steps, and compared with so many samples before.
 _EVERY, _SPAN = 8, 2
@@ -23,6 +24,8 @@ _EVERY, _SPAN = 8, 2
 _BUDGET = 5.0
 # Going back has a cost, so it streams on at up to so many times that.
 _SLACK = 2.0
+# A short second moment follows each pod's heavy tails. No reading shows this, and no bits mend it.
+_SMALL_COUNTS_HARM = 0.06
 
 
 class Travel:
@@ -34,13 +37,13 @@ class Travel:
     def start_over(self) -> None:
         """The job has gone to another step, of which no reading so far says anything."""
         self._samples = deque[list[Tensor]](maxlen=_SPAN + 1)
-        self._steps, self.reading = 0, 0.0
+        self._steps, self._counts, self.reading = 0, 0.0, 0.0
         # None until it has two samples.
         self.allows_streaming: bool | None = None
 
-    def observe(self, allowance: float, streams: bool) -> None:
+    def observe(self, pod_count: float, allowance: float, streams: bool) -> None:
         """After each applied step, while the model holds the weights that all pods agree on."""
-        self._steps += 1
+        self._steps, self._counts = self._steps + 1, self._counts + pod_count
         if self._steps % _EVERY:
             return
         self._samples.append([*map(sample_of, self._weights)])
@@ -51,6 +54,8 @@ class Travel:
             self.reading *= (_SPAN / span) ** 2
             budget = _BUDGET if has_long_momentum(self._optimizer) else _BUDGET / 2
             self.allows_streaming = self.reading <= budget * allowance * (_SLACK if streams else 1)
+            if self._counts < SMALL_COUNT * self._steps and has_short_memory(self._optimizer):
+                self.allows_streaming &= allowance >= _SMALL_COUNTS_HARM
 
 
 def _share(old: Tensor, new: Tensor) -> float:
